@@ -1,0 +1,155 @@
+// Package actorapi defines the calls between a node and its workers.
+//
+// An actor's state is a function of the repository's committed effects. Every call
+// carries the committed model.RepoState. An actor that is one effect behind and holds
+// the prepared effect with that EffectID applies it; otherwise it catches up from its
+// database and ReadEffects. An actor never proposes, so its death loses nothing.
+package actorapi
+
+import "gitfleet/internal/model"
+
+//go:generate go tool msgp -io=false -tests=false
+
+// MaxCachedRefs is the largest ref set that PrepareResponse carries to the node.
+const MaxCachedRefs = 512
+
+// Empty is a response without content.
+type Empty struct{}
+
+// Payload is a response that the node stores or forwards without decoding.
+type Payload struct{ Data []byte }
+
+// ListRefsRequest asks for a model.RefList. A Limit of 0 means no limit.
+type ListRefsRequest struct {
+	Repo  model.RepoState
+	Limit int
+}
+
+// FetchRequest is one inflated git-upload-pack request body.
+type FetchRequest struct {
+	Repo       model.RepoState
+	ProtocolV2 bool
+	Body       []byte
+}
+
+// FetchResponse is the answer to a git-upload-pack request: Prefix verbatim, then the
+// pack if Plan is set. With SideBand, the pack is sent on band 1 and followed by a flush.
+type FetchResponse struct {
+	Prefix   []byte
+	Plan     *model.Plan
+	SideBand bool
+}
+
+// Mutation is one push or one finished compaction.
+type Mutation struct {
+	Updates []model.RefUpdate
+	Atomic  bool
+	// FromShallow is set if the client sent shallow lines.
+	FromShallow bool
+	// At most one of Pack (a complete small pack) and Staged (StageResponse.Staged) is set.
+	Pack   []byte
+	Staged []byte
+}
+
+// PrepareRequest asks the actor to validate and decide Mutations, in order, on the
+// state at exactly Repo.Seq. A repository has at most one in progress per leader.
+type PrepareRequest struct {
+	Repo      model.RepoState
+	Mutations []Mutation
+}
+
+// PrepareResponse is the decision on a PrepareRequest.
+type PrepareResponse struct {
+	// Results has one element per mutation.
+	Results []model.PushResult
+	// Effect produces sequence number Repo.Seq+1. It is nil if nothing was accepted.
+	Effect []byte
+	Change model.Change
+	// Refs is the ref list after Effect, or nil if it exceeds MaxCachedRefs.
+	Refs *model.RefList
+	// NeedsCompaction asks the node to run Compact after Effect has committed.
+	NeedsCompaction bool
+}
+
+// StageRequest starts Ingest or Compact. For Ingest, the pack is arriving as the
+// stage's blob 0. The worker writes further blobs with ordinals from 1.
+type StageRequest struct {
+	Repo    model.RepoState
+	Stage   model.Stage
+	Updates []model.RefUpdate
+}
+
+// StageResponse describes blobs that are durable on this node and not yet published.
+type StageResponse struct {
+	// Staged is the input of Mutation.Staged. It is nil if there is nothing to publish.
+	Staged []byte
+	Blobs  []model.Blob
+	// UnpackError is the reason why Ingest rejected the pack.
+	UnpackError string
+}
+
+// ForkPointRequest restricts a pending fork, whose Repo has Seq 0 and the complete
+// lineage of the pinned snapshot, to Ref, to Commit, or to Commit under the name Ref.
+type ForkPointRequest struct {
+	Repo   model.RepoState
+	Ref    string
+	Commit string
+}
+
+// ForkPointResponse is the fork's first effect. Change.Lineage holds the restriction.
+type ForkPointResponse struct {
+	Effect        []byte
+	Change        model.Change
+	DefaultBranch string
+}
+
+// CheckpointRequest durably applies consecutive effects, starting at FirstSeq, to a
+// repository's database. Effects that the database already contains are skipped.
+type CheckpointRequest struct {
+	Repo     model.RepoID
+	FirstSeq uint64
+	Effects  [][]byte
+	// PinnedSeqs lists, in ascending order, the snapshots that must stay exportable
+	// in addition to the one that the last effect produces.
+	PinnedSeqs []uint64
+}
+
+// EventsRequest asks for up to Limit ref events after AfterSeq.
+type EventsRequest struct {
+	Repo     model.RepoState
+	AfterSeq uint64
+	Limit    int
+}
+
+// EventsResponse contains every ref event after the requested AfterSeq up to LastSeq.
+type EventsResponse struct {
+	Events  []model.RefEvent
+	LastSeq uint64
+}
+
+// DeriveRequest names a result that depends only on immutable snapshots, such as the
+// pack of a shallow clone. One worker computes it for the whole cluster.
+type DeriveRequest struct {
+	Spec []byte
+}
+
+// DeriveResponse is a derived result and the node-local blobs that it refers to.
+type DeriveResponse struct {
+	Data  []byte
+	Blobs []model.Blob
+}
+
+// EffectsRequest asks the node for the committed effects in (AfterSeq, UntilSeq].
+type EffectsRequest struct {
+	Repo     model.RepoID
+	AfterSeq uint64
+	UntilSeq uint64
+}
+
+// EffectsResponse contains consecutive effects from FirstSeq, a few megabytes at most.
+// Every effect before FirstSeq is in the repository's database; there is no database
+// to read if FirstSeq is 1.
+type EffectsResponse struct {
+	FirstSeq uint64
+	Effects  [][]byte
+}

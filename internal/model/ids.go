@@ -1,0 +1,103 @@
+// Package model defines the identifiers and records that nodes and workers share.
+// Types with msg tags are stored: a tag is never renamed or reused.
+package model
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+//go:generate go tool msgp -io=false -tests=false -file . -o model_gen.go
+//msgp:ignore Directory
+
+// NodeID identifies a node, also in Raft. It is never 0.
+type NodeID uint64
+
+// NewNodeID derives the id of the node with the given name.
+func NewNodeID(name string) NodeID { return NodeID(xxhash.Sum64String(name)>>2 + 1) }
+
+// ShardID identifies a Raft group. Data shards are numbered from 1.
+type ShardID uint32
+
+// SystemShard holds the placement map.
+const SystemShard ShardID = 0
+
+// FindShard returns the data shard whose hash range contains a repository name.
+func FindShard(name string, shardCount int) ShardID {
+	index, _ := bits.Mul64(xxhash.Sum64String(name), uint64(shardCount))
+	return ShardID(index + 1)
+}
+
+// RepoID identifies a repository: its shard and 12 random bytes. It is never reused.
+type RepoID [16]byte
+
+// NewRepoID returns a new repository id in shard.
+func NewRepoID(shard ShardID) RepoID { return newShardedID(shard) }
+
+// Shard returns the shard that owns the repository.
+func (id RepoID) Shard() ShardID { return ShardID(binary.BigEndian.Uint32(id[:])) }
+
+// IsZero reports whether id names no repository.
+func (id RepoID) IsZero() bool { return id == RepoID{} }
+
+func (id RepoID) String() string { return hex.EncodeToString(id[:]) }
+
+// TokenID identifies a revocable token. It starts with the shard of the token's
+// repository, or with SystemShard for a namespace token.
+type TokenID [16]byte
+
+// NewTokenID returns a new token id in shard.
+func NewTokenID(shard ShardID) TokenID { return newShardedID(shard) }
+
+// Shard returns the shard that records a revocation; SystemShard means every data shard.
+func (id TokenID) Shard() ShardID { return ShardID(binary.BigEndian.Uint32(id[:])) }
+
+func (id TokenID) String() string { return hex.EncodeToString(id[:]) }
+
+func newShardedID(shard ShardID) (id [16]byte) {
+	binary.BigEndian.PutUint32(id[:], uint32(shard))
+	_, _ = rand.Read(id[4:]) // crypto/rand.Read never fails.
+	return id
+}
+
+// Stage is the log entry that permits blobs to be written for one large push or compaction.
+type Stage struct {
+	Shard ShardID
+	Index uint64
+}
+
+// BlobID names an immutable file. A replicated blob's id is its Stage and an ordinal;
+// a node-local blob's id is SystemShard followed by 16 random or content-derived bytes.
+type BlobID [20]byte
+
+// NewBlobID returns the id of the stage's blob with the given ordinal.
+func (s Stage) NewBlobID(ordinal uint64) (id BlobID) {
+	binary.BigEndian.PutUint32(id[:], uint32(s.Shard))
+	binary.BigEndian.PutUint64(id[4:], s.Index)
+	binary.BigEndian.PutUint64(id[12:], ordinal)
+	return id
+}
+
+// Stage returns the stage of a replicated blob. Its Shard is SystemShard for a node-local blob.
+func (id BlobID) Stage() Stage {
+	return Stage{Shard: ShardID(binary.BigEndian.Uint32(id[:])), Index: binary.BigEndian.Uint64(id[4:])}
+}
+
+func (id BlobID) String() string { return hex.EncodeToString(id[:]) }
+
+// Directory is a node's cached view of the placement map. Its methods do not block,
+// and callers do not modify the returned slices.
+type Directory interface {
+	// GetShardCount returns the number of data shards, or 0 before the first map arrives.
+	GetShardCount() int
+	// GetReplicas returns the nodes that hold or are receiving shard, preferred leader first.
+	GetReplicas(shard ShardID) []NodeID
+	// GetNodeName returns the operator's name of node.
+	GetNodeName(node NodeID) string
+	// ListLiveNodes returns the nodes believed to be running, in ascending order.
+	ListLiveNodes() []NodeID
+}

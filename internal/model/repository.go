@@ -1,0 +1,71 @@
+package model
+
+import "gitfleet/internal/git/object"
+
+// Snapshot names an immutable layer: the packs and ref changes that one repository
+// had stored itself at Seq, without those it inherits.
+type Snapshot struct {
+	Repo RepoID `msg:"r"`
+	Seq  uint64 `msg:"s"`
+}
+
+// Lineage is what a repository inherits. Later layers override the refs of earlier ones.
+type Lineage struct {
+	// Ancestors lists the inherited layers, oldest first. Empty layers (Seq 0) are omitted.
+	Ancestors []Snapshot `msg:"a,omitempty"`
+	// The first RestrictedCount ancestors contribute no refs, and only the objects
+	// reachable from Root.
+	RestrictedCount int        `msg:"n,omitempty"`
+	Root            *object.ID `msg:"o,omitempty"`
+}
+
+// RepoState is the committed state that accompanies every call to an actor.
+type RepoState struct {
+	ID RepoID `msg:"i"`
+	// Seq counts the committed effects; EffectID is the random id of the last one.
+	Seq           uint64        `msg:"s,omitempty"`
+	EffectID      uint64        `msg:"e,omitempty"`
+	Format        object.Format `msg:"f"`
+	DefaultBranch string        `msg:"b"`
+	DenyForcePush bool          `msg:"d,omitempty"`
+	Lineage       Lineage       `msg:"l"`
+}
+
+// Phase is the life-cycle state of a repository.
+type Phase uint8
+
+// The phases. Only a Live repository is visible to clients.
+const (
+	Live Phase = iota
+	PendingFork
+	Deleted
+)
+
+// Repository is the catalog record of a repository. Times are Unix milliseconds; 0 means none.
+type Repository struct {
+	State      RepoState `msg:"s"`
+	Name       string    `msg:"n"`
+	Phase      Phase     `msg:"h,omitempty"`
+	ParentID   RepoID    `msg:"p"`
+	ParentName string    `msg:"q,omitempty"`
+	ReadOnly   bool      `msg:"r,omitempty"`
+	CreatedAt  int64     `msg:"c"`
+	ExpiresAt  int64     `msg:"x,omitempty"`
+	LastPushAt int64     `msg:"t,omitempty"`
+	// SizeBytes is the size of the repository's own packs; InheritedBytes that of its ancestors'.
+	SizeBytes      int64 `msg:"z,omitempty"`
+	InheritedBytes int64 `msg:"y,omitempty"`
+	// PinCount is the number of forks that hold a snapshot of this repository.
+	PinCount int `msg:"k,omitempty"`
+}
+
+// Change is the part of an effect that the catalog records.
+type Change struct {
+	EffectID uint64 `msg:"e"`
+	// SizeBytes is Repository.SizeBytes after the effect.
+	SizeBytes    int64    `msg:"z,omitempty"`
+	AddedBlobs   []Blob   `msg:"a,omitempty"`
+	RetiredBlobs []BlobID `msg:"r,omitempty"`
+	// Lineage replaces RepoState.Lineage if it is not nil.
+	Lineage *Lineage `msg:"l,omitempty"`
+}

@@ -1,0 +1,81 @@
+package model
+
+import "gitfleet/internal/git/object"
+
+// MaxInlinePackBytes is the largest pack that travels in the log and is stored as a row.
+const MaxInlinePackBytes = 256 << 10
+
+// UnknownSize is the Size of a spool that is still being written.
+const UnknownSize = -1
+
+// Blob locates an immutable file: a large pack, an index, a derived pack or a spool.
+type Blob struct {
+	ID   BlobID `msg:"i"`
+	Size int64  `msg:"z"`
+	// Node holds a node-local blob. It is 0 for a replicated blob, which the replicas of
+	// ID.Stage().Shard hold.
+	Node NodeID `msg:"n,omitempty"`
+}
+
+// Segment is a part of a pack: Inline bytes, or Length bytes of Plan.Blobs[BlobIndex] from Offset.
+//
+//msgp:tuple Segment
+type Segment struct {
+	Inline    []byte
+	BlobIndex int
+	Offset    int64
+	Length    int64
+}
+
+// Plan describes the entries of a pack. Whoever streams it adds the header and the checksum.
+type Plan struct {
+	Format      object.Format
+	ObjectCount uint32
+	Blobs       []Blob
+	Segments    []Segment
+}
+
+// Ref is a named object id. Peeled is the target of an annotated tag, otherwise zero.
+//
+//msgp:tuple Ref
+type Ref struct {
+	Name   string
+	ID     object.ID
+	Peeled object.ID
+}
+
+// RefList is the content of a ref advertisement.
+type RefList struct {
+	// Refs is in byte order and does not contain HEAD.
+	Refs []Ref
+	// Haves lists fork-point tips and recent former tips, for `.have` lines.
+	Haves []object.ID
+	// Omitted is set, and Refs is empty, if there are more refs than the requested limit.
+	Omitted bool
+}
+
+// RefUpdate is a compare-and-swap on one ref. A zero Old creates it and a zero New deletes it.
+//
+//msgp:tuple RefUpdate
+type RefUpdate struct {
+	Name string
+	Old  object.ID
+	New  object.ID
+}
+
+// PushResult is the report of one push.
+type PushResult struct {
+	// UnpackError is the reason why the pack, and so every update, was rejected.
+	UnpackError string `msg:"u,omitempty"`
+	// Rejections has one reason per update, empty for an accepted one. It is nil if all
+	// updates were accepted or if UnpackError is set.
+	Rejections []string `msg:"r,omitempty"`
+}
+
+// RefEvent lists the ref updates that one effect committed.
+type RefEvent struct {
+	Seq uint64
+	// Time is in Unix milliseconds.
+	Time    int64
+	Updates []RefUpdate
+}

@@ -1,0 +1,43 @@
+package shardapi
+
+import (
+	"context"
+	"net/http"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+)
+
+// Backend routes requests to repository owners and hides failovers. Every read is
+// linearizable. Errors carry a public status.Code.
+type Backend interface {
+	Create(ctx context.Context, request *CreateRequest) (*model.Repository, error)
+	Get(ctx context.Context, target Target) (*model.Repository, error)
+	GetPlacement(ctx context.Context, target Target) (*Placement, error)
+	Update(ctx context.Context, target Target, settings Settings, idempotency *Idempotency) (*model.Repository, error)
+	Delete(ctx context.Context, target Target, idempotency *Idempotency) error
+	// List returns, in name order, up to limit repositories whose name starts with prefix
+	// and sorts after afterName.
+	List(ctx context.Context, token model.TokenID, prefix, afterName string, limit int) ([]model.Repository, error)
+
+	// Advertise lists the refs. A refLimit of 0 means no limit. With forPush it refuses a
+	// read-only repository and a full disk.
+	Advertise(ctx context.Context, target Target, forPush bool, refLimit int) (*Advertisement, error)
+	Fetch(ctx context.Context, target Target, protocolV2 bool, body []byte) (*actorapi.FetchResponse, error)
+	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)
+	// ReadEvents returns the ref events after afterSeq, waiting a few seconds for the first.
+	ReadEvents(ctx context.Context, target Target, afterSeq uint64) (*actorapi.EventsResponse, error)
+	// Browse sends an HTTP request to the content handler of the repository's actor and
+	// returns its streamed response. requestURI is a path and query, such as "/log?ref=main".
+	Browse(ctx context.Context, target Target, requestURI string, body []byte) (*http.Response, error)
+
+	// RevokeToken returns once no node accepts token. The record is kept until expiresAt,
+	// in Unix milliseconds.
+	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error
+	// GetReceipt returns the receipt recorded under idempotency in the shard of name, or nil.
+	GetReceipt(ctx context.Context, name string, idempotency Idempotency) ([]byte, error)
+	// PutReceipt records receipt unless one exists, and returns the recorded one.
+	PutReceipt(ctx context.Context, name string, idempotency Idempotency, receipt []byte) ([]byte, error)
+	// ListHotRepositories returns the cluster's busiest repositories, busiest first.
+	ListHotRepositories(ctx context.Context) []RepoRate
+}
