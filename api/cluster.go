@@ -1,0 +1,68 @@
+package api
+
+// The states of a node.
+const (
+	// NodeLive is a running node that may receive replicas.
+	NodeLive = "live"
+	// NodeDraining is a running node whose replicas are moving to other nodes.
+	NodeDraining = "draining"
+	// NodeDrained is a draining node that holds no replica and can be removed.
+	NodeDrained = "drained"
+	// NodeDown is an unreachable node within the re-replication grace period.
+	NodeDown = "down"
+	// NodeDead is an unreachable node whose replicas are being replaced.
+	NodeDead = "dead"
+)
+
+// Cluster is the response of GET /v1/cluster.
+type Cluster struct {
+	ID              string `json:"id"`
+	MapVersion      uint64 `json:"map_version"`
+	PlacementLeader string `json:"placement_leader"`
+	// ShardCount is the number of data shards. The other counts include the system shard.
+	ShardCount int    `json:"shard_count"`
+	Nodes      []Node `json:"nodes"`
+	// LeaderlessShards counts the shards that cannot commit a write.
+	LeaderlessShards int `json:"leaderless_shards"`
+	// UnderReplicatedShards counts the shards with fewer than ReplicationFactor full copies.
+	// An unreachable, lagging, recovering or blob-incomplete replica is not a full copy.
+	UnderReplicatedShards int `json:"under_replicated_shards"`
+	// ReplicationFactor is 3, or the number of nodes in a smaller cluster.
+	ReplicationFactor int      `json:"replication_factor"`
+	Recovery          Recovery `json:"recovery"`
+	// UnhealthyShards lists up to 100 shards: leaderless ones, then under-replicated ones.
+	UnhealthyShards []UnhealthyShard `json:"unhealthy_shards"`
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	// ID is the node's name.
+	ID string `json:"id"`
+	// URL is where the node serves clients; Address is where it serves other nodes.
+	URL          string `json:"url"`
+	Address      string `json:"address"`
+	Zone         string `json:"zone"`
+	State        string `json:"state"`
+	LeaderCount  int    `json:"leader_count"`
+	ReplicaCount int    `json:"replica_count"`
+}
+
+// Recovery is the progress of re-replication and rebalancing.
+type Recovery struct {
+	// MovingShards counts the shards with a replica being added or removed.
+	MovingShards int `json:"moving_shards"`
+	// FullReplicas reaches ExpectedReplicas when no shard is under-replicated.
+	FullReplicas     int `json:"full_replicas"`
+	ExpectedReplicas int `json:"expected_replicas"`
+	// Balanced is set when no move or leadership transfer is running or remains to be planned.
+	Balanced bool `json:"balanced"`
+}
+
+// UnhealthyShard describes a leaderless or under-replicated shard.
+type UnhealthyShard struct {
+	Shard uint32 `json:"shard"`
+	// Leader is empty if the shard is leaderless.
+	Leader       string   `json:"leader"`
+	Replicas     []string `json:"replicas"`
+	FullReplicas []string `json:"full_replicas"`
+}
