@@ -1,0 +1,175 @@
+// Package odb reads objects from an ordered list of immutable packs.
+//
+// The packs are ordered oldest first, and the oldest copy of an object is the one that
+// lookups return. The base of a thin delta is always in an older pack, so following
+// bases can never form a cycle.
+package odb
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/pack"
+)
+
+// ErrNotFound reports an object that is absent or hidden.
+var ErrNotFound = errors.New("object not found")
+
+// Pack is an immutable pack with its index. Stores may share it.
+type Pack struct {
+	Index *pack.Index
+	// Data is the complete pack. It is a pack.Bytes if the pack is in memory.
+	Data io.ReaderAt
+
+	filter filter
+}
+
+// filter is a blocked Bloom filter over the ids of a pack. Most packs hold one small
+// push, and a lookup skips them without touching their index.
+type filter [4]uint64
+
+// maxFilteredObjects is the object count at which a filter is nearly saturated.
+const maxFilteredObjects = 256
+
+func getFilterBits(hash []byte) (word int, mask uint64) {
+	return int(hash[4] & 3), 1<<(hash[5]&63) | 1<<(hash[6]&63) | 1<<(hash[7]&63)
+}
+
+// NewPack combines an index with its pack.
+func NewPack(index *pack.Index, data io.ReaderAt) *Pack {
+	p := &Pack{Index: index, Data: data}
+	if index.Len() > maxFilteredObjects {
+		p.filter = filter{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
+		return p
+	}
+	for position := range index.Len() {
+		word, mask := getFilterBits(index.GetHash(position))
+		p.filter[word] |= mask
+	}
+	return p
+}
+
+// Location names one copy of an object in a Store.
+type Location struct {
+	// Pack is an index into Store.ListPacks.
+	Pack     int
+	Position uint32
+}
+
+// Store is an immutable view of a repository's objects. It is safe for concurrent use.
+type Store struct {
+	format    object.Format
+	cache     *Cache
+	packs     []*Pack
+	filters   []filter
+	isVisible func(Location) bool
+}
+
+// NewStore returns a view of packs, oldest first. The caller must not modify packs afterwards.
+func NewStore(format object.Format, cache *Cache, packs []*Pack) *Store {
+	s := &Store{format: format, cache: cache, packs: packs, filters: make([]filter, len(packs))}
+	for index, p := range packs {
+		s.filters[index] = p.filter
+	}
+	return s
+}
+
+// WithPack returns a view that also contains newest.
+func (s *Store) WithPack(newest *Pack) *Store {
+	extended := *s
+	extended.packs = slices.Concat(s.packs, []*Pack{newest})
+	extended.filters = slices.Concat(s.filters, []filter{newest.filter})
+	return &extended
+}
+
+// WithVisibility returns a view whose lookups skip the copies for which isVisible is false;
+// nil hides nothing. Every link of a visible object must have a visible copy.
+// Hidden copies still serve as bases of the deltas that are already stored.
+func (s *Store) WithVisibility(isVisible func(Location) bool) *Store {
+	restricted := *s
+	restricted.isVisible = isVisible
+	return &restricted
+}
+
+// GetFormat returns the object format.
+func (s *Store) GetFormat() object.Format { return s.format }
+
+// GetCache returns the cache that the view reads through.
+func (s *Store) GetCache() *Cache { return s.cache }
+
+// ListPacks returns the packs, oldest first. The caller must not modify the slice.
+func (s *Store) ListPacks() []*Pack { return s.packs }
+
+// IsVisible reports whether lookups may return location.
+func (s *Store) IsVisible(location Location) bool {
+	return s.isVisible == nil || s.isVisible(location)
+}
+
+// Find returns the oldest visible copy of id.
+func (s *Store) Find(id object.ID) (Location, bool) { return s.FindHash(id[:s.format.Size()]) }
+
+// FindHash is Find for a binary id.
+func (s *Store) FindHash(hash []byte) (Location, bool) {
+	return s.findOldest(hash, len(s.packs), s.isVisible)
+}
+
+// Locate is Find with an error that wraps ErrNotFound.
+func (s *Store) Locate(id object.ID) (Location, error) {
+	location, found := s.Find(id)
+	if !found {
+		return location, fmt.Errorf("%w: %s", ErrNotFound, s.format.AppendHex(nil, id))
+	}
+	return location, nil
+}
+
+func (s *Store) findOldest(hash []byte, packCount int, isVisible func(Location) bool) (Location, bool) {
+	word, mask := getFilterBits(hash)
+	for index := range s.filters[:packCount] {
+		if s.filters[index][word]&mask != mask {
+			continue
+		}
+		position, found := s.packs[index].Index.FindHash(hash)
+		if location := (Location{index, position}); found && (isVisible == nil || isVisible(location)) {
+			return location, true
+		}
+	}
+	return Location{}, false
+}
+
+// GetID returns the id of the object at location.
+func (s *Store) GetID(location Location) object.ID {
+	return s.packs[location.Pack].Index.GetID(location.Position)
+}
+
+// GetEntry describes the entry at location.
+func (s *Store) GetEntry(location Location) pack.Entry {
+	return s.packs[location.Pack].Index.GetEntry(location.Position)
+}
+
+// GetType returns the type of the object at location.
+func (s *Store) GetType(location Location) object.Type {
+	return s.packs[location.Pack].Index.GetType(location.Position)
+}
+
+// GetCommit returns the graph node of the commit at location. Its links belong to that pack's index.
+func (s *Store) GetCommit(location Location) pack.Commit {
+	return s.packs[location.Pack].Index.GetCommit(location.Position)
+}
+
+// FindBase returns the copy, visible or not, that the delta at location is applied to.
+func (s *Store) FindBase(location Location) (Location, error) {
+	index := s.packs[location.Pack].Index
+	link := index.GetEntry(location.Position).Base
+	if !index.IsExternal(link) {
+		return Location{location.Pack, link}, nil
+	}
+	base, found := s.findOldest(index.GetHash(link), location.Pack, nil)
+	if !found {
+		return base, fmt.Errorf("delta base %s of object %s is in no older pack", index.GetID(link), s.GetID(location))
+	}
+	return base, nil
+}

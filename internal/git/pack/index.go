@@ -1,0 +1,317 @@
+package pack
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"gitfleet/internal/git/object"
+)
+
+// An index is a header and six sections. Integers are little-endian.
+//
+//	header     "GFIX", version u16, object format u16, object count u32, external id count u32,
+//	           commit section words u32, end offset of the entries u64, Key
+//	ids        the binary id of each entry, in pack order
+//	externals  the ids of delta bases, trees and parents that are outside the pack
+//	entries    a record for each entry, in pack order; see encodeEntry
+//	commits    for each commit: tree link u32, generation u32, time u64, parent count u32, parent links u32
+//	fanout     for each value of the leading id bits, the first lookup row u32; then the object count
+//	lookup     for each entry, in id order: first four id bytes << 32 | position, u64
+const (
+	// IndexVersion is the version of the index format.
+	IndexVersion = 1
+
+	indexSignature   = "GFIX"
+	indexHeaderSize  = 44
+	entryRecordSize  = 24
+	commitRecordSize = 20
+	lookupRowSize    = 8
+	wordSize         = 4
+
+	// maxRecordedDepth is the value at which Entry.Depth saturates.
+	maxRecordedDepth = 1<<12 - 1
+)
+
+var byteOrder = binary.LittleEndian
+
+// Key is a random value that identifies one index and its pack, for use in caches.
+type Key [16]byte
+
+// Index describes one immutable pack. It is safe for concurrent use.
+//
+// A position is the ordinal of an entry in pack order. A link is either a position or,
+// from Len upwards, a reference to an id in an older pack; GetID accepts both.
+// No id occurs at two positions. An id at a position may also exist in an older pack.
+type Index struct {
+	format    object.Format
+	count     uint32
+	endOffset int64
+	key       Key
+
+	ids, externals, entries, commits, fanout, lookup []byte
+}
+
+// Entry describes one entry of a pack.
+type Entry struct {
+	// Offset and Length delimit the stored entry: HeaderLength bytes and the zlib stream.
+	Offset       int64
+	Length       int64
+	HeaderLength int
+	// Kind and DataSize are those of the stored EntryHeader.
+	Kind     Kind
+	DataSize int64
+	// Type and Size describe the object after delta resolution.
+	Type object.Type
+	Size int64
+	// Base is the link to the delta base if Kind.IsDelta. It may be a later position.
+	Base uint32
+	// Depth is the length of the delta chain, across packs, when the pack was indexed.
+	Depth int
+}
+
+// getFanoutBits returns the number of leading id bits that select about 8 lookup rows.
+func getFanoutBits(count uint32) int { return min(bits.Len32(count>>4), 18) }
+
+func (x *Index) listSections() [6]*[]byte {
+	return [...]*[]byte{&x.ids, &x.externals, &x.entries, &x.commits, &x.fanout, &x.lookup}
+}
+
+// ParseIndex returns a view of data in constant time. It checks the header and the total
+// size; the storage layer's checksums protect the rest.
+func ParseIndex(data []byte) (*Index, error) {
+	if len(data) < indexHeaderSize || string(data[:4]) != indexSignature {
+		return nil, fmt.Errorf("pack index of %d bytes lacks the %s header", len(data), indexSignature)
+	}
+	version, format := byteOrder.Uint16(data[4:]), byteOrder.Uint16(data[6:])
+	if version != IndexVersion || format > uint16(object.SHA256) {
+		return nil, fmt.Errorf("pack index version %d with object format %d is not supported", version, format)
+	}
+	x := &Index{
+		format:    object.Format(format),
+		count:     byteOrder.Uint32(data[8:]),
+		endOffset: int64(byteOrder.Uint64(data[20:])),
+		key:       Key(data[28:]),
+	}
+	count, externalCount, commitWords := int(x.count), int(byteOrder.Uint32(data[12:])), int(byteOrder.Uint32(data[16:]))
+	sizes := [...]int{
+		count * x.format.Size(), externalCount * x.format.Size(), count * entryRecordSize,
+		commitWords * wordSize, (1<<getFanoutBits(x.count) + 1) * wordSize, count * lookupRowSize,
+	}
+	end := indexHeaderSize
+	for number, section := range x.listSections() {
+		if end += sizes[number]; end <= len(data) {
+			*section = data[end-sizes[number] : end : end]
+		}
+	}
+	if end != len(data) {
+		return nil, fmt.Errorf("pack index has %d bytes, expected %d", len(data), end)
+	}
+	return x, nil
+}
+
+func (x *Index) appendHeader(buffer []byte) []byte {
+	buffer = byteOrder.AppendUint16(append(buffer, indexSignature...), IndexVersion)
+	buffer = byteOrder.AppendUint16(buffer, uint16(x.format))
+	buffer = byteOrder.AppendUint32(buffer, x.count)
+	buffer = byteOrder.AppendUint32(buffer, uint32(len(x.externals)/x.format.Size()))
+	buffer = byteOrder.AppendUint32(buffer, uint32(len(x.commits)/wordSize))
+	return append(byteOrder.AppendUint64(buffer, uint64(x.endOffset)), x.key[:]...)
+}
+
+// Encode returns the input of ParseIndex.
+func (x *Index) Encode() []byte {
+	var header [indexHeaderSize]byte
+	parts := [7][]byte{x.appendHeader(header[:0])}
+	for number, section := range x.listSections() {
+		parts[1+number] = *section
+	}
+	return bytes.Join(parts[:], nil)
+}
+
+// WriteTo writes what Encode returns without holding it in memory.
+func (x *Index) WriteTo(output io.Writer) (int64, error) {
+	parts := []io.Reader{bytes.NewReader(x.appendHeader(nil))}
+	for _, section := range x.listSections() {
+		for chunk := range slices.Chunk(*section, 1<<20) {
+			parts = append(parts, bytes.NewReader(chunk))
+		}
+	}
+	return io.Copy(output, io.MultiReader(parts...))
+}
+
+// Len returns the number of entries.
+func (x *Index) Len() uint32 { return x.count }
+
+// GetKey returns the identity of the index.
+func (x *Index) GetKey() Key { return x.key }
+
+// GetPackSize returns the size of the pack, header and checksum included.
+func (x *Index) GetPackSize() int64 { return x.endOffset + int64(x.format.Size()) }
+
+// IsExternal reports whether link names an object in an older pack.
+func (x *Index) IsExternal(link uint32) bool { return link >= x.count }
+
+// GetID returns the id that a position or an external link names.
+func (x *Index) GetID(link uint32) object.ID { return object.NewID(x.GetHash(link)) }
+
+// GetHash is GetID in binary form. The result aliases the index.
+func (x *Index) GetHash(link uint32) []byte {
+	size, table := x.format.Size(), x.ids
+	if x.IsExternal(link) {
+		link, table = link-x.count, x.externals
+	}
+	return table[int(link)*size:][:size]
+}
+
+// Find returns the position of id.
+func (x *Index) Find(id object.ID) (position uint32, found bool) {
+	return x.FindHash(id[:x.format.Size()])
+}
+
+// FindHash is Find for a binary id.
+func (x *Index) FindHash(hash []byte) (position uint32, found bool) {
+	prefix := binary.BigEndian.Uint32(hash)
+	bucket := x.fanout[prefix>>(32-getFanoutBits(x.count))*wordSize:]
+	low, high := int(byteOrder.Uint32(bucket)), int(byteOrder.Uint32(bucket[wordSize:]))
+	for low < high {
+		middle := (low + high) / 2
+		row := byteOrder.Uint64(x.lookup[middle*lookupRowSize:])
+		order := int(row>>32) - int(prefix)
+		if order == 0 {
+			if order = bytes.Compare(x.GetHash(uint32(row)), hash); order == 0 {
+				return uint32(row), true
+			}
+		}
+		if order < 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return 0, false
+}
+
+// GetSortedPosition returns the position of the id with the given rank in id order.
+func (x *Index) GetSortedPosition(rank uint32) uint32 {
+	return byteOrder.Uint32(x.lookup[int(rank)*lookupRowSize:])
+}
+
+// findOffset returns the position of the entry that starts at offset, which is below
+// that of position limit. It gallops backwards because bases are usually near.
+func (x *Index) findOffset(offset int64, limit uint32) (position uint32, found bool) {
+	low := limit
+	for step := uint32(1); low > 0 && x.GetOffset(low) > offset; step *= 2 {
+		low -= min(step, low)
+	}
+	position = low + uint32(sort.Search(int(limit-low), func(index int) bool {
+		return x.GetOffset(low+uint32(index)) >= offset
+	}))
+	return position, position < limit && x.GetOffset(position) == offset
+}
+
+// The byte offsets of the fields of an entry record. The first six bytes never change
+// after the record is appended, so GetOffset may run during another entry's resolution.
+const (
+	offsetField   = 0  // u40
+	headerField   = 5  // u8: HeaderLength
+	typeField     = 6  // u16: Depth << 4 | delta representation << 2 | Type - 1
+	sizeField     = 8  // u32
+	dataSizeField = 12 // u32
+	baseField     = 16 // u32
+	commitField   = 20 // u32: word offset in the commit section
+)
+
+func (x *Index) getRecord(position uint32) *[entryRecordSize]byte {
+	return (*[entryRecordSize]byte)(x.entries[int(position)*entryRecordSize:])
+}
+
+func encodeEntry(record *[entryRecordSize]byte, entry *Entry) {
+	byteOrder.PutUint64(record[offsetField:], uint64(entry.Offset))
+	record[headerField] = byte(entry.HeaderLength)
+	byteOrder.PutUint32(record[sizeField:], uint32(entry.Size))
+	byteOrder.PutUint32(record[dataSizeField:], uint32(entry.DataSize))
+	encodeResolution(record, entry)
+}
+
+// encodeResolution stores the fields that are unknown until a delta is resolved.
+func encodeResolution(record *[entryRecordSize]byte, entry *Entry) {
+	field := uint16(min(entry.Depth, maxRecordedDepth))<<4 | uint16(entry.Type-1)&3
+	if entry.Kind.IsDelta() {
+		field |= uint16(entry.Kind-OffsetDelta+1) << 2
+	}
+	byteOrder.PutUint16(record[typeField:], field)
+	byteOrder.PutUint32(record[baseField:], entry.Base)
+}
+
+// GetEntry describes the entry at position.
+func (x *Index) GetEntry(position uint32) Entry {
+	record := x.getRecord(position)
+	entry := Entry{
+		Offset:       x.GetOffset(position),
+		HeaderLength: int(record[headerField]),
+		DataSize:     int64(byteOrder.Uint32(record[dataSizeField:])),
+		Type:         x.GetType(position),
+		Size:         int64(byteOrder.Uint32(record[sizeField:])),
+		Base:         byteOrder.Uint32(record[baseField:]),
+		Depth:        int(byteOrder.Uint16(record[typeField:]) >> 4),
+	}
+	entry.Length = x.GetOffset(position+1) - entry.Offset
+	entry.Kind = Kind(entry.Type)
+	if representation := Kind(record[typeField] >> 2 & 3); representation != 0 {
+		entry.Kind = OffsetDelta + representation - 1
+	}
+	return entry
+}
+
+// GetOffset returns the offset of the entry at position. For position Len it returns
+// the offset of the checksum.
+func (x *Index) GetOffset(position uint32) int64 {
+	if position == x.count {
+		return x.endOffset
+	}
+	record := x.getRecord(position)
+	return int64(byteOrder.Uint32(record[offsetField:])) | int64(record[offsetField+4])<<32
+}
+
+// GetType returns the type of the object at position.
+func (x *Index) GetType(position uint32) object.Type {
+	return object.Type(x.getRecord(position)[typeField]&3 + 1)
+}
+
+// Commit is a node of the commit graph.
+type Commit struct {
+	// Tree is a link.
+	Tree uint32
+	// Generation is 1 for a root commit and otherwise 1 + the maximum of the parents'.
+	Generation uint32
+	// Time is the committer time in Unix seconds.
+	Time int64
+
+	parents []byte
+}
+
+// CountParents returns the number of parents.
+func (c Commit) CountParents() int { return len(c.parents) / wordSize }
+
+// GetParent returns the link to the parent with the given index.
+func (c Commit) GetParent(index int) uint32 { return byteOrder.Uint32(c.parents[index*wordSize:]) }
+
+func (x *Index) getCommitRecord(position uint32) []byte {
+	return x.commits[int(byteOrder.Uint32(x.getRecord(position)[commitField:]))*wordSize:]
+}
+
+// GetCommit returns the graph node of the object at position, which must be a commit.
+func (x *Index) GetCommit(position uint32) Commit {
+	record := x.getCommitRecord(position)
+	return Commit{
+		Tree:       byteOrder.Uint32(record),
+		Generation: byteOrder.Uint32(record[4:]),
+		Time:       int64(byteOrder.Uint64(record[8:])),
+		parents:    record[commitRecordSize:][:int(byteOrder.Uint32(record[16:]))*wordSize],
+	}
+}

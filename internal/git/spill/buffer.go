@@ -1,0 +1,209 @@
+package spill
+
+import (
+	"fmt"
+	"math/bits"
+	"os"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Heap blocks are pooled in power-of-two size classes.
+const (
+	minBlockShift = 9
+	maxBlockShift = 23
+	// writeBlockShift is the class of a spilled buffer's write buffer, which is not budgeted.
+	writeBlockShift = 17
+	// maxGrowthBytes is the size at which a buffer of unknown final size spills.
+	maxGrowthBytes = 1 << 20
+	// writebackBytes is the amount that is appended to a file between two writeback starts.
+	writebackBytes = 4 << 20
+)
+
+var blockPools [maxBlockShift + 1]sync.Pool
+
+func getBlock(shift int) *[]byte {
+	if block, ok := blockPools[shift].Get().(*[]byte); ok {
+		return block
+	}
+	return new(make([]byte, 1<<shift))
+}
+
+// Buffer is written sequentially and then accessed as one slice. It is not safe for
+// concurrent use. The first error is kept and returned by Write and Map.
+type Buffer struct {
+	space *Space
+	block *[]byte
+	// data is the used part of block: the content that follows the file's, if any.
+	data        []byte
+	memoryBytes int64
+	file        *os.File
+	fileBytes   int64
+	mapping     []byte
+	err         error
+}
+
+// NewBuffer returns an empty buffer for expectedSize bytes; 0 means an unknown size.
+func (s *Space) NewBuffer(expectedSize int64) *Buffer {
+	b := &Buffer{space: s}
+	if expectedSize > 0 && !b.growInMemory(expectedSize) {
+		b.err = b.moveToFile(expectedSize)
+	}
+	return b
+}
+
+// growInMemory raises the capacity to at least size if the budget allows it.
+func (b *Buffer) growInMemory(size int64) bool {
+	shift := max(bits.Len64(uint64(size-1)), minBlockShift)
+	if shift > maxBlockShift || !reserveBytes(&b.space.memoryBytes, 1<<shift-b.memoryBytes, b.space.MaxMemoryBytes) {
+		return false
+	}
+	b.memoryBytes = 1 << shift
+	block := getBlock(shift)
+	data := append((*block)[:0], b.data...)
+	b.putBlock()
+	b.block, b.data = block, data
+	return true
+}
+
+func (b *Buffer) putBlock() {
+	if b.block != nil {
+		blockPools[bits.TrailingZeros(uint(len(*b.block)))].Put(b.block)
+		b.block, b.data = nil, nil
+	}
+}
+
+func (b *Buffer) releaseMemory() {
+	b.putBlock()
+	b.space.memoryBytes.Add(-b.memoryBytes)
+	b.memoryBytes = 0
+}
+
+// moveToFile spills the content, unless size bytes cannot fit the disk budget.
+func (b *Buffer) moveToFile(size int64) (err error) {
+	if err := b.space.reserveDisk(size); err != nil {
+		return err
+	}
+	b.space.diskBytes.Add(-size)
+	if b.file, err = b.space.createFile(); err != nil {
+		return err
+	}
+	if err := b.flush(); err != nil {
+		return err
+	}
+	b.releaseMemory()
+	b.block = getBlock(writeBlockShift)
+	b.data = (*b.block)[:0]
+	return nil
+}
+
+func (b *Buffer) flush() error {
+	size := int64(len(b.data))
+	if err := b.space.reserveDisk(size); err != nil {
+		return err
+	}
+	b.fileBytes += size
+	_, err := b.file.Write(b.data)
+	b.data = b.data[:0]
+	if b.fileBytes%writebackBytes < size {
+		b.space.limitDirtyPages(b.file)
+	}
+	return err
+}
+
+// Append adds data. It must not be called after Map, which reports any error.
+func (b *Buffer) Append(data []byte) {
+	for b.err == nil {
+		count := min(len(data), cap(b.data)-len(b.data))
+		b.data, data = append(b.data, data[:count]...), data[count:]
+		switch size := int64(len(b.data) + len(data)); {
+		case len(data) == 0:
+			return
+		case b.file != nil:
+			b.err = b.flush()
+		case size > maxGrowthBytes || !b.growInMemory(size):
+			b.err = b.moveToFile(size)
+		}
+	}
+}
+
+// Write is Append as an io.Writer.
+func (b *Buffer) Write(data []byte) (int, error) {
+	if b.Append(data); b.err != nil {
+		return 0, b.err
+	}
+	return len(data), nil
+}
+
+// Len returns the size of the content.
+func (b *Buffer) Len() int64 { return b.fileBytes + int64(len(b.data)) }
+
+// Map ends appending and returns the content, which may be modified until Release.
+func (b *Buffer) Map() ([]byte, error) {
+	if b.err != nil {
+		return nil, b.err
+	}
+	if b.file == nil || b.Len() == 0 {
+		return b.data, nil
+	}
+	if b.mapping == nil {
+		if b.err = b.flush(); b.err == nil {
+			b.mapping, b.err = unix.Mmap(int(b.file.Fd()), 0, int(b.fileBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		}
+		b.putBlock()
+	}
+	return b.mapping, b.err
+}
+
+// Release frees the buffer. It may be called repeatedly and on a nil buffer.
+func (b *Buffer) Release() {
+	if b == nil {
+		return
+	}
+	b.releaseMemory()
+	if b.mapping != nil {
+		_ = unix.Munmap(b.mapping) // Fails only for a slice that Mmap did not return.
+	}
+	if b.file != nil {
+		b.space.closeFile(b.file)
+		b.space.diskBytes.Add(-b.fileBytes)
+	}
+	*b = Buffer{space: b.space, err: os.ErrClosed}
+}
+
+// NewArray returns count zeroed elements for random access and the buffer that holds them.
+func NewArray[T uint8 | uint32 | uint64](space *Space, count int) ([]T, *Buffer, error) {
+	if count == 0 {
+		return nil, nil, nil
+	}
+	size := int64(count) * int64(unsafe.Sizeof(T(0)))
+	b := space.NewBuffer(size)
+	if b.err == nil {
+		b.err = b.fillWithZeros(size)
+	}
+	data, err := b.Map()
+	if err != nil {
+		b.Release()
+		return nil, nil, err
+	}
+	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), count), b, nil
+}
+
+func (b *Buffer) fillWithZeros(size int64) error {
+	if b.file == nil {
+		b.data = b.data[:size]
+		clear(b.data)
+		return nil
+	}
+	if err := b.space.reserveDisk(size); err != nil {
+		return err
+	}
+	b.fileBytes = size
+	// Without allocated blocks, a full disk would raise SIGBUS at a later store.
+	if err := unix.Fallocate(int(b.file.Fd()), 0, 0, size); err != nil {
+		return fmt.Errorf("allocate %d bytes in %s: %w", size, b.file.Name(), err)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+// Package spill provides byte buffers that move from the heap to temporary files when
+// a memory budget is used up.
+//
+// A spilled buffer is read through a shared file mapping, so algorithms work on plain
+// slices of any size while the kernel keeps only their working set in memory.
+package spill
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrExhausted reports that a buffer fits neither the memory nor the disk budget.
+var ErrExhausted = errors.New("temporary space is exhausted")
+
+// Under cgroup v1 the kernel does not throttle a process that dirties pages, and kills
+// it if reclaim finds only dirty ones; it does wait for pages that are under writeback.
+// So a Space whose files exceed maxDirtyBytes starts writeback every writebackInterval.
+const (
+	maxDirtyBytes     = 32 << 20
+	writebackInterval = 200 * time.Millisecond
+)
+
+// Space is the budget of a set of buffers. It is safe for concurrent use and holds no
+// resources once all of its buffers are released.
+type Space struct {
+	// Directory receives the unlinked temporary files. Empty means os.TempDir.
+	Directory string
+	// MaxMemoryBytes and MaxDiskBytes limit the sums of the live buffers' capacities.
+	MaxMemoryBytes int64
+	MaxDiskBytes   int64
+
+	memoryBytes atomic.Int64
+	diskBytes   atomic.Int64
+
+	mutex sync.Mutex
+	files map[*os.File]struct{}
+	// timer is not nil while a call of startWriteback is pending.
+	timer *time.Timer
+}
+
+func reserveBytes(used *atomic.Int64, size, limit int64) bool {
+	if used.Add(size) > limit {
+		used.Add(-size)
+		return false
+	}
+	return true
+}
+
+func (s *Space) reserveDisk(size int64) error {
+	if !reserveBytes(&s.diskBytes, size, s.MaxDiskBytes) {
+		return fmt.Errorf("%w: the limit is %d bytes", ErrExhausted, s.MaxDiskBytes)
+	}
+	return nil
+}
+
+func (s *Space) createFile() (*os.File, error) {
+	file, err := os.CreateTemp(s.Directory, "spill-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.timer == nil {
+		s.files = map[*os.File]struct{}{}
+		s.timer = time.AfterFunc(writebackInterval, s.startWriteback)
+	}
+	s.files[file] = struct{}{}
+	return file, nil
+}
+
+func (s *Space) closeFile(file *os.File) {
+	s.mutex.Lock()
+	delete(s.files, file)
+	s.mutex.Unlock()
+	_ = file.Close() // The content is no longer needed.
+}
+
+func (s *Space) startWriteback() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.files) == 0 {
+		s.timer = nil
+		return
+	}
+	for file := range s.files {
+		s.limitDirtyPages(file)
+	}
+	s.timer.Reset(writebackInterval)
+}
+
+func (s *Space) limitDirtyPages(file *os.File) {
+	if s.diskBytes.Load() > maxDirtyBytes {
+		// A write error resurfaces when the page is next used.
+		_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	}
+}
