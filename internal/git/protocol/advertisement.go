@@ -1,0 +1,107 @@
+package protocol
+
+import (
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/model"
+)
+
+// The names of the smart HTTP services.
+const (
+	UploadPackService  = "git-upload-pack"
+	ReceivePackService = "git-receive-pack"
+)
+
+const (
+	uploadPackCapabilities = "multi_ack_detailed no-done thin-pack side-band-64k ofs-delta shallow " +
+		"deepen-since deepen-not deepen-relative no-progress include-tag filter " +
+		"allow-tip-sha1-in-want allow-reachable-sha1-in-want"
+	receivePackCapabilities = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options"
+)
+
+// advertisementEncoder writes v0 ref lines, the first of which carries the capabilities.
+type advertisementEncoder struct {
+	buffer []byte
+	format object.Format
+	// capabilities is empty once the first line is written.
+	capabilities string
+	headTarget   string
+}
+
+func (e *advertisementEncoder) appendRef(id object.ID, name, suffix string) {
+	buffer, start := pktline.Begin(e.buffer)
+	buffer = append(e.format.AppendHex(buffer, id), ' ')
+	buffer = append(append(buffer, name...), suffix...)
+	if e.capabilities != "" {
+		buffer = append(append(buffer, 0), e.capabilities...)
+		if e.headTarget != "" {
+			buffer = append(append(buffer, " symref=HEAD:"...), e.headTarget...)
+		}
+		buffer = append(append(buffer, " object-format="...), e.format.String()...)
+		e.capabilities = ""
+	}
+	e.buffer = pktline.EndLine(buffer, start)
+}
+
+func (e *advertisementEncoder) finish() []byte {
+	if e.capabilities != "" {
+		e.appendRef(object.ID{}, "capabilities", "^{}")
+	}
+	return pktline.AppendFlush(e.buffer)
+}
+
+func appendServiceHeader(buffer []byte, service string, lineCount int) []byte {
+	const capabilityBytes, typicalLineBytes = 400, 72
+	buffer = slices.Grow(buffer, capabilityBytes+lineCount*typicalLineBytes)
+	return pktline.AppendFlush(pktline.AppendLine(buffer, "# service=", service))
+}
+
+// AppendUploadPackAdvertisement appends the v0 response body of
+// GET info/refs?service=git-upload-pack. defaultBranch is a short name, such as "main".
+func AppendUploadPackAdvertisement(buffer []byte, format object.Format, defaultBranch string, list *model.RefList) []byte {
+	encoder := advertisementEncoder{
+		buffer:       appendServiceHeader(buffer, UploadPackService, len(list.Refs)),
+		format:       format,
+		capabilities: uploadPackCapabilities,
+	}
+	if index, found := SearchRefs(list.Refs, BranchPrefix+defaultBranch); found {
+		encoder.headTarget = list.Refs[index].Name
+		encoder.appendRef(list.Refs[index].ID, "HEAD", "")
+	}
+	for index := range list.Refs {
+		ref := &list.Refs[index]
+		encoder.appendRef(ref.ID, ref.Name, "")
+		if !ref.Peeled.IsZero() {
+			encoder.appendRef(ref.Peeled, ref.Name, "^{}")
+		}
+	}
+	return encoder.finish()
+}
+
+// AppendCapabilitiesV2 appends the v2 response body of GET info/refs?service=git-upload-pack.
+func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
+	buffer = appendServiceHeader(buffer, UploadPackService, 0)
+	for _, line := range [...]string{"version 2", "ls-refs=unborn", "fetch=shallow filter wait-for-done"} {
+		buffer = pktline.AppendLine(buffer, line)
+	}
+	return pktline.AppendFlush(pktline.AppendLine(buffer, "object-format=", format.String()))
+}
+
+// AppendReceivePackAdvertisement appends the response body of
+// GET info/refs?service=git-receive-pack.
+func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList) []byte {
+	encoder := advertisementEncoder{
+		buffer:       appendServiceHeader(buffer, ReceivePackService, len(list.Refs)+len(list.Haves)),
+		format:       format,
+		capabilities: receivePackCapabilities,
+	}
+	for index := range list.Refs {
+		encoder.appendRef(list.Refs[index].ID, list.Refs[index].Name, "")
+	}
+	for _, id := range list.Haves {
+		encoder.appendRef(id, ".have", "")
+	}
+	return encoder.finish()
+}

@@ -1,0 +1,66 @@
+// Package protocol encodes and parses the messages of Git's smart HTTP protocol.
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"gitfleet/internal/model"
+)
+
+// MaxRefNameBytes is the length of the longest accepted ref name.
+const MaxRefNameBytes = 1024
+
+// Prefixes of full ref names.
+const (
+	BranchPrefix = "refs/heads/"
+	TagPrefix    = "refs/tags/"
+)
+
+// ValidateRefName checks that name is a full ref name that a Git client can store.
+func ValidateRefName(name string) error {
+	if violation := findRefNameViolation(name); violation != "" {
+		return fmt.Errorf("ref name %.200q %s", name, violation)
+	}
+	return nil
+}
+
+func findRefNameViolation(name string) string {
+	switch {
+	case len(name) > MaxRefNameBytes:
+		return fmt.Sprintf("is longer than %d bytes", MaxRefNameBytes)
+	case !strings.HasPrefix(name, "refs/") || strings.Count(name, "/") < 2:
+		return "is not refs/ followed by at least two components"
+	case strings.Contains(name, "..") || strings.Contains(name, "@{"):
+		return `contains ".." or "@{"`
+	case strings.HasSuffix(name, "."):
+		return `ends with "."`
+	}
+	for index := range len(name) {
+		if character := name[index]; isForbiddenInRefName(character) {
+			return fmt.Sprintf("contains the character %q", character)
+		}
+	}
+	for component := range strings.SplitSeq(name, "/") {
+		if component == "" || component[0] == '.' || strings.HasSuffix(component, ".lock") {
+			return `has a component that is empty, starts with "." or ends with ".lock"`
+		}
+	}
+	return ""
+}
+
+func isForbiddenInRefName(character byte) bool {
+	switch character {
+	case 0x7f, '~', '^', ':', '?', '*', '[', '\\':
+		return true
+	}
+	return character <= ' '
+}
+
+// SearchRefs returns the index at which name is, or would be inserted, in refs sorted by name.
+func SearchRefs(refs []model.Ref, name string) (index int, found bool) {
+	return slices.BinarySearchFunc(refs, name, func(ref model.Ref, name string) int {
+		return strings.Compare(ref.Name, name)
+	})
+}
