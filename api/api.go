@@ -1,0 +1,74 @@
+// Package api defines the JSON bodies of gitfleet's REST API, version 1.
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+)
+
+// Header names.
+const (
+	IdempotencyKeyHeader = "Idempotency-Key"
+	RequestIDHeader      = "X-Request-Id"
+)
+
+const maxNamePartLength = 100
+
+// NullString is a string that is encoded as JSON null when it is empty.
+type NullString string
+
+// MarshalJSON implements json.Marshaler.
+func (s NullString) MarshalJSON() ([]byte, error) {
+	if s == "" {
+		return []byte("null"), nil
+	}
+	return json.Marshal(string(s))
+}
+
+// ErrorResponse is the body of every REST response with a status of 400 or above.
+type ErrorResponse struct {
+	Error Error `json:"error"`
+}
+
+// Error describes a failed request.
+type Error struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	// Retryable is set if the request was not applied and may succeed when repeated.
+	Retryable bool `json:"retryable"`
+}
+
+const nameRule = "1 to 100 letters, digits, '.', '_' or '-', starting with a letter or digit"
+
+// ValidateNamespace returns an error unless namespace is a valid namespace.
+func ValidateNamespace(namespace string) error {
+	if !isNamePart(namespace) {
+		return fmt.Errorf("namespace %.120q is invalid: expected %s", namespace, nameRule)
+	}
+	return nil
+}
+
+// ValidateName returns an error unless name is a valid "namespace/name". The suffix ".git"
+// is reserved because it is optional in URLs.
+func ValidateName(name string) error {
+	namespace, base, _ := strings.Cut(name, "/")
+	if !isNamePart(namespace) || !isNamePart(base) {
+		return fmt.Errorf("repository name %.220q is invalid: expected namespace/name, each part %s", name, nameRule)
+	}
+	if strings.HasSuffix(base, ".git") {
+		return fmt.Errorf("repository name %q is invalid: the suffix .git belongs to the URL, not to the name", name)
+	}
+	return nil
+}
+
+func isNamePart(part string) bool {
+	for i := range len(part) {
+		c := part[i]
+		isAlphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		if !isAlphanumeric && (i == 0 || c != '.' && c != '_' && c != '-') {
+			return false
+		}
+	}
+	return part != "" && len(part) <= maxNamePartLength
+}

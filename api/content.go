@@ -1,0 +1,100 @@
+package api
+
+import "time"
+
+// Ref is a named object id. Peeled is the target of an annotated tag.
+type Ref struct {
+	Name   string `json:"name"`
+	ID     string `json:"id"`
+	Peeled string `json:"peeled,omitempty"`
+}
+
+// RefList is one page of refs in byte order.
+type RefList struct {
+	Refs       []Ref      `json:"refs"`
+	NextCursor NullString `json:"next_cursor"`
+	// EventCursor is the position in the ref feed at which this page was read.
+	EventCursor string `json:"event_cursor"`
+}
+
+// Signature is the author or committer of a commit.
+type Signature struct {
+	Name  string    `json:"name"`
+	Email string    `json:"email"`
+	Time  time.Time `json:"time,omitzero"`
+}
+
+// Commit is a parsed commit.
+type Commit struct {
+	ID        string    `json:"id"`
+	Tree      string    `json:"tree"`
+	Parents   []string  `json:"parents"`
+	Author    Signature `json:"author"`
+	Committer Signature `json:"committer"`
+	Message   string    `json:"message"`
+}
+
+// CommitList is one page of a commit log.
+type CommitList struct {
+	Commits    []Commit   `json:"commits"`
+	NextCursor NullString `json:"next_cursor"`
+}
+
+// TreeEntry is an entry of a directory. Type is "blob", "tree" or "commit" (a submodule).
+type TreeEntry struct {
+	Name string `json:"name"`
+	Type string `json:"type"`
+	Mode string `json:"mode"`
+	ID   string `json:"id"`
+	// Size is set for blobs.
+	Size *int64 `json:"size,omitempty"`
+}
+
+// Tree is one page of a directory in Git's order.
+type Tree struct {
+	ID         string      `json:"id"`
+	Entries    []TreeEntry `json:"entries"`
+	NextCursor NullString  `json:"next_cursor"`
+}
+
+// ChangedFile is a file that differs between two commits. Status is "added", "modified" or "deleted".
+type ChangedFile struct {
+	Path    string `json:"path"`
+	Status  string `json:"status"`
+	OldMode string `json:"old_mode,omitempty"`
+	OldID   string `json:"old_id,omitempty"`
+	NewMode string `json:"new_mode,omitempty"`
+	NewID   string `json:"new_id,omitempty"`
+}
+
+// Comparison is one page of the files that differ between the commits Base and Head, in path order.
+type Comparison struct {
+	Base       string        `json:"base"`
+	Head       string        `json:"head"`
+	Files      []ChangedFile `json:"files"`
+	NextCursor NullString    `json:"next_cursor"`
+}
+
+// FileChange writes or deletes one file. Exactly one of Content, ContentBase64 and Delete is set.
+type FileChange struct {
+	Path          string  `json:"path"`
+	Content       *string `json:"content,omitempty"`
+	ContentBase64 []byte  `json:"content_base64,omitzero"`
+	Delete        bool    `json:"delete,omitempty"`
+	// Mode is "100644", "100755" or "120000". By default an executable file stays executable.
+	Mode string `json:"mode,omitempty"`
+}
+
+// CommitRequest creates a commit and moves Branch to it if Branch is at ExpectedParent.
+type CommitRequest struct {
+	// Branch defaults to the repository's default branch.
+	Branch string `json:"branch,omitempty"`
+	// ExpectedParent is a full commit id. If it is empty, the commit has no parent and
+	// Branch must not exist.
+	ExpectedParent string `json:"expected_parent,omitempty"`
+	// CreateBranch starts Branch, which must not exist, from ExpectedParent.
+	CreateBranch bool         `json:"create_branch,omitempty"`
+	Message      string       `json:"message"`
+	Author       Signature    `json:"author"`
+	Changes      []FileChange `json:"changes"`
+}

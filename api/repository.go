@@ -1,0 +1,76 @@
+package api
+
+import "time"
+
+// Repository describes a repository.
+type Repository struct {
+	ID            string `json:"id"`
+	Name          string `json:"name"`
+	DefaultBranch string `json:"default_branch"`
+	// Parent and ParentID identify the source of a fork, also after the source was deleted.
+	Parent   NullString `json:"parent"`
+	ParentID NullString `json:"parent_id"`
+	// Remote is the Git URL, without credentials.
+	Remote        string     `json:"remote"`
+	CreatedAt     time.Time  `json:"created_at"`
+	ExpiresAt     *time.Time `json:"expires_at"`
+	LastPushAt    *time.Time `json:"last_push_at"`
+	ObjectFormat  string     `json:"object_format"`
+	ReadOnly      bool       `json:"read_only"`
+	DenyForcePush bool       `json:"deny_force_push"`
+	// SizeBytes is the size of one copy of the repository's own packs. InheritedBytes is the
+	// size of the packs that it shares with its ancestors.
+	SizeBytes      int64 `json:"size_bytes"`
+	InheritedBytes int64 `json:"inherited_bytes"`
+	// Token is a write token for this repository. Only create and fork return it.
+	Token          string     `json:"token,omitempty"`
+	TokenExpiresAt *time.Time `json:"token_expires_at,omitempty"`
+}
+
+// RepositoryList is one page of repositories in name order.
+type RepositoryList struct {
+	Repos      []Repository `json:"repos"`
+	NextCursor NullString   `json:"next_cursor"`
+}
+
+// CreateRequest creates an empty repository.
+type CreateRequest struct {
+	Name          string `json:"name"`
+	DefaultBranch string `json:"default_branch,omitempty"`
+	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`
+	ObjectFormat  string `json:"object_format,omitempty"`
+	DenyForcePush bool   `json:"deny_force_push,omitempty"`
+}
+
+// ForkRequest creates a fork. With Ref or Commit, the fork has one ref and only the
+// objects that are reachable from it.
+type ForkRequest struct {
+	Name          string `json:"name"`
+	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`
+	Ref           string `json:"ref,omitempty"`
+	Commit        string `json:"commit,omitempty"`
+	ReadOnly      bool   `json:"read_only,omitempty"`
+	DenyForcePush bool   `json:"deny_force_push,omitempty"`
+}
+
+// UpdateRequest changes the settings that are not nil.
+type UpdateRequest struct {
+	// TTLSeconds counts from now; 0 removes the expiry.
+	TTLSeconds    *int64  `json:"ttl_seconds,omitempty"`
+	DefaultBranch *string `json:"default_branch,omitempty"`
+	ReadOnly      *bool   `json:"read_only,omitempty"`
+	DenyForcePush *bool   `json:"deny_force_push,omitempty"`
+}
+
+// Placement names the nodes that store a repository.
+type Placement struct {
+	Owner    string   `json:"owner"`
+	Replicas []string `json:"replicas"`
+}
+
+// NamespaceDeletion is the result of one bulk delete request.
+type NamespaceDeletion struct {
+	DeletedCount int `json:"deleted_count"`
+	// HasMore is set if the request must be repeated to delete the remaining repositories.
+	HasMore bool `json:"has_more"`
+}

@@ -1,0 +1,179 @@
+// Package admission bounds the concurrency and the buffered bytes of a gateway.
+//
+// Work is divided into classes with separate slots, so that bulk transfers cannot starve
+// small operations. A request is admitted before it reaches the backend, so a refusal
+// always means that nothing was applied.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"gitfleet/internal/status"
+)
+
+var (
+	runningGauges = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "gitfleet_admission_running", Help: "Requests that hold an admission slot.",
+	}, []string{"class"})
+	queuedGauges = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "gitfleet_admission_queued", Help: "Requests that wait for an admission slot.",
+	}, []string{"class"})
+	refusalCounters = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "gitfleet_admission_refusals_total", Help: "Requests refused by admission control.",
+	}, []string{"class"})
+)
+
+// Limits configures a Class.
+type Limits struct {
+	// Slots bounds the running requests, and SlotsPerKey those of one repository.
+	Slots, SlotsPerKey int
+	// QueueLength bounds the waiting requests. One repository may fill half of the queue.
+	QueueLength  int
+	QueueTimeout time.Duration
+}
+
+// Class is a semaphore that serves waiting keys in round-robin order.
+type Class struct {
+	limits       Limits
+	refusal      error
+	runningGauge prometheus.Gauge
+	queuedGauge  prometheus.Gauge
+	refusals     prometheus.Counter
+	// queuedCount is written under mutex.
+	queuedCount atomic.Int64
+
+	mutex        sync.Mutex
+	runningCount int
+	runningByKey map[string]int
+	queues       map[string]*keyQueue
+	// rotation contains every value of queues, next to be served first.
+	rotation list.List
+}
+
+// keyQueue holds the waiters of one key, oldest first. Each is a channel that is closed on admission.
+type keyQueue struct {
+	key     string
+	waiters list.List
+	element *list.Element
+}
+
+// NewClass returns a class whose name appears in metrics and refusals.
+func NewClass(name string, limits Limits) *Class {
+	return &Class{
+		limits:       limits,
+		refusal:      status.Errorf(status.Overloaded, "this node is at its limit of %s requests; nothing was applied, retry the command", name),
+		runningGauge: runningGauges.WithLabelValues(name),
+		queuedGauge:  queuedGauges.WithLabelValues(name),
+		refusals:     refusalCounters.WithLabelValues(name),
+		runningByKey: map[string]int{},
+		queues:       map[string]*keyQueue{},
+	}
+}
+
+// Acquire takes a slot for key or fails with status.Overloaded. The caller passes the same key to Release.
+func (c *Class) Acquire(ctx context.Context, key string) error {
+	c.mutex.Lock()
+	// Release hands a free slot to any waiter that can use it, so this overtakes none.
+	if c.runningCount < c.limits.Slots && c.runningByKey[key] < c.limits.SlotsPerKey {
+		c.addRunning(key, 1)
+		c.mutex.Unlock()
+		return nil
+	}
+	queue := c.queues[key]
+	if c.isQueueFull() || queue != nil && 2*queue.waiters.Len() >= c.limits.QueueLength {
+		c.mutex.Unlock()
+		return c.refuseRequest()
+	}
+	if queue == nil {
+		queue = &keyQueue{key: key}
+		queue.element = c.rotation.PushBack(queue)
+		c.queues[key] = queue
+	}
+	admitted := make(chan struct{})
+	waiter := queue.waiters.PushBack(admitted)
+	c.queuedGauge.Set(float64(c.queuedCount.Add(1)))
+	c.mutex.Unlock()
+
+	select {
+	case <-admitted:
+		return nil
+	case <-time.After(c.limits.QueueTimeout):
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	select {
+	case <-admitted:
+		return nil
+	default:
+		c.removeWaiter(queue, waiter)
+		return c.refuseRequest()
+	}
+}
+
+// Release returns a slot of key.
+func (c *Class) Release(key string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addRunning(key, -1)
+	// At most Slots/SlotsPerKey queues are skipped.
+	for element := c.rotation.Front(); element != nil; element = element.Next() {
+		if queue := element.Value.(*keyQueue); c.runningByKey[queue.key] < c.limits.SlotsPerKey {
+			c.rotation.MoveToBack(element)
+			c.addRunning(queue.key, 1)
+			close(c.removeWaiter(queue, queue.waiters.Front()))
+			return
+		}
+	}
+}
+
+// CheckQueue fails with status.Overloaded if the queue is full. It takes no lock.
+func (c *Class) CheckQueue() error {
+	if c.isQueueFull() {
+		return c.refuseRequest()
+	}
+	return nil
+}
+
+// CheckBacklog fails with status.Overloaded if more requests wait than one repository
+// can cause. It takes no lock.
+func (c *Class) CheckBacklog() error {
+	if 2*c.queuedCount.Load() > int64(c.limits.QueueLength) {
+		return c.refuseRequest()
+	}
+	return nil
+}
+
+func (c *Class) isQueueFull() bool { return c.queuedCount.Load() >= int64(c.limits.QueueLength) }
+
+func (c *Class) refuseRequest() error {
+	c.refusals.Inc()
+	return c.refusal
+}
+
+func (c *Class) addRunning(key string, delta int) {
+	c.runningCount += delta
+	c.runningGauge.Set(float64(c.runningCount))
+	if count := c.runningByKey[key] + delta; count > 0 {
+		c.runningByKey[key] = count
+	} else {
+		delete(c.runningByKey, key)
+	}
+}
+
+func (c *Class) removeWaiter(queue *keyQueue, waiter *list.Element) chan struct{} {
+	admitted := queue.waiters.Remove(waiter).(chan struct{})
+	c.queuedGauge.Set(float64(c.queuedCount.Add(-1)))
+	if queue.waiters.Len() == 0 {
+		c.rotation.Remove(queue.element)
+		delete(c.queues, queue.key)
+	}
+	return admitted
+}

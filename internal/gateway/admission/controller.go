@@ -1,0 +1,134 @@
+package admission
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"gitfleet/internal/status"
+)
+
+const (
+	// unreservedBytes is the size up to which the slot count alone bounds a request's buffer.
+	unreservedBytes = 16 << 10
+	// smallBufferBytes separates the two byte budgets, so that a multi-megabyte reservation
+	// that waits never delays a small push.
+	smallBufferBytes   = 512 << 10
+	smallBudgetBytes   = 64 << 20
+	largeBudgetBytes   = 128 << 20
+	reservationTimeout = 10 * time.Second
+)
+
+// Controller holds the classes and the byte budgets of one gateway.
+type Controller struct {
+	// Initial admits the first request of an operation: an advertisement or a REST call.
+	Initial *Class
+	// Continuation admits the POSTs of Git operations that have started. Its long queue
+	// timeout lets them finish, and its backlog stops new operations.
+	Continuation *Class
+	// Upload admits packs that are spooled to disk.
+	Upload *Class
+	// Download admits large responses.
+	Download *Class
+	// Content admits REST calls that read or write Git objects.
+	Content *Class
+	// Feed admits ref feeds, which stay open.
+	Feed *Class
+
+	smallBudget, largeBudget *semaphore.Weighted
+}
+
+// NewController returns a controller sized for the cores of this process.
+func NewController() *Controller {
+	// Requests for a failed owner hold their slots until its shards have elected a leader.
+	// The slots cover that backlog, so other repositories do not queue behind it.
+	slots := min(1024*runtime.GOMAXPROCS(0), 4096)
+	return &Controller{
+		Initial:      NewClass("initial", Limits{Slots: slots, SlotsPerKey: 256, QueueLength: slots, QueueTimeout: time.Second}),
+		Continuation: NewClass("continuation", Limits{Slots: slots / 4, SlotsPerKey: slots / 16, QueueLength: slots, QueueTimeout: 30 * time.Second}),
+		Upload:       NewClass("upload", Limits{Slots: 64, SlotsPerKey: 32, QueueLength: 128, QueueTimeout: 30 * time.Second}),
+		Download:     NewClass("download", Limits{Slots: 256, SlotsPerKey: 128, QueueLength: 2048, QueueTimeout: 30 * time.Second}),
+		Content:      NewClass("content", Limits{Slots: 128, SlotsPerKey: 32, QueueLength: 1024, QueueTimeout: 10 * time.Second}),
+		Feed:         NewClass("feed", Limits{Slots: 4096, SlotsPerKey: 1024}),
+		smallBudget:  semaphore.NewWeighted(smallBudgetBytes),
+		largeBudget:  semaphore.NewWeighted(largeBudgetBytes),
+	}
+}
+
+// CheckCapacity fails with status.Overloaded if a new operation should not start. It is cheap
+// enough to run before authentication, which saves a refused Git client its second request.
+func (c *Controller) CheckCapacity() error {
+	if err := c.Initial.CheckQueue(); err != nil {
+		return err
+	}
+	return c.Continuation.CheckBacklog()
+}
+
+// Ticket is what one request holds: a slot of at most one class, and reserved bytes.
+// It is used by one goroutine.
+type Ticket struct {
+	controller    *Controller
+	key           string
+	class         *Class
+	reservedBytes int64
+}
+
+// NewTicket returns an empty ticket for the repository or namespace key. The caller releases it.
+func (c *Controller) NewTicket(key string) Ticket { return Ticket{controller: c, key: key} }
+
+// Enter gives up the current slot, if any, and takes one of class.
+func (t *Ticket) Enter(ctx context.Context, class *Class) error {
+	t.releaseSlot()
+	if err := class.Acquire(ctx, t.key); err != nil {
+		return err
+	}
+	t.class = class
+	return nil
+}
+
+// Reserve raises the ticket's reservation to size bytes or fails with status.Overloaded.
+func (t *Ticket) Reserve(ctx context.Context, size int64) error {
+	if size <= max(unreservedBytes, t.reservedBytes) {
+		return nil
+	}
+	if budget := t.controller.selectBudget(size); !budget.TryAcquire(size) {
+		ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+		defer cancel()
+		if budget.Acquire(ctx, size) != nil {
+			refusalCounters.WithLabelValues("bytes").Inc()
+			return status.Errorf(status.Overloaded, "this node has no buffer for a request of %d bytes; nothing was applied, retry the command", size)
+		}
+	}
+	t.releaseBytes()
+	t.reservedBytes = size
+	return nil
+}
+
+// Release returns the slot and the reserved bytes.
+func (t *Ticket) Release() {
+	t.releaseSlot()
+	t.releaseBytes()
+}
+
+func (t *Ticket) releaseSlot() {
+	if t.class != nil {
+		t.class.Release(t.key)
+		t.class = nil
+	}
+}
+
+func (t *Ticket) releaseBytes() {
+	if t.reservedBytes > 0 {
+		t.controller.selectBudget(t.reservedBytes).Release(t.reservedBytes)
+		t.reservedBytes = 0
+	}
+}
+
+func (c *Controller) selectBudget(size int64) *semaphore.Weighted {
+	if size <= smallBufferBytes {
+		return c.smallBudget
+	}
+	return c.largeBudget
+}
