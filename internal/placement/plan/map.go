@@ -1,0 +1,216 @@
+// Package plan holds the placement map and the pure functions that decide how it changes
+// (NewMap, PlanMoves) and how a Raft group follows it (FindNextStep). It does no I/O, reads
+// no clock and is deterministic, so the simulation runs the same code as a node.
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:replace model.NodeID with:uint64
+//msgp:replace model.ShardID with:uint32
+
+// ReplicationFactor is the number of voters of a shard in a cluster of that size or more.
+const ReplicationFactor = 3
+
+// Identity is what a node process reports about itself.
+type Identity struct {
+	Name    string `msg:"n"`
+	Zone    string `msg:"z"`
+	Address string `msg:"a"`
+	URL     string `msg:"u"`
+	// StartedAt, in Unix nanoseconds, distinguishes the processes that have used Name.
+	StartedAt int64 `msg:"s"`
+}
+
+// Liveness is the placement leader's decision on whether a node is running.
+type Liveness uint8
+
+// A node is Down during the grace period and Dead after it.
+const (
+	Live Liveness = iota
+	Down
+	Dead
+)
+
+// Node is a member of the cluster. A removed node stays in the map as a tombstone.
+type Node struct {
+	ID       model.NodeID `msg:"i"`
+	Identity `msg:"y"`
+	Liveness Liveness `msg:"l,omitempty"`
+	Draining bool     `msg:"d,omitempty"`
+	Removed  bool     `msg:"r,omitempty"`
+	// Version is the map version that last changed this record.
+	Version uint64 `msg:"v"`
+}
+
+// NewNode returns the record of a live node.
+func NewNode(identity Identity) Node {
+	return Node{ID: model.NewNodeID(identity.Name), Identity: identity}
+}
+
+// IsEvacuating reports whether the node's replicas must move to other nodes.
+func (n *Node) IsEvacuating() bool { return n.Liveness == Dead || n.Draining || n.Removed }
+
+// IsEligible reports whether the node may receive replicas.
+func (n *Node) IsEligible() bool { return n.Liveness == Live && !n.IsEvacuating() }
+
+// Shard is the intended membership of one Raft group.
+type Shard struct {
+	ID model.ShardID `msg:"i"`
+	// Replicas lists the target voters, preferred leader first.
+	Replicas []model.NodeID `msg:"r"`
+	// Joining (a subset of Replicas) and Leaving (disjoint from it) describe a running move.
+	// They are cleared when the group's leader reports that its voters equal Replicas.
+	Joining []model.NodeID `msg:"j,omitempty"`
+	Leaving []model.NodeID `msg:"l,omitempty"`
+	// Version is the map version that last changed this record.
+	Version uint64 `msg:"v"`
+}
+
+// IsMoving reports whether a replica is being added or removed.
+func (s *Shard) IsMoving() bool { return len(s.Joining)+len(s.Leaving) > 0 }
+
+// HasHolder reports whether node holds or is receiving a replica.
+func (s *Shard) HasHolder(node model.NodeID) bool {
+	return slices.Contains(s.Replicas, node) || slices.Contains(s.Leaving, node)
+}
+
+// ListHolders returns the nodes that hold a replica, followed by those receiving one.
+// The caller must not modify the result.
+func (s *Shard) ListHolders() []model.NodeID {
+	if !s.IsMoving() {
+		return s.Replicas
+	}
+	return slices.Concat(subtractNodes(s.Replicas, s.Joining...), s.Leaving, s.Joining)
+}
+
+// CompleteMove returns the record that ends the running move.
+func (s *Shard) CompleteMove() Shard { return Shard{ID: s.ID, Replicas: s.Replicas} }
+
+// Map is one immutable version of the placement. The zero Map precedes initialization.
+type Map struct {
+	ClusterID string `msg:"c"`
+	Version   uint64 `msg:"v"`
+	// Nodes is in ascending order of ID.
+	Nodes []Node `msg:"n"`
+	// Shards is indexed by shard id and includes the system shard.
+	Shards []Shard `msg:"s"`
+}
+
+// Update holds the records that changed after BaseVersion, up to Version.
+type Update struct {
+	ClusterID   string  `msg:"c"`
+	BaseVersion uint64  `msg:"b"`
+	Version     uint64  `msg:"v"`
+	Nodes       []Node  `msg:"n"`
+	Shards      []Shard `msg:"s"`
+}
+
+// GetNode returns the record of id, or nil. The caller must not modify it.
+func (m *Map) GetNode(id model.NodeID) *Node {
+	if index, found := findNode(m.Nodes, id); found {
+		return &m.Nodes[index]
+	}
+	return nil
+}
+
+// CountReplicas returns the number of replicas that each node holds or is receiving.
+func (m *Map) CountReplicas() map[model.NodeID]int {
+	counts := make(map[model.NodeID]int, len(m.Nodes))
+	for i := range m.Shards {
+		for _, node := range m.Shards[i].ListHolders() {
+			counts[node]++
+		}
+	}
+	return counts
+}
+
+// NewUpdate returns the update that stores nodes and shards as the next version of m.
+func (m *Map) NewUpdate(nodes []Node, shards []Shard) *Update {
+	return m.newUpdateTo(m.Version+1, nodes, shards)
+}
+
+// NewEpoch returns an update that rewrites every record at a version above any that a lost
+// suffix of the system shard's log can have produced, so that it replaces every cached map.
+func (m *Map) NewEpoch() *Update { return m.newUpdateTo(m.Version+1<<32, m.Nodes, m.Shards) }
+
+func (m *Map) newUpdateTo(version uint64, nodes []Node, shards []Shard) *Update {
+	update := &Update{
+		ClusterID: m.ClusterID, BaseVersion: m.Version, Version: version,
+		Nodes: slices.Clone(nodes), Shards: slices.Clone(shards),
+	}
+	for i := range update.Nodes {
+		update.Nodes[i].Version = version
+	}
+	for i := range update.Shards {
+		update.Shards[i].Version = version
+	}
+	return update
+}
+
+// GetChanges returns the update that brings the map at baseVersion up to m, or nil if m is
+// not newer. Records carry their own versions, so no history is kept.
+func (m *Map) GetChanges(baseVersion uint64) *Update {
+	if m.Version <= baseVersion {
+		return nil
+	}
+	update := &Update{ClusterID: m.ClusterID, BaseVersion: baseVersion, Version: m.Version}
+	for i := range m.Nodes {
+		if m.Nodes[i].Version > baseVersion {
+			update.Nodes = append(update.Nodes, m.Nodes[i])
+		}
+	}
+	for i := range m.Shards {
+		if m.Shards[i].Version > baseVersion {
+			update.Shards = append(update.Shards, m.Shards[i])
+		}
+	}
+	return update
+}
+
+// Apply returns the map after update. It returns m itself unless update belongs to the same
+// cluster and update.BaseVersion <= m.Version < update.Version.
+func (m *Map) Apply(update *Update) *Map {
+	if m.Version < update.BaseVersion || m.Version >= update.Version ||
+		m.Version > 0 && m.ClusterID != update.ClusterID {
+		return m
+	}
+	next := &Map{
+		ClusterID: update.ClusterID, Version: update.Version,
+		Nodes: slices.Clone(m.Nodes), Shards: m.Shards,
+	}
+	for _, node := range update.Nodes {
+		if index, found := findNode(next.Nodes, node.ID); found {
+			next.Nodes[index] = node
+		} else {
+			next.Nodes = slices.Insert(next.Nodes, index, node)
+		}
+	}
+	if len(update.Shards) > 0 {
+		// Only the first update, which lists every shard, changes the length.
+		next.Shards = make([]Shard, max(len(m.Shards), len(update.Shards)))
+		copy(next.Shards, m.Shards)
+		for _, shard := range update.Shards {
+			next.Shards[shard.ID] = shard
+		}
+	}
+	return next
+}
+
+func findNode(nodes []Node, id model.NodeID) (index int, found bool) {
+	return slices.BinarySearchFunc(nodes, id, func(node Node, id model.NodeID) int {
+		return cmp.Compare(node.ID, id)
+	})
+}
+
+// subtractNodes returns a copy of nodes without the excluded ones.
+func subtractNodes(nodes []model.NodeID, excluded ...model.NodeID) []model.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node model.NodeID) bool {
+		return slices.Contains(excluded, node)
+	})
+}

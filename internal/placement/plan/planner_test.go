@@ -1,0 +1,144 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/model"
+)
+
+const testMaxMoves = 8
+
+func createNodes(firstIndex, count, zoneCount int) []Node {
+	var nodes []Node
+	for index := firstIndex; index < firstIndex+count; index++ {
+		identity := Identity{Name: fmt.Sprintf("n%d", index)}
+		if zoneCount > 0 {
+			identity.Zone = fmt.Sprintf("z%d", index%zoneCount)
+		}
+		nodes = append(nodes, NewNode(identity))
+	}
+	return nodes
+}
+
+func updateNodes(m *Map, nodes ...Node) *Map { return m.Apply(m.NewUpdate(nodes, nil)) }
+
+func completeMoves(m *Map) *Map {
+	var completed []Shard
+	for _, shard := range m.Shards {
+		if shard.IsMoving() {
+			completed = append(completed, shard.CompleteMove())
+		}
+	}
+	return m.Apply(m.NewUpdate(nil, completed))
+}
+
+// runPlanner plans and completes moves until none remains, and checks the move limit.
+func runPlanner(t require.TestingT, m *Map) (balanced *Map, moveCount int) {
+	for range 1000 {
+		m = completeMoves(m)
+		changed := PlanMoves(m, testMaxMoves)
+		if len(changed) == 0 {
+			return m, moveCount
+		}
+		movesByNode := map[model.NodeID]int{}
+		for _, shard := range changed {
+			moveCount += len(shard.Joining)
+			live := slices.DeleteFunc(slices.Clone(shard.ListHolders()), func(id model.NodeID) bool {
+				return m.GetNode(id).Liveness != Live
+			})
+			if shard.IsMoving() && len(live)-len(shard.Joining) >= 2 {
+				for _, node := range live {
+					movesByNode[node]++
+					require.LessOrEqual(t, movesByNode[node], testMaxMoves)
+				}
+			}
+		}
+		m = m.Apply(m.NewUpdate(nil, changed))
+	}
+	require.Fail(t, "the planner did not converge in 1000 rounds")
+	return nil, 0
+}
+
+type summary struct {
+	replicaCounts, leaderCounts, peerCounts []int
+	zoneConflictCount                       int
+}
+
+func summarizeMap(m *Map) summary {
+	var s summary
+	l := newLayout(m.Nodes, len(m.Shards))
+	for _, shard := range m.Shards {
+		replicas := l.getMembers(shard.Replicas)
+		l.setReplicas(shard.ID, replicas)
+		for _, replica := range replicas {
+			s.zoneConflictCount += replica.countZoneConflicts(replicas, replica)
+		}
+	}
+	for _, member := range l.members {
+		if member.IsEligible() {
+			s.replicaCounts = append(s.replicaCounts, member.replicaCount)
+			s.leaderCounts = append(s.leaderCounts, member.leaderCount)
+			s.peerCounts = append(s.peerCounts, member.peerCount)
+		}
+	}
+	return s
+}
+
+func (s summary) String() string {
+	return fmt.Sprintf("replicas %d..%d, leaders %d..%d, peers %d..%d, zone conflicts %d",
+		slices.Min(s.replicaCounts), slices.Max(s.replicaCounts), slices.Min(s.leaderCounts),
+		slices.Max(s.leaderCounts), slices.Min(s.peerCounts), slices.Max(s.peerCounts), s.zoneConflictCount)
+}
+
+func TestPlanMoves_RandomMembershipChangesConverge(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zoneCount := rapid.IntRange(0, 4).Draw(t, "zoneCount")
+		nodes := createNodes(0, rapid.IntRange(1, 12).Draw(t, "nodeCount"), zoneCount)
+		m := NewMap("test", nodes, rapid.IntRange(1, 100).Draw(t, "shardCount"))
+		cached := m
+		for range rapid.IntRange(1, 20).Draw(t, "eventCount") {
+			node := rapid.SampledFrom(m.Nodes).Draw(t, "node")
+			switch rapid.IntRange(0, 3).Draw(t, "event") {
+			case 0:
+				node = createNodes(len(m.Nodes), 1, zoneCount)[0]
+			case 1:
+				node.Liveness = rapid.SampledFrom([]Liveness{Live, Down, Dead}).Draw(t, "liveness")
+			case 2:
+				node.Draining = true
+			case 3:
+				m = completeMoves(m)
+			}
+			previous := updateNodes(m, node)
+			changed := PlanMoves(previous, testMaxMoves)
+			require.Equal(t, changed, PlanMoves(previous, testMaxMoves), "planning is deterministic")
+			for _, shard := range changed {
+				holders := shard.ListHolders()
+				require.Subset(t, holders, previous.Shards[shard.ID].ListHolders())
+				require.Len(t, slices.Compact(slices.Sorted(slices.Values(holders))), len(holders))
+			}
+			m = previous.Apply(previous.NewUpdate(nil, changed))
+		}
+		for _, node := range m.Nodes {
+			if node.Liveness == Down {
+				node.Liveness = Live
+				m = updateNodes(m, node)
+			}
+		}
+		m, _ = runPlanner(t, updateNodes(m, createNodes(len(m.Nodes), 3, zoneCount)...))
+		for _, shard := range m.Shards {
+			require.Len(t, shard.Replicas, ReplicationFactor)
+			for _, node := range shard.Replicas {
+				require.True(t, m.GetNode(node).IsEligible())
+			}
+		}
+		if zoneCount >= ReplicationFactor {
+			require.Zero(t, summarizeMap(m).zoneConflictCount)
+		}
+		require.Equal(t, m, cached.Apply(m.GetChanges(cached.Version)))
+	})
+}
