@@ -1,0 +1,21 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	writtenBatches  = newCounter("written_batches_total", "Batches of frames written to peers and workers.")
+	writtenBytes    = newCounter("written_bytes_total", "Bytes of frames written to peers and workers.")
+	droppedMessages = newCounter("dropped_messages_total", "One-way messages refused by a closed or full connection.")
+	silentPeers     = newCounter("silent_peers_total", "Connections closed because the peer did not answer pings.")
+	failedDials     = newCounter("failed_dials_total", "Failed attempts to connect to a peer.")
+	openConnections = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_transport_connections", Help: "Open frame connections to other nodes.",
+	})
+)
+
+func newCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "gitfleet_transport_" + name, Help: help})
+}

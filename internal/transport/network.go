@@ -1,0 +1,244 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+const (
+	connectTimeout    = 1500 * time.Millisecond
+	keepAliveInterval = 30 * time.Second
+	// retransmitTimeout closes a frame connection whose bytes stay unacknowledged.
+	// Otherwise TCP's exponential backoff would delay messages long after a partition ends.
+	retransmitTimeout   = 3 * time.Second
+	acceptRetryInterval = 50 * time.Millisecond
+	maxHandshakes       = 1024
+)
+
+// Config configures a Network.
+type Config struct {
+	Self model.NodeID
+	// Secret is the cluster secret, from which the certificate authority is derived.
+	Secret        []byte
+	ListenAddress string
+	// Resolve returns a node's current address. It is called for every dial.
+	Resolve func(model.NodeID) (address string, ok bool)
+}
+
+// Network connects a node to the others through one port with mutual TLS.
+type Network struct {
+	config    Config
+	tlsConfig *tls.Config
+	listener  net.Listener
+	mux       *Mux
+	executor  executor
+	streams   *streamService
+	onMessage atomic.Pointer[func(model.NodeID, []byte)]
+	// peers maps a model.NodeID, or the address of a seed, to its *peer.
+	peers       sync.Map
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	mutex sync.Mutex
+	conns map[*Conn]struct{} // nil after Close
+}
+
+// NewNetwork binds config.ListenAddress. Connections are accepted after Serve.
+func NewNetwork(config Config) (*Network, error) {
+	if config.Self == 0 || len(config.Secret) == 0 {
+		return nil, status.Errorf(status.Invalid, "network requires a node id and a secret: Self is %d, Secret has %d bytes",
+			config.Self, len(config.Secret))
+	}
+	tlsConfig, err := newTLSConfig(config.Secret, config.Self)
+	if err != nil {
+		return nil, err
+	}
+	listenConfig := net.ListenConfig{KeepAlive: keepAliveInterval}
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("bind peer address: %w", err)
+	}
+	n := &Network{config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), conns: map[*Conn]struct{}{}}
+	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
+	n.streams = newStreamService(n)
+	return n, nil
+}
+
+// Self returns this node's id.
+func (n *Network) Self() model.NodeID { return n.config.Self }
+
+// Mux returns the methods that this node serves to its peers and to itself.
+func (n *Network) Mux() *Mux { return n.mux }
+
+// Address returns the bound listen address.
+func (n *Network) Address() string { return n.listener.Addr().String() }
+
+// Serve starts accepting connections and returns immediately.
+func (n *Network) Serve() { go n.acceptConnections() }
+
+// Close closes the listener and all connections. It does not wait for running handlers.
+func (n *Network) Close() {
+	n.endLifetime()
+	n.listener.Close()
+	n.mutex.Lock()
+	conns := n.conns
+	n.conns = nil
+	n.mutex.Unlock()
+	for conn := range conns {
+		conn.Close()
+	}
+	n.streams.close()
+	n.executor.close()
+}
+
+// Peer returns the endpoint of a node, which connects on first use.
+func (n *Network) Peer(node model.NodeID) Endpoint {
+	if node == n.config.Self {
+		return n.mux
+	}
+	return n.getPeer(node)
+}
+
+// Seed returns the endpoint of whichever cluster member listens on address.
+func (n *Network) Seed(address string) Endpoint {
+	found, _ := n.peers.LoadOrStore(address, &peer{network: n, seedAddress: address})
+	return found.(*peer)
+}
+
+func (n *Network) getPeer(node model.NodeID) *peer {
+	found, ok := n.peers.Load(node)
+	if !ok {
+		found, _ = n.peers.LoadOrStore(node, &peer{network: n, id: node})
+	}
+	return found.(*peer)
+}
+
+// Send queues a copy of payload for another node without blocking. Messages may be lost.
+// They arrive in order, except that those of a failed connection may arrive late.
+func (n *Network) Send(to model.NodeID, payload []byte) {
+	if !n.getPeer(to).getLink().conn.enqueueMessage(payload) {
+		droppedMessages.Inc()
+	}
+}
+
+// OnMessage sets the receiver of one-way messages, which owns payload. It runs on the
+// connection's reader goroutine, so it must not block.
+func (n *Network) OnMessage(receive func(from model.NodeID, payload []byte)) {
+	n.onMessage.Store(&receive)
+}
+
+// newConn returns an unstarted connection that closes with the network.
+func (n *Network) newConn() *Conn {
+	conn := newUnstartedConn(n.mux, &n.executor)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.conns == nil {
+		conn.Close()
+		return conn
+	}
+	n.conns[conn] = struct{}{}
+	context.AfterFunc(conn.lifetime, func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.conns, conn)
+	})
+	return conn
+}
+
+func (n *Network) startConn(conn *Conn, stream *secureConn, remote model.NodeID) {
+	// The option only shortens recovery, so a failure to set it is ignored.
+	_ = stream.getSocket().raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmitTimeout.Milliseconds()))
+	})
+	openConnections.Inc()
+	context.AfterFunc(conn.lifetime, openConnections.Dec)
+	conn.startWatched(stream, func(payload []byte) {
+		if receive := n.onMessage.Load(); receive != nil {
+			(*receive)(remote, payload)
+		}
+	})
+}
+
+// dial connects to seedAddress if it is set. Otherwise it connects to node and verifies its id.
+func (n *Network) dial(ctx context.Context, node model.NodeID, seedAddress, protocol string) (*secureConn, error) {
+	config := n.tlsConfig.Clone()
+	config.NextProtos, config.ServerName = []string{protocol}, clusterHostName
+	address := seedAddress
+	if address == "" {
+		var ok bool
+		if address, ok = n.config.Resolve(node); !ok {
+			return nil, errors.New("address is unknown")
+		}
+		config.ServerName = formatHostName(node)
+	}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	stream, _, err := performHandshake(ctx, conn, config, tls.Client)
+	return stream, err
+}
+
+func (n *Network) acceptConnections() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		conn, err := n.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("accept peer connection", "error", err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		handshakes <- struct{}{}
+		go func() {
+			defer func() { <-handshakes }()
+			if err := n.admitConnection(conn); err != nil {
+				conn.Close()
+				slog.Debug("reject peer connection", "error", err)
+			}
+		}()
+	}
+}
+
+func (n *Network) admitConnection(accepted net.Conn) error {
+	stream, state, err := performHandshake(n.lifetime, accepted, n.tlsConfig, tls.Server)
+	if err != nil {
+		return err
+	}
+	if state.NegotiatedProtocol == protocolHTTP {
+		return n.streams.listener.deliver(stream)
+	}
+	remote, err := parseHostName(state.PeerCertificates[0].Subject.CommonName)
+	if err != nil {
+		return err
+	}
+	conn := n.newConn()
+	// A node that dials a seed is not a member yet, and does not know the seed's id.
+	if state.ServerName == clusterHostName {
+		n.startConn(conn, stream, remote)
+		return nil
+	}
+	// The lock makes a reply to the first message find this connection.
+	source := n.getPeer(remote)
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	n.startConn(conn, stream, remote)
+	source.accepted = conn
+	return nil
+}

@@ -1,0 +1,182 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"math/big"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"gitfleet/internal/model"
+)
+
+const (
+	// ALPN selects the use of a connection.
+	protocolFrames = "gitfleet-frames/1"
+	protocolHTTP   = "gitfleet-http/1"
+	// clusterHostName is in every certificate. It is the expected name of a seed, whose id is unknown.
+	clusterHostName  = "gitfleet.invalid"
+	handshakeTimeout = 5 * time.Second
+	// recordBatchBytes of plaintext are encrypted for each write to the socket.
+	recordBatchBytes = 256 << 10
+)
+
+// certificateTime replaces the clock in certificate checks, so clock jumps have no effect.
+var certificateTime = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+func formatHostName(node model.NodeID) string {
+	return strconv.FormatUint(uint64(node), 16) + "." + clusterHostName
+}
+
+func parseHostName(name string) (model.NodeID, error) {
+	label, _, _ := strings.Cut(name, ".")
+	id, err := strconv.ParseUint(label, 16, 64)
+	return model.NodeID(id), err
+}
+
+func newCertificateTemplate(name string) *x509.Certificate {
+	return &x509.Certificate{
+		SerialNumber:          big.NewInt(1),
+		Subject:               pkix.Name{CommonName: name},
+		NotBefore:             certificateTime.AddDate(-1, 0, 0),
+		NotAfter:              certificateTime.AddDate(1000, 0, 0),
+		BasicConstraintsValid: true,
+	}
+}
+
+// deriveAuthority returns the same certificate authority on every node that has secret.
+func deriveAuthority(secret []byte) (*x509.Certificate, ed25519.PrivateKey, error) {
+	seed, err := hkdf.Key(sha256.New, secret, nil, "gitfleet certificate authority v1", ed25519.SeedSize)
+	if err != nil {
+		return nil, nil, err
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	template := newCertificateTemplate("gitfleet cluster")
+	template.IsCA, template.KeyUsage = true, x509.KeyUsageCertSign
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	if err != nil {
+		return nil, nil, err
+	}
+	authority, err := x509.ParseCertificate(encoded)
+	return authority, key, err
+}
+
+// newTLSConfig returns a mutual TLS configuration with a new certificate that names self.
+func newTLSConfig(secret []byte, self model.NodeID) (*tls.Config, error) {
+	authority, authorityKey, err := deriveAuthority(secret)
+	if err != nil {
+		return nil, fmt.Errorf("derive certificate authority: %w", err)
+	}
+	publicKey, key, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, fmt.Errorf("generate node key: %w", err)
+	}
+	template := newCertificateTemplate(formatHostName(self))
+	template.DNSNames = []string{formatHostName(self), clusterHostName}
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, authority, publicKey, authorityKey)
+	if err != nil {
+		return nil, fmt.Errorf("create node certificate: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	authorities.AddCert(authority)
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: key}},
+		RootCAs:                     authorities,
+		ClientCAs:                   authorities,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		NextProtos:                  []string{protocolFrames, protocolHTTP},
+		Time:                        func() time.Time { return certificateTime },
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+// secureConn is a TLS connection that sends the records of one Write in one system call;
+// crypto/tls alone issues one for every 16 KB.
+type secureConn struct {
+	net.Conn
+	records *recordWriter
+}
+
+// performHandshake secures conn as the side that newSide (tls.Client or tls.Server)
+// selects. It closes conn on failure.
+func performHandshake(ctx context.Context, conn net.Conn, config *tls.Config,
+	newSide func(net.Conn, *tls.Config) *tls.Conn) (*secureConn, tls.ConnectionState, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	records := &recordWriter{Conn: wrapSocket(conn)}
+	side := newSide(records, config)
+	if err := side.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, tls.ConnectionState{}, fmt.Errorf("TLS handshake with %s: %w", conn.RemoteAddr(), err)
+	}
+	return &secureConn{Conn: side, records: records}, side.ConnectionState(), nil
+}
+
+func (c *secureConn) Write(data []byte) (int, error) {
+	written := 0
+	for part := range slices.Chunk(data, recordBatchBytes) {
+		c.records.beginBatch()
+		_, err := c.Conn.Write(part)
+		if flushErr := c.records.flushBatch(); err == nil {
+			err = flushErr
+		}
+		if err != nil {
+			return written, err
+		}
+		written += len(part)
+	}
+	return written, nil
+}
+
+// Close omits the close_notify alert, which could block. Frames and HTTP detect truncation.
+func (c *secureConn) Close() error { return c.records.Close() }
+
+func (c *secureConn) getSocket() *socket { return c.records.Conn.(*socket) }
+
+// recordWriter collects the writes between beginBatch and flushBatch.
+type recordWriter struct {
+	net.Conn
+	// mutex is needed because crypto/tls also writes alerts from Read.
+	mutex sync.Mutex
+	batch *buffer
+}
+
+func (w *recordWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.batch == nil {
+		return w.Conn.Write(data)
+	}
+	w.batch.data = append(w.batch.data, data...)
+	return len(data), nil
+}
+
+func (w *recordWriter) beginBatch() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.batch = acquireBuffer()
+}
+
+func (w *recordWriter) flushBatch() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	_, err := w.Conn.Write(w.batch.data)
+	releaseBuffer(w.batch)
+	w.batch = nil
+	return err
+}
