@@ -85,3 +85,13 @@ type RepoRate struct {
 	Name              string
 	RequestsPerSecond float64
 }
+
+// Attempt identifies one transmission of a write. A gateway never sends an attempt twice:
+// without an answer it resolves the attempt, which finds its result or aborts it.
+//
+//msgp:tuple Attempt
+type Attempt struct {
+	Nonce uint64
+	// BaseIndex is a log index of the shard that was committed before the attempt was sent.
+	BaseIndex uint64
+}

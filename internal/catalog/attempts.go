@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"time"
+
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+const (
+	maxAttemptRecords     = 16384
+	maxAttemptResultBytes = 1 << 20
+	// maxAdmissionAge is the number of newer records beyond which an attempt is not started,
+	// so that its own record is still retained when it needs to be resolved.
+	maxAdmissionAge  = 1024
+	receiptRetention = 24 * time.Hour
+)
+
+func (l *attemptLog) add(record attemptRecord, result []byte) {
+	record.ResultSize = uint32(len(result))
+	l.Records = append(l.Records, record)
+	l.Results = append(l.Results, result...)
+	for len(l.Records) > maxAttemptRecords || len(l.Results) > maxAttemptResultBytes {
+		oldest := l.Records[0]
+		l.Floor, l.Records, l.Results = oldest.Index, l.Records[1:], l.Results[oldest.ResultSize:]
+	}
+}
+
+// find returns the record of attempt and its result. Such a record follows attempt.BaseIndex.
+func (l *attemptLog) find(attempt shardapi.Attempt) (*attemptRecord, []byte) {
+	end := len(l.Results)
+	for i := len(l.Records) - 1; i >= 0 && l.Records[i].Index > attempt.BaseIndex; i-- {
+		record := &l.Records[i]
+		start := end - int(record.ResultSize)
+		if record.Nonce == attempt.Nonce {
+			return record, l.Results[start:end:end]
+		}
+		end = start
+	}
+	return nil, nil
+}
+
+// CheckAttempt returns an error if attempt can no longer be applied.
+func (c *Catalog) CheckAttempt(attempt shardapi.Attempt) error {
+	if record, _ := c.attempts.find(attempt); record != nil || attempt.BaseIndex < c.attempts.Floor {
+		return c.newAttemptExpiredError()
+	}
+	return nil
+}
+
+// AdmitAttempt returns an error if attempt is too old to be started.
+func (c *Catalog) AdmitAttempt(attempt shardapi.Attempt) error {
+	records := c.attempts.Records
+	if len(records) > maxAdmissionAge && attempt.BaseIndex < records[len(records)-maxAdmissionAge].Index {
+		return c.newAttemptExpiredError()
+	}
+	return nil
+}
+
+func (c *Catalog) newAttemptExpiredError() error {
+	return &status.Error{Code: status.AttemptExpired, Message: "the attempt was aborted or has expired", Index: c.applied}
+}
+
+// resolve returns the result of an applied attempt as Repeated. Otherwise it ensures that
+// the attempt is never applied.
+func (c *Catalog) resolve(attempt shardapi.Attempt) Outcome {
+	if record, result := c.attempts.find(attempt); record != nil {
+		return Outcome{Result: result, Repeated: !record.Aborted}
+	}
+	if attempt.BaseIndex < c.attempts.Floor {
+		return Outcome{Err: c.newAttemptExpiredError()}
+	}
+	c.attempts.add(attemptRecord{Nonce: attempt.Nonce, Index: c.applied, Aborted: true}, nil)
+	return Outcome{}
+}
+
+// recordResult stores the result of a successful command under its attempt and idempotency key.
+func (c *Catalog) recordResult(command *Command, result []byte) Outcome {
+	for _, attempt := range command.Attempts {
+		c.attempts.add(attemptRecord{Nonce: attempt.Nonce, Index: c.applied}, result)
+	}
+	c.putReceipt(command.Idempotency, result, command.Time)
+	return Outcome{Result: result}
+}
+
+func (c *Catalog) putReceipt(idempotency *shardapi.Idempotency, data []byte, now int64) {
+	if idempotency == nil {
+		return
+	}
+	if key := receiptTable + string(idempotency.Key[:]); getRow[receiptRow](&c.overlay, key) == nil {
+		c.insert(key, &receiptRow{Fingerprint: idempotency.Fingerprint, Data: data})
+		c.scheduleExpiry(now+receiptRetention.Milliseconds(), key)
+	}
+}
+
+// GetReceipt returns the result recorded under idempotency, which may be empty. It returns
+// nil if there is none or idempotency is nil.
+func (c *Catalog) GetReceipt(idempotency *shardapi.Idempotency) ([]byte, error) {
+	if idempotency == nil {
+		return nil, nil
+	}
+	row := getRow[receiptRow](&c.overlay, receiptTable+string(idempotency.Key[:]))
+	if row == nil {
+		return nil, nil
+	}
+	if row.Fingerprint != idempotency.Fingerprint {
+		return nil, status.Errorf(status.Conflict, "the Idempotency-Key was already used with a different request")
+	}
+	return append([]byte{}, row.Data...), nil
+}

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+func (c *Catalog) closeStage(index uint64) {
+	c.remove(appendNumber(stageTable, index))
+	c.observer.OnBlobChange()
+}
+
+// publishBlobs records the blobs that the effect at the repository's Seq adds and retires.
+func (c *Catalog) publishBlobs(repository *model.Repository, change *model.Change) {
+	id, seq := repository.State.ID, repository.State.Seq
+	for _, blob := range change.AddedBlobs {
+		c.insert(makeBlobKey(id, blob.ID), &blobRow{Blob: blob, AddedSeq: seq})
+		c.observer.OnBlobChange()
+	}
+	for _, blob := range change.RetiredBlobs {
+		if row := getRow[blobRow](&c.overlay, makeBlobKey(id, blob)); row != nil {
+			c.put(makeBlobKey(id, blob), &blobRow{Blob: row.Blob, AddedSeq: row.AddedSeq, RetiredSeq: seq})
+		}
+	}
+	if len(change.RetiredBlobs) > 0 {
+		c.dropUnreadableBlobs(repository)
+	}
+}
+
+// dropUnreadableBlobs removes the blobs that are visible neither in a live repository nor at a pin.
+func (c *Catalog) dropUnreadableBlobs(repository *model.Repository) {
+	id, pinnedSeqs := repository.State.ID, c.ListPinnedSeqs(repository)
+	var unreadable []model.BlobID
+	for _, row := range scanRows[blobRow](&c.overlay, makeRepoKey(blobTable, id), "") {
+		firstPin, _ := slices.BinarySearch(pinnedSeqs, row.AddedSeq)
+		isPinned := firstPin < len(pinnedSeqs) && (row.RetiredSeq == 0 || pinnedSeqs[firstPin] < row.RetiredSeq)
+		if !isPinned && (row.RetiredSeq != 0 || repository.Phase == model.Deleted) {
+			unreadable = append(unreadable, row.Blob.ID)
+		}
+	}
+	for _, blob := range unreadable {
+		c.remove(makeBlobKey(id, blob))
+		c.observer.OnBlobChange()
+	}
+}
+
+// ListBlobs returns every published blob that a replica of the shard must hold.
+func (c *Catalog) ListBlobs() []model.Blob {
+	var blobs []model.Blob
+	for _, row := range scanRows[blobRow](&c.overlay, blobTable, "") {
+		blobs = append(blobs, row.Blob)
+	}
+	return blobs
+}
+
+// ListVisibleBlobs returns the blobs of a repository's current snapshot.
+func (c *Catalog) ListVisibleBlobs(id model.RepoID) []model.Blob {
+	var blobs []model.Blob
+	for _, row := range scanRows[blobRow](&c.overlay, makeRepoKey(blobTable, id), "") {
+		if row.RetiredSeq == 0 {
+			blobs = append(blobs, row.Blob)
+		}
+	}
+	return blobs
+}
+
+// ListStages maps the log index of each open stage to its nonce.
+func (c *Catalog) ListStages() map[uint64]uint64 {
+	stages := map[uint64]uint64{}
+	for index, nonce := range scanRows[numberRow](&c.overlay, stageTable, "") {
+		stages[parseNumber(index)] = uint64(*nonce)
+	}
+	return stages
+}

@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"iter"
+
+	"github.com/google/btree"
+
+	"gitfleet/internal/model"
+)
+
+// Checkpoint is the work that makes the catalog durable at one log index. It stays
+// valid, and may be read by another goroutine, while the catalog applies later entries.
+type Checkpoint struct {
+	// Databases must be durable before the rows are stored.
+	Databases []DatabaseUpdate
+	// Released lists the repositories whose database can be removed.
+	Released []model.RepoID
+	rows     *btree.BTreeG[dirtyRow]
+	attempts attemptLog
+}
+
+// DatabaseUpdate lists the logged effects to apply to the database of Repo.
+type DatabaseUpdate struct {
+	Repo       model.RepoID
+	Effects    LoggedEffects
+	PinnedSeqs []uint64
+}
+
+// GetDatabaseUpdate returns what brings the database of an unreleased repository to its Seq.
+func (c *Catalog) GetDatabaseUpdate(repository *model.Repository) DatabaseUpdate {
+	return DatabaseUpdate{Repo: repository.State.ID, Effects: c.GetLoggedEffects(repository), PinnedSeqs: c.ListPinnedSeqs(repository)}
+}
+
+// BeginCheckpoint captures the state at the applied index. It supersedes an unfinished checkpoint.
+func (c *Catalog) BeginCheckpoint() *Checkpoint {
+	c.captured = c.applied
+	checkpoint := &Checkpoint{Released: c.released, rows: c.rows.Clone(), attempts: *c.attempts}
+	for id := range c.effects {
+		checkpoint.Databases = append(checkpoint.Databases, c.GetDatabaseUpdate(c.GetRepository(id)))
+	}
+	return checkpoint
+}
+
+// ListRows yields the rows to write to the Store atomically. A nil value deletes its key.
+func (p *Checkpoint) ListRows() iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		if !yield(attemptLogKey, appendValue(nil, &p.attempts)) {
+			return
+		}
+		p.rows.Ascend(func(row dirtyRow) bool {
+			if row.value == nil {
+				return yield(row.key, nil)
+			}
+			return yield(row.key, appendValue(nil, row.value))
+		})
+	}
+}
+
+// FinishCheckpoint frees the memory of what checkpoint has made durable.
+func (c *Catalog) FinishCheckpoint(checkpoint *Checkpoint) {
+	previous := c.rows
+	c.rows = newDirtyRows()
+	previous.Ascend(func(row dirtyRow) bool {
+		if row.writtenAt > c.captured {
+			c.rows.ReplaceOrInsert(row)
+		}
+		return true
+	})
+	c.released = c.released[len(checkpoint.Released):]
+	for _, update := range checkpoint.Databases {
+		logged, appliedCount := c.effects[update.Repo], len(update.Effects.Indexes)
+		if len(logged.Indexes) <= appliedCount {
+			delete(c.effects, update.Repo)
+			continue
+		}
+		c.effects[update.Repo] = LoggedEffects{FirstSeq: logged.FirstSeq + uint64(appliedCount), Indexes: logged.Indexes[appliedCount:]}
+	}
+}

@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"fmt"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+// FormatVersion is the version of log commands and catalog rows.
+const FormatVersion = 1
+
+// Command is one log entry. Exactly one of the operation fields is set.
+type Command struct {
+	// Time is the proposer's clock in Unix milliseconds.
+	Time int64 `msg:"t,omitempty"`
+	// Attempts lists the client requests that the command carries out.
+	Attempts    []shardapi.Attempt    `msg:"a,omitempty"`
+	Idempotency *shardapi.Idempotency `msg:"i,omitempty"`
+
+	// Create adds a live repository or a pending fork.
+	Create     *model.Repository `msg:"cr,omitempty"`
+	Pin        *PinKey           `msg:"pi,omitempty"`
+	FinishFork *FinishFork       `msg:"ff,omitempty"`
+	AbortFork  *model.RepoID     `msg:"af,omitempty"`
+	Update     *Update           `msg:"up,omitempty"`
+	Delete     *model.RepoID     `msg:"de,omitempty"`
+	Unpin      *PinKey           `msg:"un,omitempty"`
+	// Purge removes a released repository. Its pin on its parent must be gone.
+	Purge  *model.RepoID `msg:"pu,omitempty"`
+	Commit *Commit       `msg:"co,omitempty"`
+	// OpenStage holds a non-zero nonce by which the proposer recognizes its stage.
+	OpenStage uint64 `msg:"os,omitempty"`
+	// DiscardStage holds the log index of the stage.
+	DiscardStage uint64            `msg:"ds,omitempty"`
+	Resolve      *shardapi.Attempt `msg:"rs,omitempty"`
+	Revoke       *Revocation       `msg:"rv,omitempty"`
+	// PutReceipt is recorded under Idempotency.
+	PutReceipt []byte `msg:"pr,omitempty"`
+	// Expire removes a batch of repositories, receipts and revocations that expired by Time.
+	Expire bool `msg:"ex,omitempty"`
+}
+
+// PinKey names the pin that Fork holds on Parent.
+type PinKey struct {
+	Parent model.RepoID `msg:"p"`
+	Fork   model.RepoID `msg:"f"`
+}
+
+// Pin is what a fork inherits from its parent at Seq.
+type Pin struct {
+	Seq            uint64        `msg:"s"`
+	Lineage        model.Lineage `msg:"l"`
+	Format         object.Format `msg:"f"`
+	DefaultBranch  string        `msg:"b"`
+	InheritedBytes int64         `msg:"z"`
+}
+
+// FinishFork makes a pending fork live. With Effect, that is its first effect.
+type FinishFork struct {
+	Repo   model.RepoID `msg:"r"`
+	Pin    Pin          `msg:"p"`
+	Effect *Effect      `msg:"e,omitempty"`
+}
+
+// Effect is an actor's opaque state change and its summary.
+type Effect struct {
+	Change model.Change `msg:"c"`
+	// Data aliases the decoded entry.
+	Data []byte `msg:"d,zerocopy"`
+}
+
+// Update changes the settings of a live repository.
+type Update struct {
+	Repo     model.RepoID      `msg:"r"`
+	Settings shardapi.Settings `msg:"s"`
+}
+
+// Commit appends Effect to a repository whose state is still the one it was prepared on.
+type Commit struct {
+	Repo                  model.RepoID `msg:"r"`
+	ExpectedSeq           uint64       `msg:"s"`
+	ExpectedDefaultBranch string       `msg:"b"`
+	ExpectedDenyForcePush bool         `msg:"d,omitempty"`
+	Effect                Effect       `msg:"e"`
+	// Pushes has one element per Command.Attempts; a compaction has none.
+	Pushes []Push `msg:"p,omitempty"`
+	// Stages lists the log indexes of the open stages that the commit closes.
+	Stages []uint64 `msg:"g,omitempty"`
+}
+
+// Push is what the catalog records of an applied push.
+type Push struct {
+	Result      []byte                `msg:"r,omitempty"`
+	Idempotency *shardapi.Idempotency `msg:"i,omitempty"`
+	Receipt     []byte                `msg:"c,omitempty"`
+}
+
+// Revocation rejects Token until it expires by itself.
+type Revocation struct {
+	Token     model.TokenID `msg:"t"`
+	ExpiresAt int64         `msg:"x"`
+}
+
+// Encode returns the command as log entry data.
+func (c *Command) Encode() []byte {
+	return appendValue(append(make([]byte, 0, 1+c.Msgsize()), FormatVersion), c)
+}
+
+// DecodeCommand parses log entry data.
+func DecodeCommand(data []byte) (*Command, error) {
+	if len(data) == 0 || data[0] != FormatVersion {
+		return nil, fmt.Errorf("log command starts with %#x, expected format version %d", data[:min(len(data), 1)], FormatVersion)
+	}
+	command := new(Command)
+	if _, err := command.UnmarshalMsg(data[1:]); err != nil {
+		return nil, fmt.Errorf("decode log command: %w", err)
+	}
+	return command, nil
+}
+
+// GetEffect returns the effect that the command carries, or nil.
+func (c *Command) GetEffect() *Effect {
+	switch {
+	case c.Commit != nil:
+		return &c.Commit.Effect
+	case c.FinishFork != nil:
+		return c.FinishFork.Effect
+	}
+	return nil
+}

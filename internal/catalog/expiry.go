@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"strings"
+
+	"gitfleet/internal/model"
+)
+
+const maxExpiriesPerCommand = 256
+
+// ComputeExpiry returns the time ttlSeconds after now, or 0 if ttlSeconds is 0.
+func ComputeExpiry(now, ttlSeconds int64) int64 {
+	if ttlSeconds == 0 {
+		return 0
+	}
+	return now + ttlSeconds*1000
+}
+
+func (c *Catalog) scheduleExpiry(expiresAt int64, key string) {
+	if expiresAt != 0 {
+		c.put(makeExpiryKey(expiresAt, key), new(numberRow))
+		c.observer.OnExpiryChange(expiresAt)
+	}
+}
+
+func (c *Catalog) cancelExpiry(expiresAt int64, key string) {
+	if expiresAt != 0 {
+		c.remove(makeExpiryKey(expiresAt, key))
+	}
+}
+
+// GetNextExpiry returns the earliest time at which a row expires, or 0.
+func (c *Catalog) GetNextExpiry() int64 {
+	for suffix := range scanRows[numberRow](&c.overlay, expiryTable, "") {
+		return int64(parseNumber(suffix))
+	}
+	return 0
+}
+
+func (c *Catalog) expire(now int64) {
+	var expired []string
+	for suffix := range scanRows[numberRow](&c.overlay, expiryTable, "") {
+		if int64(parseNumber(suffix)) > now || len(expired) == maxExpiriesPerCommand {
+			break
+		}
+		expired = append(expired, suffix)
+	}
+	for _, suffix := range expired {
+		key := suffix[8:]
+		if id, isRepository := strings.CutPrefix(key, repositoryTable); isRepository {
+			c.markDeleted(*c.GetRepository(parseRepoID(id)))
+		} else {
+			c.remove(expiryTable + suffix)
+			c.remove(key)
+		}
+	}
+}
+
+func (c *Catalog) revoke(revocation *Revocation) {
+	if !c.IsRevoked(revocation.Token) {
+		key := revocationTable + string(revocation.Token[:])
+		c.insert(key, new(numberRow))
+		c.scheduleExpiry(revocation.ExpiresAt, key)
+	}
+}
+
+// IsRevoked reports whether token was revoked in this shard.
+func (c *Catalog) IsRevoked(token model.TokenID) bool {
+	return getRow[numberRow](&c.overlay, revocationTable+string(token[:])) != nil
+}

@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+// A fork takes three entries: Create (pending) in its own shard, Pin in its parent's, and
+// FinishFork in its own. The pending record exists before the pin, and ids are never reused,
+// so a pin whose fork is released or absent is garbage for good.
+
+func (c *Catalog) pin(key PinKey) Outcome {
+	if pin := getRow[Pin](&c.overlay, makePinKey(key)); pin != nil {
+		return Outcome{Pin: pin}
+	}
+	current, err := c.GetLiveRepository(key.Parent)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	parent, state := *current, current.State
+	pin := &Pin{
+		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch,
+		InheritedBytes: parent.InheritedBytes + parent.SizeBytes,
+	}
+	if state.Seq > 0 {
+		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), model.Snapshot{Repo: state.ID, Seq: state.Seq})
+	}
+	c.insert(makePinKey(key), pin)
+	c.addPinCount(&parent, pin.Seq, 1)
+	return Outcome{Pin: pin}
+}
+
+func (c *Catalog) unpin(key PinKey) {
+	pin := getRow[Pin](&c.overlay, makePinKey(key))
+	if pin == nil {
+		return
+	}
+	parent := *c.GetRepository(key.Parent)
+	c.remove(makePinKey(key))
+	if remaining := c.addPinCount(&parent, pin.Seq, -1); remaining == 0 {
+		c.collectGarbage(&parent)
+		c.observer.OnRepositoryChange(&parent)
+	}
+}
+
+// addPinCount stores parent with delta more pins at seq and returns the number of pins at seq.
+func (c *Catalog) addPinCount(parent *model.Repository, seq uint64, delta int) int {
+	parent.PinCount += delta
+	c.putRepository(parent)
+	key, count := appendNumber(makeRepoKey(pinnedSeqTable, parent.State.ID), seq), delta
+	if row := getRow[numberRow](&c.overlay, key); row != nil {
+		count += int(*row)
+	}
+	if count == 0 {
+		c.remove(key)
+	} else {
+		c.put(key, new(numberRow(count)))
+	}
+	return count
+}
+
+func (c *Catalog) finishFork(command *Command) Outcome {
+	finish := command.FinishFork
+	pending := c.GetRepository(finish.Repo)
+	if pending == nil || pending.Phase != model.PendingFork {
+		return Outcome{Err: status.Errorf(status.Unavailable, "the creation of fork %s was aborted", finish.Repo)}
+	}
+	fork := *pending
+	fork.Phase = model.Live
+	fork.InheritedBytes = finish.Pin.InheritedBytes
+	fork.State.Lineage = finish.Pin.Lineage
+	fork.State.Format = finish.Pin.Format
+	fork.State.DefaultBranch = finish.Pin.DefaultBranch
+	if finish.Effect != nil {
+		c.appendEffect(&fork, &finish.Effect.Change)
+	}
+	c.putRepository(&fork)
+	c.remove(makeRepoKey(unsettledTable, finish.Repo))
+	return c.recordResult(command, appendValue(nil, &fork))
+}
+
+func (c *Catalog) abortFork(id model.RepoID) {
+	if fork := c.GetRepository(id); fork != nil && fork.Phase == model.PendingFork {
+		c.markDeleted(*fork)
+	}
+}
+
+// ListPinnedSeqs returns the pinned sequence numbers of a repository in ascending order.
+func (c *Catalog) ListPinnedSeqs(repository *model.Repository) []uint64 {
+	if repository.PinCount == 0 {
+		return nil
+	}
+	var seqs []uint64
+	for seq := range scanRows[numberRow](&c.overlay, makeRepoKey(pinnedSeqTable, repository.State.ID), "") {
+		seqs = append(seqs, parseNumber(seq))
+	}
+	return seqs
+}
+
+// ListPins returns, in key order, up to limit pins that sort after the given one.
+func (c *Catalog) ListPins(after PinKey, limit int) []PinKey {
+	var keys []PinKey
+	for suffix := range scanRows[Pin](&c.overlay, pinTable, makePinKey(after)[len(pinTable):]+"\x00") {
+		keys = append(keys, PinKey{Parent: parseRepoID(suffix), Fork: parseRepoID(suffix[len(after.Parent):])})
+		if len(keys) == limit {
+			break
+		}
+	}
+	return keys
+}

@@ -1,0 +1,106 @@
+package catalog
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+func (c *Catalog) create(command *Command) Outcome {
+	repository := command.Create
+	if holder := c.FindRepository(repository.Name); holder != nil {
+		if holder.Phase == model.PendingFork {
+			// The pending fork may still be aborted, so the name is neither free nor taken.
+			return Outcome{Err: status.Errorf(status.Unavailable, "repository %s is being created", repository.Name)}
+		}
+		return Outcome{Err: status.Errorf(status.NameExists, "repository %s already exists", repository.Name)}
+	}
+	id := repository.State.ID
+	if c.GetRepository(id) != nil {
+		return Outcome{Err: status.Errorf(status.Unavailable, "repository id %s is in use", id)}
+	}
+	c.insert(nameTable+repository.Name, &id)
+	c.insert(makeRepoKey(repositoryTable, id), repository)
+	c.scheduleExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, id))
+	if repository.Phase == model.PendingFork {
+		c.insert(makeRepoKey(unsettledTable, id), new(numberRow))
+		return Outcome{}
+	}
+	return c.recordResult(command, appendValue(nil, repository))
+}
+
+func (c *Catalog) update(command *Command) Outcome {
+	current, err := c.GetLiveRepository(command.Update.Repo)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	repository, settings := *current, command.Update.Settings
+	if settings.TTLSeconds != nil {
+		key := makeRepoKey(repositoryTable, repository.State.ID)
+		c.cancelExpiry(repository.ExpiresAt, key)
+		repository.ExpiresAt = ComputeExpiry(command.Time, *settings.TTLSeconds)
+		c.scheduleExpiry(repository.ExpiresAt, key)
+	}
+	assignIfSet(&repository.State.DefaultBranch, settings.DefaultBranch)
+	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
+	assignIfSet(&repository.ReadOnly, settings.ReadOnly)
+	c.putRepository(&repository)
+	return c.recordResult(command, appendValue(nil, &repository))
+}
+
+func assignIfSet[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+func (c *Catalog) delete(command *Command) Outcome {
+	repository, err := c.GetLiveRepository(*command.Delete)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	c.markDeleted(*repository)
+	return c.recordResult(command, nil)
+}
+
+// markDeleted frees the name of a live repository or pending fork. Its data stays while it is pinned.
+func (c *Catalog) markDeleted(repository model.Repository) {
+	c.remove(nameTable + repository.Name)
+	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
+	repository.Phase = model.Deleted
+	c.putRepository(&repository)
+	c.collectGarbage(&repository)
+	c.observer.OnRepositoryChange(&repository)
+}
+
+// collectGarbage drops the data of repository that neither it nor a fork can read.
+func (c *Catalog) collectGarbage(repository *model.Repository) {
+	id := repository.State.ID
+	if repository.State.Seq > 0 {
+		c.dropUnreadableBlobs(repository)
+	}
+	if IsReleased(repository) {
+		delete(c.effects, id)
+		c.released = append(c.released, id)
+		c.put(makeRepoKey(unsettledTable, id), new(numberRow))
+	}
+}
+
+func (c *Catalog) purge(id model.RepoID) {
+	if repository := c.GetRepository(id); repository != nil && IsReleased(repository) {
+		c.remove(makeRepoKey(unsettledTable, id))
+		c.remove(makeRepoKey(repositoryTable, id))
+	}
+}
+
+// ListUnsettled returns up to limit repositories that need a step from the shard's leader.
+// A pending fork that nobody is creating needs AbortFork. A released repository needs
+// Unpin in the shard of its parent, if it has one, and then Purge.
+func (c *Catalog) ListUnsettled(limit int) []*model.Repository {
+	var repositories []*model.Repository
+	for id := range scanRows[numberRow](&c.overlay, unsettledTable, "") {
+		if repositories = append(repositories, c.GetRepository(parseRepoID(id))); len(repositories) == limit {
+			break
+		}
+	}
+	return repositories
+}

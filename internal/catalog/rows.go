@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// The first byte of a key names its table. Numbers in keys are big-endian.
+const (
+	attemptLogKey   = "a" // -> attemptLog
+	blobTable       = "b" // repository id, blob id -> blobRow
+	receiptTable    = "i" // idempotency key -> receiptRow
+	nameTable       = "n" // name -> model.RepoID
+	pinTable        = "p" // parent id, fork id -> Pin
+	pinnedSeqTable  = "q" // repository id, seq -> numberRow (pin count)
+	repositoryTable = "r" // repository id -> model.Repository
+	stageTable      = "s" // log index -> numberRow (nonce)
+	revocationTable = "t" // token id -> numberRow (unused)
+	unsettledTable  = "u" // id of a pending or released repository -> numberRow (unused)
+	expiryTable     = "x" // time, key of the expiring row -> numberRow (unused)
+)
+
+type numberRow uint64
+
+// blobRow is a published blob, visible for AddedSeq <= seq < RetiredSeq. RetiredSeq is 0 until then.
+type blobRow struct {
+	Blob       model.Blob `msg:"b"`
+	AddedSeq   uint64     `msg:"a"`
+	RetiredSeq uint64     `msg:"r,omitempty"`
+}
+
+type receiptRow struct {
+	Fingerprint [16]byte `msg:"f"`
+	Data        []byte   `msg:"d"`
+}
+
+// attemptLog holds the outcome of the most recent attempts, oldest first.
+type attemptLog struct {
+	// Floor is the log index of the newest record that was dropped.
+	Floor   uint64          `msg:"f"`
+	Records []attemptRecord `msg:"r"`
+	// Results is the concatenation of the records' results.
+	Results []byte `msg:"d"`
+}
+
+//msgp:tuple attemptRecord
+type attemptRecord struct {
+	Nonce      uint64
+	Index      uint64
+	ResultSize uint32
+	Aborted    bool
+}
+
+func makeRepoKey(table string, id model.RepoID) string { return table + string(id[:]) }
+
+func makePinKey(key PinKey) string { return makeRepoKey(pinTable, key.Parent) + string(key.Fork[:]) }
+
+func makeBlobKey(repo model.RepoID, blob model.BlobID) string {
+	return makeRepoKey(blobTable, repo) + string(blob[:])
+}
+
+func makeExpiryKey(expiresAt int64, key string) string {
+	return appendNumber(expiryTable, uint64(expiresAt)) + key
+}
+
+func appendNumber(prefix string, number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
+}
+
+func parseNumber(suffix string) uint64 { return binary.BigEndian.Uint64([]byte(suffix)) }
+
+func parseRepoID(suffix string) model.RepoID { return model.RepoID([]byte(suffix)) }
