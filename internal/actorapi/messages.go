@@ -130,6 +130,9 @@ type EventsResponse struct {
 // DeriveRequest names a result that depends only on immutable snapshots, such as the
 // pack of a shallow clone. One worker computes it for the whole cluster.
 type DeriveRequest struct {
+	// Key identifies the result. Requests with equal keys are interchangeable, even if
+	// their Spec reaches the same packs through different snapshots.
+	Key  [16]byte
 	Spec []byte
 }
 

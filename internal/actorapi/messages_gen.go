@@ -130,9 +130,12 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
+	// string "Key"
+	o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
+	o = msgp.AppendBytes(o, (z.Key)[:])
 	// string "Spec"
-	o = append(o, 0x81, 0xa4, 0x53, 0x70, 0x65, 0x63)
+	o = append(o, 0xa4, 0x53, 0x70, 0x65, 0x63)
 	o = msgp.AppendBytes(o, z.Spec)
 	return
 }
@@ -155,6 +158,12 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "Key":
+			bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
 		case "Spec":
 			z.Spec, bts, err = msgp.ReadBytesBytes(bts, z.Spec)
 			if err != nil {
@@ -175,7 +184,7 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeriveRequest) Msgsize() (s int) {
-	s = 1 + 5 + msgp.BytesPrefixSize + len(z.Spec)
+	s = 1 + 4 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 5 + msgp.BytesPrefixSize + len(z.Spec)
 	return
 }
 
