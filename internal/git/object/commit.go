@@ -76,6 +76,9 @@ func (f Format) cutIDHeader(content []byte, prefix string) (id ID, rest []byte, 
 	if err == nil {
 		id, err = f.ParseID(value)
 	}
+	if err == nil && id.IsZero() {
+		err = fmt.Errorf("%sheader contains the zero id", prefix)
+	}
 	return id, rest, err
 }
 

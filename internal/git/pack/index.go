@@ -2,6 +2,7 @@ package pack
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -34,7 +35,7 @@ const (
 	wordSize         = 4
 
 	// maxRecordedDepth is the value at which Entry.Depth saturates.
-	maxRecordedDepth = 1<<12 - 1
+	maxRecordedDepth = 1<<14 - 1
 )
 
 var byteOrder = binary.LittleEndian
@@ -215,16 +216,23 @@ func (x *Index) findOffset(offset int64, limit uint32) (position uint32, found b
 }
 
 // The byte offsets of the fields of an entry record. The first six bytes never change
-// after the record is appended, so GetOffset may run during another entry's resolution.
+// after the record is appended, so they may be read during the entry's resolution.
 const (
 	offsetField   = 0  // u40
-	headerField   = 5  // u8: HeaderLength
-	typeField     = 6  // u16: Depth << 4 | delta representation << 2 | Type - 1
+	headerField   = 5  // u8: HeaderLength << 2 | index into deltaKinds
+	typeField     = 6  // u16: Depth << 2 | Type - 1
 	sizeField     = 8  // u32
 	dataSizeField = 12 // u32
 	baseField     = 16 // u32
 	commitField   = 20 // u32: word offset in the commit section
 )
+
+var deltaKinds = [4]Kind{1: OffsetDelta, 2: RefDelta}
+
+// getDeltaKind returns the kind of the entry at position, or 0 if it is not a delta.
+func (x *Index) getDeltaKind(position uint32) Kind {
+	return deltaKinds[x.getRecord(position)[headerField]&3]
+}
 
 func (x *Index) getRecord(position uint32) *[entryRecordSize]byte {
 	return (*[entryRecordSize]byte)(x.entries[int(position)*entryRecordSize:])
@@ -232,7 +240,10 @@ func (x *Index) getRecord(position uint32) *[entryRecordSize]byte {
 
 func encodeEntry(record *[entryRecordSize]byte, entry *Entry) {
 	byteOrder.PutUint64(record[offsetField:], uint64(entry.Offset))
-	record[headerField] = byte(entry.HeaderLength)
+	record[headerField] = byte(entry.HeaderLength) << 2
+	if entry.Kind.IsDelta() {
+		record[headerField] |= byte(entry.Kind - OffsetDelta + 1)
+	}
 	byteOrder.PutUint32(record[sizeField:], uint32(entry.Size))
 	byteOrder.PutUint32(record[dataSizeField:], uint32(entry.DataSize))
 	encodeResolution(record, entry)
@@ -240,11 +251,7 @@ func encodeEntry(record *[entryRecordSize]byte, entry *Entry) {
 
 // encodeResolution stores the fields that are unknown until a delta is resolved.
 func encodeResolution(record *[entryRecordSize]byte, entry *Entry) {
-	field := uint16(min(entry.Depth, maxRecordedDepth))<<4 | uint16(entry.Type-1)&3
-	if entry.Kind.IsDelta() {
-		field |= uint16(entry.Kind-OffsetDelta+1) << 2
-	}
-	byteOrder.PutUint16(record[typeField:], field)
+	byteOrder.PutUint16(record[typeField:], uint16(min(entry.Depth, maxRecordedDepth))<<2|uint16(entry.Type-1))
 	byteOrder.PutUint32(record[baseField:], entry.Base)
 }
 
@@ -253,18 +260,15 @@ func (x *Index) GetEntry(position uint32) Entry {
 	record := x.getRecord(position)
 	entry := Entry{
 		Offset:       x.GetOffset(position),
-		HeaderLength: int(record[headerField]),
+		HeaderLength: int(record[headerField] >> 2),
 		DataSize:     int64(byteOrder.Uint32(record[dataSizeField:])),
 		Type:         x.GetType(position),
 		Size:         int64(byteOrder.Uint32(record[sizeField:])),
 		Base:         byteOrder.Uint32(record[baseField:]),
-		Depth:        int(byteOrder.Uint16(record[typeField:]) >> 4),
+		Depth:        int(byteOrder.Uint16(record[typeField:]) >> 2),
 	}
 	entry.Length = x.GetOffset(position+1) - entry.Offset
-	entry.Kind = Kind(entry.Type)
-	if representation := Kind(record[typeField] >> 2 & 3); representation != 0 {
-		entry.Kind = OffsetDelta + representation - 1
-	}
+	entry.Kind = cmp.Or(x.getDeltaKind(position), Kind(entry.Type))
 	return entry
 }
 

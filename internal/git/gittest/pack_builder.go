@@ -1,0 +1,73 @@
+package gittest
+
+import (
+	"encoding/binary"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/pack"
+)
+
+// PackBuilder assembles a SHA-1 pack entry by entry, including packs that git would not write.
+type PackBuilder struct {
+	entries    []byte
+	count      uint32
+	lastOffset int
+}
+
+// ComputeID returns the SHA-1 id of an object.
+func ComputeID(objectType object.Type, content []byte) object.ID {
+	id, err := object.SHA1.ComputeID(objectType, content)
+	if err != nil {
+		panic(err)
+	}
+	return id
+}
+
+// AddEntry appends an entry with any header.
+func (b *PackBuilder) AddEntry(header pack.EntryHeader, data []byte) {
+	b.count++
+	b.lastOffset = len(b.entries)
+	b.entries = pack.AppendEntry(b.entries, header, data)
+}
+
+// AddObject appends a whole object and returns its id.
+func (b *PackBuilder) AddObject(objectType object.Type, content []byte) object.ID {
+	b.AddEntry(pack.EntryHeader{Kind: pack.Kind(objectType)}, content)
+	return ComputeID(objectType, content)
+}
+
+// AddRefDelta appends a delta on the object with the id base.
+func (b *PackBuilder) AddRefDelta(base object.ID, delta []byte) {
+	b.AddEntry(pack.EntryHeader{Kind: pack.RefDelta, BaseID: base}, delta)
+}
+
+// AddOffsetDelta appends a delta on the previous entry.
+func (b *PackBuilder) AddOffsetDelta(delta []byte) {
+	b.AddEntry(pack.EntryHeader{Kind: pack.OffsetDelta, BaseDistance: int64(len(b.entries) - b.lastOffset)}, delta)
+}
+
+// Encode returns the pack.
+func (b *PackBuilder) Encode() []byte {
+	return pack.AppendChecksum(append(pack.AppendHeader(nil, b.count), b.entries...), object.SHA1)
+}
+
+// EncodeDelta returns a delta whose result is repeatCount copies of a base of 1 to
+// 2^24-1 bytes, followed by a suffix of 1 to 127 bytes.
+func EncodeDelta(baseSize, repeatCount int, suffix string) []byte {
+	delta := binary.AppendUvarint(nil, uint64(baseSize))
+	delta = binary.AppendUvarint(delta, uint64(baseSize*repeatCount+len(suffix)))
+	for range repeatCount {
+		delta = append(delta, 0xf0, byte(baseSize), byte(baseSize>>8), byte(baseSize>>16))
+	}
+	return append(append(delta, byte(len(suffix))), suffix...)
+}
+
+// EncodeDeltaBomb returns a well-formed pack of under 100 KB that inflates to 1 TB.
+func EncodeDeltaBomb() []byte {
+	var builder PackBuilder
+	base := builder.AddObject(object.TypeBlob, make([]byte, 1<<20))
+	for number := range 1000 {
+		builder.AddRefDelta(base, EncodeDelta(1<<20, 1000, string(rune(number+1))))
+	}
+	return builder.Encode()
+}

@@ -1,0 +1,100 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/spill"
+)
+
+// checker validates objects and collects their links, which can be looked up only
+// once the whole pack is indexed.
+type checker struct {
+	store *odb.Store
+	// links has one buffer per worker. A record is the expected type and a binary id.
+	links []*spill.Buffer
+}
+
+func newChecker(store *odb.Store, config *pack.IndexerConfig) *checker {
+	c := &checker{store: store, links: make([]*spill.Buffer, config.WorkerCount)}
+	for worker := range c.links {
+		c.links[worker] = config.Space.NewBuffer(0)
+	}
+	return c
+}
+
+func (c *checker) release() {
+	for _, buffer := range c.links {
+		buffer.Release()
+	}
+}
+
+func (c *checker) visitObject(worker int, visited pack.Object) error {
+	if err := collectLinks(c.links[worker], c.store.GetFormat(), &visited); err != nil {
+		return fmt.Errorf("%w: %s %s: %w", pack.ErrInvalid, visited.Type, visited.ID, err)
+	}
+	return nil
+}
+
+func collectLinks(links *spill.Buffer, format object.Format, visited *pack.Object) error {
+	switch visited.Type {
+	case object.TypeCommit:
+		// The indexer checks the parents when it builds the commit graph.
+		commit, err := format.ParseCommit(visited.Content)
+		appendLink(links, object.TypeTree, commit.Tree.Bytes())
+		return err
+	case object.TypeTag:
+		tag, err := format.ParseTag(visited.Content)
+		appendLink(links, tag.TargetType, tag.Target.Bytes())
+		return err
+	case object.TypeTree:
+		// The delta base is either stored, and so complete, or checked as part of this pack.
+		validator := format.ValidateTree(visited.Content, visited.BaseContent)
+		for validator.Next() {
+			if entryType := validator.Entry.Mode.GetType(); entryType != object.TypeCommit {
+				appendLink(links, entryType, validator.Entry.Hash)
+			}
+		}
+		return validator.Err()
+	}
+	return nil
+}
+
+func appendLink(links *spill.Buffer, expectedType object.Type, hash []byte) {
+	record := [1 + len(object.ID{})]byte{byte(expectedType)}
+	links.Append(append(record[:1], hash...))
+}
+
+func (c *checker) verifyLinks(index *pack.Index) error {
+	for _, buffer := range c.links {
+		records, err := buffer.Map()
+		if err != nil {
+			return err
+		}
+		for record := range slices.Chunk(records, 1+c.store.GetFormat().Size()) {
+			if err := c.verifyLink(index, object.Type(record[0]), record[1:]); err != nil {
+				return err
+			}
+		}
+		buffer.Release()
+	}
+	return nil
+}
+
+func (c *checker) verifyLink(index *pack.Index, expectedType object.Type, hash []byte) error {
+	var actualType object.Type
+	if position, found := index.FindHash(hash); found {
+		actualType = index.GetType(position)
+	} else if location, found := c.store.FindHash(hash); found {
+		actualType = c.store.GetType(location)
+	} else {
+		return fmt.Errorf("%w: %s %x", pack.ErrMissingObject, expectedType, hash)
+	}
+	if actualType != expectedType {
+		return fmt.Errorf("%w: object %x is a %s, but a link expects a %s", pack.ErrInvalid, hash, actualType, expectedType)
+	}
+	return nil
+}

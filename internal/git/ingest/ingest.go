@@ -1,0 +1,124 @@
+// Package ingest admits a pushed pack: it indexes it, validates its objects and checks
+// that every link resolves.
+//
+// Invariant: every link of a stored object resolves to an object of the right type. So a
+// link to a stored object needs one lookup and no traversal, and the cost of a push does
+// not depend on the size of the history. A pack is accepted or rejected as a whole.
+//
+// An error that wraps pack.ErrInvalid is caused by the client; its text is one line.
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/spill"
+)
+
+const (
+	// sharedWorkBytes and sharedMemoryBytes bound the time and the heap that one pack
+	// takes from the other actors of a shared worker.
+	sharedWorkBytes   = 8 << 20
+	sharedMemoryBytes = 6 << 20
+	// exclusiveMemoryBytes leaves most of a 128 MB cgroup to the page cache of the spill files.
+	exclusiveMemoryBytes = 24 << 20
+	maxWorkerCount       = 4
+	// maxPrimedBytes limits what one push adds to the object cache.
+	maxPrimedBytes = 256 << 10
+)
+
+// ErrNeedsExclusive reports a small pack that exceeds the budget of a shared worker.
+var ErrNeedsExclusive = errors.New("pack exceeds the budget of a shared worker")
+
+// IndexSmallPack admits a pack that is in memory and returns its encoded index. Unless
+// exclusive is set, it uses no temporary files and may fail with ErrNeedsExclusive.
+// It caches the pack's trees and blobs, which are the likely bases of the next push.
+func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusive bool) (encodedIndex []byte, err error) {
+	config := newConfig(store, bytes.NewReader(data), pack.Bytes(data))
+	if !exclusive {
+		config.MaxWorkBytes = sharedWorkBytes
+		config.Space.MaxMemoryBytes, config.Space.MaxDiskBytes = sharedMemoryBytes, 0
+	}
+	checker := newChecker(store, &config)
+	defer checker.release()
+	var primer cachePrimer
+	config.VisitObject = func(worker int, visited pack.Object) error {
+		primer.collectObject(&visited)
+		return checker.visitObject(worker, visited)
+	}
+	err = pack.BuildIndex(ctx, config, func(index *pack.Index) error {
+		if err := checker.verifyLinks(index); err != nil {
+			return err
+		}
+		for _, primed := range primer.objects {
+			store.GetCache().Add(index.GetKey(), primed.position, primed.content)
+		}
+		encodedIndex = index.Encode()
+		return nil
+	})
+	if !exclusive && (errors.Is(err, pack.ErrOverBudget) || errors.Is(err, spill.ErrExhausted)) {
+		return nil, ErrNeedsExclusive
+	}
+	return encodedIndex, classifyError(err)
+}
+
+// IndexLargePack admits a pack of any size in bounded memory and writes its index. It reads
+// stream to the end while the pack is arriving, and then the same bytes from stored.
+func IndexLargePack(ctx context.Context, store *odb.Store, stream io.Reader, stored io.ReaderAt, indexOutput io.Writer) error {
+	config := newConfig(store, stream, stored)
+	config.WorkerCount = min(maxWorkerCount, runtime.GOMAXPROCS(0))
+	checker := newChecker(store, &config)
+	defer checker.release()
+	config.VisitObject = checker.visitObject
+	return classifyError(pack.BuildIndex(ctx, config, func(index *pack.Index) error {
+		if err := checker.verifyLinks(index); err != nil {
+			return err
+		}
+		_, err := index.WriteTo(indexOutput)
+		return err
+	}))
+}
+
+func newConfig(store *odb.Store, stream io.Reader, stored io.ReaderAt) pack.IndexerConfig {
+	return pack.IndexerConfig{
+		Format:      store.GetFormat(),
+		Stream:      stream,
+		Stored:      stored,
+		Repository:  store,
+		Space:       store.GetCache().NewSpace(exclusiveMemoryBytes),
+		WorkerCount: 1,
+	}
+}
+
+func classifyError(err error) error {
+	if errors.Is(err, spill.ErrExhausted) {
+		return fmt.Errorf("%w: %w", pack.ErrLimitExceeded, err)
+	}
+	return err
+}
+
+// cachePrimer holds copies of objects until their pack has been accepted.
+type cachePrimer struct {
+	objects   []primedObject
+	byteCount int
+}
+
+type primedObject struct {
+	position uint32
+	content  []byte
+}
+
+func (p *cachePrimer) collectObject(visited *pack.Object) {
+	isLikelyBase := visited.Type == object.TypeTree || visited.Type == object.TypeBlob
+	if isLikelyBase && p.byteCount+len(visited.Content) <= maxPrimedBytes {
+		p.byteCount += len(visited.Content)
+		p.objects = append(p.objects, primedObject{visited.Position, bytes.Clone(visited.Content)})
+	}
+}

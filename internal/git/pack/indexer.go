@@ -1,0 +1,140 @@
+package pack
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/spill"
+)
+
+// ErrOverBudget reports a pack that needs more work than IndexerConfig.MaxWorkBytes.
+var ErrOverBudget = errors.New("pack inflates beyond the budget of the operation")
+
+// Base is an object outside the pack on which a thin delta depends.
+type Base struct {
+	Type  object.Type
+	Depth int
+	// Content is valid until Buffer, which may be nil, is released.
+	Content []byte
+	Buffer  *spill.Buffer
+}
+
+// Repository holds the objects that precede a pack.
+type Repository interface {
+	History
+	// LoadBase loads the object with the given binary id into space.
+	LoadBase(hash []byte, space *spill.Space) (base Base, found bool, err error)
+}
+
+// Object is a resolved entry. Its slices are valid only during IndexerConfig.VisitObject.
+type Object struct {
+	Position uint32
+	ID       object.ID
+	Type     object.Type
+	Content  []byte
+	// BaseContent is the content of the delta base, or nil.
+	BaseContent []byte
+}
+
+// IndexerConfig describes one pack to index.
+type IndexerConfig struct {
+	Format object.Format
+	// Stream is read once to its end. Stored provides the same bytes afterwards.
+	Stream io.Reader
+	Stored io.ReaderAt
+
+	Repository Repository
+	Space      *spill.Space
+	// MaxWorkBytes limits the total size of the objects and of their external bases; 0 means no limit.
+	MaxWorkBytes int64
+	// WorkerCount is the number of goroutines that resolve deltas, at least 1.
+	WorkerCount int
+	// VisitObject is called for every commit, tree and tag, and for every blob of at most
+	// MaxVisitedBlobBytes. Calls with different worker numbers run concurrently.
+	VisitObject func(worker int, visited Object) error
+}
+
+// MaxVisitedBlobBytes is the size above which a blob is hashed as a stream.
+const MaxVisitedBlobBytes = 64 << 10
+
+// indexer indexes a pack in two passes: scan reads the stream and hashes whole objects,
+// and resolveDeltas walks each tree of deltas from its base.
+type indexer struct {
+	IndexerConfig
+	builder *IndexBuilder
+	deltas  deltaForest
+
+	inflatedBytes atomic.Int64
+	resolvedCount atomic.Uint32
+}
+
+// BuildIndex verifies a pack and passes its index, valid only during that call, to useIndex.
+func BuildIndex(ctx context.Context, config IndexerConfig, useIndex func(*Index) error) error {
+	input := newScanner(config.Format, config.Stream)
+	defer input.release()
+	objectCount, err := input.readHeader()
+	if err != nil {
+		return err
+	}
+	x := &indexer{IndexerConfig: config, builder: NewIndexBuilder(config.Format, objectCount, config.Space)}
+	defer x.builder.Release()
+	x.deltas.initialize(&x.builder.index, config.Space)
+	defer x.deltas.release()
+
+	endOffset, err := x.scan(ctx, input)
+	if err != nil {
+		return err
+	}
+	if err := x.builder.mapEntries(endOffset); err != nil {
+		return err
+	}
+	if err := x.resolveDeltas(ctx); err != nil {
+		return err
+	}
+	x.deltas.release()
+	index, err := x.builder.Finish(endOffset, config.Repository)
+	if err != nil {
+		return err
+	}
+	return useIndex(index)
+}
+
+// chargeInflation accounts for size inflated bytes that the first packBytes of the pack cause.
+func (x *indexer) chargeInflation(size, packBytes int64) error {
+	total := x.inflatedBytes.Add(size)
+	if x.MaxWorkBytes > 0 && total > x.MaxWorkBytes {
+		return ErrOverBudget
+	}
+	return checkLimit("inflated size in bytes", total, BaseInflatedBytes+MaxInflationRatio*packBytes)
+}
+
+// acceptObject adds a commit to the graph and passes the object to the visitor.
+func (x *indexer) acceptObject(worker int, resolved Object) error {
+	if resolved.Type == object.TypeBlob && len(resolved.Content) > MaxVisitedBlobBytes {
+		return nil
+	}
+	if resolved.Type == object.TypeCommit {
+		commit, err := x.Format.ParseCommit(resolved.Content)
+		if err != nil {
+			return newInvalidError("commit %s: %w", resolved.ID, err)
+		}
+		linkHashes := append(make([]byte, 0, 128), commit.Tree.Bytes()...)
+		for index := range commit.CountParents() {
+			parent := commit.GetParent(index)
+			linkHashes = append(linkHashes, parent.Bytes()...)
+		}
+		x.builder.AddCommit(resolved.Position, commit.Committer.GetTime(), linkHashes)
+	}
+	return x.VisitObject(worker, resolved)
+}
+
+func finishHash(hasher *object.Hasher) (object.ID, error) {
+	id, err := hasher.Finish()
+	if err != nil {
+		return id, newInvalidError("%w", err)
+	}
+	return id, nil
+}

@@ -1,0 +1,216 @@
+// Package repack merges packs without recompressing them.
+package repack
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/spill"
+)
+
+const (
+	// MaxDepth limits the delta chains of a merged pack, including their part in older
+	// packs. Without it, every thin push would lengthen the chain of the root tree.
+	MaxDepth = 50
+	// memoryBytes is the heap that a merge uses for its tables before it spills them.
+	memoryBytes = 8 << 20
+)
+
+// The states of a source entry. From written upwards, a state encodes its placement.
+const (
+	dropped = iota
+	pending
+	written
+)
+
+// placement is the position, offset and depth of an entry of the merged pack.
+type placement struct {
+	position uint32
+	offset   int64
+	depth    int
+}
+
+type merger struct {
+	store      *odb.Store
+	first, end int
+	// starts has, for each source pack, the number of source entries before it.
+	starts []int
+	// table has two words per source entry: the state, and offset << 8 | depth once written.
+	table   []uint64
+	output  *packWriter
+	builder *pack.IndexBuilder
+
+	writtenCount uint32
+}
+
+// Merge writes one pack, with its index, that can replace store.ListPacks()[first:end].
+// The pack is thin: its deltas may depend on visible objects of the packs before first.
+//
+// It omits hidden copies and objects that have an older visible copy. So no pack from
+// end onwards may depend on a hidden object of the range.
+func Merge(ctx context.Context, store *odb.Store, first, end int, packOutput, indexOutput io.Writer) error {
+	m := &merger{store: store, first: first, end: end}
+	entryCount := 0
+	for _, source := range store.ListPacks()[first:end] {
+		m.starts = append(m.starts, entryCount)
+		entryCount += int(source.Index.Len())
+	}
+	if entryCount > math.MaxInt32 {
+		return fmt.Errorf("cannot merge %d entries into one pack", entryCount)
+	}
+	space := store.GetCache().NewSpace(memoryBytes)
+	table, tableBuffer, err := spill.NewArray[uint64](space, 2*entryCount)
+	if err != nil {
+		return err
+	}
+	defer tableBuffer.Release()
+	m.table = table
+	objectCount := m.selectEntries()
+	m.builder = pack.NewIndexBuilder(store.GetFormat(), objectCount, space)
+	defer m.builder.Release()
+	m.output = newPackWriter(packOutput, store.GetFormat(), objectCount)
+
+	if err := m.writeEntries(ctx); err != nil {
+		return err
+	}
+	tableBuffer.Release()
+	index, err := m.builder.Finish(m.output.offset, store)
+	if err != nil {
+		return err
+	}
+	_, err = index.WriteTo(indexOutput)
+	return err
+}
+
+func (m *merger) iterateSources(yield func(odb.Location) bool) {
+	for number := m.first; number < m.end; number++ {
+		for position := range m.getIndex(number).Len() {
+			if !yield(odb.Location{Pack: number, Position: position}) {
+				return
+			}
+		}
+	}
+}
+
+func (m *merger) getIndex(number int) *pack.Index { return m.store.ListPacks()[number].Index }
+
+func (m *merger) getRow(location odb.Location) []uint64 {
+	return m.table[2*(m.starts[location.Pack-m.first]+int(location.Position)):][:2]
+}
+
+func (m *merger) isPending(location odb.Location) bool {
+	return location.Pack >= m.first && m.getRow(location)[0] == pending
+}
+
+func (m *merger) getPlacement(location odb.Location) placement {
+	row := m.getRow(location)
+	return placement{position: uint32(row[0] - written), offset: int64(row[1] >> 8), depth: int(uint8(row[1]))}
+}
+
+// selectEntries marks the oldest visible copies as pending and returns their number.
+func (m *merger) selectEntries() (objectCount uint32) {
+	for location := range m.iterateSources {
+		state := uint64(dropped)
+		if oldest, found := m.store.FindHash(m.getIndex(location.Pack).GetHash(location.Position)); found && oldest == location {
+			state = pending
+			objectCount++
+		}
+		m.getRow(location)[0] = state
+	}
+	return objectCount
+}
+
+// findBase returns the retained copy of the base of the entry at location. The result
+// is the base in the same pack or a copy in an older pack, so bases never form a cycle.
+func (m *merger) findBase(location odb.Location) (base odb.Location, found bool) {
+	index := m.getIndex(location.Pack)
+	entry := index.GetEntry(location.Position)
+	if !entry.Kind.IsDelta() {
+		return base, false
+	}
+	base, found = m.store.FindHash(index.GetHash(entry.Base))
+	return base, found && (base.Pack < location.Pack || base == odb.Location{Pack: location.Pack, Position: entry.Base})
+}
+
+// writeEntries keeps the source order, except that a base is written before its deltas.
+func (m *merger) writeEntries(ctx context.Context) error {
+	var stack []odb.Location
+	for location := range m.iterateSources {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if m.isPending(location) {
+			stack = append(stack, location)
+		}
+		for len(stack) > 0 {
+			top := stack[len(stack)-1]
+			base, hasBase := m.findBase(top)
+			if hasBase && m.isPending(base) {
+				stack = append(stack, base)
+				continue
+			}
+			stack = stack[:len(stack)-1]
+			if err := m.writeEntry(top, base, hasBase); err != nil {
+				return fmt.Errorf("merge object %s: %w", m.store.GetID(top), err)
+			}
+		}
+	}
+	return m.output.finish()
+}
+
+func (m *merger) getDepth(location odb.Location) int {
+	if location.Pack < m.first {
+		return m.store.GetEntry(location).Depth
+	}
+	return m.getPlacement(location).depth
+}
+
+func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
+	source := m.store.GetEntry(location)
+	entry := pack.Entry{Offset: m.output.offset, Type: source.Type, Size: source.Size}
+	header := pack.EntryHeader{DataSize: source.DataSize}
+	switch {
+	case !hasBase || m.getDepth(base) >= MaxDepth:
+		header.Kind, header.DataSize = pack.Kind(source.Type), source.Size
+	case base.Pack < m.first:
+		header.Kind, header.BaseID = pack.RefDelta, m.store.GetID(base)
+		entry.Base, entry.Depth = m.builder.AddExternal(header.BaseID.Bytes()), m.getDepth(base)+1
+	default:
+		placed := m.getPlacement(base)
+		header.Kind, header.BaseDistance = pack.OffsetDelta, entry.Offset-placed.offset
+		entry.Base, entry.Depth = placed.position, placed.depth+1
+	}
+	entry.Kind, entry.DataSize, entry.HeaderLength = header.Kind, header.DataSize, m.output.writeHeader(header)
+	m.recordEntry(location, &entry)
+
+	if source.Kind.IsDelta() == entry.Kind.IsDelta() {
+		return m.output.copyData(m.store.ListPacks()[location.Pack].Data, source)
+	}
+	content, err := m.store.Open(location)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return pack.Deflate(m.output, content)
+}
+
+func (m *merger) recordEntry(location odb.Location, entry *pack.Entry) {
+	index, position, row := m.getIndex(location.Pack), m.writtenCount, m.getRow(location)
+	m.writtenCount++
+	row[0], row[1] = written+uint64(position), uint64(entry.Offset)<<8|uint64(entry.Depth)
+	m.builder.Add(index.GetHash(location.Position), entry)
+	if entry.Type != object.TypeCommit {
+		return
+	}
+	commit := index.GetCommit(location.Position)
+	linkHashes := append(make([]byte, 0, 128), index.GetHash(commit.Tree)...)
+	for parent := range commit.CountParents() {
+		linkHashes = append(linkHashes, index.GetHash(commit.GetParent(parent))...)
+	}
+	m.builder.AddCommit(position, commit.Time, linkHashes)
+}
