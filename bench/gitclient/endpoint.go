@@ -1,0 +1,92 @@
+// Package gitclient reproduces the network traffic of git commands that have a token in the
+// URL, at a small fraction of git's CPU cost. It also calls the REST API.
+//
+// Every call is one command: it opens a new connection and never retries. A Git command sends
+// its first request without credentials, asks for protocol v2, and follows whichever version
+// the server answers. The requests are those of git 2.39 on a SHA-1 repository.
+package gitclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// DefaultTimeout is the initial Timeout of an Endpoint.
+const DefaultTimeout = 30 * time.Second
+
+// Endpoint is one server. It is safe for concurrent use while its fields do not change.
+type Endpoint struct {
+	URL string
+	// Timeout limits a whole command.
+	Timeout time.Duration
+	// TLS is nil for an http URL. As with separate git processes, no TLS session is resumed.
+	TLS *tls.Config
+
+	host    string
+	address netip.AddrPort
+}
+
+// NewEndpoint resolves a URL such as http://127.0.0.1:8400.
+func NewEndpoint(baseURL string) (*Endpoint, error) {
+	parsed, err := url.Parse(baseURL)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Port() == "" {
+		return nil, fmt.Errorf("node URL %q is not of the form http[s]://HOST:PORT", baseURL)
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", parsed.Host)
+	if err != nil {
+		return nil, err
+	}
+	endpoint := &Endpoint{
+		URL:     parsed.Scheme + "://" + parsed.Host,
+		Timeout: DefaultTimeout,
+		host:    parsed.Host,
+		address: netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(resolved.Port)),
+	}
+	if parsed.Scheme == "https" {
+		endpoint.TLS = &tls.Config{ServerName: parsed.Hostname(), CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}}
+	}
+	return endpoint, nil
+}
+
+func (e *Endpoint) dial(deadline time.Time) (net.Conn, error) {
+	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1, Control: disableTimeWait}
+	conn, err := dialer.DialTCP(context.Background(), "tcp", netip.AddrPort{}, e.address)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.SetDeadline(deadline); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	if e.TLS != nil {
+		return tls.Client(conn, e.TLS), nil
+	}
+	return conn, nil
+}
+
+// disableTimeWait frees the local port as soon as the server acknowledges the FIN. The server
+// still sees an orderly close. With TIME_WAIT, one client address could open only about 470
+// connections a second to a node.
+func disableTimeWait(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_LINGER2, -1)
+	})
+	return errors.Join(err, optionErr)
+}
+
+// Remote is a repository as reached through one node.
+type Remote struct {
+	Endpoint *Endpoint
+	// Name is namespace/name.
+	Name  string
+	Token string
+}
