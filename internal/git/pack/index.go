@@ -15,7 +15,7 @@ import (
 
 // An index is a header and six sections. Integers are little-endian.
 //
-//	header     "GFIX", version u16, object format u16, object count u32, external id count u32,
+//	header     "GFIX", version u16, object format u8, flags u8, object count u32, external id count u32,
 //	           commit section words u32, end offset of the entries u64, Key
 //	ids        the binary id of each entry, in pack order
 //	externals  the ids of delta bases, trees and parents that are outside the pack
@@ -34,6 +34,9 @@ const (
 	lookupRowSize    = 8
 	wordSize         = 4
 
+	flagsField     = 7
+	commitDiffFlag = 1
+
 	// maxRecordedDepth is the value at which Entry.Depth saturates.
 	maxRecordedDepth = 1<<14 - 1
 )
@@ -50,6 +53,7 @@ type Key [16]byte
 // No id occurs at two positions. An id at a position may also exist in an older pack.
 type Index struct {
 	format    object.Format
+	flags     byte
 	count     uint32
 	endOffset int64
 	key       Key
@@ -88,12 +92,13 @@ func ParseIndex(data []byte) (*Index, error) {
 	if len(data) < indexHeaderSize || string(data[:4]) != indexSignature {
 		return nil, fmt.Errorf("pack index of %d bytes lacks the %s header", len(data), indexSignature)
 	}
-	version, format := byteOrder.Uint16(data[4:]), byteOrder.Uint16(data[6:])
-	if version != IndexVersion || format > uint16(object.SHA256) {
+	version, format := byteOrder.Uint16(data[4:]), object.Format(data[6])
+	if version != IndexVersion || format > object.SHA256 {
 		return nil, fmt.Errorf("pack index version %d with object format %d is not supported", version, format)
 	}
 	x := &Index{
-		format:    object.Format(format),
+		format:    format,
+		flags:     data[flagsField],
 		count:     byteOrder.Uint32(data[8:]),
 		endOffset: int64(byteOrder.Uint64(data[20:])),
 		key:       Key(data[28:]),
@@ -117,7 +122,7 @@ func ParseIndex(data []byte) (*Index, error) {
 
 func (x *Index) appendHeader(buffer []byte) []byte {
 	buffer = byteOrder.AppendUint16(append(buffer, indexSignature...), IndexVersion)
-	buffer = byteOrder.AppendUint16(buffer, uint16(x.format))
+	buffer = append(buffer, byte(x.format), x.flags)
 	buffer = byteOrder.AppendUint32(buffer, x.count)
 	buffer = byteOrder.AppendUint32(buffer, uint32(len(x.externals)/x.format.Size()))
 	buffer = byteOrder.AppendUint32(buffer, uint32(len(x.commits)/wordSize))
@@ -150,6 +155,14 @@ func (x *Index) Len() uint32 { return x.count }
 
 // GetKey returns the identity of the index.
 func (x *Index) GetKey() Key { return x.key }
+
+// IsCommitDiff reports whether the pack is known to hold exactly its commits and their
+// tree differences, with every external delta base in a parent's tree. A fetch may send
+// such a pack verbatim.
+func (x *Index) IsCommitDiff() bool { return x.flags&commitDiffFlag != 0 }
+
+// MarkCommitDiff makes IsCommitDiff true for later parses of encodedIndex.
+func MarkCommitDiff(encodedIndex []byte) { encodedIndex[flagsField] |= commitDiffFlag }
 
 // GetPackSize returns the size of the pack, header and checksum included.
 func (x *Index) GetPackSize() int64 { return x.endOffset + int64(x.format.Size()) }
