@@ -1,0 +1,129 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"gitfleet/internal/model"
+)
+
+// Election delays in ticks.
+const (
+	// rankTicks separate the first campaigns of successive voters.
+	rankTicks = 2
+	// preVoteTicks and voteTicks are the minimum waits for the two phases; up to as much again is
+	// added at random. The wait for votes doubles up to maxVoteBackoff times, for slow disks.
+	preVoteTicks   = 2
+	voteTicks      = 5
+	maxVoteBackoff = 3
+)
+
+type electionState struct {
+	// campaignTick is when a replica without a leader campaigns next.
+	campaignTick uint64
+	// voteCount counts the votes cast since there was a leader.
+	voteCount int
+	// isYielding abandons the running pre-vote in favor of a simultaneous one.
+	isYielding bool
+}
+
+// tickLeadership runs the timers of the replica's current role.
+func (r *Replica) tickLeadership() {
+	switch {
+	case r.raft == nil:
+	case r.leadership != nil:
+		r.tickLeader()
+	case r.leader != 0:
+		if !r.node.isLive(r.leader) {
+			r.forgetLeader()
+		}
+	case !r.log.isDurable():
+		r.election.campaignTick++ // Time spent on the local disk does not count against the election.
+	case r.node.now >= r.election.campaignTick && r.canCampaign():
+		r.election.isYielding = false
+		r.postponeCampaign(preVoteTicks)
+		_ = r.raft.Campaign() // It never fails.
+		r.markStepped()
+	}
+}
+
+func (r *Replica) canCampaign() bool {
+	return r.node.canLead() && r.canVoteFor(r.log.getLast()) && slices.Contains(r.dispatched.Voters, r.node.config.Self)
+}
+
+// forgetLeader ends the follower's refusal to vote, which lasts as long as it knows a leader.
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader() // It never fails.
+	r.markStepped()
+}
+
+// scheduleFirstCampaign lets the live voters campaign in the order of preference.
+func (r *Replica) scheduleFirstCampaign() {
+	r.election.campaignTick = r.node.now + 1
+	for _, node := range r.node.config.Environment.GetReplicas(r.shard) {
+		if node == r.node.config.Self {
+			break
+		}
+		if r.node.isLive(node) && slices.Contains(r.dispatched.Voters, node) {
+			r.election.campaignTick += rankTicks
+		}
+	}
+}
+
+func (r *Replica) postponeCampaign(minimumTicks uint64) {
+	r.election.campaignTick = max(r.election.campaignTick, r.node.now+minimumTicks+r.node.random.Uint64N(minimumTicks))
+}
+
+// observeRole follows a change of Raft's term, role or leader.
+func (r *Replica) observeRole() {
+	current := r.raft.BasicStatus()
+	if r.leadership != nil && (current.RaftState != raft.StateLeader || r.leadership.term != r.log.term) {
+		r.endLeadership()
+	}
+	if current.RaftState == raft.StateLeader && r.leadership == nil {
+		r.beginLeadership()
+	}
+	if current.Lead != raft.None {
+		r.election.voteCount = 0
+	} else if r.leader != 0 {
+		r.scheduleFirstCampaign()
+	}
+	r.setLeader(model.NodeID(current.Lead))
+}
+
+func (r *Replica) setLeader(leader model.NodeID) {
+	r.leader = leader
+	if leader != r.node.config.Self && r.leadership != nil {
+		r.endLeadership()
+	}
+	r.application.SetLeader(leader, r.getServingTerm())
+}
+
+// observeOwnVote gives the candidate that this replica supports, possibly itself, time to win.
+func (r *Replica) observeOwnVote(response *raftpb.Message) {
+	switch {
+	case response.GetReject():
+	case response.GetType() == raftpb.MsgVoteResp:
+		r.postponeCampaign(voteTicks << min(r.election.voteCount, maxVoteBackoff))
+		r.election.voteCount++
+	case response.GetTo() < response.GetFrom():
+		// Two pre-candidates that grant each other's requests would split the vote.
+		r.election.isYielding = true
+	}
+}
+
+// admitElectionMessage reports whether Raft may see message.
+func (r *Replica) admitElectionMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return r.canVoteFor(entryID{message.GetIndex(), message.GetLogTerm()})
+	case raftpb.MsgPreVoteResp:
+		return message.GetReject() || !r.election.isYielding
+	case raftpb.MsgTimeoutNow:
+		return r.canCampaign()
+	default:
+		return message.GetType() == raftpb.MsgVoteResp
+	}
+}

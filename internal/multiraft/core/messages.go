@@ -1,0 +1,118 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"gitfleet/internal/model"
+)
+
+// A message starts with its kind and shard. The comments list the fields that follow.
+const (
+	// messageRaft: see sendRaftMessage.
+	messageRaft = iota + 1
+	// messageHeartbeat: whether the sender expects heartbeats. It follows all claims and
+	// supports that the sender has for the receiver, in the same batch.
+	messageHeartbeat
+	// messageClaim: term, commit index. The sender leads the group.
+	messageClaim
+	// messageSupport: term. The sender follows the receiver.
+	messageSupport
+	// messageReadRequest and messageReadResponse: term, round.
+	messageReadRequest
+	messageReadResponse
+	// messageReportRequest: nonce.
+	messageReportRequest
+	// messageReport: nonce, report.
+	messageReport
+	// messageSnapshotOffer: term, index and term of the sender's checkpoint.
+	messageSnapshotOffer
+)
+
+// dispatchMessage decodes and handles the next message of a batch.
+func (n *Node) dispatchMessage(from *peer, d *decoder) {
+	kind, shard := d.readRecordPrefix()
+	r := n.replicasByShard[shard]
+	if r != nil && kind != messageRaft {
+		r.processReady()
+	}
+	isDeliverable := func() bool { return d.err == nil && r != nil && r.admitTraffic(from.id) }
+	switch kind {
+	case messageRaft:
+		if message := d.readRaftMessage(from.id, n.config.Self); isDeliverable() {
+			r.handleRaftMessage(message)
+		}
+	case messageHeartbeat:
+		n.handleHeartbeat(from, d.readBool())
+	case messageClaim:
+		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() {
+			r.handleClaim(from, term, commit)
+		}
+	case messageSupport:
+		if term := d.readInteger(); isDeliverable() {
+			r.handleSupport(from.id, term)
+		}
+	case messageReadRequest:
+		if term, round := d.readInteger(), d.readInteger(); isDeliverable() {
+			r.handleReadRequest(from.id, term, round)
+		}
+	case messageReadResponse:
+		from.unansweredReadCount = 0
+		if term, round := d.readInteger(), d.readInteger(); isDeliverable() {
+			r.handleReadResponse(from.id, term, round)
+		}
+	case messageReportRequest:
+		if nonce := d.readInteger(); d.err == nil {
+			n.handleReportRequest(from.id, shard, nonce)
+		}
+	case messageReport:
+		if nonce, received := d.readInteger(), d.readReport(); d.err == nil && r != nil {
+			r.handleReport(from.id, nonce, received)
+		}
+	case messageSnapshotOffer:
+		if offer := (snapshotOffer{from.id, d.readInteger(), d.readEntryID()}); isDeliverable() {
+			r.handleSnapshotOffer(offer)
+		}
+	default:
+		d.setMalformed()
+	}
+}
+
+// sendRaftMessage encodes the fields that peers exchange. Entry indexes follow from m.Index.
+func (n *Node) sendRaftMessage(shard model.ShardID, m *raftpb.Message) {
+	p := n.addMessage(model.NodeID(m.GetTo()), messageRaft, shard, uint64(m.GetType()), m.GetTerm(),
+		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), encodeBool(m.GetReject()))
+	p.batch = appendIntegers(appendBytes(p.batch, m.Context), uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		p.batch = appendBytes(appendIntegers(p.batch, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+	}
+	if uint64(len(p.batch)) >= n.config.MaxMessageBytes {
+		n.sendBatch(p)
+	}
+}
+
+func (d *decoder) readRaftMessage(from, to model.NodeID) *raftpb.Message {
+	m := newRaftMessage(raftpb.MessageType(d.readInteger()), from, to, d.readInteger())
+	*m.LogTerm, *m.Index, *m.Commit, *m.RejectHint = d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()
+	*m.Reject, m.Context = d.readBool(), d.readBytes()
+	m.Entries = make([]*raftpb.Entry, d.readCount())
+	for offset := range m.Entries {
+		id := entryID{index: *m.Index + 1 + uint64(offset), term: d.readInteger()}
+		m.Entries[offset] = newEntry(id, raftpb.EntryType(d.readInteger()), d.readBytes())
+	}
+	return m
+}
+
+// newRaftMessage allocates a message together with the values that its fields point to.
+func newRaftMessage(messageType raftpb.MessageType, from, to model.NodeID, term uint64) *raftpb.Message {
+	block := &struct {
+		message                                            raftpb.Message
+		from, to, term, logTerm, index, commit, rejectHint uint64
+		messageType                                        raftpb.MessageType
+		isRejected                                         bool
+	}{messageType: messageType, from: uint64(from), to: uint64(to), term: term}
+	m := &block.message
+	m.Type, m.From, m.To, m.Term = &block.messageType, &block.from, &block.to, &block.term
+	m.LogTerm, m.Index, m.Commit = &block.logTerm, &block.index, &block.commit
+	m.RejectHint, m.Reject = &block.rejectHint, &block.isRejected
+	return m
+}

@@ -1,0 +1,174 @@
+package core
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+// Node holds the replicas of one node. It is not safe for concurrent use.
+type Node struct {
+	config Config
+	random *rand.Rand
+	bootID uint64
+	log    sharedLog
+	// now counts ticks. It starts high enough that tick 0 is beyond every timeout.
+	now uint64
+
+	// The slices fix the iteration order, which a map would randomize.
+	replicas        []*Replica
+	replicasByShard map[model.ShardID]*Replica
+	peers           []*peer
+	peersByID       map[model.NodeID]*peer
+	tombstones      map[model.ShardID]report
+
+	// changedReplicas and addressedPeers have work for Flush.
+	changedReplicas []*Replica
+	addressedPeers  []*peer
+	// syncingReplicas have responses that wait for ReportSynced.
+	syncingReplicas []*Replica
+
+	compaction compactionState
+	// lastSyncTick is the last tick at which the log was durable or a sync completed.
+	lastSyncTick   uint64
+	isHeartbeatDue bool
+	isHandingOver  bool
+}
+
+// NewNode returns a node without replicas. The driver must call OpenReplica for every shard of
+// config.Replay before the first Tick or Receive.
+func NewNode(config Config) *Node {
+	n := &Node{
+		config:          config,
+		random:          rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
+		log:             sharedLog{Log: config.Log, endOffset: config.EndOffset, syncedOffset: config.EndOffset},
+		now:             retentionTicks,
+		replicasByShard: map[model.ShardID]*Replica{},
+		peersByID:       map[model.NodeID]*peer{},
+		tombstones:      config.Replay.tombstones,
+	}
+	n.bootID = n.random.Uint64() | 1
+	n.lastSyncTick, n.compaction.lastEntryTick = n.now, n.now
+	return n
+}
+
+// OpenReplica starts the replica of shard, whose state machine has loaded checkpoint.
+// If bootstrapVoters is not empty and the replica has no state, it creates the group;
+// every one of those voters must be given the same list.
+func (n *Node) OpenReplica(shard model.ShardID, application Application, checkpoint Position, bootstrapVoters []model.NodeID) *Replica {
+	log := n.config.Replay.getLog(shard)
+	delete(n.config.Replay.logs, shard)
+	log.shared = &n.log
+	r := &Replica{node: n, shard: shard, application: application, log: log}
+	n.replicas, n.replicasByShard[shard] = append(n.replicas, r), r
+	if _, wasRemoved := n.tombstones[shard]; len(bootstrapVoters) > 0 && checkpoint.Index == 0 &&
+		log.term == 0 && log.getLast().index == 0 && !wasRemoved {
+		r.writeBootstrapEntry(bootstrapVoters)
+	}
+	r.loadState(checkpoint)
+	r.startRecovery()
+	return r
+}
+
+// StopReplica ends the replica's participation and writes its tombstone. The driver then
+// destroys the state machine and calls ForgetReplica; after a crash in between, the replica
+// is opened again.
+func (n *Node) StopReplica(r *Replica) {
+	r.close()
+	n.tombstones[r.shard] = n.buildReport(r.shard)
+	n.writeTombstone(r.shard)
+	delete(n.replicasByShard, r.shard)
+	n.replicas = slices.DeleteFunc(n.replicas, func(other *Replica) bool { return other == r })
+}
+
+// ForgetReplica records that the stopped replica of shard has been destroyed.
+func (n *Node) ForgetReplica(shard model.ShardID) {
+	n.log.appendRecord(n.log.beginRecord(recordRemoved, shard), nil)
+}
+
+// Close fails every pending request. The driver stops calling Tick and Receive.
+func (n *Node) Close() {
+	for _, r := range n.replicas {
+		r.close()
+	}
+	// Heartbeats without claims let followers elect new leaders without waiting for a timeout.
+	n.sendHeartbeats()
+}
+
+// Tick advances the timers by TickInterval. A driver that falls behind skips ticks, so that a
+// starved or paused node does not blame its peers for the silence.
+func (n *Node) Tick() {
+	n.advanceReplicas()
+	n.now++
+	if !n.HasUnsyncedRecords() {
+		n.lastSyncTick = n.now
+	}
+	for _, r := range n.replicas {
+		r.tickRecovery()
+		r.tickLeadership()
+	}
+	n.advanceReplicas()
+	if n.now%HeartbeatTicks == 0 || n.isHeartbeatDue {
+		n.sendHeartbeats()
+	}
+	n.reportLiveness()
+	n.scheduleCheckpoints()
+	n.truncateLog()
+}
+
+// Flush processes the effects of the preceding calls and sends one batch to each addressed peer.
+func (n *Node) Flush() {
+	n.advanceReplicas()
+	for _, p := range n.addressedPeers {
+		n.sendBatch(p)
+	}
+	n.addressedPeers = n.addressedPeers[:0]
+}
+
+func (n *Node) advanceReplicas() {
+	// Appends go first, so that reads can choose followers whose nodes get a batch anyway.
+	for _, r := range n.changedReplicas {
+		r.processReady()
+	}
+	for _, r := range n.changedReplicas {
+		r.startReadRound()
+		r.isChanged = false
+	}
+	n.changedReplicas = n.changedReplicas[:0]
+}
+
+// HasUnsyncedRecords reports whether the driver has to sync the log.
+func (n *Node) HasUnsyncedRecords() bool { return n.log.syncedOffset < n.log.endOffset }
+
+// GetEndOffset returns the offset that follows the last record of the log.
+func (n *Node) GetEndOffset() uint64 { return n.log.endOffset }
+
+// ReportSynced tells the node that the log is durable up to offset.
+func (n *Node) ReportSynced(offset uint64) {
+	n.log.syncedOffset, n.lastSyncTick = offset, n.now
+	n.syncingReplicas = slices.DeleteFunc(n.syncingReplicas, func(r *Replica) bool {
+		r.releaseResponses()
+		return len(r.heldResponses) == 0
+	})
+}
+
+// StartHandOver makes the node transfer its leaderships and accept no new ones.
+func (n *Node) StartHandOver() {
+	n.advanceReplicas()
+	n.isHandingOver = true
+	for _, r := range n.replicas {
+		r.transferToSuccessor()
+	}
+}
+
+// IsHandOverComplete reports whether every leadership that has a successor has moved.
+func (n *Node) IsHandOverComplete() bool {
+	n.advanceReplicas()
+	return !slices.ContainsFunc(n.replicas, func(r *Replica) bool {
+		return r.findSuccessor() != 0 || r.leader == 0 && n.now < r.transferDeadline
+	})
+}
+
+// canLead is false while the node is shutting down or its disk is stalled or full.
+func (n *Node) canLead() bool { return !n.isHandingOver && n.now-n.lastSyncTick < stallTimeoutTicks }

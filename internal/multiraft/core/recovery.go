@@ -1,0 +1,199 @@
+package core
+
+import (
+	"maps"
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+// recovery implements the stale-disk rule. A starting replica cannot know whether its disk has
+// lost votes or acknowledged entries, so it takes no part in Raft until every other voter has
+// reported. Whatever it promised, it promised to one of them. It then
+//
+//   - adopts the highest reported term and grants no vote in it,
+//   - moves one term further if the leader counts on entries that it lacks, and
+//   - votes only for logs, its own included, that reach the floor: the best reported log.
+//
+// Recovery ends when its own log reaches the floor. A replica that is not a voter has no promise
+// that still counts, so the word of a confirmed leader is enough for it; that lets a learner join
+// while a voter is down.
+type recovery struct {
+	// nonce ties reports to this recovery.
+	nonce     uint64
+	startTick uint64
+	reports   map[model.NodeID]report
+	// contacts have sent traffic for the group and may know its membership.
+	contacts []model.NodeID
+	// isAdmitted is set once the reports suffice. From then on floor is valid.
+	isAdmitted bool
+	floor      entryID
+	// isForced excuses the voters that have not reported within peerTimeoutTicks.
+	isForced bool
+}
+
+func (r *Replica) startRecovery() {
+	r.stopRaft()
+	r.recovery = &recovery{nonce: r.node.random.Uint64(), startTick: r.node.now, reports: map[model.NodeID]report{}}
+	r.requestReports(true)
+}
+
+func (r *Replica) isAwaitingReports() bool { return r.recovery != nil && !r.recovery.isAdmitted }
+
+// canVoteFor reports whether a log that ends at last holds whatever this replica may have lost.
+func (r *Replica) canVoteFor(last entryID) bool {
+	return r.recovery == nil || !last.isBefore(r.recovery.floor)
+}
+
+func (r *Replica) tickRecovery() {
+	if r.isAwaitingReports() {
+		r.evaluateReports()
+	}
+	switch {
+	case r.recovery == nil:
+	case r.recovery.isAdmitted && r.canVoteFor(r.log.getLast()):
+		r.recovery = nil
+	case r.leader == 0:
+		// Reports are refreshed after admission too: the floor may be an entry that its only
+		// holder has since lost, in which case no candidate could reach it.
+		isStarting := r.node.now-r.recovery.startTick < peerTimeoutTicks
+		if isDue := r.node.now%HeartbeatTicks == 0; isDue || isStarting {
+			r.requestReports(isDue)
+		}
+	}
+}
+
+func (r *Replica) requestReports(isRefresh bool) {
+	nodes := slices.Concat(r.listRequiredVoters(), r.recovery.contacts, r.node.config.Environment.GetReplicas(r.shard))
+	slices.Sort(nodes)
+	for _, node := range slices.Compact(nodes) {
+		if _, hasReported := r.recovery.reports[node]; node != r.node.config.Self && (isRefresh || !hasReported) {
+			r.node.addMessage(node, messageReportRequest, r.shard, r.recovery.nonce)
+		}
+	}
+}
+
+// listRequiredVoters returns the voters of the newest committed membership in any report, and
+// those that the best log adds to it, because that change may have been committed as well.
+func (r *Replica) listRequiredVoters() []model.NodeID {
+	newest := r.node.buildReport(r.shard)
+	best := newest
+	for _, node := range slices.Sorted(maps.Keys(r.recovery.reports)) {
+		candidate := r.recovery.reports[node]
+		if candidate.commit > newest.commit {
+			newest = candidate
+		}
+		if best.last.isBefore(candidate.last) {
+			best = candidate
+		}
+	}
+	if best.latestIndex <= newest.commit {
+		return newest.voters
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(newest.voters, best.latestVoters))))
+}
+
+func (r *Replica) handleReport(from model.NodeID, nonce uint64, received report) {
+	if r.recovery == nil || r.recovery.nonce != nonce {
+		return
+	}
+	r.recovery.reports[from] = received
+	if received.isConfirmed {
+		r.admitReplica(received.last)
+	} else {
+		r.evaluateReports()
+	}
+}
+
+// evaluateReports admits the replica if every required voter has reported.
+func (r *Replica) evaluateReports() {
+	voters := r.listRequiredVoters()
+	var floor entryID
+	var missing []model.NodeID
+	for _, node := range voters {
+		if received, hasReported := r.recovery.reports[node]; !hasReported && node != r.node.config.Self {
+			missing = append(missing, node)
+		} else if floor.isBefore(received.last) {
+			floor = received.last
+		}
+	}
+	switch {
+	case len(voters) == 0:
+	case len(missing) == 0:
+		r.admitReplica(floor)
+	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
+		if r.isAwaitingReports() {
+			r.removeMissingVoters(missing)
+		}
+		r.admitReplica(floor)
+	}
+}
+
+// admitReplica sets the floor and, the first time, lets the replica take part in Raft.
+func (r *Replica) admitReplica(floor entryID) {
+	if r.recovery.floor = floor; r.recovery.isAdmitted {
+		return
+	}
+	r.recovery.isAdmitted = true
+	term := r.getHighestReportedTerm()
+	var leader model.NodeID
+	for node, received := range r.recovery.reports {
+		if received.isLeader && received.term == term {
+			leader = node
+		}
+	}
+	if match := r.recovery.reports[leader].match; match.index > r.log.commit && !r.log.hasEntry(match) {
+		r.node.config.Logger.Warn("disk has lost acknowledged entries", "shard", r.shard,
+			"acknowledged_index", match.index, "last_index", r.log.getLast().index)
+		term++
+	}
+	r.restartInTerm(term)
+	if leader != 0 && r.raft != nil {
+		r.handleClaim(r.node.getPeer(leader), r.recovery.reports[leader].term, 0)
+	}
+}
+
+func (r *Replica) getHighestReportedTerm() uint64 {
+	term := r.node.buildReport(r.shard).term
+	for _, received := range r.recovery.reports {
+		term = max(term, received.term)
+	}
+	return term
+}
+
+// ForceRecover makes a replica without a leader proceed without the voters that do not report
+// within about a second. Entries that only those voters hold are lost, and they must not return
+// with their disks. It is called on every surviving replica.
+func (r *Replica) ForceRecover() {
+	if r.processReady(); r.leader == 0 && !r.isClosed && (!r.isAwaitingReports() || !r.recovery.isForced) {
+		r.startRecovery()
+		r.recovery.isForced = true
+	}
+}
+
+// removeMissingVoters rewrites the membership if the surviving voters are not a majority.
+// Only the survivor with the best log does so; the others learn it from that one.
+func (r *Replica) removeMissingVoters(missing []model.NodeID) {
+	self, last := r.node.config.Self, r.log.getLast()
+	hasMajority := func(m membership) bool {
+		survivors := slices.DeleteFunc(slices.Clone(m.voters), func(node model.NodeID) bool { return slices.Contains(missing, node) })
+		return len(survivors) > len(m.voters)/2
+	}
+	current := r.log.getMembership(last.index)
+	if last.index == 0 || r.snapshot.isInstalling || hasMajority(current) && hasMajority(r.log.getMembership(r.log.commit)) {
+		return
+	}
+	for _, node := range slices.Concat(current.voters, current.learners) {
+		if other := r.recovery.reports[node].last; last.isBefore(other) || other == last && node < self {
+			return
+		}
+	}
+	r.node.config.Logger.Warn("removing voters by force", "shard", r.shard, "voters", missing)
+	r.log.term = r.getHighestReportedTerm() + 1
+	current = current.applyChange(Promote, self)
+	r.writeCommittedChange(r.log.term, Promote, self, current)
+	for _, node := range missing {
+		current = current.applyChange(RemoveReplica, node)
+		r.writeCommittedChange(r.log.term, RemoveReplica, node, current)
+	}
+}

@@ -1,0 +1,183 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"gitfleet/internal/model"
+)
+
+// Replica is a node's member of one Raft group. Calls to it count as calls to its Node.
+type Replica struct {
+	node        *Node
+	shard       model.ShardID
+	application Application
+	log         *replicaLog
+	// raft is nil while the replica waits for reports, installs a snapshot or is closed.
+	// All of its lasting state is in log, so it can be replaced at any time.
+	raft *raft.RawNode
+	// isChanged means membership in node.changedReplicas; isStepped that raft may have output.
+	isChanged, isStepped bool
+	isClosed             bool
+	// needsEmptyAppends lets the next output include appends without entries.
+	needsEmptyAppends bool
+	heldResponses     []heldResponse
+
+	// dispatched is the last entry handed to the application, applied the last one it reported.
+	dispatched     Position
+	applied        uint64
+	applyResponses []*raftpb.Message
+
+	leader model.NodeID
+	// claimSequence is the sequence number of the batch with the leader's last claim.
+	claimSequence    uint64
+	leadership       *leadership
+	transferDeadline uint64
+	election         electionState
+	recovery         *recovery
+	checkpoint       checkpointState
+	snapshot         snapshotState
+}
+
+// Status describes a replica. Callers do not modify its slices.
+type Status struct {
+	// Leader is the presumed leader, or 0.
+	Leader        model.NodeID
+	Term, Applied uint64
+	// Voters and Learners are a committed membership, in ascending order.
+	Voters, Learners []model.NodeID
+	// Recovering is set from the replica's start until its log is known to be as up to date as
+	// it may have been before, and while it receives a snapshot.
+	Recovering bool
+	// CaughtUp is set only on the leader. It lists the other members that respond and hold the
+	// entries that were committed one heartbeat ago.
+	CaughtUp []model.NodeID
+}
+
+// GetStatus returns the replica's current status.
+func (r *Replica) GetStatus() Status {
+	r.processReady()
+	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
+		Learners: r.dispatched.Learners, Recovering: r.recovery != nil || r.snapshot.isRunning}
+	if r.leadership != nil {
+		r.visitFollowers(func(f *follower, progress tracker.Progress) {
+			if r.isCaughtUp(f, progress) {
+				current.CaughtUp = append(current.CaughtUp, f.peer.id)
+			}
+		})
+	}
+	return current
+}
+
+// loadState continues from a state machine that is durably at position.
+func (r *Replica) loadState(position Position) {
+	r.checkpoint.durableIndex, r.applied = position.Index, position.Index
+	if position.Index == 0 && r.log.base.index == 0 && len(r.log.entries) > 0 {
+		position = Position{Index: bootstrapIndex, Term: r.log.getTerm(bootstrapIndex), Voters: r.log.getMembership(bootstrapIndex).voters}
+		r.application.StartApply([]CommittedEntry{{Index: bootstrapIndex, Location: r.log.getLocation(bootstrapIndex)}})
+	}
+	r.log.alignWithState(position)
+	r.dispatched = position
+}
+
+// DiscardState makes the replica continue as if its disk were empty, because cause has made its
+// log or state machine unusable. A snapshot from the leader replaces both.
+func (r *Replica) DiscardState(cause error) {
+	if r.isClosed || r.snapshot.isInstalling || r.dispatched.Index == 0 {
+		return
+	}
+	r.node.config.Logger.Error("discarding damaged replica", "shard", r.shard, "error", cause)
+	r.stopRaft()
+	r.failCheckpointWaiters(cause)
+	r.log.writeReset(entryID{})
+	r.loadState(Position{})
+	r.startRecovery()
+}
+
+func (r *Replica) close() {
+	r.processReady()
+	r.stopRaft()
+	r.isClosed, r.recovery = true, nil
+	r.failCheckpointWaiters(r.newClosedError())
+}
+
+// stopRaft drops Raft's volatile state and unsent output, as a crash would.
+func (r *Replica) stopRaft() {
+	r.raft, r.heldResponses, r.applyResponses = nil, nil, nil
+	r.setLeader(0)
+}
+
+// restartRaft continues as a follower without a leader, unless the replica has to stay silent.
+func (r *Replica) restartRaft() {
+	r.stopRaft()
+	if !r.isClosed && !r.snapshot.isInstalling && !r.isAwaitingReports() {
+		r.raft = newRawNode(r)
+		r.markStepped()
+		r.scheduleFirstCampaign()
+	}
+}
+
+// restartInTerm moves to term and grants no vote in it.
+func (r *Replica) restartInTerm(term uint64) {
+	r.log.term, r.log.vote = term, uint64(r.node.config.Self)
+	r.log.writeState()
+	r.restartRaft()
+}
+
+func (r *Replica) markChanged() {
+	if !r.isChanged {
+		r.isChanged = true
+		r.node.changedReplicas = append(r.node.changedReplicas, r)
+	}
+}
+
+func (r *Replica) markStepped() {
+	r.isStepped = true
+	r.markChanged()
+}
+
+func (r *Replica) stepRaft(message *raftpb.Message) {
+	_ = r.raft.Step(message) // It fails only for messages to ignore, such as a former member's.
+	r.markStepped()
+}
+
+// admitTraffic reports whether the replica takes part in Raft. One that waits for reports
+// remembers from as a node to ask.
+func (r *Replica) admitTraffic(from model.NodeID) bool {
+	if r.isAwaitingReports() && !slices.Contains(r.recovery.contacts, from) {
+		r.recovery.contacts = append(r.recovery.contacts, from)
+	}
+	return r.raft != nil
+}
+
+func (r *Replica) handleRaftMessage(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if len(message.Entries) > 0 && r.node.log.isBacklogged() {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if r.markFollowerHeard(model.NodeID(message.GetFrom()), message.GetTerm()) != nil && !r.isConsistentResponse(message) {
+			return
+		}
+		r.needsEmptyAppends = r.needsEmptyAppends || message.GetReject()
+	case raftpb.MsgHeartbeatResp:
+		r.needsEmptyAppends = true
+	default:
+		if r.processReady(); r.raft == nil || !r.admitElectionMessage(message) {
+			return
+		}
+	}
+	r.stepRaft(message)
+}
+
+// isConsistentResponse reports whether an acknowledged entry is the leader's own. A follower
+// acknowledges its commit index unchecked, and a pulled snapshot can have moved that index into
+// a history which this leader, deposed without knowing it, does not share.
+func (r *Replica) isConsistentResponse(response *raftpb.Message) bool {
+	return response.GetReject() || response.GetIndex() <= r.log.commit ||
+		r.log.hasEntry(entryID{response.GetIndex(), response.GetLogTerm()})
+}

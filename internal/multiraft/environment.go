@@ -1,0 +1,48 @@
+package multiraft
+
+import (
+	"context"
+	"sync"
+
+	"gitfleet/internal/model"
+)
+
+// environment implements core.Environment.
+type environment struct {
+	config Config
+
+	mutex sync.Mutex
+	// livenessChanges holds the latest undelivered change of each node.
+	livenessChanges map[model.NodeID]bool
+	livenessSignal  chan struct{}
+}
+
+func newEnvironment(config Config) *environment {
+	return &environment{config: config, livenessChanges: map[model.NodeID]bool{}, livenessSignal: make(chan struct{}, 1)}
+}
+
+func (e *environment) Send(to model.NodeID, batch []byte) { e.config.Network.Send(to, batch) }
+
+func (e *environment) GetReplicas(shard model.ShardID) []model.NodeID {
+	return e.config.GetReplicas(shard)
+}
+
+func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.livenessChanges[node] = isLive
+	notifyChannel(e.livenessSignal)
+}
+
+// deliverLiveness calls Config.OnLiveness outside the executor until ctx ends.
+func (e *environment) deliverLiveness(ctx context.Context) {
+	for e.config.OnLiveness != nil && waitForSignal(ctx, e.livenessSignal) {
+		e.mutex.Lock()
+		changes := e.livenessChanges
+		e.livenessChanges = map[model.NodeID]bool{}
+		e.mutex.Unlock()
+		for node, isLive := range changes {
+			e.config.OnLiveness(node, isLive)
+		}
+	}
+}
