@@ -1,0 +1,144 @@
+package chunkfile
+
+import (
+	"crypto/rand"
+	"errors"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// DurableDirtyBytes is the dirty limit for a file that will be synced: writeback starts at once.
+	DurableDirtyBytes = 0
+	// writebackBytes is the unit of writeback. At most two units of a file are queued on
+	// the device, which bounds the delay that it adds to the fsync of another file.
+	writebackBytes = 2 << 20
+	// abandonedAge covers the time between the creation of a file and its lock.
+	abandonedAge = 10 * time.Second
+)
+
+// Writer writes a new temporary file sequentially. It locks the file against
+// RemoveAbandoned until Close or the end of the process.
+type Writer struct {
+	file  *os.File
+	inode uint64
+	size  int64
+	// The last checksum covers the incomplete chunk.
+	checksums       []uint32
+	dirtyBytes      int64
+	writebackOffset int64
+	// err is permanent: the kernel reports a failed writeback only once.
+	err error
+}
+
+// createTemporary creates a file whose name is never reused.
+func createTemporary(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(filepath.Join(directory, rand.Text()), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
+// NewWriter creates a file in directory. The writer leaves its newest dirtyBytes in the
+// page cache and forces older bytes to the device.
+func NewWriter(directory string, dirtyBytes int64) (*Writer, error) {
+	file, err := createTemporary(directory)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	w := &Writer{file: file, inode: GetInode(info), checksums: []uint32{0}, dirtyBytes: dirtyBytes}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
+		w.Close()
+		return nil, os.NewSyscallError("flock", err)
+	}
+	return w, nil
+}
+
+// Path returns the temporary path.
+func (w *Writer) Path() string { return w.file.Name() }
+
+// Size returns the number of content bytes written.
+func (w *Writer) Size() int64 { return w.size }
+
+func (w *Writer) Write(data []byte) (int, error) {
+	written := 0
+	for written < len(data) && w.err == nil {
+		part := data[written:min(len(data), written+ChunkBytes-int(w.size%ChunkBytes))]
+		if w.err = w.writePart(part); w.err == nil {
+			written += len(part)
+		}
+	}
+	return written, w.err
+}
+
+// writePart appends bytes that lie within one chunk.
+func (w *Writer) writePart(part []byte) error {
+	if _, err := w.file.Write(part); err != nil {
+		return err
+	}
+	last := &w.checksums[len(w.checksums)-1]
+	*last = crc32.Update(*last, castagnoli, part)
+	if w.size += int64(len(part)); w.size%ChunkBytes == 0 {
+		w.checksums = append(w.checksums, 0)
+	}
+	if w.size-w.writebackOffset < w.dirtyBytes+writebackBytes {
+		return nil
+	}
+	start := w.writebackOffset
+	w.writebackOffset += writebackBytes
+	if err := syncRange(w.file, start, writebackBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil || start == 0 {
+		return err
+	}
+	return syncRange(w.file, start-writebackBytes, writebackBytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+}
+
+// syncRange only paces writeback, so a kernel without the system call is not an error.
+func syncRange(file *os.File, offset, length int64, flags int) error {
+	err := unix.SyncFileRange(int(file.Fd()), offset, length, flags)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
+}
+
+// Finish appends the trailer. It does not sync the file.
+func (w *Writer) Finish() error {
+	if w.err != nil {
+		return w.err
+	}
+	w.err = os.ErrClosed
+	_, err := w.file.Write(encodeTrailer(w.size, w.checksums))
+	return err
+}
+
+// Close closes the file and removes it unless it has been renamed. It is idempotent.
+func (w *Writer) Close() {
+	os.Remove(w.Path())
+	w.file.Close()
+}
+
+// RemoveAbandoned removes the files of directory whose Writer's process has ended.
+// A file that cannot be removed is left for the next call.
+func RemoveAbandoned(directory string, now time.Time) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		file, err := os.Open(filepath.Join(directory, entry.Name()))
+		if err != nil {
+			continue
+		}
+		info, err := file.Stat()
+		if err == nil && now.Sub(info.ModTime()).Abs() > abandonedAge && unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
+			os.Remove(file.Name())
+		}
+		file.Close()
+	}
+}

@@ -1,0 +1,113 @@
+package blobstore
+
+import (
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/model"
+)
+
+// GetTemporaryDirectory returns the directory in which files for Install are written.
+func (s *Store) GetTemporaryDirectory() string { return filepath.Join(s.directory, "tmp") }
+
+func (s *Store) getShardDirectory(shard model.ShardID) string {
+	return filepath.Join(s.directory, strconv.FormatUint(uint64(shard), 10))
+}
+
+func (s *Store) getPath(id model.BlobID) string {
+	return filepath.Join(s.getShardDirectory(id.Stage().Shard), id.String())
+}
+
+// recoverDirectory also syncs every directory, because an earlier process may have ended
+// between a rename and its sync.
+func (s *Store) recoverDirectory(directory string) (err error) {
+	if s.directory, err = filepath.Abs(directory); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(s.GetTemporaryDirectory()), os.MkdirAll(s.directory, 0o700)); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(s.directory)
+	if err != nil {
+		return err
+	}
+	paths := []string{s.directory, filepath.Dir(s.directory)}
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(s.directory, entry.Name()))
+	}
+	return syncPaths(paths...)
+}
+
+func syncPaths(paths ...string) error {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Install makes a finished file of the temporary directory the durable blob id,
+// replacing any earlier file.
+func (s *Store) Install(id model.BlobID, temporaryPath string) error {
+	if err := syncPaths(temporaryPath); err != nil {
+		return err
+	}
+	s.namespace.RLock()
+	defer s.namespace.RUnlock()
+	s.mutex.Lock()
+	s.unreliable[id] = true
+	s.mutex.Unlock()
+	path := s.getPath(id)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	if err := syncPaths(filepath.Dir(path), s.directory); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.unreliable, id)
+	return nil
+}
+
+func (s *Store) listFiles(shard model.ShardID) ([]model.BlobID, error) {
+	entries, err := os.ReadDir(s.getShardDirectory(shard))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var ids []model.BlobID
+	for _, entry := range entries {
+		if id, err := hex.DecodeString(entry.Name()); err == nil && len(id) == len(model.BlobID{}) {
+			ids = append(ids, model.BlobID(id))
+		}
+	}
+	return ids, err
+}
+
+// RemoveShard removes the shard's blobs at once. Acquired files stay readable.
+func (s *Store) RemoveShard(shard model.ShardID) error {
+	s.namespace.Lock()
+	defer s.namespace.Unlock()
+	s.closeFiles(func(id model.BlobID, _ *chunkfile.File) bool { return id.Stage().Shard == shard })
+	if err := os.RemoveAll(s.getShardDirectory(shard)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.unreliable, func(id model.BlobID, _ bool) bool { return id.Stage().Shard == shard })
+	return nil
+}

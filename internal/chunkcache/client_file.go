@@ -1,0 +1,184 @@
+package chunkcache
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+)
+
+// maxOpenAttempts bounds the retries when the node replaces a file before the worker opens it.
+const maxOpenAttempts = 4
+
+var errFileReplaced = status.Errorf(status.Unavailable, "blob file was removed or replaced before it could be read")
+
+// sharedFile is a worker's descriptor of a file that the node manages.
+type sharedFile struct {
+	file  *os.File
+	inode uint64
+}
+
+// switchTo opens the first of paths that has inode, unless that file is already open.
+// The number of an open inode is not reused.
+func (s *sharedFile) switchTo(inode uint64, paths ...string) error {
+	if s.file != nil && s.inode == inode {
+		return nil
+	}
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if info, err := file.Stat(); err == nil && chunkfile.GetInode(info) == inode {
+			s.close()
+			s.file, s.inode = file, inode
+			return nil
+		}
+		file.Close()
+	}
+	return errFileReplaced
+}
+
+func (s *sharedFile) close() {
+	if s.file != nil {
+		s.file.Close()
+	}
+}
+
+// readContent implements io.ReaderAt for content of the given size. It calls read only
+// with a non-empty range inside the content.
+func readContent(output []byte, offset, size int64, read func([]byte, int64) (int, error)) (int, error) {
+	switch {
+	case offset < 0:
+		return 0, status.Errorf(status.Internal, "read offset %d is negative", offset)
+	case len(output) == 0:
+		return 0, nil
+	case offset >= size:
+		return 0, io.EOF
+	}
+	count, err := read(output[:min(int64(len(output)), size-offset)], offset)
+	if err == nil && count < len(output) {
+		err = io.EOF
+	}
+	return count, err
+}
+
+// File reads a blob, asking the node for the chunks that it does not know to be loaded.
+// It is safe for concurrent use. Its disk space is not freed before Close.
+type File struct {
+	node transport.Endpoint
+	blob model.Blob
+	// nextMiss is the chunk at which a sequential reader would miss next.
+	nextMiss atomic.Int64
+
+	mutex    sync.RWMutex
+	content  sharedFile
+	verified chunkfile.ChunkSet
+	mapping  []byte
+	closed   bool
+}
+
+// Open returns a reader of blob, which may outlive ctx. It loads no chunk.
+func (c *Client) Open(ctx context.Context, blob model.Blob) (*File, error) {
+	f := &File{node: c.node, blob: blob}
+	if err := f.loadChunks(ctx, 0, 0, func() error { return nil }); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Size returns the length of the blob.
+func (f *File) Size() int64 { return f.blob.Size }
+
+// loadChunks runs use, with the mutex held, on a file that has the chunks [first, end).
+func (f *File) loadChunks(ctx context.Context, first, end int, use func() error) error {
+	nextMiss := int(f.nextMiss.Load())
+	request := &loadRequest{Blob: f.blob, First: first, End: end, Readahead: max(first, 1) <= nextMiss && nextMiss < end}
+	for attempt := 1; ; attempt++ {
+		response, err := loadMethod.Call(ctx, f.node, request)
+		if err == nil {
+			err = f.applyResponse(response, end, use)
+		}
+		if !errors.Is(err, errFileReplaced) || attempt == maxOpenAttempts {
+			return err
+		}
+	}
+}
+
+func (f *File) applyResponse(response *loadResponse, end int, use func() error) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.closed {
+		return os.ErrClosed
+	}
+	if err := f.content.switchTo(response.Inode, response.Path); err != nil {
+		return err
+	}
+	f.verified = response.Verified
+	f.nextMiss.Store(int64(f.verified.FindMissing(end, chunkfile.CountChunks(f.blob.Size))))
+	return use()
+}
+
+// ReadAt implements io.ReaderAt.
+func (f *File) ReadAt(output []byte, offset int64) (int, error) {
+	return readContent(output, offset, f.blob.Size, f.readRange)
+}
+
+func (f *File) readRange(output []byte, offset int64) (count int, err error) {
+	read := func() (err error) {
+		count, err = f.content.file.ReadAt(output, offset)
+		return err
+	}
+	first, end := chunkfile.FindChunks(offset, int64(len(output)))
+	f.mutex.RLock()
+	// A failed read is also a miss: the node replaces a truncated file.
+	hit := f.verified.FindMissing(first, end) == end && read() == nil
+	f.mutex.RUnlock()
+	if !hit {
+		err = f.loadChunks(context.Background(), first, end, read)
+	}
+	return count, err
+}
+
+// Map loads the whole blob and returns a read-only mapping, which is valid until Close.
+func (f *File) Map() ([]byte, error) {
+	f.mutex.RLock()
+	mapping := f.mapping
+	f.mutex.RUnlock()
+	if mapping != nil || f.blob.Size == 0 {
+		return mapping, nil
+	}
+	err := f.loadChunks(context.Background(), 0, chunkfile.CountChunks(f.blob.Size), func() (err error) {
+		if f.mapping == nil {
+			f.mapping, err = unix.Mmap(int(f.content.file.Fd()), 0, int(f.blob.Size), unix.PROT_READ, unix.MAP_SHARED)
+		}
+		mapping = f.mapping
+		return os.NewSyscallError("mmap", err)
+	})
+	return mapping, err
+}
+
+// Close releases the descriptor and the mapping. It is idempotent.
+func (f *File) Close() (err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.mapping != nil {
+		err = unix.Munmap(f.mapping)
+	}
+	f.content.close()
+	f.mapping, f.closed = nil, true
+	return err
+}

@@ -1,0 +1,70 @@
+package chunkcache
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/transport"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// Methods between nodes.
+var (
+	touchMethod   = transport.NewMethod[touchRequest, empty](40)
+	discardMethod = transport.NewMethod[model.Blob, empty](41)
+)
+
+// Methods that a worker calls on its node.
+var (
+	loadMethod   = transport.NewMethod[loadRequest, loadResponse](50)
+	followMethod = transport.NewMethod[followRequest, followResponse](51)
+	createMethod = transport.NewMethod[createRequest, createResponse](52)
+	commitMethod = transport.NewMethod[commitRequest, model.Blob](53)
+)
+
+type empty struct{}
+
+// touchRequest counts as a read of each blob.
+type touchRequest struct {
+	Blobs []model.Blob
+}
+
+// loadRequest makes the chunks [First, End) readable.
+type loadRequest struct {
+	Blob       model.Blob
+	First, End int
+	Readahead  bool
+}
+
+type loadResponse struct {
+	Path  string
+	Inode uint64
+	// Verified is the chunkfile.ChunkSet of the file with that inode.
+	Verified []byte
+}
+
+type followRequest struct {
+	ID     model.BlobID
+	Offset int64
+}
+
+// followResponse is a blobstore.Progress.
+type followResponse struct {
+	Paths    []string
+	Inode    uint64
+	Size     int64
+	Complete bool
+}
+
+type createRequest struct {
+	ID model.BlobID
+}
+
+type createResponse struct {
+	Directory string
+}
+
+// commitRequest names a finished file in the directory of the createResponse.
+type commitRequest struct {
+	Blob     model.Blob
+	FileName string
+}

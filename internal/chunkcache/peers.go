@@ -1,0 +1,119 @@
+package chunkcache
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"gitfleet/internal/blobstore"
+	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+const (
+	chunksPath = "/cache/v1/chunks"
+	// The chunks of a blob are striped over stripeCount cache peers. That spreads the load
+	// of a hot blob and bounds the connections that one reader opens.
+	stripeCount = 16
+	// With at most maxDirectReaders nodes that are not holders, they all read from the holders:
+	// a peer would add a copy to most transfers and save little.
+	maxDirectReaders = 2
+)
+
+func (c *Cache) registerPeerMethods() {
+	network := c.config.Network
+	network.HandleHTTP("GET "+chunksPath, chunkfile.NewHandler(c.serveChunks))
+	touchMethod.Handle(network.Mux(), func(_ context.Context, request *touchRequest) (*empty, error) {
+		for _, blob := range request.Blobs {
+			c.Holds(blob)
+		}
+		return &empty{}, nil
+	})
+	discardMethod.Handle(network.Mux(), func(_ context.Context, blob *model.Blob) (*empty, error) {
+		c.removeBlob(*blob)
+		return &empty{}, nil
+	})
+}
+
+func (c *Cache) serveChunks(request chunkfile.Request, send chunkfile.SendFunc) error {
+	file, err := c.Acquire(request.Blob)
+	if err != nil {
+		return err
+	}
+	defer file.Release()
+	if c.isOwn(request.Blob) {
+		return send(file, "origin")
+	}
+	return send(file, "cache_peer")
+}
+
+// listHolders returns the nodes that have the original of blob.
+func (c *Cache) listHolders(blob model.Blob) []model.NodeID {
+	if isNodeLocal(blob.ID) {
+		return []model.NodeID{blob.Node}
+	}
+	return c.config.Nodes.GetReplicas(blob.ID.Stage().Shard)
+}
+
+// choosePeer returns the node through which a chunk is fetched, or this node if it reads
+// from the holders. Holders are not candidates, since a peer sends its chunks to every
+// node. This node always is one, so a request is only forwarded to a node with a higher
+// score, and nodes with different views of the cluster cannot form a cycle.
+func (c *Cache) choosePeer(blob model.Blob, index int) model.NodeID {
+	self, holders := c.config.Network.Self(), c.listHolders(blob)
+	best, bestScore, readerCount := self, computeScore(blob.ID, index, self), 1
+	for _, node := range c.config.Nodes.ListLiveNodes() {
+		if node == self || slices.Contains(holders, node) {
+			continue
+		}
+		readerCount++
+		if score := computeScore(blob.ID, index, node); score > bestScore {
+			best, bestScore = node, score
+		}
+	}
+	if readerCount <= maxDirectReaders || IsOneOff(blob.ID) {
+		return self
+	}
+	return best
+}
+
+// computeScore is the rendezvous hash of a chunk's stripe and a node.
+func computeScore(id model.BlobID, index int, node model.NodeID) uint64 {
+	key := append(make([]byte, 0, 32), id[:]...)
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(append(key, byte(index%stripeCount)), uint64(node)))
+}
+
+// fillChunk handles a miss: it tries the cache peer, then the holders.
+func (c *Cache) fillChunk(ctx context.Context, blob model.Blob, index int, store func(chunkfile.Chunk) error) error {
+	consume := func(chunk chunkfile.Chunk) error {
+		if err := store(chunk); err != nil {
+			return err
+		}
+		filledBytes.Add(float64(len(chunk.Data)))
+		c.addStoredBytes(int64(len(chunk.Data)))
+		return nil
+	}
+	if peer := c.choosePeer(blob, index); peer != c.config.Network.Self() {
+		if c.fetchFromCache(ctx, peer, blob, index, consume) == nil {
+			return nil
+		}
+		peerFailures.Inc()
+	}
+	if isNodeLocal(blob.ID) {
+		return c.fetchFromCache(ctx, blob.Node, blob, index, consume)
+	}
+	return c.config.Store.FetchChunk(ctx, blob, index, consume)
+}
+
+func (c *Cache) fetchFromCache(ctx context.Context, node model.NodeID, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
+	ctx, cancel := context.WithTimeout(ctx, blobstore.ChunkTimeout)
+	defer cancel()
+	request := chunkfile.Request{Blob: blob, First: index, Count: 1}
+	if err := request.Fetch(ctx, c.config.Network, node, chunksPath, consume); err != nil {
+		return status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from node %d: %v", index, blob.ID, node, err)
+	}
+	return nil
+}
