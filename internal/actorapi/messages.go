@@ -13,6 +13,9 @@ import "gitfleet/internal/model"
 // MaxCachedRefs is the largest ref set that PrepareResponse carries to the node.
 const MaxCachedRefs = 512
 
+// MaxAncestors is the longest lineage that Compact does not flatten.
+const MaxAncestors = 16
+
 // Empty is a response without content.
 type Empty struct{}
 
@@ -69,6 +72,9 @@ type PrepareResponse struct {
 	Refs *model.RefList
 	// NeedsCompaction asks the node to run Compact after Effect has committed.
 	NeedsCompaction bool
+	// Backlogged reports that nothing was decided, and Results is empty, because too
+	// many packs await compaction. A batch that contains the compaction is never refused.
+	Backlogged bool
 }
 
 // StageRequest starts Ingest or Compact. For Ingest, the pack is arriving as the
@@ -134,6 +140,9 @@ type DeriveRequest struct {
 	// their Spec reaches the same packs through different snapshots.
 	Key  [16]byte
 	Spec []byte
+	// IsLeaf is set if the computation never calls Derive. Other computations may
+	// derive only leaves, which have their own exclusive workers and so cannot deadlock.
+	IsLeaf bool
 }
 
 // DeriveResponse is a derived result and the node-local blobs that it refers to.

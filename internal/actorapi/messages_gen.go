@@ -130,13 +130,16 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Key"
-	o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendBytes(o, (z.Key)[:])
 	// string "Spec"
 	o = append(o, 0xa4, 0x53, 0x70, 0x65, 0x63)
 	o = msgp.AppendBytes(o, z.Spec)
+	// string "IsLeaf"
+	o = append(o, 0xa6, 0x49, 0x73, 0x4c, 0x65, 0x61, 0x66)
+	o = msgp.AppendBool(o, z.IsLeaf)
 	return
 }
 
@@ -170,6 +173,12 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Spec")
 				return
 			}
+		case "IsLeaf":
+			z.IsLeaf, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsLeaf")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -184,7 +193,7 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeriveRequest) Msgsize() (s int) {
-	s = 1 + 4 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 5 + msgp.BytesPrefixSize + len(z.Spec)
+	s = 1 + 4 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 5 + msgp.BytesPrefixSize + len(z.Spec) + 7 + msgp.BoolSize
 	return
 }
 
@@ -1267,9 +1276,9 @@ func (z *PrepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Results"
-	o = append(o, 0x85, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = append(o, 0x86, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -1302,6 +1311,9 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "NeedsCompaction"
 	o = append(o, 0xaf, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendBool(o, z.NeedsCompaction)
+	// string "Backlogged"
+	o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67, 0x67, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Backlogged)
 	return
 }
 
@@ -1377,6 +1389,12 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NeedsCompaction")
 				return
 			}
+		case "Backlogged":
+			z.Backlogged, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backlogged")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1401,7 +1419,7 @@ func (z *PrepareResponse) Msgsize() (s int) {
 	} else {
 		s += z.Refs.Msgsize()
 	}
-	s += 16 + msgp.BoolSize
+	s += 16 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
 

@@ -310,8 +310,8 @@ func (z *Change) Msgsize() (s int) {
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Ancestors == nil {
 		zb0001Len--
@@ -324,6 +324,10 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Root == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Flattened == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -360,6 +364,20 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Root")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "f"
+			o = append(o, 0xa1, 0x66)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Flattened)))
+			for za0003 := range z.Flattened {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o = msgp.AppendBytes(o, (z.Flattened[za0003].Repo)[:])
+				// string "s"
+				o = append(o, 0xa1, 0x73)
+				o = msgp.AppendUint64(o, z.Flattened[za0003].Seq)
 			}
 		}
 	}
@@ -455,6 +473,54 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "f":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Flattened")
+				return
+			}
+			if cap(z.Flattened) >= int(zb0004) {
+				z.Flattened = (z.Flattened)[:zb0004]
+			} else {
+				z.Flattened = make([]Snapshot, zb0004)
+			}
+			for za0003 := range z.Flattened {
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Flattened", za0003)
+					return
+				}
+				for zb0005 > 0 {
+					zb0005--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Flattened", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						bts, err = msgp.ReadExactBytes(bts, (z.Flattened[za0003].Repo)[:])
+						if err != nil {
+							err = msgp.WrapError(err, "Flattened", za0003, "Repo")
+							return
+						}
+					case "s":
+						z.Flattened[za0003].Seq, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Flattened", za0003, "Seq")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Flattened", za0003)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -475,6 +541,7 @@ func (z *Lineage) Msgsize() (s int) {
 	} else {
 		s += z.Root.Msgsize()
 	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Flattened) * (5 + (16 * (msgp.ByteSize)) + msgp.Uint64Size))
 	return
 }
 

@@ -17,6 +17,9 @@ type Lineage struct {
 	// reachable from Root.
 	RestrictedCount int        `msg:"n,omitempty"`
 	Root            *object.ID `msg:"o,omitempty"`
+	// Flattened lists the restricted layers that followed the first RestrictedCount
+	// ancestors before flattening copied them. They are read only to walk from Root.
+	Flattened []Snapshot `msg:"f,omitempty"`
 }
 
 // RepoState is the committed state that accompanies every call to an actor.

@@ -121,3 +121,6 @@ func convertHandlerError(err error) *status.Error {
 	}
 	return converted
 }
+
+// GetID returns the method's wire id.
+func (m Method[Request, Response]) GetID() uint8 { return m.id }

@@ -1,0 +1,42 @@
+package actorapi
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/transport"
+)
+
+// Methods that a node calls on a worker. Each may be repeated after the worker's death.
+var (
+	// ListRefs returns the content of a ref advertisement.
+	ListRefs = transport.NewMethod[ListRefsRequest, model.RefList](60)
+	// Fetch answers a git-upload-pack request.
+	Fetch = transport.NewMethod[FetchRequest, FetchResponse](61)
+	// Prepare decides a batch of mutations and returns their effect.
+	Prepare = transport.NewMethod[PrepareRequest, PrepareResponse](62)
+	// Ingest validates and indexes a large pack while it arrives.
+	Ingest = transport.NewMethod[StageRequest, StageResponse](63)
+	// Compact flattens a lineage longer than MaxAncestors, or else merges own packs.
+	Compact = transport.NewMethod[StageRequest, StageResponse](64)
+	// ResolveForkPoint computes the first effect of a restricted fork.
+	ResolveForkPoint = transport.NewMethod[ForkPointRequest, ForkPointResponse](65)
+	// ExportLayer encodes a pinned snapshot for GetLayer. Any replica can serve it.
+	ExportLayer = transport.NewMethod[model.Snapshot, Payload](66)
+	// Checkpoint writes effects to the repository's database.
+	Checkpoint = transport.NewMethod[CheckpointRequest, Empty](67)
+	// ReadEvents returns committed ref updates.
+	ReadEvents = transport.NewMethod[EventsRequest, EventsResponse](68)
+	// BuildDerived computes the result of Derive.
+	BuildDerived = transport.NewMethod[DeriveRequest, DeriveResponse](69)
+	// VerifyDatabase fails with status.Corrupt unless the database is intact and at Seq or later.
+	VerifyDatabase = transport.NewMethod[model.Snapshot, Empty](70)
+)
+
+// Methods that a worker calls on its node.
+var (
+	// ReadEffects returns the committed effects that the database may lack.
+	ReadEffects = transport.NewMethod[EffectsRequest, EffectsResponse](80)
+	// GetLayer returns the result of ExportLayer from the node's cache or from a replica.
+	GetLayer = transport.NewMethod[model.Snapshot, Payload](81)
+	// Derive returns the result of BuildDerived, which runs once for the cluster.
+	Derive = transport.NewMethod[DeriveRequest, DeriveResponse](82)
+)

@@ -1,0 +1,161 @@
+// Package layer defines what one repository stores itself (a Layer), how that changes
+// (an Effect), and how the refs of a chain of layers combine (Refs). It does no I/O.
+//
+// All values are immutable once built, and successive versions share their memory.
+package layer
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+//msgp:tuple RefEntry RefChange Pack OrdinalRange Totals Effect Summary Contents
+
+// FormatVersion is the first byte of every value that Encode produces.
+const FormatVersion = 1
+
+// RefEntry is one layer's value of a ref. A zero ID means that the ref does not exist.
+type RefEntry struct {
+	Ref model.Ref
+	// HidesInherited is set on a deletion of a ref that an older layer has.
+	HidesInherited bool
+}
+
+// IsStored reports whether a layer must keep the entry. Other deletions leave no trace.
+func (e *RefEntry) IsStored() bool { return e.HidesInherited || !e.Ref.ID.IsZero() }
+
+// RefChange is a ref update that a client made.
+type RefChange struct {
+	Entry RefEntry
+	Old   object.ID
+}
+
+// Pack is a pack and its index, both inline or both blobs.
+type Pack struct {
+	// Ordinal orders the packs of a layer, oldest first.
+	Ordinal   int64
+	Data      []byte
+	Index     []byte
+	DataBlob  *model.Blob
+	IndexBlob *model.Blob
+}
+
+// IsInline reports whether Data and Index are set rather than the blobs.
+func (p *Pack) IsInline() bool { return p.DataBlob == nil }
+
+// GetSize returns the size of the pack without its index.
+func (p *Pack) GetSize() int64 {
+	if p.IsInline() {
+		return int64(len(p.Data))
+	}
+	return p.DataBlob.Size
+}
+
+// GetInlineBytes returns the memory that Data and Index occupy.
+func (p *Pack) GetInlineBytes() int64 { return int64(len(p.Data) + len(p.Index)) }
+
+// ListBlobs returns the blobs of the pack, or nil if it is inline.
+func (p *Pack) ListBlobs() []model.Blob {
+	if p.IsInline() {
+		return nil
+	}
+	return []model.Blob{*p.DataBlob, *p.IndexBlob}
+}
+
+// OrdinalRange selects the packs with Start <= Ordinal < End.
+type OrdinalRange struct{ Start, End int64 }
+
+// Contains reports whether ordinal is in the range.
+func (r OrdinalRange) Contains(ordinal int64) bool { return r.Start <= ordinal && ordinal < r.End }
+
+// Totals describes all refs of a repository, inherited ones included.
+type Totals struct {
+	RefCount     int
+	RefNameBytes int
+}
+
+// Effect is the difference between two consecutive versions of a layer.
+type Effect struct {
+	// ID is random. ParentID is the ID of the preceding effect, or 0.
+	ID       uint64
+	ParentID uint64
+	// Time is in Unix milliseconds.
+	Time int64
+	// Totals holds after the effect.
+	Totals Totals
+	// CopiedRefs are taken over from flattened ancestors, before Changes apply in order.
+	CopiedRefs []RefEntry
+	Changes    []RefChange
+	// RetiredPacks are removed before AddedPacks are inserted.
+	RetiredPacks OrdinalRange
+	AddedPacks   []*Pack
+}
+
+// ListRefEntries returns the entries that the effect writes, in order of application.
+func (e *Effect) ListRefEntries() []RefEntry {
+	entries := append(make([]RefEntry, 0, len(e.CopiedRefs)+len(e.Changes)), e.CopiedRefs...)
+	for index := range e.Changes {
+		entries = append(entries, e.Changes[index].Entry)
+	}
+	return entries
+}
+
+// GetEvent returns the ref updates of the effect, which produced sequence number seq.
+func (e *Effect) GetEvent(seq uint64) model.RefEvent {
+	event := model.RefEvent{Seq: seq, Time: e.Time, Updates: make([]model.RefUpdate, len(e.Changes))}
+	for index, change := range e.Changes {
+		event.Updates[index] = model.RefUpdate{Name: change.Entry.Ref.Name, Old: change.Old, New: change.Entry.Ref.ID}
+	}
+	return event
+}
+
+// Summary is the constant-size part of a layer.
+type Summary struct {
+	Seq      uint64
+	EffectID uint64
+	Totals   Totals
+	// FormerTips holds earlier branch tips of exponentially increasing age. Some are zero.
+	FormerTips []object.ID
+}
+
+// Contents is a layer in its stored and exported form.
+type Contents struct {
+	Summary Summary
+	// Refs is sorted by name and Packs by ordinal.
+	Refs  []RefEntry
+	Packs []*Pack
+}
+
+// Encode returns FormatVersion followed by value.
+func Encode(value msgp.MarshalSizer) []byte {
+	buffer := append(make([]byte, 0, 1+value.Msgsize()), FormatVersion)
+	encoded, _ := value.MarshalMsg(buffer) // Only interface and extension fields can fail.
+	return encoded
+}
+
+// Decode reverses Encode. The value does not alias data.
+func Decode(data []byte, value msgp.Unmarshaler) error {
+	if len(data) == 0 || data[0] != FormatVersion {
+		return fmt.Errorf("decode %T: format version %v is not %d", value, data[:min(1, len(data))], FormatVersion)
+	}
+	if _, err := value.UnmarshalMsg(data[1:]); err != nil {
+		return fmt.Errorf("decode %T: %w", value, err)
+	}
+	return nil
+}
+
+// DecodeEffects decodes a list of effects.
+func DecodeEffects(encoded [][]byte) ([]Effect, error) {
+	effects := make([]Effect, len(encoded))
+	for index := range encoded {
+		if err := Decode(encoded[index], &effects[index]); err != nil {
+			return nil, err
+		}
+	}
+	return effects, nil
+}

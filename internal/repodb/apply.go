@@ -1,0 +1,112 @@
+package repodb
+
+import (
+	"maps"
+	"slices"
+
+	"gitfleet/internal/layer"
+	"gitfleet/internal/status"
+)
+
+// difference accumulates the effects between two kept versions, so that a pack or a ref
+// value that no kept version can see is never written.
+type difference struct {
+	refs         map[string]*layer.RefEntry
+	retiredPacks []layer.OrdinalRange
+	addedPacks   []*layer.Pack
+}
+
+func (d *difference) addEffect(effect *layer.Effect) {
+	entries := effect.ListRefEntries()
+	for index := range entries {
+		d.refs[entries[index].Ref.Name] = &entries[index]
+	}
+	if retired := effect.RetiredPacks; retired.Start < retired.End {
+		d.retiredPacks = append(d.retiredPacks, retired)
+		d.addedPacks = slices.DeleteFunc(d.addedPacks, func(pack *layer.Pack) bool { return retired.Contains(pack.Ordinal) })
+	}
+	d.addedPacks = append(d.addedPacks, effect.AddedPacks...)
+}
+
+// applyEffects stores the encoded effects from firstSeq that the database lacks.
+func (db *database) applyEffects(firstSeq uint64, encoded [][]byte, kept retention) error {
+	current, err := db.getLatestVersion(firstSeq - 1)
+	if err != nil {
+		return err
+	}
+	pending := difference{refs: make(map[string]*layer.RefEntry)}
+	for seq := current.Summary.Seq + 1; seq <= kept.lastSeq; seq++ {
+		var effect layer.Effect
+		if err := layer.Decode(encoded[seq-firstSeq], &effect); err != nil {
+			return err
+		}
+		if current.Summary, err = current.Summary.Advance(&effect); err != nil {
+			return err
+		}
+		event := effect.GetEvent(seq)
+		if _, err := db.execute(`INSERT INTO events VALUES (?, ?)`, int64(seq), db.encodeRecord(&event)); err != nil {
+			return err
+		}
+		pending.addEffect(&effect)
+		if kept.contains(seq) {
+			if err := db.writeVersion(&current, &pending); err != nil {
+				return err
+			}
+			clear(pending.refs)
+			pending.retiredPacks, pending.addedPacks = nil, nil
+		}
+	}
+	return nil
+}
+
+// writeVersion stores pending as the difference between current and the version before it.
+func (db *database) writeVersion(current *version, pending *difference) error {
+	if err := db.writeRefs(current, pending); err != nil {
+		return err
+	}
+	if err := db.writePacks(current, pending); err != nil {
+		return err
+	}
+	_, err := db.execute(`INSERT INTO versions VALUES (?, ?)`, int64(current.Summary.Seq), db.encodeRecord(current))
+	return err
+}
+
+func (db *database) writeRefs(current *version, pending *difference) error {
+	seq := int64(current.Summary.Seq)
+	for _, name := range slices.Sorted(maps.Keys(pending.refs)) {
+		retiredCount, err := db.execute(`UPDATE refs SET retired_seq = ?1 WHERE name = ?2 AND retired_seq > ?1`, seq, []byte(name))
+		if err != nil {
+			return err
+		}
+		if retiredCount > 1 {
+			return status.Errorf(status.Corrupt, "ref %q has %d visible rows before seq %d", name, retiredCount, seq)
+		}
+		current.RowCount -= retiredCount
+		if entry := pending.refs[name]; entry.IsStored() {
+			if _, err := db.execute(`INSERT INTO refs VALUES (?, ?, ?, ?)`, []byte(name), seq, int64(maxSeq), db.encodeRecord(entry)); err != nil {
+				return err
+			}
+			current.RowCount++
+		}
+	}
+	return nil
+}
+
+func (db *database) writePacks(current *version, pending *difference) error {
+	seq := int64(current.Summary.Seq)
+	for _, retired := range pending.retiredPacks {
+		retiredCount, err := db.execute(`UPDATE packs SET retired_seq = ?1 WHERE ordinal >= ?2 AND ordinal < ?3 AND retired_seq > ?1`,
+			seq, retired.Start, retired.End)
+		if err != nil {
+			return err
+		}
+		current.RowCount -= retiredCount
+	}
+	for _, pack := range pending.addedPacks {
+		if _, err := db.execute(`INSERT INTO packs VALUES (?, ?, ?, ?)`, pack.Ordinal, seq, int64(maxSeq), db.encodeRecord(pack)); err != nil {
+			return err
+		}
+		current.RowCount++
+	}
+	return nil
+}
