@@ -4,6 +4,7 @@ package api
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 )
 
@@ -71,4 +72,22 @@ func isNamePart(part string) bool {
 		}
 	}
 	return part != "" && len(part) <= maxNamePartLength
+}
+
+// Page sizes of the endpoints that take a limit parameter.
+const (
+	DefaultPageSize = 100
+	MaxPageSize     = 1000
+)
+
+// ParseLimit converts the value of a limit parameter, which may be empty.
+func ParseLimit(text string) (int, error) {
+	if text == "" {
+		return DefaultPageSize, nil
+	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 1 || limit > MaxPageSize {
+		return 0, fmt.Errorf("limit is %.40q: expected an integer from 1 to %d", text, MaxPageSize)
+	}
+	return limit, nil
 }

@@ -11,6 +11,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"hash"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -156,3 +157,8 @@ func ParseAuthorization(header string) (token string, isBasic bool) {
 	}
 	return password, true
 }
+
+var tokenPattern = regexp.MustCompile("(" + tokenPrefix + "|" + adminTokenPrefix + ")[A-Za-z0-9_-]{20,}")
+
+// RedactTokens removes the tokens from text, such as one that a client put in a path by mistake.
+func RedactTokens(text string) string { return tokenPattern.ReplaceAllString(text, "${1}REDACTED") }

@@ -134,17 +134,17 @@ func (c *Class) Release(key string) {
 	}
 }
 
-// CheckQueue fails with status.Overloaded if the queue is full. It takes no lock.
-func (c *Class) CheckQueue() error {
+// checkQueue fails with status.Overloaded if the queue is full. It takes no lock.
+func (c *Class) checkQueue() error {
 	if c.isQueueFull() {
 		return c.refuseRequest()
 	}
 	return nil
 }
 
-// CheckBacklog fails with status.Overloaded if more requests wait than one repository
+// checkBacklog fails with status.Overloaded if more requests wait than one repository
 // can cause. It takes no lock.
-func (c *Class) CheckBacklog() error {
+func (c *Class) checkBacklog() error {
 	if 2*c.queuedCount.Load() > int64(c.limits.QueueLength) {
 		return c.refuseRequest()
 	}

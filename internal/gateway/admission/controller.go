@@ -60,10 +60,10 @@ func NewController() *Controller {
 // CheckCapacity fails with status.Overloaded if a new operation should not start. It is cheap
 // enough to run before authentication, which saves a refused Git client its second request.
 func (c *Controller) CheckCapacity() error {
-	if err := c.Initial.CheckQueue(); err != nil {
+	if err := c.Initial.checkQueue(); err != nil {
 		return err
 	}
-	return c.Continuation.CheckBacklog()
+	return c.Continuation.checkBacklog()
 }
 
 // Ticket is what one request holds: a slot of at most one class, and reserved bytes.
@@ -81,6 +81,11 @@ func (c *Controller) NewTicket(key string) Ticket { return Ticket{controller: c,
 // Enter gives up the current slot, if any, and takes one of class.
 func (t *Ticket) Enter(ctx context.Context, class *Class) error {
 	t.releaseSlot()
+	if class == t.controller.Initial {
+		if err := t.controller.Continuation.checkBacklog(); err != nil {
+			return err
+		}
+	}
 	if err := class.Acquire(ctx, t.key); err != nil {
 		return err
 	}

@@ -32,8 +32,39 @@ func (t *Ticket) ReadBody(ctx context.Context, reader io.Reader, sizeHint, limit
 			break
 		}
 		if err != nil {
-			return nil, status.Errorf(status.Invalid, "read request body after %d bytes: %v", len(buffer), err)
+			return nil, newReadError(int64(len(buffer)), err)
 		}
 	}
 	return buffer, nil
+}
+
+// NewReservingReader returns a reader that raises the ticket's reservation to cover the bytes
+// read so far, for a caller that keeps them in memory.
+func (t *Ticket) NewReservingReader(ctx context.Context, reader io.Reader) io.Reader {
+	return &reservingReader{ctx: ctx, ticket: t, reader: reader}
+}
+
+type reservingReader struct {
+	ctx    context.Context
+	ticket *Ticket
+	reader io.Reader
+	size   int64
+}
+
+func (r *reservingReader) Read(buffer []byte) (int, error) {
+	if r.size > r.ticket.reservedBytes {
+		if err := r.ticket.Reserve(r.ctx, 2*r.size); err != nil {
+			return 0, err
+		}
+	}
+	count, err := r.reader.Read(buffer)
+	r.size += int64(count)
+	if err != nil && err != io.EOF {
+		return count, newReadError(r.size, err)
+	}
+	return count, err
+}
+
+func newReadError(offset int64, err error) error {
+	return status.Errorf(status.Invalid, "read request body after %d bytes: %v", offset, err)
 }

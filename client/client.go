@@ -1,0 +1,198 @@
+// Package client calls gitfleet's REST API.
+//
+// Every mutation carries an Idempotency-Key, so the client can repeat it after a refusal, a
+// lost connection or an unknown outcome, on the next node, without applying it twice.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"gitfleet/api"
+)
+
+// DefaultRetryTimeout is the default of Config.RetryTimeout.
+const DefaultRetryTimeout = 30 * time.Second
+
+// Config configures a Client.
+type Config struct {
+	// URLs lists base URLs of nodes or load balancers. The client moves to the next after a failure.
+	URLs  []string
+	Token string
+	// RetryTimeout is the time after which a call starts no further attempt.
+	RetryTimeout time.Duration
+	// HTTPClient is optional. Its Timeout must be 0 if ref feeds or archives are streamed.
+	HTTPClient *http.Client
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config Config
+	// urlIndex selects the URL of the next attempt, modulo their number.
+	urlIndex *atomic.Uint32
+}
+
+// New returns a client. It makes no request.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("no server URL is configured")
+	}
+	baseURLs := make([]string, len(config.URLs))
+	for i, text := range config.URLs {
+		baseURLs[i] = strings.TrimRight(strings.TrimSpace(text), "/")
+		if parsed, err := url.Parse(baseURLs[i]); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("server URL %q is not of the form http://HOST:PORT or https://HOST:PORT", text)
+		}
+	}
+	config.URLs, config.Token = baseURLs, strings.TrimSpace(config.Token)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+	if config.HTTPClient == nil {
+		transport := http.DefaultTransport.(*http.Transport).Clone()
+		transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+		// A paused node accepts connections and never answers.
+		transport.ResponseHeaderTimeout = 20 * time.Second
+		config.HTTPClient = &http.Client{Transport: transport}
+	}
+	return &Client{config: config, urlIndex: new(atomic.Uint32)}, nil
+}
+
+// WithToken returns a client that shares the connections of c and sends token.
+func (c *Client) WithToken(token string) *Client {
+	copied := *c
+	copied.config.Token = strings.TrimSpace(token)
+	return &copied
+}
+
+type idempotencyKey struct{}
+
+// WithIdempotencyKey makes the mutation that receives the returned context use key instead
+// of a random one. A caller that stores key can repeat the mutation after its own restart.
+func WithIdempotencyKey(ctx context.Context, key string) context.Context {
+	return context.WithValue(ctx, idempotencyKey{}, key)
+}
+
+// request is everything that stays the same across attempts.
+type request struct {
+	method, path string
+	query        url.Values
+	body         []byte
+	key          string
+}
+
+// sendOnce makes one attempt. A status of 400 or above is returned as an *Error.
+func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*http.Response, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.URL.RawQuery = r.query.Encode()
+	httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
+	if r.body != nil {
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if r.key != "" {
+		httpRequest.Header.Set(api.IdempotencyKeyHeader, r.key)
+	}
+	response, err := c.config.HTTPClient.Do(httpRequest)
+	if err != nil || response.StatusCode < http.StatusBadRequest {
+		return response, err
+	}
+	defer response.Body.Close()
+	return nil, readError(response)
+}
+
+// exchangeJSON sends r until it succeeds, and decodes the response into output unless that is nil.
+func (c *Client) exchangeJSON(ctx context.Context, r *request, output any) error {
+	var body []byte
+	err := c.retryAttempts(ctx, r.key != "", func(baseURL string) error {
+		response, err := c.sendOnce(ctx, baseURL, r)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
+		return err
+	})
+	if err != nil || output == nil {
+		return err
+	}
+	if err := json.Unmarshal(body, output); err != nil {
+		return fmt.Errorf("decode response of %s %s: %w", r.method, r.path, err)
+	}
+	return nil
+}
+
+// openStream retries until a response begins. The caller closes it.
+func (c *Client) openStream(ctx context.Context, path string, query url.Values) (body io.ReadCloser, err error) {
+	err = c.retryAttempts(ctx, false, func(baseURL string) error {
+		response, err := c.sendOnce(ctx, baseURL, &request{method: http.MethodGet, path: path, query: query})
+		if err == nil {
+			body = response.Body
+		}
+		return err
+	})
+	return body, err
+}
+
+func getJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
+	output := new(T)
+	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, path: path, query: query}, output); err != nil {
+		return nil, err
+	}
+	return output, nil
+}
+
+// sendMutation sends input under one idempotency key. input and output may be nil.
+func (c *Client) sendMutation(ctx context.Context, method, path string, input, output any) (err error) {
+	key, _ := ctx.Value(idempotencyKey{}).(string)
+	r := &request{method: method, path: path, key: cmp.Or(key, rand.Text())}
+	if input != nil {
+		if r.body, err = json.Marshal(input); err != nil {
+			return err
+		}
+	}
+	return c.exchangeJSON(ctx, r, output)
+}
+
+func mutateJSON[T any](ctx context.Context, c *Client, method, path string, input any) (*T, error) {
+	output := new(T)
+	if err := c.sendMutation(ctx, method, path, input, output); err != nil {
+		return nil, err
+	}
+	return output, nil
+}
+
+// buildQuery converts alternating names and values, and omits the empty values.
+func buildQuery(pairs ...string) url.Values {
+	query := url.Values{}
+	for i := 0; i < len(pairs); i += 2 {
+		if pairs[i+1] != "" {
+			query.Set(pairs[i], pairs[i+1])
+		}
+	}
+	return query
+}
+
+// buildRepositoryPath escapes both parts of name, so that an invalid name cannot address another endpoint.
+func buildRepositoryPath(name string) string {
+	namespace, base, _ := strings.Cut(name, "/")
+	return "/v1/repos/" + escapeSegment(namespace) + "/" + escapeSegment(base)
+}
+
+func escapeSegment(segment string) string {
+	if strings.Trim(segment, ".") == "" {
+		return strings.ReplaceAll(segment, ".", "%2E")
+	}
+	return url.PathEscape(segment)
+}

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"gitfleet/api"
+)
+
+// GetCluster returns the nodes and the health of the shards.
+func (c *Client) GetCluster(ctx context.Context) (*api.Cluster, error) {
+	return getJSON[api.Cluster](ctx, c, "/v1/cluster", nil)
+}
+
+// DrainNode starts to move every replica off node. It is complete when GetCluster reports api.NodeDrained.
+func (c *Client) DrainNode(ctx context.Context, node string) error {
+	return c.sendMutation(ctx, http.MethodPost, "/v1/cluster/nodes/"+escapeSegment(node)+"/drain", nil, nil)
+}
+
+// RemoveNode removes a drained or dead node from the cluster.
+func (c *Client) RemoveNode(ctx context.Context, node string) error {
+	return c.sendMutation(ctx, http.MethodDelete, "/v1/cluster/nodes/"+escapeSegment(node), nil, nil)
+}
+
+// ForceRecover makes shard available without its unreachable replicas.
+// Writes that only those replicas stored are lost.
+func (c *Client) ForceRecover(ctx context.Context, shard uint32) error {
+	return c.sendMutation(ctx, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard), nil, nil)
+}

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"gitfleet/api"
+)
+
+// Error codes that callers commonly handle.
+const (
+	CodeNotFound   = "not_found"
+	CodeNameExists = "name_exists"
+	CodeConflict   = "conflict"
+	// CodeOutcomeUnknown means that a mutation may or may not have been applied.
+	CodeOutcomeUnknown = "outcome_unknown"
+)
+
+const maxErrorBytes = 64 << 10
+
+// Error is a failure that the server reported, or an unknown outcome.
+type Error struct {
+	Code, Message string
+	// Retryable is set if nothing was applied and the call may succeed later.
+	Retryable bool
+	// StatusCode is 0 if no HTTP status carried the error.
+	StatusCode int
+	RequestID  string
+	retryAfter time.Duration
+	cause      error
+}
+
+func (e *Error) Error() string {
+	if e.RequestID == "" {
+		return e.Message
+	}
+	return e.Message + " (request " + e.RequestID + ")"
+}
+
+func (e *Error) Unwrap() error { return e.cause }
+
+// GetCode returns the code of the *Error in err, or the empty string.
+func GetCode(err error) string {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+func newError(body api.Error) *Error {
+	return &Error{Code: body.Code, Message: body.Message, Retryable: body.Retryable}
+}
+
+func readError(response *http.Response) *Error {
+	var body api.ErrorResponse
+	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body) != nil || body.Error.Code == "" {
+		body.Error = api.Error{Message: response.Request.URL.Host + " answered " + response.Status + " without a gitfleet error body"}
+	}
+	failure := newError(body.Error)
+	failure.StatusCode, failure.RequestID = response.StatusCode, response.Header.Get(api.RequestIDHeader)
+	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
+		failure.retryAfter = time.Duration(seconds) * time.Second
+	}
+	return failure
+}

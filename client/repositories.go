@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"gitfleet/api"
+)
+
+// CreateRepository creates an empty repository and returns it with a write token.
+func (c *Client) CreateRepository(ctx context.Context, input api.CreateRequest) (*api.Repository, error) {
+	return mutateJSON[api.Repository](ctx, c, http.MethodPost, "/v1/repos", input)
+}
+
+// ForkRepository forks parent and returns the fork with a write token.
+func (c *Client) ForkRepository(ctx context.Context, parent string, input api.ForkRequest) (*api.Repository, error) {
+	return mutateJSON[api.Repository](ctx, c, http.MethodPost, buildRepositoryPath(parent)+"/forks", input)
+}
+
+// GetRepository returns the repository name.
+func (c *Client) GetRepository(ctx context.Context, name string) (*api.Repository, error) {
+	return getJSON[api.Repository](ctx, c, buildRepositoryPath(name), nil)
+}
+
+// UpdateRepository changes the settings of the repository name.
+func (c *Client) UpdateRepository(ctx context.Context, name string, input api.UpdateRequest) (*api.Repository, error) {
+	return mutateJSON[api.Repository](ctx, c, http.MethodPatch, buildRepositoryPath(name), input)
+}
+
+// DeleteRepository deletes the repository name. Its forks are not affected.
+func (c *Client) DeleteRepository(ctx context.Context, name string) error {
+	return c.sendMutation(ctx, http.MethodDelete, buildRepositoryPath(name), nil, nil)
+}
+
+// GetPlacement returns the nodes that store the repository name.
+func (c *Client) GetPlacement(ctx context.Context, name string) (*api.Placement, error) {
+	return getJSON[api.Placement](ctx, c, buildRepositoryPath(name)+"/placement", nil)
+}
+
+// ListRepositories yields the repositories of namespace in name order. An empty namespace
+// means every repository that the token can list.
+func (c *Client) ListRepositories(ctx context.Context, namespace string) iter.Seq2[api.Repository, error] {
+	return iteratePages(ctx, c, "/v1/repos", buildQuery("namespace", namespace),
+		func(page *api.RepositoryList) ([]api.Repository, api.NullString) { return page.Repos, page.NextCursor })
+}
+
+// DeleteNamespace deletes every repository in namespace, in batches, and returns their number.
+// onProgress, which may be nil, receives the running total after each batch but the last.
+func (c *Client) DeleteNamespace(ctx context.Context, namespace string, onProgress func(deletedCount int)) (deletedCount int, err error) {
+	// A caller's key would replay the first batch forever.
+	ctx = WithIdempotencyKey(ctx, "")
+	for {
+		batch, err := mutateJSON[api.NamespaceDeletion](ctx, c, http.MethodDelete, "/v1/namespaces/"+escapeSegment(namespace), nil)
+		if err != nil {
+			return deletedCount, err
+		}
+		if deletedCount += batch.DeletedCount; !batch.HasMore {
+			return deletedCount, nil
+		}
+		if onProgress != nil {
+			onProgress(deletedCount)
+		}
+	}
+}
+
+// iteratePages yields the items of every page. An error is the last element.
+// The first page has the default size, because many callers stop early.
+func iteratePages[Page, Item any](
+	ctx context.Context, c *Client, path string, query url.Values, splitPage func(*Page) ([]Item, api.NullString),
+) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		query := maps.Clone(query)
+		for {
+			page, err := getJSON[Page](ctx, c, path, query)
+			if err != nil {
+				yield(*new(Item), err)
+				return
+			}
+			items, cursor := splitPage(page)
+			for _, item := range items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if cursor == "" {
+				return
+			}
+			query.Set("cursor", string(cursor))
+			query.Set("limit", strconv.Itoa(api.MaxPageSize))
+		}
+	}
+}
+
+// Collect returns the items of a list, or its error.
+func Collect[Item any](list iter.Seq2[Item, error]) ([]Item, error) {
+	items := []Item{}
+	for item, err := range list {
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, item)
+	}
+	return items, nil
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	initialBackoff = 50 * time.Millisecond
+	maxBackoff     = 2 * time.Second
+)
+
+// failureKind is what a failed attempt says about the request.
+type failureKind int
+
+const (
+	// rejected is a final answer.
+	rejected failureKind = iota
+	// refused is transient, and nothing was applied.
+	refused
+	// unanswered is transient, and a mutation may have been applied.
+	unanswered
+)
+
+func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		switch failure.StatusCode {
+		case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout:
+			if !failure.Retryable {
+				return unanswered, failure.retryAfter
+			}
+		}
+		if failure.Retryable {
+			return refused, failure.retryAfter
+		}
+		return rejected, 0
+	}
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok || errors.Is(err, http.ErrSchemeMismatch) {
+		return rejected, 0
+	}
+	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
+		return refused, 0
+	}
+	return unanswered, 0
+}
+
+// retryAttempts calls attempt until it succeeds, is rejected, or the retry timeout passes.
+// If it gives up on a mutation of which any attempt was unanswered, the outcome is unknown,
+// even when the last attempt was refused.
+func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt func(baseURL string) error) error {
+	deadline := time.Now().Add(c.config.RetryTimeout)
+	mayBeApplied := false
+	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		index := c.urlIndex.Load()
+		err := attempt(c.config.URLs[int(index)%len(c.config.URLs)])
+		if err == nil {
+			return nil
+		}
+		kind, retryAfter := classifyFailure(err)
+		if kind == rejected {
+			return err
+		}
+		mayBeApplied = mayBeApplied || isMutation && kind == unanswered
+		c.urlIndex.CompareAndSwap(index, index+1)
+		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay {
+			if err = sleepFor(ctx, delay); err == nil {
+				continue
+			}
+		}
+		if mayBeApplied {
+			return &Error{Code: CodeOutcomeUnknown, Message: "the request may or may not have been applied: " + err.Error(), cause: err}
+		}
+		return err
+	}
+}
+
+func sleepFor(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
