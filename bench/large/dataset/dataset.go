@@ -1,0 +1,71 @@
+// Package dataset generates the seeded repositories of the large-push benchmark.
+package dataset
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+)
+
+// Dataset is one kind of large repository.
+type Dataset struct {
+	Name string
+	// write emits the content at a scale, where 1 is the full size.
+	write func(stream *importStream, scale float64)
+	// compression is the zlib level of the generated pack; -1 is git's default.
+	compression int
+	// needsRepack is set if git fast-import's deltas differ from those of a real repository.
+	needsRepack bool
+}
+
+// All lists the datasets.
+var All = []Dataset{
+	{Name: "blob", write: writeBlob, compression: -1},
+	{Name: "small-objects", write: writeSmallObjects, compression: -1},
+	{Name: "delta-chain", write: writeDeltaChain, compression: -1},
+	{Name: "history", write: writeHistory, compression: 1, needsRepack: true},
+	{Name: "refs", write: writeRefs, compression: -1},
+	{Name: "huge", write: writeHuge, compression: 0},
+}
+
+// Generate creates the dataset as a bare repository in directory. Equal scales give equal ids.
+func (d Dataset) Generate(ctx context.Context, directory string, scale float64) error {
+	if _, err := RunGit(ctx, nil, "init", "--bare", "--initial-branch=main", directory); err != nil {
+		return err
+	}
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		stream := newImportStream(bufio.NewWriterSize(writer, 1<<20))
+		d.write(stream, scale)
+		writer.CloseWithError(stream.Flush())
+	}()
+	compression := fmt.Sprintf("pack.compression=%d", d.compression)
+	if _, err := RunGit(ctx, reader, "-C", directory, "-c", compression, "-c", "fastimport.unpackLimit=0", "fast-import", "--quiet"); err != nil {
+		return err
+	}
+	if d.needsRepack {
+		if _, err := RunGit(ctx, nil, "-C", directory, "repack", "-adf", "--threads=8"); err != nil {
+			return err
+		}
+	}
+	_, err := RunGit(ctx, nil, "-C", directory, "pack-refs", "--all")
+	return err
+}
+
+// RunGit runs git without user or system configuration and returns its output.
+func RunGit(ctx context.Context, input io.Reader, arguments ...string) ([]byte, error) {
+	var diagnostics bytes.Buffer
+	command := exec.CommandContext(ctx, "git", arguments...)
+	command.Stdin, command.Stderr = input, &diagnostics
+	command.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0")
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("git: %w: %.2000s", err, &diagnostics)
+	}
+	return output, nil
+}

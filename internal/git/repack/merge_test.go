@@ -1,0 +1,107 @@
+package repack_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/ingest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/repack"
+)
+
+func pushPack(t *testing.T, store *odb.Store, data []byte) *odb.Store {
+	t.Helper()
+	index, err := ingest.IndexSmallPack(t.Context(), store, data, true)
+	require.NoError(t, err)
+	return store.WithPack(gittest.OpenPack(t, index, data))
+}
+
+func mergePacks(t *testing.T, store *odb.Store, first, end int) *odb.Store {
+	t.Helper()
+	var data, index bytes.Buffer
+	require.NoError(t, repack.Merge(t.Context(), store, first, end, &data, &index))
+	merged := gittest.OpenPack(t, index.Bytes(), data.Bytes())
+	return odb.NewStore(store.GetFormat(), store.GetCache(), slices.Replace(slices.Clone(store.ListPacks()), first, end, merged))
+}
+
+func newStore(t *testing.T, format object.Format) *odb.Store {
+	return odb.NewStore(format, odb.NewCache(0, t.TempDir()), nil)
+}
+
+func TestMerge_RandomRangesOfOverlappingPacksStayValidForGit(t *testing.T) {
+	const commitCount = 60
+	for _, format := range []object.Format{object.SHA1, object.SHA256} {
+		random := rand.New(rand.NewPCG(1, uint64(format)))
+		repository, store := gittest.NewRepository(t, format), newStore(t, format)
+		repository.AddCommits(commitCount+4, 3, 20)
+		store = pushPack(t, store, repository.CreatePack(fmt.Sprint("main~", commitCount)))
+		for age := commitCount - 1; age >= 0; age-- {
+			store = pushPack(t, store, repository.CreatePack(fmt.Sprintf("main~%d ^main~%d", age, age+1+random.IntN(3)), "--thin"))
+			if packCount := len(store.ListPacks()); random.IntN(3) == 0 {
+				first := random.IntN(packCount)
+				store = mergePacks(t, store, first, first+1+random.IntN(packCount-first))
+			}
+		}
+		expected := repository.ListObjects("main")
+		gittest.RequireObjects(t, store, expected)
+
+		store = mergePacks(t, store, 0, len(store.ListPacks()))
+		gittest.RequireObjects(t, store, expected)
+		merged, clone := store.ListPacks()[0], gittest.NewRepository(t, format)
+		require.EqualValues(t, len(expected), merged.Index.Len())
+		clone.RunGitWithInput(merged.Data.(pack.Bytes), "index-pack", "--stdin", "--strict")
+		require.Equal(t, expected, clone.ListObjects(repository.ResolveID("main").String()))
+	}
+}
+
+func TestMerge_BoundsDeltaDepthAcrossPacks(t *testing.T) {
+	versions := []gittest.Object{gittest.NewBlob([]byte("x"))}
+	var initial gittest.PackBuilder
+	initial.AddObject(object.TypeBlob, versions[0].Content)
+	store := pushPack(t, newStore(t, object.SHA1), initial.Encode())
+	for size := 1; size <= 300; size++ {
+		var builder gittest.PackBuilder
+		builder.AddRefDelta(versions[size-1].ID, gittest.EncodeDelta(size, 1, "x"))
+		versions = append(versions, gittest.NewBlob(bytes.Repeat([]byte("x"), size+1)))
+		store = pushPack(t, store, builder.Encode())
+		if size%30 == 0 {
+			store = mergePacks(t, store, size/30, len(store.ListPacks()))
+		}
+	}
+	gittest.RequireObjects(t, store, versions)
+	maxDepth := 0
+	for _, version := range versions {
+		location, err := store.Locate(version.ID)
+		for depth := 1; err == nil && store.GetEntry(location).Kind.IsDelta(); depth++ {
+			maxDepth = max(maxDepth, depth)
+			location, err = store.FindBase(location)
+		}
+		require.NoError(t, err)
+	}
+	require.Equal(t, repack.MaxDepth, maxDepth)
+}
+
+func TestMerge_OmitsHiddenObjectsWithoutCreatingCycles(t *testing.T) {
+	base, visible := gittest.NewBlob([]byte("base")), gittest.NewBlob([]byte("base+"))
+	var inherited, pushed gittest.PackBuilder
+	inherited.AddObject(object.TypeBlob, base.Content)
+	inherited.AddOffsetDelta(gittest.EncodeDelta(4, 1, "+"))
+	hidden := inherited.AddObject(object.TypeBlob, []byte("hidden"))
+	store := pushPack(t, newStore(t, object.SHA1), inherited.Encode()).
+		WithVisibility(func(location odb.Location) bool { return location.Pack > 0 || location.Position == 1 })
+	// The push supplies the hidden base again, as a delta on the object that depends on it.
+	pushed.AddRefDelta(visible.ID, gittest.EncodeDelta(5, 0, "base"))
+
+	store = mergePacks(t, pushPack(t, store, pushed.Encode()), 0, 2)
+	gittest.RequireObjects(t, store, []gittest.Object{base, visible})
+	_, err := store.Locate(hidden)
+	require.ErrorIs(t, err, odb.ErrNotFound)
+}
