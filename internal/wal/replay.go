@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"gitfleet/internal/durable"
 )
 
 // Config describes a log to open.
@@ -47,7 +49,7 @@ func Open(config Config) (*Log, error) {
 			return nil, errors.Join(fmt.Errorf("replay %s: %w", path, err), l.Close())
 		}
 	}
-	if err := errors.Join(syncDirectory(l.directory), syncDirectory(filepath.Dir(l.directory))); err != nil {
+	if err := errors.Join(durable.SyncDirectory(l.directory), durable.SyncDirectory(filepath.Dir(l.directory))); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil

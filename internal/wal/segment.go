@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/durable"
 )
 
 // A segment file is a header followed by frames. Integers are little-endian.
@@ -55,7 +57,7 @@ func createSegment(directory string, start uint64, sparePath string) (*segment, 
 		err = os.Rename(sparePath, path)
 	}
 	if err == nil {
-		err = syncDirectory(directory)
+		err = durable.SyncDirectory(directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -98,7 +100,7 @@ func (s *segment) writeDurably(data []byte, fileOffset int64) error {
 // sealBatch completes the frame headers of batch, which so far hold only lengths.
 func (s *segment) sealBatch(batch []byte) {
 	for flag := uint32(batchStartFlag); len(batch) > 0; flag = 0 {
-		length := binary.LittleEndian.Uint32(batch[8:])
+		length := binary.LittleEndian.Uint32(batch[8:]) &^ batchStartFlag
 		frame := batch[:frameHeaderSize+length]
 		binary.LittleEndian.PutUint32(frame, s.salt)
 		binary.LittleEndian.PutUint32(frame[8:], length|flag)
@@ -118,12 +120,4 @@ func (s *segment) decodeFrame(data []byte) (record []byte, isBatchStart bool) {
 		return nil, false
 	}
 	return data[frameHeaderSize:end], length&batchStartFlag != 0
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
