@@ -19,6 +19,9 @@ type Shape struct {
 // DefaultShape has a tip pack of about 5 MB.
 var DefaultShape = Shape{FileCount: 3072, CommitCount: 500}
 
+// FirstFilePath is a file of every baseline.
+const FirstFilePath = "module0000/package0000/source_0000.go"
+
 const (
 	filesPerDirectory = 12
 	// fileLevel is the depth of every file: root, module, package, file.

@@ -1,0 +1,112 @@
+package deployment
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"gitfleet/bench/gitclient"
+)
+
+const (
+	// clockTick is the unit of the times in /proc/PID/stat.
+	clockTick     = 10 * time.Millisecond
+	scrapeTimeout = time.Second
+)
+
+// CPUMeter accumulates the user and system time of each node and its child processes.
+// A node that dies counts up to the last Update before its death. A restarted node counts
+// again only if it is remote. A CPUMeter is not safe for concurrent use.
+type CPUMeter struct {
+	deployment *Deployment
+	// readings are the last cumulative times, in node order.
+	readings []time.Duration
+	used     map[string]time.Duration
+}
+
+// NewCPUMeter starts measuring.
+func (d *Deployment) NewCPUMeter() *CPUMeter {
+	return &CPUMeter{deployment: d, readings: d.readCPU(), used: map[string]time.Duration{}}
+}
+
+// Update returns the CPU time of each node since NewCPUMeter.
+func (m *CPUMeter) Update() map[string]time.Duration {
+	for index, reading := range m.deployment.readCPU() {
+		// A small decrease means that a child was reaped during the reading, and the next
+		// reading corrects it. A large one is a restart.
+		if reading > 0 && reading < m.readings[index]/2 {
+			m.readings[index] = 0
+		}
+		if reading > m.readings[index] {
+			m.used[m.deployment.Nodes[index].ID] += reading - m.readings[index]
+			m.readings[index] = reading
+		}
+	}
+	return m.used
+}
+
+// readCPU returns the cumulative CPU time of each node, or 0 for one that cannot be read.
+func (d *Deployment) readCPU() []time.Duration {
+	readings := make([]time.Duration, len(d.Nodes))
+	groups := map[int]*time.Duration{}
+	var scrapes sync.WaitGroup
+	for index, node := range d.Nodes {
+		if node.PID != 0 {
+			groups[node.PID] = &readings[index]
+		} else {
+			scrapes.Go(func() { readings[index] = scrapeCPU(*node.Endpoint, d.AdminToken) })
+		}
+	}
+	if len(groups) > 0 {
+		addGroupCPU(groups)
+	}
+	scrapes.Wait()
+	return readings
+}
+
+// addGroupCPU adds the CPU time of every process, and of the children it has reaped, to its group's total.
+func addGroupCPU(groups map[int]*time.Duration) {
+	processes, _ := procfs.AllProcs() // Without /proc, every reading stays 0.
+	for _, process := range processes {
+		if group, err := unix.Getpgid(process.PID); err != nil || groups[group] == nil {
+			continue
+		}
+		if stat, err := process.Stat(); err == nil && groups[stat.PGRP] != nil {
+			*groups[stat.PGRP] += ReadProcessCPU(process.PID) + time.Duration(stat.CUTime+stat.CSTime)*clockTick
+		}
+	}
+}
+
+// ReadProcessCPU returns the CPU time of a process with nanosecond resolution, or 0 if it has exited.
+func ReadProcessCPU(pid int) time.Duration {
+	// This is the clock id that clock_getcpuclockid(3) computes.
+	clock := int32(^pid<<3 | 2)
+	var value unix.Timespec
+	if unix.ClockGettime(clock, &value) != nil {
+		return 0
+	}
+	return time.Duration(value.Nano())
+}
+
+func scrapeCPU(endpoint gitclient.Endpoint, token string) (total time.Duration) {
+	endpoint.Timeout = scrapeTimeout
+	metrics, err := gitclient.API{Endpoint: &endpoint, Token: token}.Call(http.MethodGet, "/metrics", nil)
+	if err != nil {
+		return 0
+	}
+	for line := range strings.Lines(string(metrics)) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if name != "process_cpu_seconds_total" && name != "gitfleet_worker_cpu_seconds_total" {
+			continue
+		}
+		if seconds, err := strconv.ParseFloat(value, 64); err == nil {
+			total += time.Duration(seconds * float64(time.Second))
+		}
+	}
+	return total
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"gitfleet/bench/deployment"
+)
+
+// target is a running system under test.
+type target struct {
+	name       string
+	deployment *deployment.Deployment
+	// certificateFile holds the certificate authorities of its https URLs, or is empty.
+	certificateFile string
+}
+
+// launcher starts targets on this machine, one at a time and each on an empty data directory.
+type launcher struct {
+	targets         []string
+	repeatCount     int
+	nodeCount       int
+	port            int
+	cpus            string
+	parentDirectory string
+	// directory is a temporary directory beneath parentDirectory.
+	directory string
+}
+
+func (l *launcher) addFlags(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&l.targets, "targets", []string{"gitfleet", "peer"},
+		"what to start and measure in turn: gitfleet (built from this checkout), peer, or the path of a gitfleet binary; append +tls for client TLS")
+	addCountFlag(flags, &l.repeatCount, "repeats", 1, "rounds through --targets")
+	addCountFlag(flags, &l.nodeCount, "nodes", 3, "nodes of a started cluster")
+	addCountFlag(flags, &l.port, "port", 8500, "first port of a started target")
+	flags.StringVar(&l.cpus, "server-cpus", "", "pin a started target to these CPUs, such as 0-7")
+	flags.StringVar(&l.parentDirectory, "data-dir", "", "directory for the temporary data of started targets (default: $TMPDIR)")
+}
+
+func (l *launcher) launchTargets(ctx context.Context, measure func(context.Context, target) error) (err error) {
+	if l.directory, err = os.MkdirTemp(l.parentDirectory, "bench-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(l.directory)
+	if l.directory, err = filepath.Abs(l.directory); err != nil {
+		return err
+	}
+	for range l.repeatCount {
+		for _, name := range l.targets {
+			if err := l.launchTarget(ctx, name, measure); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (l *launcher) launchTarget(ctx context.Context, name string, measure func(context.Context, target) error) error {
+	program, usesTLS := strings.CutSuffix(name, "+tls")
+	commandLine, err := l.buildCommandLine(ctx, program)
+	if err != nil {
+		return err
+	}
+	commandLine = append(commandLine, "--port", strconv.Itoa(l.port))
+	var certificateFile string
+	if usesTLS {
+		certificateFile = filepath.Join(l.directory, "certificate.pem")
+		if err := deployment.WriteCertificate(certificateFile); err != nil {
+			return err
+		}
+		commandLine = append(commandLine, "--tls-certificate", certificateFile, "--tls-key", certificateFile)
+	}
+	dataDirectory := filepath.Join(l.directory, "data")
+	defer os.RemoveAll(dataDirectory)
+	process, err := deployment.Start(ctx, commandLine, dataDirectory, l.cpus)
+	if err != nil {
+		return err
+	}
+	defer process.Stop()
+	if err := measure(ctx, target{name, process.Deployment, certificateFile}); err != nil {
+		return fmt.Errorf("%w\nend of the servers' output:\n%s", err, process.ReadLogTail())
+	}
+	return nil
+}
+
+func (l *launcher) buildCommandLine(ctx context.Context, program string) ([]string, error) {
+	switch program {
+	case "peer":
+		self, err := os.Executable()
+		return []string{self, "peer"}, err
+	case "gitfleet":
+		program = filepath.Join(l.directory, "gitfleet")
+		if output, err := exec.CommandContext(ctx, "go", "build", "-o", program, "gitfleet/cmd/gitfleet").CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("go build: %w\n%s", err, output)
+		}
+	}
+	return []string{program, "cluster", "--nodes", strconv.Itoa(l.nodeCount)}, nil
+}

@@ -1,0 +1,68 @@
+package report
+
+import (
+	"sync"
+	"time"
+)
+
+// Recorder builds a Report. It is safe for concurrent use.
+type Recorder struct {
+	mutex       sync.Mutex
+	report      *Report
+	isMeasuring bool
+}
+
+// NewRecorder returns a recorder whose measured window has not begun.
+func NewRecorder(scenario, target string) *Recorder {
+	return &Recorder{report: newReport(scenario, target)}
+}
+
+// BeginWindow begins the measured window.
+func (r *Recorder) BeginWindow(start time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.Start, r.isMeasuring = start, true
+}
+
+// EndWindow ends the measured window, in which the nodes and the generator used the given CPU time.
+func (r *Recorder) EndWindow(end time.Time, serverCPU map[string]time.Duration, generatorCPU time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.End, r.isMeasuring = end, false
+	r.report.GeneratorCPUSeconds = generatorCPU.Seconds()
+	for node, used := range serverCPU {
+		r.report.ServerCores[node] = used.Seconds() / r.report.GetSeconds()
+	}
+}
+
+// AddRequest records a finished request.
+func (r *Recorder) AddRequest(request Request) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := r.report
+	report.RunOutcomes[request.Outcome]++
+	if request.Outcome == Wrong {
+		report.WrongAnswers = appendExamples(report.WrongAnswers, request)
+	} else if request.Outcome != Completed {
+		report.Errors = appendExamples(report.Errors, request)
+	}
+	if !r.isMeasuring {
+		return
+	}
+	getOrCreateSeries(report.Operations, request.Operation).add(&request)
+	if !request.IsAuxiliary {
+		report.Total.add(&request)
+		getOrCreateSeries(report.Timeline, request.Start.Add(request.Latency).Unix()).add(&request)
+		report.addSlowest(&request)
+	}
+}
+
+// AddServerCPU attributes server CPU time to an operation that ran alone.
+func (r *Recorder) AddServerCPU(operation string, used time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	getOrCreateSeries(r.report.Operations, operation).ServerCPUSeconds += used.Seconds()
+}
+
+// GetReport returns the report. No other method may be running or be called afterwards.
+func (r *Recorder) GetReport() *Report { return r.report }

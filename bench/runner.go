@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"gitfleet/bench/deployment"
+	"gitfleet/bench/report"
+	"gitfleet/bench/scenario"
+)
+
+// runner runs one scenario on each selected target and prints the results.
+type runner struct {
+	name     string
+	scenario scenario.Scenario
+	output   io.Writer
+	reports  []*report.Report
+
+	launcher        launcher
+	clusterFile     string
+	urls            []string
+	certificateFile string
+	timeout         time.Duration
+	seed            uint64
+	startAt         int64
+	jsonPath        string
+	printsTimeline  bool
+}
+
+const tokenVariable = "GITFLEET_TOKEN"
+
+func newScenarioCommand(name, summary string, s scenario.Scenario, addScenarioFlags func(*pflag.FlagSet)) *cobra.Command {
+	r := &runner{name: name, scenario: s}
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		r.output = command.OutOrStdout()
+		return r.runAll(command.Context())
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	addScenarioFlags(flags)
+	r.launcher.addFlags(flags)
+	flags.StringVar(&r.clusterFile, "cluster", "", "use the running local cluster that this cluster.json describes")
+	flags.StringSliceVar(&r.urls, "urls", nil, "use the running cluster with these node URLs and the admin token in $"+tokenVariable)
+	flags.StringVar(&r.certificateFile, "ca-file", "", "absolute path of the certificate authorities of a running cluster")
+	flags.DurationVar(&r.timeout, "timeout", 2*time.Minute, "timeout of one operation")
+	flags.Uint64Var(&r.seed, "seed", 0, "seed of all content (default: random)")
+	flags.Int64Var(&r.startAt, "start-at", 0, "Unix time at which load starts, for runs from several machines")
+	flags.StringVar(&r.jsonPath, "json", "", "write the full results to this file")
+	flags.BoolVar(&r.printsTimeline, "timeline", false, "print a row for each second")
+	command.MarkFlagsMutuallyExclusive("cluster", "urls", "targets")
+	return command
+}
+
+func (r *runner) runAll(ctx context.Context) error {
+	if r.seed == 0 {
+		r.seed = rand.Uint64()
+	}
+	fmt.Fprintf(r.output, "seed %d\n", r.seed)
+	err := r.runTargets(ctx)
+	if err == nil && len(r.reports) > 1 {
+		report.PrintComparison(r.output, r.reports)
+	}
+	if r.jsonPath != "" {
+		err = errors.Join(err, report.WriteFile(r.jsonPath, r.reports))
+	}
+	return err
+}
+
+func (r *runner) runTargets(ctx context.Context) (err error) {
+	running := target{name: "cluster", certificateFile: r.certificateFile}
+	switch token := os.Getenv(tokenVariable); {
+	case r.clusterFile != "":
+		running.deployment, err = deployment.ReadClusterFile(r.clusterFile)
+	case len(r.urls) == 0:
+		return r.launcher.launchTargets(ctx, r.runTarget)
+	case token == "":
+		err = fmt.Errorf("--urls needs the admin token in $%s", tokenVariable)
+	default:
+		running.deployment = deployment.NewRemote(r.urls, token)
+	}
+	if err != nil {
+		return err
+	}
+	return r.runTarget(ctx, running)
+}
+
+func (r *runner) runTarget(ctx context.Context, t target) error {
+	roots, err := deployment.ReadCertificates(t.certificateFile)
+	if err != nil {
+		return err
+	}
+	if err := t.deployment.Resolve(r.timeout, roots); err != nil {
+		return err
+	}
+	run := scenario.Run{Deployment: t.deployment, Recorder: report.NewRecorder(r.name, t.name), Seed: r.seed, CertificateFile: t.certificateFile}
+	if r.startAt != 0 {
+		run.StartAt = time.Unix(r.startAt, 0)
+	}
+	err = run.Execute(ctx, r.scenario)
+	result := run.Recorder.GetReport()
+	r.reports = append(r.reports, result)
+	printReport(r.output, result, r.printsTimeline)
+	return err
+}
+
+func printReport(output io.Writer, result *report.Report, printsTimeline bool) {
+	if printsTimeline {
+		result.PrintTimeline(output)
+	}
+	result.Print(output)
+}

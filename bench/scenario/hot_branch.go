@@ -1,0 +1,109 @@
+package scenario
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"gitfleet/bench/gitclient"
+	"gitfleet/bench/verify"
+	"gitfleet/bench/workload"
+	"gitfleet/internal/git/object"
+)
+
+// HotBranch has every client race on one branch: fetch, commit on top, push. Only winning
+// pushes count towards throughput.
+type HotBranch struct {
+	Load
+	Shape workload.Shape
+}
+
+// racer is one client of HotBranch.
+type racer struct {
+	run     *Run
+	target  repository
+	history *refHistory
+	branch  *workload.Branch
+	// tips are the newest values of the ref that the client has, newest first.
+	tips []object.ID
+	pack bytes.Buffer
+}
+
+// Execute implements Scenario.
+func (s *HotBranch) Execute(ctx context.Context, run *Run) error {
+	baseline := workload.NewBaseline(run.Seed, s.Shape)
+	target, err := run.createBaseline(ctx, run.formatName("hot"), baseline)
+	if err != nil {
+		return err
+	}
+	history, racers := newRefHistory(baseline.GetTip()), make([]racer, s.ClientCount)
+	for index := range racers {
+		branch := baseline.NewBranch(workload.DeriveSeed(run.Seed, uint64(index)))
+		racers[index] = racer{run: run, target: target, history: history, branch: branch, tips: []object.ID{baseline.GetTip()}}
+	}
+	err = run.applyLoad(ctx, s.Load, func(index int, start time.Time) error {
+		if err := racers[index].fetchTip(start); err != nil {
+			return err
+		}
+		return racers[index].pushCommit()
+	})
+	if err != nil {
+		return err
+	}
+	// A complete clone of the last winner contains every earlier one.
+	checkRefs := func(refs gitclient.Refs) error {
+		return history.checkRead(refs.Find("HEAD"), history.getHeight(), math.MaxInt)
+	}
+	err = retryStep(ctx, func() error {
+		return run.cloneRepository(cloneRequest{source: target, kind: verify.FullClone, checkRefs: checkRefs}, time.Now())
+	})
+	if err != nil {
+		return err
+	}
+	return run.deleteWithRetries(ctx, target.name)
+}
+
+func (r *racer) addTip(tip object.ID) {
+	r.tips = slices.Insert(r.tips[:min(len(r.tips), gitclient.MaxHaves-1)], 0, tip)
+}
+
+// fetchTip checks only the checksum of the pack: a racer cannot regenerate the others' commits.
+func (r *racer) fetchTip(start time.Time) error {
+	a := r.run.beginAttempt("fetch", r.target.name, start)
+	a.IsAuxiliary = true
+	r.pack.Reset()
+	minHeight := r.history.getHeight()
+	result, err := a.getRemote(r.target.token).Fetch(gitclient.FetchRequest{Ref: mainRef, Haves: r.tips, Pack: &r.pack})
+	a.PackBytes = result.PackSize
+	if err == nil {
+		err = r.history.checkRead(result.Tip, minHeight, math.MaxInt)
+	}
+	if err == nil && result.Tip != r.tips[0] {
+		r.addTip(result.Tip)
+		err = verify.CheckChecksum(r.pack.Bytes())
+	}
+	return a.recordResult(err)
+}
+
+func (r *racer) pushCommit() error {
+	change := r.branch.PrepareChangeOnto(r.tips[0], 1)
+	r.history.beginPush(change.Old, change.New)
+	a := r.run.beginAttempt("push won", r.target.name, time.Now())
+	updates := []gitclient.Update{{Ref: mainRef, Old: change.Old, New: change.New}}
+	err := a.getRemote(r.target.token).Push(gitclient.PushRequest{Updates: updates, Pack: change.Pack})
+	switch violation := r.history.endPush(change.New, err); {
+	case violation != nil:
+		err = violation
+	case err == nil:
+		r.branch.AcceptChange(change)
+		r.addTip(change.New)
+	case errors.Is(err, gitclient.ErrStale):
+		a.Operation, a.IsAuxiliary, err = "push lost at the advertisement", true, nil
+	case gitclient.IsRejection(err):
+		a.Operation, a.IsAuxiliary, err = "push lost at the server", true, nil
+	}
+	return a.recordResult(err)
+}

@@ -1,0 +1,138 @@
+// Package scenario defines the benchmarks. Each uses only the public interface and checks every answer.
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"gitfleet/bench/deployment"
+	"gitfleet/bench/gitclient"
+	"gitfleet/bench/report"
+	"gitfleet/bench/verify"
+)
+
+const (
+	mainRef = "refs/heads/main"
+	// cpuSamplePeriod bounds the CPU time that is missed when a node dies.
+	cpuSamplePeriod = 2 * time.Second
+)
+
+// Scenario is a benchmark with its parameters.
+type Scenario interface {
+	// Execute returns an error if it could not finish. The outcomes of requests go to run's report.
+	Execute(ctx context.Context, run *Run) error
+}
+
+// Run is the environment of one execution of a scenario.
+type Run struct {
+	Deployment *deployment.Deployment
+	Recorder   *report.Recorder
+	// Seed determines all content.
+	Seed uint64
+	// StartAt, unless it is zero, is when load starts, so that several generators can start together.
+	StartAt time.Time
+	// CertificateFile holds the certificate authorities for real git, or is empty.
+	CertificateFile string
+
+	namespace string
+	clones    *verify.CloneChecker
+}
+
+// Execute runs scenario in a new namespace. It fails if any answer was wrong.
+func (r *Run) Execute(ctx context.Context, scenario Scenario) error {
+	r.namespace, r.clones = fmt.Sprintf("bench-%08x", rand.Uint32()), verify.NewCloneChecker()
+	err := scenario.Execute(ctx, r)
+	if count := r.Recorder.GetReport().RunOutcomes[report.Wrong]; count > 0 {
+		return errors.Join(err, verify.Errorf("%d in this run", count))
+	}
+	return err
+}
+
+func (r *Run) formatName(format string, arguments ...any) string {
+	return r.namespace + "/" + fmt.Sprintf(format, arguments...)
+}
+
+// waitForStart is called after setup.
+func (r *Run) waitForStart(ctx context.Context) error {
+	if delay := time.Since(r.StartAt); !r.StartAt.IsZero() && delay > 0 {
+		return fmt.Errorf("setup finished %v after the requested start time", delay)
+	}
+	return sleepUntil(ctx, r.StartAt)
+}
+
+// measureWindow runs load as the measured window.
+func (r *Run) measureWindow(load func() error) error {
+	meter, generatorCPU := r.Deployment.NewCPUMeter(), deployment.ReadProcessCPU(os.Getpid())
+	r.Recorder.BeginWindow(time.Now())
+	result := make(chan error)
+	go func() { result <- load() }()
+	for {
+		select {
+		case <-time.After(cpuSamplePeriod):
+			meter.Update()
+		case err := <-result:
+			r.Recorder.EndWindow(time.Now(), meter.Update(), deployment.ReadProcessCPU(os.Getpid())-generatorCPU)
+			return err
+		}
+	}
+}
+
+// attempt is one request through a random node.
+type attempt struct {
+	report.Request
+	run  *Run
+	node *deployment.Node
+}
+
+// beginAttempt measures latency from start, which in an open loop is the scheduled time.
+func (r *Run) beginAttempt(operation, repository string, start time.Time) attempt {
+	node := r.Deployment.PickNode()
+	return attempt{report.Request{Operation: operation, Node: node.ID, Repository: repository, Start: start}, r, node}
+}
+
+func (a *attempt) getRemote(token string) gitclient.Remote {
+	return gitclient.Remote{Endpoint: a.node.Endpoint, Name: a.Repository, Token: token}
+}
+
+// getAPI returns a client whose idempotency key is the same for every retry. No name is used twice.
+func (a *attempt) getAPI() gitclient.API {
+	return gitclient.API{Endpoint: a.node.Endpoint, Token: a.run.Deployment.AdminToken, IdempotencyKey: a.Operation + ":" + a.Repository}
+}
+
+// stopTimer excludes the time that verification takes from the latency.
+func (a *attempt) stopTimer() { a.Latency = time.Since(a.Start) }
+
+// recordResult records the attempt and returns err.
+func (a *attempt) recordResult(err error) error {
+	if a.Latency == 0 {
+		a.stopTimer()
+	}
+	if a.Outcome = classifyError(err); err != nil {
+		a.Error = err.Error()
+	}
+	if network, ok := errors.AsType[*net.OpError](err); ok && network.Op == "dial" {
+		a.node.Exclude()
+	}
+	a.run.Recorder.AddRequest(a.Request)
+	return err
+}
+
+// classifyError relies on scenarios sending only valid requests, so that any 4xx status
+// other than a refusal or a timeout is wrong.
+func classifyError(err error) report.Outcome {
+	switch status := gitclient.GetStatus(err); {
+	case err == nil:
+		return report.Completed
+	case gitclient.IsRefusal(err):
+		return report.Refused
+	case errors.Is(err, verify.ErrWrongAnswer), errors.Is(err, gitclient.ErrProtocol), status/100 == 4 && status != http.StatusRequestTimeout:
+		return report.Wrong
+	}
+	return report.Failed
+}

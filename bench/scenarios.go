@@ -1,0 +1,109 @@
+package main
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"gitfleet/bench/scenario"
+	"gitfleet/bench/verify"
+	"gitfleet/bench/workload"
+)
+
+// positiveInt is a flag value of at least 1.
+type positiveInt int
+
+func (p *positiveInt) String() string { return strconv.Itoa(int(*p)) }
+func (p *positiveInt) Type() string   { return "int" }
+
+func (p *positiveInt) Set(text string) error {
+	value, err := strconv.Atoi(text)
+	if err != nil || value < 1 {
+		return errors.New("expected a positive integer")
+	}
+	*p = positiveInt(value)
+	return nil
+}
+
+func addCountFlag(flags *pflag.FlagSet, target *int, name string, defaultValue int, usage string) {
+	*target = defaultValue
+	flags.Var((*positiveInt)(target), name, usage)
+}
+
+func addLoadFlags(flags *pflag.FlagSet, load *scenario.Load, defaultClientCount int) {
+	flags.DurationVar(&load.Warmup, "warmup", 5*time.Second, "unmeasured load before the measured window")
+	flags.DurationVar(&load.Duration, "duration", 30*time.Second, "length of the measured window")
+	addCountFlag(flags, &load.ClientCount, "clients", defaultClientCount, "concurrent requests; with --rate, their limit")
+	flags.Float64Var(&load.Rate, "rate", 0, "open loop with this many Poisson arrivals a second (default: closed loop)")
+}
+
+func addShapeFlags(flags *pflag.FlagSet, shape *workload.Shape) {
+	addCountFlag(flags, &shape.FileCount, "files", workload.DefaultShape.FileCount, "files in a generated baseline, about 1.7 KB of pack each")
+	addCountFlag(flags, &shape.CommitCount, "commits", workload.DefaultShape.CommitCount, "commits in a generated baseline")
+}
+
+func newSessionCommand() *cobra.Command {
+	var s scenario.Session
+	return newScenarioCommand("session", "The main job: fork, clone, 54 pushes, 143 fetches, delete", &s, func(flags *pflag.FlagSet) {
+		addLoadFlags(flags, &s.Load, 128)
+		addShapeFlags(flags, &s.Shape)
+		addCountFlag(flags, &s.SessionCount, "sessions", 1000, "live sessions")
+		addCountFlag(flags, &s.BaselineCount, "baselines", 4, "baselines that sessions fork")
+		flags.Float64Var(&s.ZipfExponent, "zipf", 0.99, "exponent of the traffic's distribution over sessions; 0 is uniform")
+		flags.IntVar(&s.FullClonePercent, "full-clone-percent", 10, "sessions that clone the whole history instead of depth 1")
+		flags.BoolVar(&s.BatchSetup, "batch-setup", false, "stagger each session with one push instead of 27 on average")
+	})
+}
+
+func newHotRepositoryCommand() *cobra.Command {
+	var s scenario.HotRepository
+	return newScenarioCommand("hot-repository", "Writers on separate branches of one repository", &s, func(flags *pflag.FlagSet) {
+		addLoadFlags(flags, &s.Load, 64)
+		addShapeFlags(flags, &s.Shape)
+	})
+}
+
+func newHotBranchCommand() *cobra.Command {
+	var s scenario.HotBranch
+	return newScenarioCommand("hot-branch", "Writers that race on one branch; throughput counts winners", &s, func(flags *pflag.FlagSet) {
+		addLoadFlags(flags, &s.Load, 16)
+		addShapeFlags(flags, &s.Shape)
+	})
+}
+
+func newBurstCommand() *cobra.Command {
+	var s scenario.Burst
+	return newScenarioCommand("burst", "Fork and clone one baseline many times while it receives pushes", &s, func(flags *pflag.FlagSet) {
+		flags.StringVar(&s.Parent, "parent", "", "existing repository to fork (default: a generated baseline)")
+		addShapeFlags(flags, &s.Shape)
+		addCountFlag(flags, &s.ForkCount, "forks", 10_000, "forks to create and clone")
+		addCountFlag(flags, &s.ClientCount, "clients", 32, "concurrent requests")
+		flags.StringVar((*string)(&s.CloneKind), "clone", string(verify.ShallowClone), "depth-1, blobless or full")
+		flags.Float64Var(&s.PushRate, "push-rate", 10, "pushes to the parent a second")
+		flags.BoolVar(&s.PushToHead, "push-to-head", false, "push to the cloned branch instead of another one")
+	})
+}
+
+func newPopulateCommand() *cobra.Command {
+	var s scenario.Populate
+	return newScenarioCommand("populate", "Create a baseline and forks of it, and leave them in place", &s, func(flags *pflag.FlagSet) {
+		flags.StringVar(&s.Name, "name", "", "namespace/name of the baseline (default: generated)")
+		addShapeFlags(flags, &s.Shape)
+		flags.IntVar(&s.ForkCount, "forks", 100_000, "forks to create; 0 creates only the baseline")
+		addCountFlag(flags, &s.ClientCount, "clients", 256, "concurrent requests")
+		flags.BoolVar(&s.Push, "push", false, "push one commit to each fork")
+	})
+}
+
+func newOperationsCommand() *cobra.Command {
+	var s scenario.Operations
+	return newScenarioCommand("operations", "Time every operation alone, with real git and over REST", &s, func(flags *pflag.FlagSet) {
+		addShapeFlags(flags, &s.Small)
+		addCountFlag(flags, &s.Large.FileCount, "large-files", 60_000, "files in the large repository")
+		addCountFlag(flags, &s.Large.CommitCount, "large-commits", 20_000, "commits in the large repository")
+		addCountFlag(flags, &s.SampleCount, "samples", 3, "repositories of each size")
+	})
+}
