@@ -1,0 +1,134 @@
+package packstream
+
+import (
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"sync"
+
+	"gitfleet/internal/git/pktline"
+)
+
+const (
+	bandHeaderBytes = 5
+	bufferBytes     = 256 << 10
+	// minSendfileBytes is the shortest range that is not copied into the buffer.
+	minSendfileBytes = 16 << 10
+)
+
+// output buffers and frames the bytes of one pack. The pack's size is known, so every
+// frame but the last is full, whatever the lengths of the segments.
+type output struct {
+	writer io.Writer
+	socket *socket // nil unless the writer has provided one
+	buffer []byte
+	// frameRemaining pack bytes complete the current frame; unframedBytes follow it.
+	frameRemaining, unframedBytes int64
+	// scratch holds the pack's header or checksum.
+	scratch [32]byte
+}
+
+var outputPool = sync.Pool{New: func() any { return &output{buffer: make([]byte, 0, bufferBytes)} }}
+
+func newOutput(writer io.Writer, packSize int64, sideBand bool) *output {
+	o := outputPool.Get().(*output)
+	o.writer, o.frameRemaining = writer, packSize
+	if sideBand {
+		o.frameRemaining, o.unframedBytes = 0, packSize
+	}
+	return o
+}
+
+func (o *output) release() {
+	if o.socket != nil {
+		o.socket.release()
+	}
+	*o = output{buffer: o.buffer[:0]}
+	outputPool.Put(o)
+}
+
+func (o *output) flush() error {
+	if len(o.buffer) == 0 {
+		return nil
+	}
+	_, err := o.writer.Write(o.buffer)
+	o.buffer = o.buffer[:0]
+	return err
+}
+
+// prepareFrame starts a frame if necessary, leaves at least one free byte in the buffer,
+// and returns how many of length bytes fit in the frame.
+func (o *output) prepareFrame(length int) (int, error) {
+	if bufferBytes-len(o.buffer) <= bandHeaderBytes {
+		if err := o.flush(); err != nil {
+			return 0, err
+		}
+	}
+	if o.frameRemaining == 0 {
+		o.frameRemaining = min(o.unframedBytes, pktline.MaxBandPayload)
+		o.unframedBytes -= o.frameRemaining
+		o.buffer = append(o.buffer, 0, 0, 0, 0, byte(pktline.DataBand))
+		pktline.PutHeader(o.buffer[len(o.buffer)-bandHeaderBytes:], int(o.frameRemaining)+bandHeaderBytes)
+	}
+	return int(min(int64(length), o.frameRemaining)), nil
+}
+
+// extendBuffer appends up to length bytes of the frame to the buffer and returns them.
+func (o *output) extendBuffer(length int) []byte {
+	start := len(o.buffer)
+	o.buffer = o.buffer[:min(start+length, bufferBytes)]
+	o.frameRemaining -= int64(len(o.buffer) - start)
+	return o.buffer[start:]
+}
+
+func (o *output) writeBytes(data []byte) error {
+	for len(data) > 0 {
+		count, err := o.prepareFrame(len(data))
+		if err != nil {
+			return err
+		}
+		data = data[copy(o.extendBuffer(count), data):]
+	}
+	return nil
+}
+
+// writeRange sends a range of file, and writes it to checksum unless that is nil.
+func (o *output) writeRange(file *os.File, offset int64, length int, checksum hash.Hash) error {
+	useSendfile := o.socket != nil && checksum == nil && length >= minSendfileBytes
+	for length > 0 {
+		count, err := o.prepareFrame(length)
+		if err != nil {
+			return err
+		}
+		if useSendfile {
+			err = o.sendRange(file, offset, count)
+		} else {
+			count, err = o.copyRange(file, offset, count, checksum)
+		}
+		if err != nil {
+			return err
+		}
+		offset, length = offset+int64(count), length-count
+	}
+	return nil
+}
+
+func (o *output) sendRange(file *os.File, offset int64, length int) error {
+	if err := o.flush(); err != nil {
+		return err
+	}
+	o.frameRemaining -= int64(length)
+	return o.socket.sendFile(file, offset, length)
+}
+
+func (o *output) copyRange(file *os.File, offset int64, length int, checksum hash.Hash) (int, error) {
+	data := o.extendBuffer(length)
+	if _, err := file.ReadAt(data, offset); err != nil {
+		return 0, fmt.Errorf("read %d bytes of a blob at offset %d: %w", len(data), offset, err)
+	}
+	if checksum != nil {
+		checksum.Write(data)
+	}
+	return len(data), nil
+}

@@ -1,0 +1,89 @@
+package packstream
+
+import (
+	"hash"
+	"io"
+
+	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/model"
+)
+
+// Send writes the pack to w, in band-1 frames if sideBand is set, without a final flush
+// packet. A pack below 256 KB takes one Write. A larger one bypasses w if w is a SocketWriter.
+func (s *Stream) Send(w io.Writer, sideBand bool) error {
+	out := newOutput(w, s.size, sideBand)
+	defer out.release()
+	if err := out.attachSocket(s.Size(sideBand)); err != nil {
+		return err
+	}
+	checksum, err := s.sendPrefix(out)
+	if err == nil {
+		err = s.sendSegments(out, s.plan.Segments[s.prefixLength:], checksum)
+	}
+	if err == nil {
+		err = out.writeBytes(checksum.Sum(out.scratch[:0]))
+	}
+	if err != nil {
+		return err
+	}
+	return out.flush()
+}
+
+// sendPrefix sends the header and the segments up to the last blob segment, and returns
+// the hash state after them.
+func (s *Stream) sendPrefix(out *output) (hash.Hash, error) {
+	header, segments := pack.AppendHeader(out.scratch[:0], s.plan.ObjectCount), s.plan.Segments[:s.prefixLength]
+	if err := out.writeBytes(header); err != nil {
+		return nil, err
+	}
+	var key prefixKey
+	cacheable := len(segments) > 0 && s.size >= minCachedPackBytes
+	if cacheable {
+		key = s.computePrefixKey()
+		if cached := s.streamer.checksums.getState(key); cached != nil {
+			return cached, s.sendSegments(out, segments, nil)
+		}
+	}
+	checksum := s.plan.Format.NewChecksum()
+	checksum.Write(header)
+	if err := s.sendSegments(out, segments, checksum); err != nil {
+		return nil, err
+	}
+	if cacheable {
+		s.streamer.checksums.addState(key, checksum)
+	}
+	return checksum, nil
+}
+
+// sendSegments also writes the segments to checksum, unless that is nil.
+func (s *Stream) sendSegments(out *output, segments []model.Segment, checksum hash.Hash) (err error) {
+	for index := 0; index < len(segments) && err == nil; index++ {
+		segment := &segments[index]
+		if !isInline(segment) {
+			err = s.sendBlobSegment(out, segment, checksum)
+			continue
+		}
+		if checksum != nil {
+			checksum.Write(segment.Inline)
+		}
+		err = out.writeBytes(segment.Inline)
+	}
+	return err
+}
+
+func (s *Stream) sendBlobSegment(out *output, segment *model.Segment, checksum hash.Hash) error {
+	file := s.files[segment.BlobIndex]
+	for offset, end := segment.Offset, segment.Offset+segment.Length; offset < end; {
+		index := offset / chunkfile.ChunkBytes
+		if err := s.schedule.waitForChunk(s.ctx, chunkLocation{file, int(index)}); err != nil {
+			return err
+		}
+		length := min(end, (index+1)*chunkfile.ChunkBytes) - offset
+		if err := out.writeRange(file.Content(), offset, int(length), checksum); err != nil {
+			return err
+		}
+		offset += length
+	}
+	return nil
+}
