@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"gitfleet/bench/gitclient"
+	"gitfleet/internal/durable"
 )
 
 const (
@@ -59,11 +60,7 @@ func (d *Deployment) WriteClusterFile(directory string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, clusterFileName)
-	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return durable.WriteFile(filepath.Join(directory, clusterFileName), data)
 }
 
 // NewRemote describes a cluster on other machines.

@@ -50,20 +50,20 @@ func parseID(text []byte) (object.ID, error) {
 func (r Remote) ListRefs() (Refs, error) {
 	c := beginCommand(r, uploadPack)
 	defer c.close()
-	refs, isVersion2, err := c.readAdvertisement()
-	if err == nil && isVersion2 {
+	refs, err := c.readAdvertisement()
+	if err == nil && c.isVersion2 {
 		return c.listRefs(c.beginListRefs())
 	}
 	return refs, err
 }
 
 // readAdvertisement obtains the server's capabilities and, in v0, its refs.
-func (c *command) readAdvertisement() (refs Refs, isVersion2 bool, err error) {
+func (c *command) readAdvertisement() (refs Refs, err error) {
 	if err := c.requestAdvertisement(); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	c.capabilities = append(c.capabilities[:0], ' ')
-	hasPreamble := false
+	hasPreamble, isVersion2 := false, false
 	visit := func(line []byte) error {
 		switch {
 		case hasPrefix(line, "# service="):
@@ -84,7 +84,8 @@ func (c *command) readAdvertisement() (refs Refs, isVersion2 bool, err error) {
 	if err = c.readSection(visit); err == nil && hasPreamble {
 		err = c.readSection(visit)
 	}
-	return refs, isVersion2, err
+	c.isVersion2 = isVersion2
+	return refs, err
 }
 
 func (c *command) addCapabilities(list []byte) {

@@ -29,16 +29,16 @@ const (
 
 // service holds the constant parts of one smart HTTP service's requests and responses.
 type service struct {
-	name, protocolHeader, advertisementType, resultType string
+	name, advertisementType, resultType string
 }
 
-func newService(name, protocolHeader string) *service {
-	return &service{name, protocolHeader, "application/x-" + name + "-advertisement", "application/x-" + name + "-result"}
+func newService(name string) *service {
+	return &service{name, "application/x-" + name + "-advertisement", "application/x-" + name + "-result"}
 }
 
 var (
-	uploadPack  = newService("git-upload-pack", "Git-Protocol: version=2\r\n")
-	receivePack = newService("git-receive-pack", "")
+	uploadPack  = newService("git-upload-pack")
+	receivePack = newService("git-receive-pack")
 )
 
 // command is the state of one git command or REST call. Its buffers are pooled.
@@ -47,6 +47,8 @@ type command struct {
 	remote  Remote
 	service *service
 	packets *pktline.Reader
+	// isVersion2 is the client's request until the advertisement, and then the server's choice.
+	isVersion2 bool
 	// authorization is the header line, or empty before the challenge.
 	authorization []byte
 	// capabilities are those of the server, each with a space before and after it.
@@ -62,7 +64,7 @@ var commandPool = sync.Pool{New: func() any {
 
 func beginCommand(remote Remote, service *service) *command {
 	c := commandPool.Get().(*command)
-	c.remote, c.service, c.authorization = remote, service, c.authorization[:0]
+	c.remote, c.service, c.isVersion2, c.authorization = remote, service, service == uploadPack, c.authorization[:0]
 	c.endpoint, c.deadline = remote.Endpoint, time.Now().Add(remote.Endpoint.Timeout)
 	return c
 }
@@ -90,9 +92,11 @@ func appendBody(request, body []byte) []byte {
 func (c *command) beginRequest(method, path string) []byte {
 	request := appendStrings(c.request[:0], method, " /", c.remote.Name, ".git/", path, c.service.name,
 		" HTTP/1.1\r\nHost: ", c.endpoint.host, "\r\n")
+	if c.isVersion2 {
+		request = append(request, "Git-Protocol: version=2\r\n"...)
+	}
 	return appendStrings(append(request, c.authorization...),
-		"User-Agent: "+userAgent+"\r\nAccept-Encoding: deflate, gzip, br, zstd\r\nAccept-Language: C, *;q=0.9\r\n",
-		c.service.protocolHeader)
+		"User-Agent: "+userAgent+"\r\nAccept-Encoding: deflate, gzip, br, zstd\r\nAccept-Language: C, *;q=0.9\r\n")
 }
 
 func (c *command) sendGet() error {

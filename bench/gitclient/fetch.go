@@ -60,8 +60,8 @@ func (r Remote) Fetch(request FetchRequest) (FetchResult, error) {
 }
 
 func (f *fetch) run() error {
-	refs, isVersion2, err := f.readAdvertisement()
-	if err == nil && isVersion2 {
+	refs, err := f.readAdvertisement()
+	if err == nil && f.isVersion2 {
 		refs, err = f.listRefs(f.appendRefPrefixes(f.beginListRefs()))
 	}
 	if err != nil {
@@ -75,13 +75,13 @@ func (f *fetch) run() error {
 		f.Wants = []object.ID{f.result.Tip}
 	}
 	f.Haves = f.Haves[:min(len(f.Haves), MaxHaves)]
-	if isVersion2 {
+	if f.isVersion2 {
 		err = f.negotiateVersion2()
 	} else {
 		err = f.negotiateVersion0()
 	}
 	if err == nil {
-		f.result.PackSize, err = f.copyData(f.Pack, isVersion2 || f.hasCapability("side-band-64k"))
+		f.result.PackSize, err = f.copyData(f.Pack, f.isVersion2 || f.hasCapability("side-band-64k"))
 	}
 	return err
 }

@@ -61,7 +61,7 @@ func (r Remote) Push(request PushRequest) error {
 func (r Remote) PushWith(build func(Refs) (PushRequest, error)) error {
 	c := beginCommand(r, receivePack)
 	defer c.close()
-	refs, _, err := c.readAdvertisement()
+	refs, err := c.readAdvertisement()
 	if err != nil {
 		return err
 	}

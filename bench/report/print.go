@@ -42,6 +42,9 @@ func (r *Report) Print(output io.Writer) {
 	r.printExamples(output, "error", r.Errors)
 	r.printExamples(output, "WRONG", r.WrongAnswers)
 	fmt.Fprintf(output, "whole run: %d wrong answers, %d refused, %d failed\n", r.RunOutcomes[Wrong], r.RunOutcomes[Refused], r.RunOutcomes[Failed])
+	if r.Total.Outcomes[Completed] == 0 {
+		return
+	}
 	throughput := r.GetThroughput()
 	fmt.Fprintf(output, "throughput: %.0f operations/s; generator CPU %.0f us/operation\n",
 		throughput, r.GeneratorCPUSeconds/r.GetSeconds()/throughput*1e6)
