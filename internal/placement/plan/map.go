@@ -130,6 +130,17 @@ func (m *Map) CountReplicas() map[model.NodeID]int {
 	return counts
 }
 
+// CountMovingShards returns the number of running moves.
+func (m *Map) CountMovingShards() int {
+	count := 0
+	for i := range m.Shards {
+		if m.Shards[i].IsMoving() {
+			count++
+		}
+	}
+	return count
+}
+
 // NewUpdate returns the update that stores nodes and shards as the next version of m.
 func (m *Map) NewUpdate(nodes []Node, shards []Shard) *Update {
 	return m.newUpdateTo(m.Version+1, nodes, shards)

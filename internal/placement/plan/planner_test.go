@@ -142,3 +142,54 @@ func TestPlanMoves_RandomMembershipChangesConverge(t *testing.T) {
 		require.Equal(t, m, cached.Apply(m.GetChanges(cached.Version)))
 	})
 }
+
+func requireBalanced(t *testing.T, m *Map) {
+	t.Helper()
+	s := summarizeMap(m)
+	t.Log(s)
+	meanLeaderCount := float64(len(m.Shards)) / float64(len(s.leaderCounts))
+	for i := range s.leaderCounts {
+		require.InEpsilon(t, ReplicationFactor*meanLeaderCount, s.replicaCounts[i], 2*balanceTolerance)
+		require.InDelta(t, meanLeaderCount, s.leaderCounts[i], 2)
+	}
+	require.GreaterOrEqual(t, slices.Min(s.peerCounts), minPeerCount)
+	require.LessOrEqual(t, slices.Max(s.peerCounts), maxPeerCount)
+	require.Zero(t, s.zoneConflictCount)
+}
+
+func TestPlanMoves_ThousandNodesNeedFewMoves(t *testing.T) {
+	m := NewMap("test", createNodes(0, 999, 3), 16000)
+	requireBalanced(t, m)
+	require.Empty(t, PlanMoves(m, testMaxMoves))
+
+	m, moveCount := runPlanner(t, updateNodes(m, createNodes(999, 1, 3)...))
+	requireBalanced(t, m)
+	require.LessOrEqual(t, moveCount, 48)
+
+	failed := m.Nodes[1]
+	replicaCount := m.CountReplicas()[failed.ID]
+	failed.Liveness = Down
+	for _, shard := range PlanMoves(updateNodes(m, failed), testMaxMoves) {
+		require.False(t, shard.IsMoving(), "no replica moves during the grace period")
+	}
+	failed.Liveness = Dead
+	m, moveCount = runPlanner(t, updateNodes(m, failed))
+	requireBalanced(t, m)
+	require.Equal(t, replicaCount, moveCount)
+}
+
+func TestMap_Apply_IgnoresInapplicableUpdates(t *testing.T) {
+	first := NewMap("test", createNodes(0, 3, 0), 4)
+	second := updateNodes(first, createNodes(3, 1, 0)...)
+	require.Same(t, first, first.Apply(second.NewUpdate(nil, nil)), "update after a gap")
+	require.Same(t, second, second.Apply(first.GetChanges(0)), "older update")
+	other := updateNodes(NewMap("other", createNodes(0, 3, 0), 4))
+	require.Same(t, first, first.Apply(other.GetChanges(0)), "update of another cluster")
+}
+
+func TestMap_NewEpoch_ReplacesDivergedMap(t *testing.T) {
+	surviving := updateNodes(NewMap("test", createNodes(0, 3, 0), 8), createNodes(3, 2, 0)...)
+	lost, _ := runPlanner(t, surviving)
+	recovered := surviving.Apply(surviving.NewEpoch())
+	require.Equal(t, recovered, lost.Apply(recovered.GetChanges(lost.Version)))
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net"
+	"os"
+	"regexp"
+	"time"
+)
+
+// minSecretBytes makes a hexadecimal secret carry at least 128 bits.
+const minSecretBytes = 32
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+
+// Config holds the settings of a node. The flags of `gitfleet node` document each field.
+type Config struct {
+	Name, Zone    string
+	DataDirectory string
+	SecretFile    string
+
+	ListenAddress, PeerListenAddress, AdvertiseAddress string
+	Seeds                                              []string
+	PublicURL, TLSCertificateFile, TLSKeyFile          string
+
+	UseCgroups                             bool
+	CPUCount, WorkerCount, ActorsPerWorker int
+	HeapBytes, CacheBytes, CheckpointBytes int64
+	MaxMoves                               int
+	GracePeriod, ShutdownTimeout           time.Duration
+}
+
+func (c *Config) validate() error {
+	switch {
+	case !namePattern.MatchString(c.Name):
+		return fmt.Errorf("--name %q is invalid: expected letters, digits, '.', '_' or '-'", c.Name)
+	case c.CPUCount < 0 || c.WorkerCount < 0 || c.ActorsPerWorker < 0:
+		return fmt.Errorf("--cpus (%d), --workers (%d) and --actors-per-worker (%d) must not be negative", c.CPUCount, c.WorkerCount, c.ActorsPerWorker)
+	case c.MaxMoves < 1:
+		return fmt.Errorf("--max-moves is %d, expected at least 1", c.MaxMoves)
+	case c.GracePeriod <= 0 || c.ShutdownTimeout <= 0:
+		return fmt.Errorf("--grace-period (%s) and --shutdown-timeout (%s) must be positive", c.GracePeriod, c.ShutdownTimeout)
+	}
+	for _, seed := range c.Seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("--seeds: %w", err)
+		}
+	}
+	return nil
+}
+
+// getAdvertisedAddresses returns the peer address and the client URL that other machines use.
+func (c *Config) getAdvertisedAddresses() (peerAddress, url string, err error) {
+	peerAddress = cmp.Or(c.AdvertiseAddress, c.PeerListenAddress)
+	peerHost, peerPort, err := net.SplitHostPort(peerAddress)
+	if err != nil || isWildcardHost(peerHost) || peerPort == "0" {
+		return "", "", fmt.Errorf("other nodes cannot dial the peer address %q: set --advertise to this machine's HOST:PORT", peerAddress)
+	}
+	host, port, err := net.SplitHostPort(c.ListenAddress)
+	if err != nil {
+		return "", "", fmt.Errorf("--listen: %w", err)
+	}
+	if isWildcardHost(host) {
+		host = peerHost
+	}
+	scheme := "http://"
+	if c.TLSCertificateFile != "" {
+		scheme = "https://"
+	}
+	return peerAddress, scheme + net.JoinHostPort(host, port), nil
+}
+
+func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+// ReadSecret returns the cluster secret in the file at path, without surrounding white space.
+func ReadSecret(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster secret: %w", err)
+	}
+	if data = bytes.TrimSpace(data); len(data) < minSecretBytes {
+		return nil, fmt.Errorf("the cluster secret in %s has %d bytes, expected at least %d; create one with `openssl rand -hex 32`",
+			path, len(data), minSecretBytes)
+	}
+	return data, nil
+}

@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/placement/plan"
+)
+
+// missedReportLimit is the number of idle intervals after which a report expires.
+const missedReportLimit = 4
+
+// failureDetector derives node records from reports during one leader term. Its times are
+// monotonic and local, so a new leader restarts every grace period.
+type failureDetector struct {
+	term        uint64
+	startedAt   time.Time
+	gracePeriod time.Duration
+	downSince   map[model.NodeID]time.Time
+}
+
+func newFailureDetector(term uint64, now time.Time, gracePeriod time.Duration) *failureDetector {
+	return &failureDetector{term, now, gracePeriod, map[model.NodeID]time.Time{}}
+}
+
+// listChangedNodes returns the records that differ from current, given the unexpired reports.
+// The majority of a node's replica peers decides its liveness. Without a majority, it is live
+// if it reports itself, and down once it has had reportTimeout to do so.
+func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.NodeID]*report, now time.Time, reportTimeout time.Duration) []plan.Node {
+	var changed []plan.Node
+	votes := map[model.NodeID]int{}
+	for id, received := range reports {
+		if current.GetNode(id) == nil {
+			changed = append(changed, plan.NewNode(received.Greeting.Identity))
+		}
+		for _, peer := range received.Reachable {
+			votes[peer]++
+		}
+		for _, peer := range received.Unreachable {
+			votes[peer]--
+		}
+	}
+	for _, previous := range current.Nodes {
+		node := previous
+		received, hasReported := reports[node.ID]
+		if hasReported && received.Greeting.Identity != node.Identity {
+			node.Identity = received.Greeting.Identity
+			if node.Removed {
+				// A process started after the removal joins as a new member.
+				node = plan.NewNode(node.Identity)
+			}
+		}
+		switch vote := votes[node.ID]; {
+		case vote > 0 || vote == 0 && hasReported:
+			node.Liveness = plan.Live
+			delete(d.downSince, node.ID)
+		case node.Liveness != plan.Dead && (vote < 0 || now.Sub(d.startedAt) >= reportTimeout):
+			node.Liveness = d.recordFailure(node.ID, now)
+		}
+		if node != previous {
+			changed = append(changed, node)
+		}
+	}
+	return changed
+}
+
+func (d *failureDetector) recordFailure(node model.NodeID, now time.Time) plan.Liveness {
+	if _, found := d.downSince[node]; !found {
+		d.downSince[node] = now
+	}
+	if now.Sub(d.downSince[node]) >= d.gracePeriod {
+		return plan.Dead
+	}
+	return plan.Down
+}

@@ -1,0 +1,119 @@
+package placement
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft/core"
+	"gitfleet/internal/placement/plan"
+	"gitfleet/internal/transport"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:replace model.NodeID with:uint64
+//msgp:replace model.ShardID with:uint32
+
+// Methods that any node serves.
+var (
+	describeMethod       = transport.NewMethod[empty, description](20)
+	discoverMethod       = transport.NewMethod[greeting, discoverResponse](21)
+	stageMapMethod       = transport.NewMethod[plan.Map, empty](22)
+	activateMapMethod    = transport.NewMethod[activateRequest, empty](23)
+	prepareReplicaMethod = transport.NewMethod[replicaRequest, empty](24)
+	forceRecoverMethod   = transport.NewMethod[replicaRequest, empty](25)
+	getCheckpointMethod  = transport.NewMethod[empty, storedMap](31)
+)
+
+// confirmRemovalMethod is served by the leader of the request's shard.
+var confirmRemovalMethod = transport.NewMethod[replicaRequest, empty](26)
+
+// Methods that the placement leader serves.
+var (
+	reportMethod     = transport.NewMethod[report, reportResponse](27)
+	getStatusMethod  = transport.NewMethod[empty, statusResponse](28)
+	drainNodeMethod  = transport.NewMethod[nodeRequest, empty](29)
+	removeNodeMethod = transport.NewMethod[nodeRequest, empty](30)
+	beginEpochMethod = transport.NewMethod[empty, empty](32)
+)
+
+type empty struct{}
+
+// greeting identifies a caller and the map that it has cached.
+type greeting struct {
+	Identity   plan.Identity `msg:"i"`
+	ClusterID  string        `msg:"c"`
+	MapVersion uint64        `msg:"v"`
+}
+
+type discoverResponse struct {
+	Update *plan.Update `msg:"u"`
+	// Announced lists the nodes whose current address is not in the map yet.
+	Announced []plan.Identity `msg:"a"`
+}
+
+// report is a node's whole input to the placement leader. Each replaces the previous one, so
+// a new leader needs no state from the old one.
+type report struct {
+	Greeting    greeting       `msg:"g"`
+	Reachable   []model.NodeID `msg:"r"`
+	Unreachable []model.NodeID `msg:"u"`
+	// CompletedMoves lists the moving shards that the node leads and that match their record.
+	CompletedMoves []shardVersion `msg:"m"`
+}
+
+type shardVersion struct {
+	Shard   model.ShardID `msg:"s"`
+	Version uint64        `msg:"v"`
+}
+
+type reportResponse struct {
+	Update *plan.Update `msg:"u"`
+}
+
+type activateRequest struct {
+	ClusterID string `msg:"c"`
+}
+
+type replicaRequest struct {
+	Shard model.ShardID `msg:"s"`
+	// Caller has cached the map at MapVersion.
+	Caller     model.NodeID `msg:"c"`
+	MapVersion uint64       `msg:"v"`
+	// WillLead is set before a leadership transfer.
+	WillLead bool `msg:"l"`
+}
+
+type nodeRequest struct {
+	Name string `msg:"n"`
+}
+
+// statusResponse holds an api.Cluster.
+type statusResponse struct {
+	JSON []byte `msg:"j"`
+}
+
+// description is the current state of one node.
+type description struct {
+	Greeting greeting       `msg:"g"`
+	Replicas []replicaState `msg:"r"`
+	IsReady  bool           `msg:"y"`
+	// ShardCount includes the system shard.
+	ShardCount int `msg:"n"`
+}
+
+type replicaState struct {
+	Shard        model.ShardID `msg:"s"`
+	Node         model.NodeID  `msg:"n"`
+	Term         uint64        `msg:"t"`
+	IsRecovering bool          `msg:"r,omitempty"`
+	HasData      bool          `msg:"d,omitempty"`
+	HasAllBlobs  bool          `msg:"b,omitempty"`
+	IsLeader     bool          `msg:"l,omitempty"`
+	// Only a leader reports Voters and CaughtUp.
+	Voters   []model.NodeID `msg:"v,omitempty"`
+	CaughtUp []model.NodeID `msg:"c,omitempty"`
+}
+
+// storedMap is the content of a map file. Position is zero for the cached map.
+type storedMap struct {
+	Position core.Position `msg:"p"`
+	Map      plan.Map      `msg:"m"`
+}

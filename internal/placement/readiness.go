@@ -1,0 +1,59 @@
+package placement
+
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/placement/plan"
+)
+
+// IsReady reports whether the node should receive client requests. It becomes true when the
+// node is a member and its replicas have rejoined their groups, and stays true until the node
+// stops or is removed: a failure elsewhere must not take every gateway out of service.
+func (s *Service) IsReady() bool {
+	view := s.getMap()
+	node := view.GetNode(s.self)
+	if node == nil || node.Removed || s.isStopping.Load() || !s.hasSynced.Load() {
+		return false
+	}
+	if !s.isReady.Load() && s.haveReplicasRejoined(view) {
+		s.isReady.Store(true)
+	}
+	return s.isReady.Load()
+}
+
+// haveReplicasRejoined reports whether every local voter follows a leader. Shards that wait for
+// an unreachable peer are excepted, unless they all do.
+func (s *Service) haveReplicasRejoined(view *mapView) bool {
+	isUnreachable := func(peer model.NodeID) bool {
+		isLive, _ := s.peerLiveness.Load(peer)
+		return isLive == false
+	}
+	rejoinedCount, blockedCount := 0, 0
+	for _, id := range view.localShards {
+		switch shard := &view.Shards[id]; {
+		case s.isReplicaMoving(shard):
+		case s.hasLeader(id):
+			rejoinedCount++
+		case slices.ContainsFunc(shard.ListHolders(), isUnreachable):
+			blockedCount++
+		default:
+			return false
+		}
+	}
+	return rejoinedCount > 0 || blockedCount == 0
+}
+
+func (s *Service) hasLeader(shard model.ShardID) bool {
+	group := s.host.GetGroup(shard)
+	if group == nil {
+		return false
+	}
+	state := group.GetStatus()
+	return !state.Recovering && state.Leader != 0
+}
+
+// isReplicaMoving reports whether the local replica of shard is being added or removed.
+func (s *Service) isReplicaMoving(shard *plan.Shard) bool {
+	return slices.Contains(shard.Joining, s.self) || slices.Contains(shard.Leaving, s.self)
+}

@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/placement/plan"
+	"gitfleet/internal/status"
+)
+
+// A voter is never destroyed, whatever the age of any cached map:
+//   - A node holds the shard's lock from before it asks the leader to confirm that it is no
+//     member until its replica is destroyed.
+//   - A leader promotes a learner only after that node has answered prepareReplicaMethod,
+//     which takes the same lock.
+//
+// So between confirmation and destruction the node can at most become a learner.
+
+// stepTimeout bounds one membership step or removal. A failed one is retried in a later round.
+const stepTimeout = 30 * time.Second
+
+// lockShard excludes other placement operations on the local replica of shard. It does not wait.
+func (s *Service) lockShard(shard model.ShardID) (unlock func(), err error) {
+	if _, isLocked := s.lockedShards.LoadOrStore(shard, struct{}{}); isLocked {
+		return nil, status.Errorf(status.Unavailable, "node %s is already changing shard %d", s.Identity.Name, shard)
+	}
+	return func() { s.lockedShards.Delete(shard) }, nil
+}
+
+// startOperation runs operation in the background under the lock of shard, unless it is held.
+func (s *Service) startOperation(ctx context.Context, shard model.ShardID, step plan.Step, operation func(context.Context) error) {
+	unlock, err := s.lockShard(shard)
+	if err != nil {
+		return
+	}
+	s.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		err := operation(ctx)
+		unlock()
+		logger := slog.With("shard", shard, "action", step.Action, "peer", s.Directory.GetNodeName(step.Node))
+		switch status.GetCode(err) {
+		case "":
+			logger.Debug("placement step completed")
+			stepCounter.WithLabelValues(string(step.Action)).Inc()
+			s.nodeTrigger.signal()
+		case status.Internal:
+			logger.Warn("placement step failed", "error", err)
+		default:
+			logger.Debug("placement step deferred", "error", err)
+		}
+	})
+}
+
+// joinReplicas creates the missing local groups. An empty group only follows.
+func (s *Service) joinReplicas(ctx context.Context, view *mapView) {
+	for _, shard := range view.localShards {
+		if s.host.GetGroup(shard) == nil {
+			s.startOperation(ctx, shard, plan.Step{Action: "join", Node: s.self}, func(context.Context) error {
+				return s.joinReplica(shard)
+			})
+		}
+	}
+}
+
+func (s *Service) joinReplica(shard model.ShardID) error {
+	s.staged.waitForActivation()
+	return s.host.Join(shard)
+}
+
+// reconcileGroups removes the local groups that view does not list, and starts the next step
+// of each group that this node leads. view must come from the placement leader in this round:
+// leaders that followed maps of different ages would undo each other's steps.
+func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
+	for id, group := range s.iterateGroups {
+		shard := &view.Shards[id]
+		if _, err := group.GetLeaderTerm(); err == nil {
+			state := getGroupState(group)
+			if step := plan.FindNextStep(shard.Replicas, state); step.Action != plan.Wait {
+				s.startOperation(ctx, shard.ID, step, func(ctx context.Context) error {
+					return s.runStep(ctx, id, group, state, step)
+				})
+			}
+		} else if !shard.HasHolder(s.self) {
+			s.startOperation(ctx, shard.ID, plan.Step{Action: "destroy", Node: s.self}, func(ctx context.Context) error {
+				return s.destroyReplica(ctx, shard.ID)
+			})
+		}
+	}
+}
+
+func getGroupState(group *multiraft.Group) plan.Group {
+	state := group.GetStatus()
+	return plan.Group{Leader: state.Leader, Voters: state.Voters, Learners: state.Learners, CaughtUp: state.CaughtUp}
+}
+
+func (s *Service) iterateGroups(yield func(model.ShardID, *multiraft.Group) bool) {
+	for _, shard := range s.host.ListGroups() {
+		if group := s.host.GetGroup(shard); group != nil && !yield(shard, group) {
+			return
+		}
+	}
+}
+
+func (s *Service) runStep(ctx context.Context, shard model.ShardID, group *multiraft.Group, state plan.Group, step plan.Step) error {
+	if current := getGroupState(group); !slices.Equal(current.Voters, state.Voters) || !slices.Equal(current.Learners, state.Learners) {
+		return status.Errorf(status.Conflict, "the membership of shard %d changed before its lock was acquired", shard)
+	}
+	if step.Action != plan.RemoveReplica {
+		request := s.newReplicaRequest(shard)
+		request.WillLead = step.Action == plan.TransferLeadership
+		if _, err := prepareReplicaMethod.Call(ctx, s.Network.Peer(step.Node), request); err != nil {
+			return err
+		}
+	}
+	changeVoters := group.RemoveReplica
+	switch step.Action {
+	case plan.AddLearner:
+		return group.AddLearner(ctx, step.Node)
+	case plan.TransferLeadership:
+		return group.TransferLeadership(ctx, step.Node)
+	case plan.Promote:
+		changeVoters = group.Promote
+	}
+	if shard == model.SystemShard {
+		return changeVoters(ctx, step.Node)
+	}
+	return s.Shards.GuardMembership(ctx, shard, state.GetVotersAfter(step), func() error { return changeVoters(ctx, step.Node) })
+}
+
+func (s *Service) newReplicaRequest(shard model.ShardID) *replicaRequest {
+	return &replicaRequest{Shard: shard, Caller: s.self, MapVersion: s.getMap().Version}
+}
+
+// handlePrepareReplica succeeds if this node runs a replica of the shard and intends to keep it.
+func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequest) (*empty, error) {
+	if s.getMap().Version < request.MapVersion {
+		if err := s.fetchMap(ctx, s.Network.Peer(request.Caller)); err != nil {
+			return nil, err
+		}
+	}
+	unlock, err := s.lockShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	switch {
+	case s.isStopping.Load():
+		return nil, status.Errorf(status.Unavailable, "node %s is stopping", s.Identity.Name)
+	case !slices.Contains(s.getMap().localShards, request.Shard):
+		return nil, status.Errorf(status.Conflict, "shard %d is not assigned to node %s", request.Shard, s.Identity.Name)
+	case request.WillLead && !s.hasAllBlobs(request.Shard):
+		return nil, status.Errorf(status.Unavailable, "node %s lacks blobs of shard %d", s.Identity.Name, request.Shard)
+	}
+	s.nodeTrigger.signal()
+	return &empty{}, s.joinReplica(request.Shard)
+}
+
+func (s *Service) destroyReplica(ctx context.Context, shard model.ShardID) error {
+	if _, err := callLeader(ctx, s, shard, confirmRemovalMethod, s.newReplicaRequest(shard)); err != nil {
+		return err
+	}
+	return s.host.Remove(shard)
+}
+
+// handleConfirmRemoval succeeds if the caller is outside the committed configuration, read
+// after a quorum has confirmed this node's leadership.
+func (s *Service) handleConfirmRemoval(ctx context.Context, request *replicaRequest) (*empty, error) {
+	group, _, err := s.getLedGroup(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := group.ConfirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	if getGroupState(group).HasMember(request.Caller) {
+		return nil, status.Errorf(status.Conflict, "node %s is a member of shard %d", s.Directory.GetNodeName(request.Caller), request.Shard)
+	}
+	return &empty{}, nil
+}

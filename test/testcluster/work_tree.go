@@ -1,0 +1,100 @@
+package testcluster
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// gitEnvironment isolates git from the user's configuration, prompts and proxies.
+var gitEnvironment = []string{
+	"GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0", "LC_ALL=C", "no_proxy=*",
+	"GIT_AUTHOR_NAME=Test", "GIT_AUTHOR_EMAIL=test@example.com", "GIT_COMMITTER_NAME=Test", "GIT_COMMITTER_EMAIL=test@example.com",
+	"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=maintenance.auto", "GIT_CONFIG_VALUE_0=false",
+}
+
+// WorkTree is a client's repository in a temporary directory.
+type WorkTree struct {
+	Directory string
+	t         testing.TB
+}
+
+// NewWorkTree creates an empty repository on the branch main. options are those of git init.
+func NewWorkTree(t testing.TB, options ...string) *WorkTree {
+	t.Helper()
+	w := &WorkTree{t.TempDir(), t}
+	w.RunGit(append([]string{"init", "--initial-branch=main"}, options...)...)
+	return w
+}
+
+// CloneWorkTree clones remote. options are those of git clone.
+func CloneWorkTree(t testing.TB, remote string, options ...string) *WorkTree {
+	t.Helper()
+	w := &WorkTree{t.TempDir(), t}
+	w.RunGit(append([]string{"clone", remote, "."}, options...)...)
+	return w
+}
+
+// TryGit runs git and returns its trimmed standard output. The error contains standard error.
+func (w *WorkTree) TryGit(arguments ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(w.t.Context(), Timeout)
+	defer cancel()
+	var diagnostics strings.Builder
+	command := exec.CommandContext(ctx, "git", arguments...)
+	command.Dir, command.Env, command.Stderr = w.Directory, append(os.Environ(), gitEnvironment...), &diagnostics
+	command.WaitDelay = 10 * time.Second // The remote helper of a killed git keeps the pipes open.
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("git %s: %w\n%s", strings.Join(arguments, " "), err, diagnostics.String())
+	}
+	return strings.TrimSpace(string(output)), err
+}
+
+// RunGit is TryGit that fails the test on an error.
+func (w *WorkTree) RunGit(arguments ...string) string {
+	w.t.Helper()
+	output, err := w.TryGit(arguments...)
+	require.NoError(w.t, err)
+	return output
+}
+
+// TryCommitFile writes one file, commits it and returns the commit id.
+func (w *WorkTree) TryCommitFile(name string, content []byte) (string, error) {
+	path := filepath.Join(w.Directory, name)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644)); err != nil {
+		return "", err
+	}
+	for _, arguments := range [][]string{{"add", "--", name}, {"commit", "--allow-empty", "--message=Change " + name}} {
+		if _, err := w.TryGit(arguments...); err != nil {
+			return "", err
+		}
+	}
+	return w.TryGit("rev-parse", "HEAD")
+}
+
+// CommitFile is TryCommitFile that fails the test on an error.
+func (w *WorkTree) CommitFile(name string, content []byte) string {
+	w.t.Helper()
+	id, err := w.TryCommitFile(name, content)
+	require.NoError(w.t, err)
+	return id
+}
+
+// GenerateBytes returns size incompressible bytes that depend only on seed.
+func GenerateBytes(seed uint64, size int) []byte {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], seed)
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(data) // ChaCha8.Read never fails.
+	return data
+}
