@@ -1,0 +1,76 @@
+package revwalk
+
+import (
+	"errors"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+)
+
+// rejectLongTraversal is the Monitor that bounds the work that IsCommitDiff adds to a push.
+func rejectLongTraversal(Cost) error { return errors.New("commit diff is too large") }
+
+// IsCommitDiff reports whether the newest pack of store is exactly one new commit and the
+// objects in which it differs from its parents, with delta bases that those parents reach.
+// A push records this in the pack's index while the trees are cached, and SelectRange then
+// selects the commit without inflating anything. Any failure counts as false.
+func IsCommitDiff(store *odb.Store) bool {
+	packIndex := len(store.ListPacks()) - 1
+	index := store.ListPacks()[packIndex].Index
+	commit := odb.Location{Pack: packIndex}
+	for commit.Position < index.Len() && index.GetType(commit.Position) != object.TypeCommit {
+		commit.Position++
+	}
+	if commit.Position == index.Len() {
+		return false
+	}
+	if canonical, _ := store.FindHash(index.GetHash(commit.Position)); canonical != commit {
+		return false
+	}
+	diff, err := NewWalker(store, rejectLongTraversal).selectCommitDiff(commit)
+	if err != nil || diff.Objects.Len() != int(index.Len()) {
+		return false
+	}
+	for position := range index.Len() {
+		location := odb.Location{Pack: packIndex, Position: position}
+		if !diff.Objects.Contains(location) {
+			return false
+		}
+		if entry := index.GetEntry(position); entry.Kind.IsDelta() && index.IsExternal(entry.Base) {
+			if base, err := store.FindBase(location); err != nil || !diff.Bases.Contains(base) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (w *Walker) selectCommitDiff(commit odb.Location) (*Selection, error) {
+	parents, err := w.AppendParents(make([]odb.Location, 0, maxBaseTrees), commit)
+	if err != nil {
+		return nil, err
+	}
+	diff := &Selection{}
+	diff.Objects.Add(commit)
+	for _, parent := range parents {
+		diff.Bases.Add(parent)
+	}
+	collector := treeCollector{walker: w, objects: &diff.Objects, replaced: &diff.Bases}
+	return diff, collector.addCommitTree(commit, parents)
+}
+
+// addCommitDiff selects a whole pack for which IsCommitDiff was true.
+func (s *rangeSelector) addCommitDiff(packIndex int) error {
+	index := s.walker.store.ListPacks()[packIndex].Index
+	for position := range index.Len() {
+		s.objects.Add(odb.Location{Pack: packIndex, Position: position})
+		if entry := index.GetEntry(position); entry.Kind.IsDelta() && index.IsExternal(entry.Base) {
+			base, err := s.walker.resolveLink(packIndex, entry.Base)
+			if err != nil {
+				return err
+			}
+			s.replaced.Add(base)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package revwalk
+
+import (
+	"bytes"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+)
+
+// maxBaseTrees covers both parents of an ordinary merge.
+const maxBaseTrees = 2
+
+// counterparts lists the objects that the base trees have at one path.
+type counterparts struct {
+	locations [maxBaseTrees]odb.Location
+	count     int
+}
+
+func (c *counterparts) add(location odb.Location) {
+	c.locations[c.count] = location
+	c.count++
+}
+
+func (c *counterparts) list() []odb.Location { return c.locations[:c.count] }
+
+type pendingTree struct {
+	tree  odb.Location
+	bases counterparts
+}
+
+// treeCollector adds the objects under a tree to a set. It skips each entry that a base
+// tree has at the same path, and each tree that is in the set already, so its work is
+// proportional to the difference. It holds one tree and its bases in memory at a time.
+type treeCollector struct {
+	walker  *Walker
+	filter  protocol.Filter
+	objects *Set
+	// replaced, if not nil, receives the counterparts of the added objects.
+	replaced *Set
+	// repeated, if not nil, receives the objects that were in objects already.
+	repeated *Set
+
+	pending []pendingTree
+}
+
+// addCommitTree collects the tree of commit, using the trees of the first baseCommits as bases.
+func (c *treeCollector) addCommitTree(commit odb.Location, baseCommits []odb.Location) error {
+	if c.filter.Kind == protocol.OmitTrees {
+		return nil
+	}
+	tree, err := c.walker.getTree(commit)
+	if err != nil {
+		return err
+	}
+	var bases counterparts
+	for _, baseCommit := range baseCommits[:min(len(baseCommits), maxBaseTrees)] {
+		base, err := c.walker.getTree(baseCommit)
+		if err != nil || base == tree {
+			return err
+		}
+		bases.add(base)
+	}
+	c.addObject(tree, object.TypeTree, bases)
+	return c.processPendingTrees()
+}
+
+func (c *treeCollector) processPendingTrees() error {
+	for len(c.pending) > 0 {
+		next := c.pending[len(c.pending)-1]
+		c.pending = c.pending[:len(c.pending)-1]
+		if err := c.compareTree(&next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *treeCollector) isOmitted(location odb.Location, objectType object.Type) bool {
+	return objectType == object.TypeBlob && c.filter.Kind == protocol.OmitBlobs &&
+		c.walker.store.GetEntry(location).Size >= c.filter.BlobLimit
+}
+
+func (c *treeCollector) addObject(location odb.Location, objectType object.Type, bases counterparts) {
+	if c.isOmitted(location, objectType) {
+		return
+	}
+	if !c.objects.Add(location) {
+		if c.repeated != nil {
+			c.repeated.Add(location)
+		}
+		return
+	}
+	for _, base := range bases.list() {
+		if c.replaced != nil && !c.isOmitted(base, objectType) {
+			c.replaced.Add(base)
+		}
+	}
+	if objectType == object.TypeTree && c.filter.Kind != protocol.OmitTrees {
+		c.pending = append(c.pending, pendingTree{location, bases})
+	}
+}
+
+func (c *treeCollector) compareTree(task *pendingTree) error {
+	remaining, err := c.walker.readObject(task.tree)
+	if err != nil {
+		return err
+	}
+	format := c.walker.store.GetFormat()
+	var cursors [maxBaseTrees]treeCursor
+	for index, base := range task.bases.list() {
+		if cursors[index], err = c.walker.readObject(base); err != nil {
+			return err
+		}
+	}
+	entries := format.IterateTree(remaining)
+	for entries.Next() {
+		entry := &entries.Entry
+		remaining = remaining[len(entry.Raw):]
+		var baseHashes [maxBaseTrees][]byte
+		isUnchanged := false
+		for index := range task.bases.count {
+			var isEqual bool
+			baseHashes[index], isEqual = cursors[index].advanceTo(format, entry)
+			isUnchanged = isUnchanged || isEqual
+		}
+		if isUnchanged {
+			continue
+		}
+		if err := c.addEntry(entry, baseHashes[:task.bases.count]); err != nil || bytes.Equal(remaining, cursors[0]) {
+			return err
+		}
+	}
+	return entries.Err()
+}
+
+func (c *treeCollector) addEntry(entry *object.TreeEntry, baseHashes [][]byte) error {
+	objectType := entry.Mode.GetType()
+	omitsAllBlobs := c.filter == protocol.Filter{Kind: protocol.OmitBlobs}
+	if objectType == object.TypeCommit || objectType == object.TypeBlob && omitsAllBlobs {
+		return nil
+	}
+	location, err := c.walker.locateHash(entry.Hash)
+	if err != nil {
+		return err
+	}
+	var bases counterparts
+	for _, hash := range baseHashes {
+		if hash == nil || objectType == object.TypeBlob && c.replaced == nil {
+			continue
+		}
+		base, err := c.walker.locateHash(hash)
+		if err != nil {
+			return err
+		}
+		bases.add(base)
+	}
+	c.addObject(location, objectType, bases)
+	return nil
+}
+
+// treeCursor is the unread entries of a base tree.
+type treeCursor []byte
+
+// advanceTo consumes the entries that do not sort after target. It reports whether one of
+// them has the name, type and id of target; if only the id differs, it returns that id.
+func (t *treeCursor) advanceTo(format object.Format, target *object.TreeEntry) (otherHash []byte, isEqual bool) {
+	if bytes.HasPrefix(*t, target.Raw) {
+		*t = (*t)[len(target.Raw):]
+		return nil, true
+	}
+	for entries := format.IterateTree(*t); entries.Next(); {
+		entry := &entries.Entry
+		order := entry.Compare(target)
+		if order > 0 {
+			break
+		}
+		*t = (*t)[len(entry.Raw):]
+		if order == 0 && entry.Mode.GetType() == target.Mode.GetType() {
+			return entry.Hash, bytes.Equal(entry.Hash, target.Hash)
+		}
+	}
+	return nil, false
+}

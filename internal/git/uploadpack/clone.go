@@ -1,0 +1,129 @@
+package uploadpack
+
+import (
+	"slices"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
+)
+
+const (
+	// A large pack has at least minLargePackObjects objects, and at least 1/largePackDivisor
+	// of the objects before it.
+	minLargePackObjects = 256
+	largePackDivisor    = 4
+)
+
+// derivedEntries is a DerivedPack that a request uses.
+type derivedEntries struct {
+	*DerivedPack
+	objects          revwalk.Set
+	isWhollySelected bool
+}
+
+// selectDerivedObjects starts the selection of a clone with the part that it shares with
+// other clones. It returns nil if there is no such part.
+func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
+	if len(e.commits.Exclude) > 0 || len(e.commits.Include) == 0 {
+		return nil, nil
+	}
+	packCount := e.countStablePacks()
+	if packCount == 0 {
+		return nil, nil
+	}
+	// Links never lead to a newer pack, so all history behind tips is in the stable packs.
+	var tips, grafts revwalk.Set
+	err := e.walker.WalkCommits(&e.commits, func(commit odb.Location) (bool, error) {
+		if commit.Pack < packCount {
+			tips.Add(commit)
+		}
+		return commit.Pack >= packCount, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if tips.Len() == 0 {
+		return e.selectBoundaryByDifference(packCount)
+	}
+	for commit := range e.commits.Grafts.All() {
+		if commit.Pack < packCount {
+			grafts.Add(commit)
+		}
+	}
+	derived, err := e.derive(&tips, &grafts)
+	if derived != nil {
+		derived.isWhollySelected = true
+		e.selection.Objects.AddAll(&derived.objects)
+	}
+	return derived, err
+}
+
+// countStablePacks returns the number of packs up to the last large one. Small pushes to
+// this repository or its ancestors do not change them, so their derivations stay in use.
+// A shallow clone has to rebuild the deltas that follow those packs, so for it every
+// compacted pack of an ancestor counts as large.
+func (e *exchange) countStablePacks() (packCount int) {
+	isShallow := e.commits.Grafts.Len() > 0
+	var precedingObjects int64
+	for packIndex, stored := range e.Store.ListPacks() {
+		objectCount := int64(stored.Index.Len())
+		isShared := isShallow && packIndex < e.InheritedPackCount
+		if objectCount >= minLargePackObjects && (isShared || objectCount >= precedingObjects/largePackDivisor) {
+			packCount = packIndex + 1
+		}
+		precedingObjects += objectCount
+	}
+	return packCount
+}
+
+// selectBoundaryByDifference handles a shallow clone that ends before the stable packs.
+// It selects one boundary commit as the derived depth-1 clone of its nearest stable
+// ancestor, minus and plus the objects in which they differ.
+func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, error) {
+	// Only a depth without shallow lines guarantees that the wants reach every graft.
+	grafts := slices.Collect(e.commits.Grafts.All())
+	if len(grafts) == 0 || e.request.Deepen.Depth == 0 || len(e.request.Shallows) > 0 || e.request.Filter.Kind == protocol.OmitTrees {
+		return nil, nil
+	}
+	ancestors := []odb.Location{grafts[0]}
+	for ancestors[0].Pack >= packCount {
+		var err error
+		if ancestors, err = e.walker.AppendParents(ancestors[:0], ancestors[0]); len(ancestors) == 0 || err != nil {
+			return nil, err
+		}
+	}
+	var tips, repeated revwalk.Set
+	tips.Add(ancestors[0])
+	derived, err := e.derive(&tips, &tips)
+	if derived == nil {
+		return nil, err
+	}
+	if err := repeated.UnmarshalBinary(derived.Repeated); err != nil {
+		return nil, err
+	}
+	e.selection.Objects, err = e.walker.ReplaceCommit(&derived.objects, &repeated, ancestors[0], grafts[0], e.request.Filter)
+	return derived, err
+}
+
+func (e *exchange) derive(tips, grafts *revwalk.Set) (_ *derivedEntries, err error) {
+	derivation := &Derivation{
+		FilterKind:         e.request.Filter.Kind,
+		BlobLimit:          e.request.Filter.BlobLimit,
+		AllowsOffsetDeltas: e.request.OffsetDelta,
+	}
+	for tip := range tips.All() {
+		derivation.PackCount = tip.Pack + 1
+	}
+	if derivation.Tips, derivation.Grafts, err = encodeSets(tips, grafts); err != nil {
+		return nil, err
+	}
+	derived := &derivedEntries{}
+	if derived.DerivedPack, err = e.environment.Derive(derivation); derived.DerivedPack == nil || err != nil {
+		return nil, err
+	}
+	if err := derived.objects.UnmarshalBinary(derived.Objects); err != nil {
+		return nil, err
+	}
+	return derived, nil
+}

@@ -1,0 +1,113 @@
+package uploadpack
+
+import (
+	"cmp"
+	"fmt"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/model"
+)
+
+// deepen writes the shallow and unshallow lines and extends e.commits to match.
+func (e *exchange) deepen() error {
+	cut, err := e.computeCut()
+	if err != nil {
+		return err
+	}
+	// An unshallowed commit stays a graft, because the client does not have its parents yet.
+	for commit := range cut.Boundary.All() {
+		if e.commits.Grafts.Add(commit) {
+			e.appendIDLine("shallow ", commit, "")
+		}
+	}
+	for commit := range e.commits.Grafts.All() {
+		if !cut.Interior.Contains(commit) {
+			continue
+		}
+		e.appendIDLine("unshallow ", commit, "")
+		e.commits.Exclude = append(e.commits.Exclude, commit)
+		if e.commits.Include, err = e.walker.AppendParents(e.commits.Include, commit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *exchange) computeCut() (cut revwalk.Cut, err error) {
+	switch deepen := &e.request.Deepen; {
+	case deepen.Depth == protocol.InfiniteDepth:
+		cut.Interior.AddAll(&e.commits.Grafts)
+		return cut, nil
+	case deepen.Depth == 0:
+		return e.cutByRange()
+	case deepen.Relative:
+		boundary, err := e.listReachableShallows()
+		if err != nil {
+			return cut, err
+		}
+		return e.walker.CutByDepth(boundary, deepen.Depth+1)
+	default:
+		return e.walker.CutByDepth(e.commits.Include, deepen.Depth)
+	}
+}
+
+// listReachableShallows returns the client's shallow commits that a want or a ref reaches.
+func (e *exchange) listReachableShallows() (reachable []odb.Location, err error) {
+	var history revwalk.Range
+	history.Include = append(history.Include, e.commits.Include...)
+	for ref := range e.Refs.Iterate("") {
+		history.Include = e.appendRefCommit(history.Include, ref)
+	}
+	shallowCount := e.commits.Grafts.Len()
+	err = e.walker.WalkCommits(&history, func(commit odb.Location) (bool, error) {
+		if e.commits.Grafts.Contains(commit) {
+			reachable = append(reachable, commit)
+		}
+		return len(reachable) < shallowCount, nil
+	})
+	return reachable, err
+}
+
+func (e *exchange) cutByRange() (cut revwalk.Cut, err error) {
+	history := revwalk.Range{Include: e.commits.Include}
+	for _, name := range e.request.Deepen.Not {
+		ref, err := e.expandRefName(name)
+		if err != nil {
+			return cut, err
+		}
+		history.Exclude = e.appendRefCommit(history.Exclude, ref)
+	}
+	cut, err = e.walker.CutByRange(&history, e.request.Deepen.Since)
+	if err == nil && cut.Interior.Len()+cut.Boundary.Len() == 0 {
+		err = newRequestError("no commits selected for shallow requests")
+	}
+	return cut, err
+}
+
+// appendRefCommit appends the commit that ref peels to, if it peels to one.
+func (e *exchange) appendRefCommit(commits []odb.Location, ref model.Ref) []odb.Location {
+	if commit, found := e.findCommit(cmp.Or(ref.Peeled, ref.ID)); found {
+		return append(commits, commit)
+	}
+	return commits
+}
+
+// expandRefName resolves a possibly short name by Git's rules. It must match exactly one ref.
+func (e *exchange) expandRefName(name string) (match model.Ref, err error) {
+	if name == "HEAD" {
+		name = protocol.BranchPrefix + e.DefaultBranch
+	}
+	matchCount := 0
+	for _, rule := range [...]string{"%s", "refs/%s", "refs/tags/%s", "refs/heads/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD"} {
+		if ref, found := e.Refs.Find(fmt.Sprintf(rule, name)); found {
+			match = ref
+			matchCount++
+		}
+	}
+	if matchCount != 1 {
+		return match, newRequestError("deepen-not %.200q matches %d refs instead of one", name, matchCount)
+	}
+	return match, nil
+}

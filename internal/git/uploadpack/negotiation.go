@@ -1,0 +1,105 @@
+package uploadpack
+
+import (
+	"slices"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pktline"
+)
+
+// negotiateV0 writes the shallow list and the acknowledgments of a stateless v0 round.
+func (e *exchange) negotiateV0() (sendsPack bool, err error) {
+	wants, common := e.commits.Include, e.commits.Exclude
+	if e.request.Deepen.IsRequested() {
+		if err := e.deepen(); err != nil {
+			return false, err
+		}
+		e.response.Prefix = pktline.AppendFlush(e.response.Prefix)
+	}
+	if !e.request.Done && len(e.request.Haves) == 0 {
+		return false, nil
+	}
+	sendsPack = e.request.Done
+	if !e.request.Done && e.request.MultiAck {
+		isReady, err := e.isReady(wants, common)
+		if err != nil {
+			return false, err
+		}
+		sendsPack = isReady && e.request.NoDone
+		e.appendAcknowledgments(common, " common", sendsPack)
+		if isReady {
+			e.appendIDLine("ACK ", common[0], " ready")
+		}
+		e.appendLine("NAK")
+		if !sendsPack {
+			return false, nil
+		}
+	}
+	if len(common) == 0 {
+		e.appendLine("NAK")
+	} else {
+		e.appendIDLine("ACK ", common[0], "")
+	}
+	return sendsPack, nil
+}
+
+// negotiateV2 writes the sections of a v2 response up to the first byte of the pack.
+func (e *exchange) negotiateV2() (sendsPack bool, err error) {
+	if common := e.commits.Exclude; !e.request.Done {
+		isReady, err := e.isReady(e.commits.Include, common)
+		if err != nil {
+			return false, err
+		}
+		e.appendLine("acknowledgments")
+		e.appendAcknowledgments(common, "", isReady)
+		if len(common) == 0 {
+			e.appendLine("NAK")
+		}
+		if !isReady {
+			e.response.Prefix = pktline.AppendFlush(e.response.Prefix)
+			return false, nil
+		}
+		e.appendLine("ready")
+		e.response.Prefix = pktline.AppendDelimiter(e.response.Prefix)
+	}
+	if e.request.Deepen.IsRequested() {
+		e.appendLine("shallow-info")
+		if err := e.deepen(); err != nil {
+			return false, err
+		}
+		e.response.Prefix = pktline.AppendDelimiter(e.response.Prefix)
+	}
+	e.appendLine("packfile")
+	return true, nil
+}
+
+// isReady reports whether every want reaches a common commit, which is when Git stops negotiating.
+func (e *exchange) isReady(wants, common []odb.Location) (bool, error) {
+	if len(common) == 0 || e.request.WaitForDone {
+		return false, nil
+	}
+	return e.walker.AllReach(wants, common)
+}
+
+// appendAcknowledgments acknowledges the common commits. In the last round the client no
+// longer uses them, so one is enough.
+func (e *exchange) appendAcknowledgments(common []odb.Location, suffix string, isLastRound bool) {
+	const maxLineBytes = 80
+	if isLastRound {
+		common = common[:1]
+	}
+	e.response.Prefix = slices.Grow(e.response.Prefix, len(common)*maxLineBytes)
+	for _, commit := range common {
+		e.appendIDLine("ACK ", commit, suffix)
+	}
+}
+
+func (e *exchange) appendLine(line string) {
+	e.response.Prefix = pktline.AppendLine(e.response.Prefix, line)
+}
+
+func (e *exchange) appendIDLine(prefix string, location odb.Location, suffix string) {
+	buffer, start := pktline.Begin(e.response.Prefix)
+	buffer = e.request.Format.AppendHex(append(buffer, prefix...), e.Store.GetID(location))
+	e.response.Prefix = pktline.EndLine(append(buffer, suffix...), start)
+}

@@ -1,0 +1,171 @@
+package uploadpack
+
+import (
+	"io"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/model"
+)
+
+// Until a plan is complete, the BlobIndex of a segment is a source: the index of a pack
+// in the store, or one of these.
+const (
+	spoolSource   = -1
+	derivedSource = -2
+)
+
+const (
+	copyBufferBytes                = 64 << 10
+	copyCost          revwalk.Cost = 1000
+	minKeptRangeBytes              = 256 << 10
+	// maxKeptRangeCount raises the size of a kept range for very large repositories.
+	maxKeptRangeCount = 8192
+)
+
+// planLimits is the size at which a plan starts to use a spool.
+type planLimits struct {
+	inlineBytes, segmentCount int
+}
+
+// segmentWriter turns ranges and literal bytes into a bounded number of segments. Beyond
+// its limits, literal bytes and short ranges go to a spool, while long ranges stay ranges.
+type segmentWriter struct {
+	walker      *revwalk.Walker
+	packs       []*odb.Pack
+	limits      planLimits
+	createSpool func() (BlobWriter, error)
+
+	segments []model.Segment
+	// size is the number of bytes added so far.
+	size int64
+	// pending is the last range, which the next one may extend.
+	pending     model.Segment
+	inlineBytes int
+
+	spool          BlobWriter
+	spoolSize      int64
+	keptRangeBytes int64
+	copyBuffer     []byte
+}
+
+// addRange adds length bytes of source, starting at offset.
+func (w *segmentWriter) addRange(source int, offset, length int64) error {
+	w.size += length
+	if w.pending.BlobIndex == source && w.pending.Offset+w.pending.Length == offset {
+		w.pending.Length += length
+		return nil
+	}
+	err := w.flush()
+	w.pending = model.Segment{BlobIndex: source, Offset: offset, Length: length}
+	return err
+}
+
+// Write adds literal bytes.
+func (w *segmentWriter) Write(data []byte) (int, error) {
+	if err := w.flush(); err != nil {
+		return 0, err
+	}
+	w.size += int64(len(data))
+	return len(data), w.addLiteral(data)
+}
+
+// flush turns the pending range into a segment or copies it.
+func (w *segmentWriter) flush() error {
+	pending := w.pending
+	w.pending = model.Segment{}
+	if pending.Length == 0 {
+		return nil
+	}
+	if pending.BlobIndex >= 0 {
+		source := w.packs[pending.BlobIndex].Data
+		if inMemory, ok := source.(pack.Bytes); ok {
+			return w.addLiteral(inMemory[pending.Offset:][:pending.Length])
+		}
+		if len(w.segments) >= w.limits.segmentCount && pending.Length < w.getKeptRangeBytes() {
+			return w.copyRange(source, pending.Offset, pending.Offset+pending.Length)
+		}
+	}
+	w.segments = append(w.segments, pending)
+	return nil
+}
+
+// getKeptRangeBytes returns the length from which a range is never copied.
+func (w *segmentWriter) getKeptRangeBytes() int64 {
+	if w.keptRangeBytes == 0 {
+		var storedBytes int64
+		for _, stored := range w.packs {
+			storedBytes += stored.Index.GetPackSize()
+		}
+		w.keptRangeBytes = max(minKeptRangeBytes, storedBytes/maxKeptRangeCount)
+	}
+	return w.keptRangeBytes
+}
+
+func (w *segmentWriter) copyRange(source io.ReaderAt, offset, end int64) error {
+	if w.copyBuffer == nil {
+		w.copyBuffer = make([]byte, copyBufferBytes)
+	}
+	for ; offset < end; offset += copyBufferBytes {
+		chunk := w.copyBuffer[:min(end-offset, copyBufferBytes)]
+		if _, err := source.ReadAt(chunk, offset); err != nil {
+			return err
+		}
+		if err := w.addLiteral(chunk); err != nil {
+			return err
+		}
+	}
+	return w.walker.Spend(copyCost)
+}
+
+func (w *segmentWriter) addLiteral(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	last := len(w.segments) - 1
+	if w.spool == nil && w.inlineBytes+len(data) <= w.limits.inlineBytes && len(w.segments) < w.limits.segmentCount {
+		if last < 0 || w.segments[last].Inline == nil {
+			w.segments, last = append(w.segments, model.Segment{}), last+1
+		}
+		w.segments[last].Inline = append(w.segments[last].Inline, data...)
+		w.inlineBytes += len(data)
+		return nil
+	}
+	if last < 0 || w.segments[last].BlobIndex != spoolSource {
+		w.segments, last = append(w.segments, model.Segment{BlobIndex: spoolSource, Offset: w.spoolSize}), last+1
+	}
+	w.segments[last].Length += int64(len(data))
+	return w.appendToSpool(data)
+}
+
+func (w *segmentWriter) appendToSpool(data []byte) (err error) {
+	if err := w.walker.Spend(revwalk.Cost(len(data))); err != nil {
+		return err
+	}
+	if w.spool == nil {
+		if w.spool, err = w.createSpool(); err != nil {
+			return err
+		}
+	}
+	w.spoolSize += int64(len(data))
+	_, err = w.spool.Write(data)
+	return err
+}
+
+// finish completes the segments and returns the spool, which is zero if none was needed.
+func (w *segmentWriter) finish() (model.Blob, error) {
+	if err := w.flush(); err != nil || w.spool == nil {
+		return model.Blob{}, err
+	}
+	spool := w.spool
+	w.spool = nil
+	return spool.Commit()
+}
+
+// discard removes the spool unless finish has committed it.
+func (w *segmentWriter) discard() {
+	if w.spool != nil {
+		w.spool.Abort()
+	}
+}

@@ -1,0 +1,143 @@
+// Package uploadpack answers git-upload-pack requests of protocol v0 and v2.
+//
+// It does not stream packs. It returns a model.Plan: ranges of stored packs, and the few
+// bytes that are stored nowhere, such as rewritten entry headers and rebuilt objects.
+// The part of a clone that lies in large packs is a Derivation, which the caller computes
+// once for all the repositories that share those packs.
+package uploadpack
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/model"
+)
+
+// Refs is an immutable set of refs.
+type Refs interface {
+	Find(name string) (model.Ref, bool)
+	// Iterate returns the refs whose name starts with prefix, in byte order.
+	Iterate(prefix string) iter.Seq[model.Ref]
+}
+
+// Repository is the immutable state that a request is answered from.
+type Repository struct {
+	Store *odb.Store
+	// InheritedPackCount is the number of leading packs that belong to ancestors.
+	InheritedPackCount int
+	Refs               Refs
+	// DefaultBranch is the short name of the branch that HEAD names.
+	DefaultBranch string
+}
+
+// BlobWriter writes a node-local blob.
+type BlobWriter interface {
+	io.Writer
+	Commit() (model.Blob, error)
+	Abort()
+}
+
+// BlobReader reads a blob.
+type BlobReader interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// Environment provides the storage and the limits of one request.
+type Environment interface {
+	// CheckCost is the request's revwalk.Monitor.
+	CheckCost(spent revwalk.Cost) error
+	// GetPackBlob returns the blob of a pack that is not in memory.
+	GetPackBlob(source *odb.Pack) model.Blob
+	// CreateBlob starts a blob for the bytes that do not fit in a plan.
+	CreateBlob() (BlobWriter, error)
+	OpenBlob(blob model.Blob) (BlobReader, error)
+	// Derive returns the result of derivation.Build, or nil if the request has to do without.
+	Derive(derivation *Derivation) (*DerivedPack, error)
+}
+
+// Response is Prefix verbatim, followed by a pack if Plan is set.
+type Response struct {
+	Prefix   []byte
+	Plan     *model.Plan
+	SideBand bool
+}
+
+// requestError is a client's mistake, which is reported in an ERR packet.
+type requestError struct{ error }
+
+func newRequestError(format string, arguments ...any) error {
+	return requestError{fmt.Errorf(format, arguments...)}
+}
+
+// exchange is the state of one request and its response.
+type exchange struct {
+	Repository
+	environment Environment
+	walker      *revwalk.Walker
+	request     protocol.UploadRequest
+	response    Response
+
+	// commits includes the wants and excludes the known haves.
+	commits revwalk.Range
+	// wantedTags and wantedObjects hold the wants, and targets of wanted tags, that are not commits.
+	wantedTags, wantedObjects revwalk.Set
+	selection                 revwalk.Selection
+}
+
+const (
+	requestByteCost revwalk.Cost = 20
+	// maxPooledRequestBytes keeps the id lists of large requests out of exchanges.
+	maxPooledRequestBytes = 16 << 10
+)
+
+var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+
+// Serve answers one request body. An invalid request is answered with an ERR packet;
+// an error comes from the environment or the storage.
+func Serve(repository Repository, environment Environment, body []byte, protocolV2 bool) (Response, error) {
+	e := exchanges.Get().(*exchange)
+	if len(body) <= maxPooledRequestBytes {
+		defer e.release()
+	}
+	e.Repository, e.environment = repository, environment
+	e.walker = revwalk.NewWalker(repository.Store, environment.CheckCost)
+	e.response.Prefix = make([]byte, 0, 256)
+	err := e.serve(body, protocolV2)
+	if _, isRequestError := errors.AsType[requestError](err); isRequestError {
+		return Response{Prefix: protocol.AppendFetchError(nil, err.Error())}, nil
+	}
+	return e.response, err
+}
+
+func (e *exchange) serve(body []byte, protocolV2 bool) error {
+	if err := e.walker.Spend(requestByteCost * revwalk.Cost(len(body))); err != nil {
+		return err
+	}
+	if err := e.request.Parse(body, e.Store.GetFormat(), protocolV2); err != nil {
+		return requestError{err}
+	}
+	switch e.request.Command {
+	case protocol.ListRefsCommand:
+		return e.listRefs()
+	case protocol.FetchCommand:
+		return e.fetch()
+	default:
+		return nil
+	}
+}
+
+func (e *exchange) release() {
+	e.Repository, e.environment, e.walker, e.response = Repository{}, nil, nil, Response{}
+	e.commits.Include, e.commits.Exclude = e.commits.Include[:0], e.commits.Exclude[:0]
+	for _, set := range [...]*revwalk.Set{&e.commits.Grafts, &e.wantedTags, &e.wantedObjects, &e.selection.Objects, &e.selection.Bases} {
+		set.Clear()
+	}
+	exchanges.Put(e)
+}
