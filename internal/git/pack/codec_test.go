@@ -33,7 +33,7 @@ func TestEntryHeader_RoundTrips(t *testing.T) {
 }
 
 func TestInflateEntry_RequiresTheDeclaredSize(t *testing.T) {
-	for _, size := range []int64{0, 1, inflateBufferSize, 100_000} {
+	for _, size := range []int64{0, 1, 96 << 10, 100_000} {
 		var stream bytes.Buffer
 		require.NoError(t, Deflate(&stream, bytes.NewReader(make([]byte, size))))
 		for declaredSize := max(size-1, 0); declaredSize <= size+1; declaredSize++ {

@@ -73,9 +73,9 @@ type indexer struct {
 
 // BuildIndex verifies a pack and passes its index, valid only during that call, to useIndex.
 func BuildIndex(ctx context.Context, config IndexerConfig, useIndex func(*Index) error) error {
-	input := newScanner(config.Format, config.Stream)
-	defer input.release()
-	objectCount, err := input.readHeader()
+	source := newScanner(config.Format, config.Stream)
+	defer source.inflater.Close()
+	objectCount, err := source.readHeader()
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func BuildIndex(ctx context.Context, config IndexerConfig, useIndex func(*Index)
 	x.deltas.initialize(&x.builder.index, config.Space)
 	defer x.deltas.release()
 
-	endOffset, err := x.scan(ctx, input)
+	endOffset, err := x.scan(ctx, source)
 	if err != nil {
 		return err
 	}

@@ -1,35 +1,25 @@
 package pack
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
 	"hash"
 	"io"
-	"sync"
 
+	"gitfleet/internal/git/inflate"
 	"gitfleet/internal/git/object"
 )
 
-const scanBufferSize = 256 << 10
-
-// checksumReader counts the bytes of a stream and hashes all but the last digest.Size().
+// checksumReader hashes all but the last digest.Size() bytes of a stream.
 type checksumReader struct {
-	stream    io.Reader
-	digest    hash.Hash
-	byteCount int64
-	tail      []byte
-	// err is a failure of the stream, which takes precedence over the parse error it causes.
-	err error
+	stream io.Reader
+	digest hash.Hash
+	tail   []byte
 }
 
 func (r *checksumReader) Read(buffer []byte) (int, error) {
 	count, err := r.stream.Read(buffer)
-	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped EOF is a failure of the transport.
-		r.err = err
-	}
-	r.byteCount += int64(count)
 	excess := max(len(r.tail)+count-r.digest.Size(), 0)
 	fromTail := min(excess, len(r.tail))
 	r.digest.Write(r.tail[:fromTail])
@@ -40,71 +30,54 @@ func (r *checksumReader) Read(buffer []byte) (int, error) {
 
 // scanner reads a pack sequentially.
 type scanner struct {
-	format object.Format
-	source checksumReader
-	input  *bufio.Reader
-	delta  prefixWriter
+	format   object.Format
+	source   checksumReader
+	inflater *Inflater
+	input    *inflate.Input
+	delta    prefixWriter
 }
 
-var scannerPool = sync.Pool{New: func() any { return &scanner{input: bufio.NewReaderSize(nil, scanBufferSize)} }}
-
 func newScanner(format object.Format, stream io.Reader) *scanner {
-	s := scannerPool.Get().(*scanner)
-	s.format = format
-	s.source = checksumReader{stream: stream, digest: format.NewChecksum(), tail: s.source.tail[:0]}
+	inflater := inflaterPool.Get().(*Inflater)
+	s := &scanner{format: format, source: checksumReader{stream: stream, digest: format.NewChecksum()}, inflater: inflater, input: inflater.input}
 	s.input.Reset(&s.source)
 	return s
 }
 
-func (s *scanner) release() {
-	s.source.stream = nil
-	scannerPool.Put(s)
-}
-
-func (s *scanner) getOffset() int64 { return s.source.byteCount - int64(s.input.Buffered()) }
-
 // explainError returns the stream's failure if there was one, and otherwise err.
 func (s *scanner) explainError(err error) error {
-	if s.source.err != nil {
-		return fmt.Errorf("read pack at offset %d: %w", s.source.byteCount, s.source.err)
+	if s.input.Err() != nil {
+		return fmt.Errorf("read pack after offset %d: %w", s.input.GetOffset(), s.input.Err())
 	}
 	return err
 }
 
-// peekBytes returns the next size bytes, or fewer if the stream ends or fails.
-func (s *scanner) peekBytes(size int) []byte {
-	data, _ := s.input.Peek(size) // explainError reports a failure.
-	return data
-}
-
 func (s *scanner) readHeader() (objectCount uint32, err error) {
-	if objectCount, err = ParseHeader(s.peekBytes(HeaderSize)); err != nil {
+	if objectCount, err = ParseHeader(s.input.Peek(HeaderSize)); err != nil {
 		return 0, s.explainError(err)
 	}
-	_, _ = s.input.Discard(HeaderSize) // The bytes are buffered.
+	s.input.Discard(HeaderSize)
 	return objectCount, checkLimit("object count", int64(objectCount), MaxObjectCount)
 }
 
 func (s *scanner) readEntryHeader() (EntryHeader, Entry, error) {
-	header, length, err := ParseEntryHeader(s.format, s.peekBytes(MaxEntryHeaderSize))
-	entry := Entry{Offset: s.getOffset(), HeaderLength: length, Kind: header.Kind, DataSize: header.DataSize}
+	header, length, err := ParseEntryHeader(s.format, s.input.Peek(MaxEntryHeaderSize))
+	entry := Entry{Offset: s.input.GetOffset(), HeaderLength: length, Kind: header.Kind, DataSize: header.DataSize}
 	if err != nil {
 		return header, entry, err
 	}
-	_, _ = s.input.Discard(length) // The bytes are buffered.
+	s.input.Discard(length)
 	return header, entry, checkLimit("pack size in bytes", entry.Offset, MaxPackBytes)
 }
 
 func (s *scanner) inflateData(output io.Writer, size int64) error {
-	inflater := inflaterPool.Get().(*Inflater)
-	defer inflater.Close()
-	inflater.reset(s.input, size)
-	_, err := inflater.WriteTo(output)
+	s.inflater.startStream(size)
+	_, err := s.inflater.WriteTo(output)
 	return err
 }
 
 func (s *scanner) verifyTrailer() error {
-	trailer := s.peekBytes(s.format.Size() + 1)
+	trailer := s.input.Peek(s.format.Size() + 1)
 	switch {
 	case len(trailer) < s.format.Size():
 		return newInvalidError("checksum is truncated")
@@ -129,21 +102,21 @@ func (w *prefixWriter) Write(data []byte) (int, error) {
 
 // scan is the first pass. It returns the offset of the checksum. It learns the size of
 // every object, so a pack that inflates beyond the limits is refused before any delta is applied.
-func (x *indexer) scan(ctx context.Context, input *scanner) (endOffset int64, err error) {
+func (x *indexer) scan(ctx context.Context, source *scanner) (endOffset int64, err error) {
 	for position := range x.builder.index.count {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
-		offset := input.getOffset()
-		if err := x.scanEntry(input, position); err != nil {
-			return 0, input.explainError(fmt.Errorf("%w (entry at offset %d)", err, offset))
+		offset := source.input.GetOffset()
+		if err := x.scanEntry(source, position); err != nil {
+			return 0, source.explainError(fmt.Errorf("%w (entry at offset %d)", err, offset))
 		}
 	}
-	return input.getOffset(), input.explainError(input.verifyTrailer())
+	return source.input.GetOffset(), source.explainError(source.verifyTrailer())
 }
 
-func (x *indexer) scanEntry(input *scanner, position uint32) error {
-	header, entry, err := input.readEntryHeader()
+func (x *indexer) scanEntry(source *scanner, position uint32) error {
+	header, entry, err := source.readEntryHeader()
 	if err != nil {
 		return err
 	}
@@ -158,9 +131,9 @@ func (x *indexer) scanEntry(input *scanner, position uint32) error {
 	var id object.ID
 	if entry.Kind.IsDelta() {
 		x.deltas.add(position, header)
-		err = x.scanDelta(input, &entry)
+		err = x.scanDelta(source, &entry)
 	} else {
-		id, err = x.scanObject(input, position, &entry)
+		id, err = x.scanObject(source, position, &entry)
 	}
 	x.builder.Add(id[:x.Format.Size()], &entry)
 	return err
@@ -174,27 +147,27 @@ func (x *indexer) admitEntry(entry *Entry) error {
 }
 
 // scanDelta sets entry.Size to the size of the delta's result.
-func (x *indexer) scanDelta(input *scanner, entry *Entry) (err error) {
-	input.delta.length = 0
-	if err := input.inflateData(&input.delta, entry.DataSize); err != nil {
+func (x *indexer) scanDelta(source *scanner, entry *Entry) (err error) {
+	source.delta.length = 0
+	if err := source.inflateData(&source.delta, entry.DataSize); err != nil {
 		return err
 	}
-	if _, entry.Size, _, err = parseDeltaHeader(input.delta.data[:input.delta.length]); err != nil {
+	if _, entry.Size, _, err = parseDeltaHeader(source.delta.data[:source.delta.length]); err != nil {
 		return err
 	}
 	return x.admitEntry(entry)
 }
 
-func (x *indexer) scanObject(input *scanner, position uint32, entry *Entry) (id object.ID, err error) {
+func (x *indexer) scanObject(source *scanner, position uint32, entry *Entry) (id object.ID, err error) {
 	hasher := x.Format.NewHasher(entry.Type, entry.Size)
 	if entry.Type == object.TypeBlob && entry.Size > MaxVisitedBlobBytes {
-		if err := input.inflateData(hasher, entry.Size); err != nil {
+		if err := source.inflateData(hasher, entry.Size); err != nil {
 			return id, err
 		}
 		return finishHash(hasher)
 	}
 	buffer := x.Space.NewBuffer(entry.Size)
-	content, buffer, err := mapBuffer(buffer, input.inflateData(buffer, entry.Size))
+	content, buffer, err := mapBuffer(buffer, source.inflateData(buffer, entry.Size))
 	if err != nil {
 		return id, err
 	}

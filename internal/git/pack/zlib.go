@@ -1,38 +1,18 @@
 package pack
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zlib"
 
+	"gitfleet/internal/git/inflate"
 	"gitfleet/internal/git/object"
 )
 
-const inflateBufferSize = 32 << 10
-
-// Inflater is a pooled reader of one zlib stream whose inflated size is known. It returns
-// the last byte only after it has verified the stream's end and checksum.
-type Inflater struct {
-	stream    io.ReadCloser
-	remaining int64
-	err       error
-
-	memory   bytes.Reader
-	section  io.SectionReader
-	buffered *bufio.Reader
-	scratch  []byte
-}
-
-var inflaterPool = sync.Pool{New: func() any {
-	return &Inflater{buffered: bufio.NewReaderSize(nil, inflateBufferSize), scratch: make([]byte, inflateBufferSize)}
-}}
-
-// Bytes is a pack in memory. As an io.ReaderAt it lets this package avoid copies.
+// Bytes is a pack in memory.
 type Bytes []byte
 
 // ReadAt implements io.ReaderAt.
@@ -40,87 +20,75 @@ func (b Bytes) ReadAt(buffer []byte, offset int64) (int, error) {
 	return bytes.NewReader(b).ReadAt(buffer, offset)
 }
 
+// Inflater is a pooled reader of one zlib stream whose inflated size is known.
+type Inflater struct {
+	remaining int64
+	// chunk is decoded and not yet read. err follows it.
+	chunk []byte
+	err   error
+
+	section io.SectionReader
+	input   *inflate.Input
+	decoder *inflate.Decoder
+}
+
+var inflaterPool = sync.Pool{New: func() any { return &Inflater{input: new(inflate.Input), decoder: new(inflate.Decoder)} }}
+
 // OpenEntry returns a reader of the inflated data of an entry of source.
 func OpenEntry(source io.ReaderAt, entry Entry) *Inflater {
 	f := inflaterPool.Get().(*Inflater)
-	start, end := entry.Offset+int64(entry.HeaderLength), entry.Offset+entry.Length
-	if data, ok := source.(Bytes); ok && end <= int64(len(data)) {
-		f.memory.Reset(data[start:end])
-		f.reset(&f.memory, entry.DataSize)
-	} else {
-		f.section = *io.NewSectionReader(source, start, end-start)
-		f.buffered.Reset(&f.section)
-		f.reset(f.buffered, entry.DataSize)
-	}
+	f.section = *io.NewSectionReader(source, entry.Offset+int64(entry.HeaderLength), entry.Length-int64(entry.HeaderLength))
+	f.input.Reset(&f.section)
+	f.startStream(entry.DataSize)
 	return f
 }
 
-// reset starts a stream. Because input is an io.ByteReader, nothing after the stream is consumed.
-func (f *Inflater) reset(input flate.Reader, size int64) {
-	f.remaining = size
-	if f.stream == nil {
-		f.stream, f.err = zlib.NewReader(input)
-	} else {
-		f.err = f.stream.(zlib.Resetter).Reset(input, nil)
-	}
-	f.err = classifyStreamError(f.err)
+// startStream starts a stream of size inflated bytes at the current offset of f.input.
+func (f *Inflater) startStream(size int64) {
+	f.remaining, f.chunk, f.err = size, nil, nil
+	f.decoder.Reset(f.input)
 }
 
-// classifyStreamError separates errors of the zlib stream from those of its source.
-func classifyStreamError(err error) error {
-	if err == nil {
-		return nil
+// fillChunk reports whether f.chunk has data; otherwise f.err is set.
+func (f *Inflater) fillChunk() bool {
+	for len(f.chunk) == 0 && f.err == nil {
+		chunk, isLast, err := f.decoder.DecodeChunk()
+		f.remaining -= int64(len(chunk))
+		switch {
+		case errors.Is(err, inflate.ErrCorrupt):
+			f.err = newInvalidError("%w", err)
+		case err != nil:
+			f.err = err
+		case f.remaining < 0 || isLast && f.remaining > 0:
+			f.err = newInvalidError("entry data does not have its declared size")
+		case isLast:
+			f.chunk, f.err = chunk, io.EOF
+		default:
+			f.chunk = chunk
+		}
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return newInvalidError("entry data is truncated")
-	}
-	_, isCorrupt := errors.AsType[flate.CorruptInputError](err)
-	if isCorrupt || errors.Is(err, zlib.ErrChecksum) || errors.Is(err, zlib.ErrHeader) || errors.Is(err, zlib.ErrDictionary) {
-		return newInvalidError("%w", err)
-	}
-	return err
+	return len(f.chunk) > 0
 }
 
 // Read implements io.Reader.
 func (f *Inflater) Read(buffer []byte) (int, error) {
-	if f.err != nil {
+	if !f.fillChunk() {
 		return 0, f.err
 	}
-	count, err := io.ReadFull(f.stream, buffer[:min(int64(len(buffer)), f.remaining)])
-	f.remaining -= int64(count)
-	if f.err = classifyStreamError(err); f.err != nil {
-		return 0, f.err
-	}
-	if f.remaining == 0 {
-		if f.err = f.verifyEnd(); f.err != nil {
-			return 0, f.err
-		}
-		f.err = io.EOF
-	}
-	return count, f.err
+	count := copy(buffer, f.chunk)
+	f.chunk = f.chunk[count:]
+	return count, nil
 }
 
-func (f *Inflater) verifyEnd() error {
-	count, err := io.ReadFull(f.stream, f.scratch[:1])
-	if count > 0 {
-		return newInvalidError("entry data exceeds its declared size")
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return classifyStreamError(err)
-}
-
-// WriteTo implements io.WriterTo without allocating.
+// WriteTo implements io.WriterTo without copying.
 func (f *Inflater) WriteTo(output io.Writer) (total int64, err error) {
-	for f.err == nil {
-		count, _ := f.Read(f.scratch) // The error is kept in f.err.
-		if _, err := output.Write(f.scratch[:count]); err != nil {
+	for f.fillChunk() {
+		count, err := output.Write(f.chunk)
+		if total, f.chunk = total+int64(count), f.chunk[count:]; err != nil {
 			return total, err
 		}
-		total += int64(count)
 	}
-	if errors.Is(f.err, io.EOF) {
+	if f.err == io.EOF { //nolint:errorlint // A wrapped EOF is a failure of the source.
 		return total, nil
 	}
 	return total, f.err
@@ -128,7 +96,7 @@ func (f *Inflater) WriteTo(output io.Writer) (total int64, err error) {
 
 // Close returns the Inflater to its pool. It must be called at most once.
 func (f *Inflater) Close() error {
-	f.memory.Reset(nil)
+	f.input.Reset(nil)
 	f.section = io.SectionReader{}
 	inflaterPool.Put(f)
 	return nil
