@@ -20,6 +20,10 @@ const (
 	maxVoteBackoff = 3
 )
 
+// maxCampaignBacklog is the number of unapplied entries above which a replica does not campaign.
+// It could not serve yet, and Raft would read all of them back at once.
+const maxCampaignBacklog = 256
+
 type electionState struct {
 	// campaignTick is when a replica without a leader campaigns next.
 	campaignTick uint64
@@ -50,7 +54,8 @@ func (r *Replica) tickLeadership() {
 }
 
 func (r *Replica) canCampaign() bool {
-	return r.node.canLead() && r.canVoteFor(r.log.getLast()) && slices.Contains(r.dispatched.Voters, r.node.config.Self)
+	return r.node.canLead() && r.log.commit-r.dispatched.Index <= maxCampaignBacklog &&
+		r.canVoteFor(r.log.getLast()) && slices.Contains(r.dispatched.Voters, r.node.config.Self)
 }
 
 // forgetLeader ends the follower's refusal to vote, which lasts as long as it knows a leader.

@@ -20,7 +20,8 @@ func (n *Node) sendHeartbeats() {
 				}
 			}
 		}
-		if r.leadership != nil {
+		if l := r.leadership; l != nil {
+			l.caughtUpIndex, l.heartbeatCommit = l.heartbeatCommit, r.log.commit
 			r.sendClaims()
 		} else if r.leader != 0 {
 			n.addMessage(r.leader, messageSupport, r.shard, r.log.term)
@@ -41,7 +42,6 @@ func (n *Node) sendHeartbeats() {
 }
 
 func (r *Replica) sendClaims() {
-	r.leadership.caughtUpIndex, r.leadership.heartbeatCommit = r.leadership.heartbeatCommit, r.log.commit
 	r.visitFollowers(func(f *follower, progress tracker.Progress) {
 		r.node.addMessage(f.peer.id, messageClaim, r.shard, r.log.term, min(progress.Match, r.log.commit))
 	})

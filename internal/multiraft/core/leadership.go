@@ -147,9 +147,8 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.repeatReadRound()
-	if r.leadership.transferee != 0 && r.node.now >= r.transferDeadline {
-		r.leadership.transferee = 0
-		r.raft.TransferLeader(uint64(r.node.config.Self)) // This aborts the transfer.
+	if r.leadership.transferee != 0 {
+		r.attemptTransfer()
 	}
 	if !r.node.canLead() {
 		r.transferToSuccessor()
@@ -185,7 +184,19 @@ func (r *Replica) startTransfer(node model.NodeID) {
 		return
 	}
 	r.leadership.transferee, r.transferDeadline = node, r.node.now+transferTimeoutTicks
-	r.raft.TransferLeader(uint64(node))
+	r.attemptTransfer()
+}
+
+// attemptTransfer restarts the transfer, or ends it at its deadline. Raft asks the transferee only
+// once, and that one declines until it has applied the last membership change.
+func (r *Replica) attemptTransfer() {
+	r.raft.TransferLeader(uint64(r.node.config.Self)) // This aborts the previous attempt.
+	if r.node.now >= r.transferDeadline {
+		r.leadership.transferee = 0
+		return
+	}
+	r.sendClaims()
+	r.raft.TransferLeader(uint64(r.leadership.transferee))
 	r.needsEmptyAppends = true
 	r.markStepped()
 }

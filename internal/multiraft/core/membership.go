@@ -122,6 +122,6 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	r.log.writeState()
 	if r.leadership != nil {
 		r.updateFollowers()
-		r.node.isHeartbeatDue = true
+		r.sendClaims()
 	}
 }
