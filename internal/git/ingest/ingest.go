@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/spill"
 )
 
@@ -61,6 +62,9 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusiv
 			store.GetCache().Add(index.GetKey(), primed.position, primed.content)
 		}
 		encodedIndex = index.Encode()
+		if revwalk.IsCommitDiff(store.WithPack(odb.NewPack(index, pack.Bytes(data)))) {
+			pack.MarkCommitDiff(encodedIndex)
+		}
 		return nil
 	})
 	if !exclusive && (errors.Is(err, pack.ErrOverBudget) || errors.Is(err, spill.ErrExhausted)) {
