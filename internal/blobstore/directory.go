@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/durable"
 	"gitfleet/internal/model"
 )
 
@@ -44,13 +45,10 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	return syncPaths(paths...)
 }
 
+// syncPaths syncs directories and regular files, which need the same system calls.
 func syncPaths(paths ...string) error {
 	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		if err := durable.SyncDirectory(path); err != nil {
 			return err
 		}
 	}

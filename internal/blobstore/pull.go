@@ -126,8 +126,9 @@ func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.BlobID, so
 	}
 	endAttempt(err)
 	// An upload is not repeated under the same id, so its partial copy is of no use.
-	if source.ID != id {
-		t.discardFile()
+	if err != nil && source.ID != id && t.file != nil {
+		t.file.Fail(err)
+		t.file.Close()
 	}
 	return err
 }
@@ -203,23 +204,29 @@ func (s *Store) copyFromNode(ctx context.Context, t *transfer, source model.Blob
 		if complete || err != nil {
 			return err
 		}
-		limited := t.unlimitedCount.Load() == 0
 		request := chunkfile.Request{Blob: source, First: int(offset / chunkfile.ChunkBytes), Count: chunkfile.AllChunks}
-		if limited {
+		if t.unlimitedCount.Load() == 0 {
 			request.Count = 1
+			if err := s.repairLimiter.WaitN(ctx, estimateChunkBytes(source.Size, offset)); err != nil {
+				return err
+			}
 		}
 		size := offset
 		err = request.Fetch(ctx, s.network, source.Node, chunksPath, func(chunk chunkfile.Chunk) error {
 			size += int64(len(chunk.Data))
 			return t.appendChunk(chunk, size, source.Size)
 		})
-		if err == nil && limited {
-			err = s.repairLimiter.WaitN(ctx, int(size-offset))
-		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func estimateChunkBytes(size, offset int64) int {
+	if size < offset {
+		return chunkfile.ChunkBytes
+	}
+	return int(min(size-offset, chunkfile.ChunkBytes))
 }
 
 // appendChunk writes a chunk that ends at the offset size.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,8 +18,13 @@ import (
 	"gitfleet/internal/transport"
 )
 
-// maxOpenAttempts bounds the retries when the node replaces a file before the worker opens it.
-const maxOpenAttempts = 4
+const (
+	// maxOpenAttempts bounds the retries when the node replaces a file before the worker opens it.
+	maxOpenAttempts = 4
+	// descriptorLifetime makes an idle File release the disk space of a removed blob, and an
+	// active one report its use to the node before a retired blob expires.
+	descriptorLifetime = 15 * time.Second
+)
 
 var errFileReplaced = status.Errorf(status.Unavailable, "blob file was removed or replaced before it could be read")
 
@@ -55,6 +61,7 @@ func (s *sharedFile) switchTo(inode uint64, paths ...string) error {
 func (s *sharedFile) close() {
 	if s.file != nil {
 		s.file.Close()
+		s.file = nil
 	}
 }
 
@@ -77,7 +84,7 @@ func readContent(output []byte, offset, size int64, read func([]byte, int64) (in
 }
 
 // File reads a blob, asking the node for the chunks that it does not know to be loaded.
-// It is safe for concurrent use. Its disk space is not freed before Close.
+// It is safe for concurrent use.
 type File struct {
 	node transport.Endpoint
 	blob model.Blob
@@ -89,6 +96,7 @@ type File struct {
 	verified chunkfile.ChunkSet
 	mapping  []byte
 	closed   bool
+	expiry   *time.Timer // nil while no descriptor is open
 }
 
 // Open returns a reader of blob, which may outlive ctx. It loads no chunk.
@@ -127,9 +135,22 @@ func (f *File) applyResponse(response *loadResponse, end int, use func() error) 
 	if err := f.content.switchTo(response.Inode, response.Path); err != nil {
 		return err
 	}
+	if f.expiry == nil {
+		f.expiry = time.AfterFunc(descriptorLifetime, f.closeDescriptor)
+	}
 	f.verified = response.Verified
 	f.nextMiss.Store(int64(f.verified.FindMissing(end, chunkfile.CountChunks(f.blob.Size))))
 	return use()
+}
+
+func (f *File) closeDescriptor() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.expiry != nil {
+		f.expiry.Stop()
+		f.expiry = nil
+	}
+	f.content.close()
 }
 
 // ReadAt implements io.ReaderAt.
@@ -145,7 +166,7 @@ func (f *File) readRange(output []byte, offset int64) (count int, err error) {
 	first, end := chunkfile.FindChunks(offset, int64(len(output)))
 	f.mutex.RLock()
 	// A failed read is also a miss: the node replaces a truncated file.
-	hit := f.verified.FindMissing(first, end) == end && read() == nil
+	hit := f.content.file != nil && f.verified.FindMissing(first, end) == end && read() == nil
 	f.mutex.RUnlock()
 	if !hit {
 		err = f.loadChunks(context.Background(), first, end, read)
@@ -173,12 +194,12 @@ func (f *File) Map() ([]byte, error) {
 
 // Close releases the descriptor and the mapping. It is idempotent.
 func (f *File) Close() (err error) {
+	defer f.closeDescriptor()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.mapping != nil {
 		err = unix.Munmap(f.mapping)
 	}
-	f.content.close()
 	f.mapping, f.closed = nil, true
 	return err
 }
