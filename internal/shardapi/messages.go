@@ -6,7 +6,8 @@ import (
 	"gitfleet/internal/model"
 )
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -file . -o messages_gen.go
+//msgp:ignore Backend Routable
 
 // Target names a repository and the credential whose signature, expiry, namespace and
 // access level the gateway has verified. The owner checks the rest.

@@ -1,0 +1,96 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+)
+
+const broadcastConcurrency = 64
+
+// callEachShard runs call for every data shard and returns the first error.
+func (r *Router) callEachShard(ctx context.Context, call func(context.Context, model.ShardID) error) error {
+	shardCount := r.directory.GetShardCount()
+	if shardCount == 0 {
+		return errNoPlacementMap
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(broadcastConcurrency)
+	for index := range shardCount {
+		group.Go(func() error { return call(ctx, model.ShardID(index+1)) })
+	}
+	return group.Wait()
+}
+
+// List implements shardapi.Backend. Names are spread evenly, so each shard is asked for a
+// little more than its share, and again only while it may hold further names of the page.
+func (r *Router) List(ctx context.Context, token model.TokenID, prefix, afterName string, limit int) ([]model.Repository, error) {
+	var mutex sync.Mutex
+	var page []model.Repository
+	// merge adds a shard's part to page and reports whether its last name is in the page.
+	merge := func(part shardapi.Repositories) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, repository := range part {
+			index, _ := slices.BinarySearchFunc(page, repository.Name, func(a model.Repository, name string) int {
+				return strings.Compare(a.Name, name)
+			})
+			if index >= limit {
+				return false
+			}
+			page = slices.Insert(page[:min(len(page), limit-1)], index, repository)
+		}
+		return true
+	}
+	err := r.callEachShard(ctx, func(ctx context.Context, shard model.ShardID) error {
+		share := 2*limit/r.directory.GetShardCount() + 2
+		for cursor := afterName; ; {
+			part, err := Call(ctx, r, shardapi.List, &shardapi.ListCall{Shard: shard, Token: token, Prefix: prefix, AfterName: cursor, Limit: share})
+			if err != nil || !merge(*part) || len(*part) < share {
+				return err
+			}
+			cursor = (*part)[share-1].Name
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// RevokeToken implements shardapi.Backend.
+func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error {
+	revoke := func(ctx context.Context, shard model.ShardID) error {
+		_, err := Call(ctx, r, shardapi.RevokeToken, &shardapi.RevokeCall{Shard: shard, Token: token, ExpiresAt: expiresAt})
+		return err
+	}
+	if token.Shard() == model.SystemShard {
+		return r.callEachShard(ctx, revoke)
+	}
+	return revoke(ctx, token.Shard())
+}
+
+// ListHotRepositories implements shardapi.Backend. Nodes that do not answer are left out.
+func (r *Router) ListHotRepositories(ctx context.Context) []shardapi.RepoRate {
+	nodes := r.directory.ListLiveNodes()
+	parts := make([]shardapi.RepoRates, len(nodes))
+	var group errgroup.Group
+	group.SetLimit(broadcastConcurrency)
+	for index, node := range nodes {
+		group.Go(func() error {
+			if part, err := shardapi.ListHotRepositories.Call(ctx, r.network.Peer(node), &actorapi.Empty{}); err == nil {
+				parts[index] = *part
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	return slices.Concat(parts...).KeepHighest()
+}

@@ -1,0 +1,84 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+)
+
+// Advertise implements shardapi.Backend.
+func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
+	response, err := Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit})
+	if err != nil {
+		return nil, err
+	}
+	if forPush {
+		r.getRoute(target.FindShard(r.directory.GetShardCount())).committedIndex.Store(response.Index)
+	}
+	return &response.Advertisement, nil
+}
+
+// Fetch implements shardapi.Backend.
+func (r *Router) Fetch(ctx context.Context, target shardapi.Target, protocolV2 bool, body []byte) (*actorapi.FetchResponse, error) {
+	return Call(ctx, r, shardapi.Fetch, &shardapi.FetchCall{Target: target, ProtocolV2: protocolV2, Body: body})
+}
+
+// Push implements shardapi.Backend. A spooled pack is uploaded before the attempt that
+// publishes it, and again if the leader has lost the upload.
+func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
+	var upload uint64
+	return decodeResult[model.PushResult](r.write(ctx, &request.Target,
+		func(leader transport.Endpoint, attempt shardapi.Attempt) (*shardapi.WriteResponse, error) {
+			if request.Spool != nil && upload == 0 {
+				uploaded, err := uploadPack(ctx, leader, request)
+				if err != nil {
+					return nil, err
+				}
+				if uploaded.UnpackError != "" {
+					result, err := (&model.PushResult{UnpackError: uploaded.UnpackError}).MarshalMsg(nil)
+					return &shardapi.WriteResponse{Result: result, Index: attempt.BaseIndex}, err
+				}
+				upload = uploaded.Upload
+			}
+			response, err := shardapi.Push.Call(ctx, leader, &shardapi.PushCall{Attempt: attempt, Request: *request, Upload: upload})
+			if status.GetCode(err) != status.AttemptExpired {
+				upload = 0
+			}
+			return response, err
+		}))
+}
+
+func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardapi.PushRequest) (*shardapi.UploadResponse, error) {
+	response, err := shardapi.Upload.Call(ctx, leader, &shardapi.PushCall{Request: *request})
+	if status.GetCode(err) == status.OutcomeUnknown {
+		return nil, status.Errorf(status.Unavailable, "upload the pack: %v", err) // An upload publishes nothing.
+	}
+	return response, err
+}
+
+// ReadEvents implements shardapi.Backend.
+func (r *Router) ReadEvents(ctx context.Context, target shardapi.Target, afterSeq uint64) (*actorapi.EventsResponse, error) {
+	return Call(ctx, r, shardapi.ReadEvents, &shardapi.EventsCall{Target: target, AfterSeq: afterSeq})
+}
+
+// Browse implements shardapi.Backend.
+func (r *Router) Browse(ctx context.Context, target shardapi.Target, requestURI string, body []byte) (response *http.Response, err error) {
+	call, err := (&shardapi.BrowseCall{Target: target, RequestURI: requestURI, Body: body}).MarshalMsg(nil)
+	if err != nil {
+		return nil, err
+	}
+	err = r.tryLeader(ctx, target.FindShard, func(_ model.ShardID, node model.NodeID) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, shardapi.BrowsePath, bytes.NewReader(call))
+		if err == nil {
+			response, err = r.network.DoHTTP(node, request)
+		}
+		return err
+	})
+	return response, err
+}

@@ -1,0 +1,79 @@
+package shardapi
+
+import (
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/transport"
+)
+
+// The methods that a shard's leader serves to gateways.
+var (
+	Create       = transport.NewMethod[CreateCall, WriteResponse](90)
+	Get          = transport.NewMethod[Target, model.Repository](91)
+	GetPlacement = transport.NewMethod[Target, Placement](92)
+	Update       = transport.NewMethod[ChangeCall, WriteResponse](93)
+	Delete       = transport.NewMethod[ChangeCall, WriteResponse](94)
+	List         = transport.NewMethod[ListCall, Repositories](95)
+	Advertise    = transport.NewMethod[AdvertiseCall, AdvertiseResponse](96)
+	Fetch        = transport.NewMethod[FetchCall, actorapi.FetchResponse](97)
+	Upload       = transport.NewMethod[PushCall, UploadResponse](98)
+	Push         = transport.NewMethod[PushCall, WriteResponse](99)
+	Resolve      = transport.NewMethod[ResolveCall, WriteResponse](100)
+	ReadEvents   = transport.NewMethod[EventsCall, actorapi.EventsResponse](101)
+	RevokeToken  = transport.NewMethod[RevokeCall, actorapi.Empty](102)
+	Receipt      = transport.NewMethod[ReceiptCall, ReceiptResponse](103)
+)
+
+// ListHotRepositories returns the busiest repositories that one node owns.
+var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104)
+
+// BrowsePath is the internal HTTP path that takes an encoded BrowseCall.
+const BrowsePath = "/browse"
+
+// Routable is a pointer to a request that belongs to one shard.
+type Routable[Request any] interface {
+	*Request
+	// FindShard returns the request's shard in a cluster with shardCount data shards.
+	FindShard(shardCount int) model.ShardID
+}
+
+// FindShard implements Routable.
+func (t *Target) FindShard(shardCount int) model.ShardID { return model.FindShard(t.Name, shardCount) }
+
+// FindShard implements Routable.
+func (c *CreateCall) FindShard(shardCount int) model.ShardID {
+	return c.Request.Target.FindShard(shardCount)
+}
+
+// FindShard implements Routable.
+func (c *ChangeCall) FindShard(shardCount int) model.ShardID { return c.Target.FindShard(shardCount) }
+
+// FindShard implements Routable.
+func (c *PushCall) FindShard(shardCount int) model.ShardID {
+	return c.Request.Target.FindShard(shardCount)
+}
+
+// FindShard implements Routable.
+func (c *AdvertiseCall) FindShard(shardCount int) model.ShardID {
+	return c.Target.FindShard(shardCount)
+}
+
+// FindShard implements Routable.
+func (c *FetchCall) FindShard(shardCount int) model.ShardID { return c.Target.FindShard(shardCount) }
+
+// FindShard implements Routable.
+func (c *EventsCall) FindShard(shardCount int) model.ShardID { return c.Target.FindShard(shardCount) }
+
+// FindShard implements Routable.
+func (c *ReceiptCall) FindShard(shardCount int) model.ShardID {
+	return model.FindShard(c.Name, shardCount)
+}
+
+// FindShard implements Routable.
+func (c *ResolveCall) FindShard(int) model.ShardID { return c.Shard }
+
+// FindShard implements Routable.
+func (c *ListCall) FindShard(int) model.ShardID { return c.Shard }
+
+// FindShard implements Routable.
+func (c *RevokeCall) FindShard(int) model.ShardID { return c.Shard }
