@@ -30,6 +30,6 @@ func newRootCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.AddCommand(newSessionCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(),
-		newPopulateCommand(), newOperationsCommand(), newMergeCommand(), newPeerCommand())
+		newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newMergeCommand(), newPeerCommand())
 	return root
 }

@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -59,7 +60,10 @@ func (d *Deployment) readCPU() []time.Duration {
 		if node.PID != 0 {
 			groups[node.PID] = &readings[index]
 		} else {
-			scrapes.Go(func() { readings[index] = scrapeCPU(*node.Endpoint, d.AdminToken) })
+			scrapes.Go(func() {
+				seconds := d.SumMetrics(node, "process_cpu_seconds_total", "gitfleet_worker_cpu_seconds_total")
+				readings[index] = time.Duration(seconds * float64(time.Second))
+			})
 		}
 	}
 	if len(groups) > 0 {
@@ -93,19 +97,21 @@ func ReadProcessCPU(pid int) time.Duration {
 	return time.Duration(value.Nano())
 }
 
-func scrapeCPU(endpoint gitclient.Endpoint, token string) (total time.Duration) {
+// SumMetrics returns the sum of a node's unlabelled metrics with the given names, or 0 if they cannot be read.
+func (d *Deployment) SumMetrics(node *Node, names ...string) (total float64) {
+	endpoint := *node.Endpoint
 	endpoint.Timeout = scrapeTimeout
-	metrics, err := gitclient.API{Endpoint: &endpoint, Token: token}.Call(http.MethodGet, "/metrics", nil)
+	metrics, err := gitclient.API{Endpoint: &endpoint, Token: d.AdminToken}.Call(http.MethodGet, "/metrics", nil)
 	if err != nil {
 		return 0
 	}
 	for line := range strings.Lines(string(metrics)) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if name != "process_cpu_seconds_total" && name != "gitfleet_worker_cpu_seconds_total" {
+		if !slices.Contains(names, name) {
 			continue
 		}
-		if seconds, err := strconv.ParseFloat(value, 64); err == nil {
-			total += time.Duration(seconds * float64(time.Second))
+		if number, err := strconv.ParseFloat(value, 64); err == nil {
+			total += number
 		}
 	}
 	return total

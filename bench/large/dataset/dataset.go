@@ -3,12 +3,10 @@ package dataset
 
 import (
 	"bufio"
-	"bytes"
-	"context"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
+
+	"gitfleet/bench/stockgit"
 )
 
 // Dataset is one kind of large repository.
@@ -32,9 +30,19 @@ var All = []Dataset{
 	{Name: "huge", write: writeHuge, compression: 0},
 }
 
+// Find returns the dataset with the given name.
+func Find(name string) (Dataset, error) {
+	for _, candidate := range All {
+		if candidate.Name == name {
+			return candidate, nil
+		}
+	}
+	return Dataset{}, fmt.Errorf("dataset %q is unknown", name)
+}
+
 // Generate creates the dataset as a bare repository in directory. Equal scales give equal ids.
-func (d Dataset) Generate(ctx context.Context, directory string, scale float64) error {
-	if _, err := RunGit(ctx, nil, "init", "--bare", "--initial-branch=main", directory); err != nil {
+func (d Dataset) Generate(directory string, scale float64) error {
+	if _, err := stockgit.Run("", nil, "init", "--bare", "--initial-branch=main", directory); err != nil {
 		return err
 	}
 	reader, writer := io.Pipe()
@@ -45,27 +53,14 @@ func (d Dataset) Generate(ctx context.Context, directory string, scale float64) 
 		writer.CloseWithError(stream.Flush())
 	}()
 	compression := fmt.Sprintf("pack.compression=%d", d.compression)
-	if _, err := RunGit(ctx, reader, "-C", directory, "-c", compression, "-c", "fastimport.unpackLimit=0", "fast-import", "--quiet"); err != nil {
+	if _, err := stockgit.Run(directory, reader, "-c", compression, "-c", "fastimport.unpackLimit=0", "fast-import", "--quiet"); err != nil {
 		return err
 	}
 	if d.needsRepack {
-		if _, err := RunGit(ctx, nil, "-C", directory, "repack", "-adf", "--threads=8"); err != nil {
+		if _, err := stockgit.Run(directory, nil, "repack", "-adf", "--threads=8"); err != nil {
 			return err
 		}
 	}
-	_, err := RunGit(ctx, nil, "-C", directory, "pack-refs", "--all")
+	_, err := stockgit.Run(directory, nil, "pack-refs", "--all")
 	return err
-}
-
-// RunGit runs git without user or system configuration and returns its output.
-func RunGit(ctx context.Context, input io.Reader, arguments ...string) ([]byte, error) {
-	var diagnostics bytes.Buffer
-	command := exec.CommandContext(ctx, "git", arguments...)
-	command.Stdin, command.Stderr = input, &diagnostics
-	command.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0")
-	output, err := command.Output()
-	if err != nil {
-		return nil, fmt.Errorf("git: %w: %.2000s", err, &diagnostics)
-	}
-	return output, nil
 }
