@@ -13,15 +13,13 @@ import (
 const (
 	bandHeaderBytes = 5
 	bufferBytes     = 256 << 10
-	// minSendfileBytes is the shortest range that is not copied into the buffer.
-	minSendfileBytes = 16 << 10
 )
 
 // output buffers and frames the bytes of one pack. The pack's size is known, so every
 // frame but the last is full, whatever the lengths of the segments.
+// With 64 KB frames, sendfile and mmap are no faster: see journal/pack-streaming.md.
 type output struct {
 	writer io.Writer
-	socket *socket // nil unless the writer has provided one
 	buffer []byte
 	// frameRemaining pack bytes complete the current frame; unframedBytes follow it.
 	frameRemaining, unframedBytes int64
@@ -41,9 +39,6 @@ func newOutput(writer io.Writer, packSize int64, sideBand bool) *output {
 }
 
 func (o *output) release() {
-	if o.socket != nil {
-		o.socket.release()
-	}
 	*o = output{buffer: o.buffer[:0]}
 	outputPool.Put(o)
 }
@@ -95,40 +90,19 @@ func (o *output) writeBytes(data []byte) error {
 
 // writeRange sends a range of file, and writes it to checksum unless that is nil.
 func (o *output) writeRange(file *os.File, offset int64, length int, checksum hash.Hash) error {
-	useSendfile := o.socket != nil && checksum == nil && length >= minSendfileBytes
 	for length > 0 {
 		count, err := o.prepareFrame(length)
 		if err != nil {
 			return err
 		}
-		if useSendfile {
-			err = o.sendRange(file, offset, count)
-		} else {
-			count, err = o.copyRange(file, offset, count, checksum)
+		data := o.extendBuffer(count)
+		if _, err := file.ReadAt(data, offset); err != nil {
+			return fmt.Errorf("read %d bytes of a blob at offset %d: %w", len(data), offset, err)
 		}
-		if err != nil {
-			return err
+		if checksum != nil {
+			checksum.Write(data)
 		}
-		offset, length = offset+int64(count), length-count
+		offset, length = offset+int64(len(data)), length-len(data)
 	}
 	return nil
-}
-
-func (o *output) sendRange(file *os.File, offset int64, length int) error {
-	if err := o.flush(); err != nil {
-		return err
-	}
-	o.frameRemaining -= int64(length)
-	return o.socket.sendFile(file, offset, length)
-}
-
-func (o *output) copyRange(file *os.File, offset int64, length int, checksum hash.Hash) (int, error) {
-	data := o.extendBuffer(length)
-	if _, err := file.ReadAt(data, offset); err != nil {
-		return 0, fmt.Errorf("read %d bytes of a blob at offset %d: %w", len(data), offset, err)
-	}
-	if checksum != nil {
-		checksum.Write(data)
-	}
-	return len(data), nil
 }

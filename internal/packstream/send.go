@@ -10,13 +10,10 @@ import (
 )
 
 // Send writes the pack to w, in band-1 frames if sideBand is set, without a final flush
-// packet. A pack below 256 KB takes one Write. A larger one bypasses w if w is a SocketWriter.
+// packet. A pack below 256 KB takes one Write.
 func (s *Stream) Send(w io.Writer, sideBand bool) error {
 	out := newOutput(w, s.size, sideBand)
 	defer out.release()
-	if err := out.attachSocket(s.Size(sideBand)); err != nil {
-		return err
-	}
 	checksum, err := s.sendPrefix(out)
 	if err == nil {
 		err = s.sendSegments(out, s.plan.Segments[s.prefixLength:], checksum)

@@ -68,12 +68,8 @@ func (f *fixture) sendPlan(plan *model.Plan, w io.Writer, sideBand bool) (size i
 	return stream.Size(sideBand), stream.Send(w, sideBand)
 }
 
-type tcpWriter struct{ *net.TCPConn }
-
-func (w tcpWriter) FlushToSocket(int64) (*net.TCPConn, error) { return w.TCPConn, nil }
-
 // connectSocket copies a loopback connection to output. finish waits for the last byte.
-func connectSocket(t require.TestingT, output io.Writer) (writer tcpWriter, finish func()) {
+func connectSocket(t testing.TB, output io.Writer) (writer io.Writer, finish func()) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -87,7 +83,7 @@ func connectSocket(t require.TestingT, output io.Writer) (writer tcpWriter, fini
 		_, err := io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{receiver}, make([]byte, bufferBytes))
 		result <- err
 	}()
-	return tcpWriter{sender.(*net.TCPConn)}, func() {
+	return sender, func() {
 		sender.Close()
 		require.NoError(t, <-result)
 	}
@@ -138,17 +134,14 @@ func TestStream_Send_matchesReferenceEncoding(t *testing.T) {
 			}
 			sideBand := rapid.Bool().Draw(t, "side band")
 			expected := encodePlan(plan, contents, sideBand)
-			var copied, direct bytes.Buffer
-			socket, finish := connectSocket(t, &direct)
-			// The second stream has the checksum of the first, so it uses sendfile.
-			for _, writer := range []io.Writer{&copied, socket} {
-				size, err := f.sendPlan(plan, writer, sideBand)
+			// The second stream reuses the hash state of the first.
+			for range 2 {
+				var actual bytes.Buffer
+				size, err := f.sendPlan(plan, &actual, sideBand)
 				require.NoError(t, err)
 				require.EqualValues(t, len(expected), size)
+				require.True(t, bytes.Equal(expected, actual.Bytes()))
 			}
-			finish()
-			require.True(t, bytes.Equal(expected, copied.Bytes()))
-			require.True(t, bytes.Equal(expected, direct.Bytes()))
 		}
 	})
 }
