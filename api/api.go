@@ -2,11 +2,17 @@
 package api
 
 import (
+	_ "embed"
 	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
 )
+
+// OpenAPI is the OpenAPI description of the API, in YAML.
+//
+//go:embed openapi.yaml
+var OpenAPI string
 
 // Header names.
 const (

@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Repository describes a repository.
 type Repository struct {
@@ -25,6 +28,11 @@ type Repository struct {
 	// Token is a write token for this repository. Only create and fork return it.
 	Token          string     `json:"token,omitempty"`
 	TokenExpiresAt *time.Time `json:"token_expires_at,omitempty"`
+}
+
+// GetAuthenticatedRemote returns Remote with Token as the password.
+func (r *Repository) GetAuthenticatedRemote() string {
+	return strings.Replace(r.Remote, "://", "://git:"+r.Token+"@", 1)
 }
 
 // RepositoryList is one page of repositories in name order.

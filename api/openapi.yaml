@@ -1,0 +1,692 @@
+openapi: 3.0.3
+info:
+  title: gitfleet REST API
+  version: "1"
+  description: |
+    Every node serves every endpoint. The Content-Type of a request is ignored. Unknown JSON
+    fields and query parameters are rejected. Git smart HTTP is at /{namespace}/{name}.git.
+security:
+  - token: []
+paths:
+  /v1/repos:
+    post:
+      operationId: createRepository
+      summary: Create an empty repository
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/CreateRequest" } } }
+      responses:
+        "201":
+          description: The repository and a write token for it.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
+        default: { $ref: "#/components/responses/Error" }
+    get:
+      operationId: listRepositories
+      summary: List repositories in name order
+      parameters:
+        - { name: namespace, in: query, description: "By default, every namespace that the token covers.", schema: { type: string } }
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RepositoryList" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: getRepository
+      summary: Get a repository
+      responses:
+        "200":
+          description: The repository.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: updateRepository
+      summary: Change the settings of a repository
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/UpdateRequest" } } }
+      responses:
+        "200":
+          description: The changed repository.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteRepository
+      summary: Delete a repository
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "204":
+          description: The name is free. Forks are not affected.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/forks:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    post:
+      operationId: forkRepository
+      summary: Fork a repository
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/ForkRequest" } } }
+      responses:
+        "201":
+          description: The readable fork and a write token for it.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/placement:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: getPlacement
+      summary: Get the nodes that store a repository
+      responses:
+        "200":
+          description: The owner and the replicas.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Placement" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/refs:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: listRefs
+      summary: List refs in byte order
+      parameters:
+        - { name: prefix, in: query, description: "The start of a full ref name.", schema: { type: string } }
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RefList" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/commits:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: listCommits
+      summary: List commits in the order of git log
+      parameters:
+        - { $ref: "#/components/parameters/Revision" }
+        - { name: first_parent, in: query, description: "Follow only first parents.", schema: { type: boolean } }
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/CommitList" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createCommit
+      summary: Commit file changes to a branch
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/CommitRequest" } } }
+      responses:
+        "201":
+          description: The commit, which is durable and at the tip of the branch.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Commit" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/commits/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+      - { name: ref, in: path, required: true, description: "A branch, tag, full ref name or commit id.", schema: { type: string } }
+    get:
+      operationId: getCommit
+      summary: Get a commit
+      responses:
+        "200":
+          description: The commit.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Commit" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/tree:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: getTree
+      summary: List a directory
+      parameters:
+        - { $ref: "#/components/parameters/Revision" }
+        - { $ref: "#/components/parameters/Path" }
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Tree" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/raw:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: getRawFile
+      summary: Download a file
+      parameters:
+        - { $ref: "#/components/parameters/Revision" }
+        - { $ref: "#/components/parameters/Path" }
+      responses:
+        "200":
+          description: The content, or the target of a symbolic link.
+          content: { text/plain: {}, application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/compare:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: compareCommits
+      summary: List the files that differ between two commits
+      parameters:
+        - { name: base, in: query, required: true, description: "The old revision.", schema: { type: string } }
+        - { name: head, in: query, description: "The new revision. By default, the default branch.", schema: { type: string } }
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Comparison" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/archive:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: getArchive
+      summary: Download a directory as tar.gz
+      parameters:
+        - { $ref: "#/components/parameters/Revision" }
+        - { $ref: "#/components/parameters/Path" }
+      responses:
+        "200":
+          description: The streamed archive.
+          content: { application/gzip: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/events:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: streamEvents
+      summary: Follow ref updates as server-sent events
+      parameters:
+        - { name: cursor, in: query, description: "Start after this event. 0 is the beginning. By default, now.", schema: { type: string } }
+        - { name: Last-Event-ID, in: header, description: "Overrides cursor.", schema: { type: string } }
+      responses:
+        "200":
+          description: A ready event, then ref_update events, each with a RefEvent as data. A failure event has an ErrorResponse and ends the stream.
+          content: { text/event-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/namespaces/{namespace}:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+    delete:
+      operationId: deleteNamespace
+      summary: Delete up to 1,000 repositories of a namespace
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "200":
+          description: Repeat with a new Idempotency-Key while has_more is true.
+          content: { application/json: { schema: { $ref: "#/components/schemas/NamespaceDeletion" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens:
+    post:
+      operationId: createToken
+      summary: Mint a token
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } }
+      responses:
+        "201":
+          description: The token, which expires no later than that of the caller.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tokens/{id}:
+    parameters:
+      - { name: id, in: path, required: true, description: "A token id, or self.", schema: { type: string } }
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "204":
+          description: No node accepts the token.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Get nodes and shard health
+      responses:
+        "200":
+          description: The state of the cluster.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/traffic:
+    get:
+      operationId: getTraffic
+      summary: Get request counters and the busiest repositories
+      responses:
+        "200":
+          description: Cumulative counters of each reachable node.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Traffic" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/nodes/{node}:
+    parameters:
+      - { $ref: "#/components/parameters/Node" }
+    delete:
+      operationId: removeNode
+      summary: Remove a node
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "204":
+          description: The node is no longer a member.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/nodes/{node}/drain:
+    parameters:
+      - { $ref: "#/components/parameters/Node" }
+    post:
+      operationId: drainNode
+      summary: Move every replica off a node
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "202":
+          description: The drain has started. It is complete when the state of the node is drained.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/shards/{shard}/force-recover:
+    parameters:
+      - { name: shard, in: path, required: true, description: "0 is the system shard.", schema: { type: integer } }
+    post:
+      operationId: forceRecover
+      summary: Recover a shard without its unreachable replicas
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "204":
+          description: Writes that only the unreachable replicas stored are lost.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: Get this document
+      security: []
+      responses:
+        "200":
+          description: This document.
+          content: { application/yaml: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Check liveness
+      security: []
+      responses:
+        "200":
+          description: The process is running.
+          content: { text/plain: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check readiness
+      security: []
+      responses:
+        "200":
+          description: The node can serve requests.
+          content: { text/plain: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get the metrics of this node
+      security: []
+      responses:
+        "200":
+          description: Prometheus text format.
+          content: { text/plain: {} }
+        default: { $ref: "#/components/responses/Error" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+  parameters:
+    Namespace: { name: namespace, in: path, required: true, schema: { $ref: "#/components/schemas/NamePart" } }
+    Name: { name: name, in: path, required: true, schema: { $ref: "#/components/schemas/NamePart" } }
+    Node: { name: node, in: path, required: true, description: "The name of a node.", schema: { type: string } }
+    Revision: { name: ref, in: query, description: "A branch, tag, full ref name or commit id. By default, the default branch.", schema: { type: string } }
+    Path: { name: path, in: query, description: "A path from the root of the repository.", schema: { type: string } }
+    Cursor: { name: cursor, in: query, description: "The next_cursor of the previous page.", schema: { type: string } }
+    Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repeat with the same token and key returns the first result.
+      schema: { type: string }
+  responses:
+    Error:
+      description: 429 and 503 mean that nothing was applied. 504 means that the outcome is unknown.
+      headers:
+        Retry-After: { description: Seconds to wait after 429 or 503., schema: { type: integer } }
+        X-Request-Id: { description: Identifies the request in the log of the node., schema: { type: string } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/ErrorResponse" } } }
+  schemas:
+    NamePart: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$" }
+    ObjectID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$" }
+    ErrorResponse:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: { $ref: "#/components/schemas/Error" }
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message, retryable]
+      properties:
+        code: { type: string, enum: [invalid, unauthenticated, forbidden, not_found, method_not_allowed, name_exists, conflict, limit_exceeded, overloaded, internal, unavailable, outcome_unknown] }
+        message: { type: string }
+        retryable: { type: boolean }
+    Repository:
+      type: object
+      additionalProperties: false
+      required: [id, name, default_branch, parent, parent_id, remote, created_at, expires_at, last_push_at, object_format, read_only, deny_force_push, size_bytes, inherited_bytes]
+      properties:
+        id: { type: string }
+        name: { type: string }
+        default_branch: { type: string }
+        parent: { type: string, nullable: true }
+        parent_id: { type: string, nullable: true }
+        remote: { type: string, description: "The Git URL, without credentials." }
+        created_at: { type: string, format: date-time }
+        expires_at: { type: string, format: date-time, nullable: true }
+        last_push_at: { type: string, format: date-time, nullable: true }
+        object_format: { type: string, enum: [sha1, sha256] }
+        read_only: { type: boolean }
+        deny_force_push: { type: boolean }
+        size_bytes: { type: integer, format: int64, description: "One copy of its own packs." }
+        inherited_bytes: { type: integer, format: int64, description: "The packs shared with ancestors." }
+        token: { type: string, description: "Returned by create and fork." }
+        token_expires_at: { type: string, format: date-time }
+    RepositoryList:
+      type: object
+      additionalProperties: false
+      required: [repos, next_cursor]
+      properties:
+        repos: { type: array, items: { $ref: "#/components/schemas/Repository" } }
+        next_cursor: { type: string, nullable: true }
+    CreateRequest:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: { type: string, description: "namespace/name" }
+        default_branch: { type: string, description: "By default, main." }
+        ttl_seconds: { type: integer, format: int64 }
+        object_format: { type: string, enum: [sha1, sha256] }
+        deny_force_push: { type: boolean }
+    ForkRequest:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: { type: string, description: "namespace/name" }
+        ttl_seconds: { type: integer, format: int64 }
+        ref: { type: string, description: "Keep only this ref and its history." }
+        commit: { type: string, description: "Keep only this commit and its history." }
+        read_only: { type: boolean }
+        deny_force_push: { type: boolean }
+    UpdateRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        ttl_seconds: { type: integer, format: int64, description: "From now. 0 removes the expiry." }
+        default_branch: { type: string }
+        read_only: { type: boolean }
+        deny_force_push: { type: boolean }
+    Placement:
+      type: object
+      additionalProperties: false
+      required: [owner, replicas]
+      properties:
+        owner: { type: string }
+        replicas: { type: array, items: { type: string } }
+    NamespaceDeletion:
+      type: object
+      additionalProperties: false
+      required: [deleted_count, has_more]
+      properties:
+        deleted_count: { type: integer }
+        has_more: { type: boolean }
+    TokenRequest:
+      type: object
+      additionalProperties: false
+      required: [access]
+      properties:
+        repo: { type: string, description: "Exactly one of repo and namespace is required." }
+        namespace: { type: string }
+        access: { type: string, enum: [read, write] }
+        ttl_seconds: { type: integer, format: int64, description: "By default 30 days, at most 365." }
+    Token:
+      type: object
+      additionalProperties: false
+      required: [id, token, access, expires_at]
+      properties:
+        id: { type: string }
+        token: { type: string }
+        repo: { type: string }
+        namespace: { type: string }
+        access: { type: string, enum: [read, write] }
+        expires_at: { type: string, format: date-time }
+    Ref:
+      type: object
+      additionalProperties: false
+      required: [name, id]
+      properties:
+        name: { type: string }
+        id: { $ref: "#/components/schemas/ObjectID" }
+        peeled: { $ref: "#/components/schemas/ObjectID" }
+    RefList:
+      type: object
+      additionalProperties: false
+      required: [refs, next_cursor, event_cursor]
+      properties:
+        refs: { type: array, items: { $ref: "#/components/schemas/Ref" } }
+        next_cursor: { type: string, nullable: true }
+        event_cursor: { type: string, description: "The position in the ref feed at which the page was read." }
+    Signature:
+      type: object
+      additionalProperties: false
+      required: [name, email]
+      properties:
+        name: { type: string }
+        email: { type: string }
+        time: { type: string, format: date-time }
+    Commit:
+      type: object
+      additionalProperties: false
+      required: [id, tree, parents, author, committer, message]
+      properties:
+        id: { $ref: "#/components/schemas/ObjectID" }
+        tree: { $ref: "#/components/schemas/ObjectID" }
+        parents: { type: array, items: { $ref: "#/components/schemas/ObjectID" } }
+        author: { $ref: "#/components/schemas/Signature" }
+        committer: { $ref: "#/components/schemas/Signature" }
+        message: { type: string }
+    CommitList:
+      type: object
+      additionalProperties: false
+      required: [commits, next_cursor]
+      properties:
+        commits: { type: array, items: { $ref: "#/components/schemas/Commit" } }
+        next_cursor: { type: string, nullable: true }
+    TreeEntry:
+      type: object
+      additionalProperties: false
+      required: [name, type, mode, id]
+      properties:
+        name: { type: string }
+        type: { type: string, enum: [blob, tree, commit] }
+        mode: { type: string }
+        id: { $ref: "#/components/schemas/ObjectID" }
+        size: { type: integer, format: int64 }
+    Tree:
+      type: object
+      additionalProperties: false
+      required: [id, entries, next_cursor]
+      properties:
+        id: { $ref: "#/components/schemas/ObjectID" }
+        entries: { type: array, items: { $ref: "#/components/schemas/TreeEntry" } }
+        next_cursor: { type: string, nullable: true }
+    ChangedFile:
+      type: object
+      additionalProperties: false
+      required: [path, status]
+      properties:
+        path: { type: string }
+        status: { type: string, enum: [added, modified, deleted] }
+        old_mode: { type: string }
+        old_id: { $ref: "#/components/schemas/ObjectID" }
+        new_mode: { type: string }
+        new_id: { $ref: "#/components/schemas/ObjectID" }
+    Comparison:
+      type: object
+      additionalProperties: false
+      required: [base, head, files, next_cursor]
+      properties:
+        base: { $ref: "#/components/schemas/ObjectID" }
+        head: { $ref: "#/components/schemas/ObjectID" }
+        files: { type: array, items: { $ref: "#/components/schemas/ChangedFile" } }
+        next_cursor: { type: string, nullable: true }
+    FileChange:
+      type: object
+      additionalProperties: false
+      required: [path]
+      properties:
+        path: { type: string }
+        content: { type: string, description: "Exactly one of content, content_base64 and delete is required." }
+        content_base64: { type: string, format: byte }
+        delete: { type: boolean }
+        mode: { type: string, enum: ["100644", "100755", "120000"] }
+    CommitRequest:
+      type: object
+      additionalProperties: false
+      required: [message, author, changes]
+      properties:
+        branch: { type: string, description: "By default, the default branch." }
+        expected_parent: { type: string, description: "A full commit id. Without it, the branch must not exist." }
+        create_branch: { type: boolean, description: "Start a new branch from expected_parent." }
+        message: { type: string }
+        author: { $ref: "#/components/schemas/Signature" }
+        changes: { type: array, items: { $ref: "#/components/schemas/FileChange" } }
+    RefUpdate:
+      type: object
+      additionalProperties: false
+      required: [ref, old, new]
+      properties:
+        ref: { type: string }
+        old: { type: string, nullable: true }
+        new: { type: string, nullable: true }
+    RefEvent:
+      type: object
+      additionalProperties: false
+      required: [cursor]
+      properties:
+        cursor: { type: string }
+        time: { type: string, format: date-time }
+        updates: { type: array, items: { $ref: "#/components/schemas/RefUpdate" } }
+    Cluster:
+      type: object
+      additionalProperties: false
+      required: [id, map_version, placement_leader, shard_count, nodes, leaderless_shards, under_replicated_shards, replication_factor, recovery, unhealthy_shards]
+      properties:
+        id: { type: string }
+        map_version: { type: integer, format: int64 }
+        placement_leader: { type: string }
+        shard_count: { type: integer }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        leaderless_shards: { type: integer }
+        under_replicated_shards: { type: integer }
+        replication_factor: { type: integer }
+        recovery: { $ref: "#/components/schemas/Recovery" }
+        unhealthy_shards: { type: array, items: { $ref: "#/components/schemas/UnhealthyShard" } }
+    Node:
+      type: object
+      additionalProperties: false
+      required: [id, url, address, zone, state, leader_count, replica_count]
+      properties:
+        id: { type: string }
+        url: { type: string }
+        address: { type: string }
+        zone: { type: string }
+        state: { type: string, enum: [live, draining, drained, down, dead] }
+        leader_count: { type: integer }
+        replica_count: { type: integer }
+    Recovery:
+      type: object
+      additionalProperties: false
+      required: [moving_shards, full_replicas, expected_replicas, balanced]
+      properties:
+        moving_shards: { type: integer }
+        full_replicas: { type: integer }
+        expected_replicas: { type: integer }
+        balanced: { type: boolean }
+    UnhealthyShard:
+      type: object
+      additionalProperties: false
+      required: [shard, leader, replicas, full_replicas]
+      properties:
+        shard: { type: integer }
+        leader: { type: string }
+        replicas: { type: array, items: { type: string } }
+        full_replicas: { type: array, items: { type: string } }
+    Traffic:
+      type: object
+      additionalProperties: false
+      required: [latency_bounds, nodes, hot_repos]
+      properties:
+        latency_bounds: { type: array, items: { type: number }, description: "Upper bounds of latency_counts, in seconds." }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodeTraffic" } }
+        hot_repos: { type: array, items: { $ref: "#/components/schemas/HotRepository" } }
+    NodeTraffic:
+      type: object
+      additionalProperties: false
+      required: [id, operations]
+      properties:
+        id: { type: string }
+        operations: { type: object, additionalProperties: { $ref: "#/components/schemas/OperationTraffic" } }
+    OperationTraffic:
+      type: object
+      additionalProperties: false
+      required: [request_count, latency_counts]
+      properties:
+        request_count: { type: integer, format: int64 }
+        latency_counts: { type: array, items: { type: integer, format: int64 } }
+    HotRepository:
+      type: object
+      additionalProperties: false
+      required: [name, requests_per_second]
+      properties:
+        name: { type: string }
+        requests_per_second: { type: number }

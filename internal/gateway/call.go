@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"gitfleet/api"
+	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+const jsonType = "application/json"
+
+// call is one REST request.
+type call struct {
+	requestRecord
+	ctx    context.Context
+	writer http.ResponseWriter
+	claims auth.Claims
+	// subject is the validated repository name or namespace in the path, if there is one.
+	subject string
+	query   url.Values
+	ticket  admission.Ticket
+	// input is the decoded request body, if there is one.
+	input    any
+	hasBegun bool
+}
+
+// serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
+func serveCall(writer http.ResponseWriter, request *http.Request, metrics *operationMetrics, handler func(*call) error) {
+	c := &call{ctx: request.Context(), writer: writer}
+	c.requestRecord = requestRecord{request: request, metrics: metrics, start: time.Now(), id: getRequestID(request), statusCode: http.StatusOK}
+	header := writer.Header()
+	header.Set(api.RequestIDHeader, c.id)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	err := handler(c)
+	if err != nil && !c.hasBegun {
+		c.statusCode = writeJSONError(writer, err)
+	}
+	c.finish(err)
+	if err != nil && c.hasBegun {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func writeJSONError(writer http.ResponseWriter, err error) (statusCode int) {
+	code := status.GetCode(err)
+	writer.Header().Set("Content-Type", jsonType)
+	if code == status.Unauthenticated {
+		writer.Header().Set("WWW-Authenticate", `Bearer realm="gitfleet"`)
+	}
+	statusCode = writeErrorHeader(writer, code)
+	_ = json.NewEncoder(writer).Encode(newErrorResponse(err)) // The client is gone if this fails.
+	return statusCode
+}
+
+func (s *Server) serveRoute(c *call, route *route) error {
+	if err := s.authenticateCall(c); err != nil {
+		return err
+	}
+	if err := c.authorizePath(route.permission); err != nil {
+		return err
+	}
+	if err := c.parseQuery(route.parameters); err != nil {
+		return err
+	}
+	key := c.subject
+	if key == "" {
+		key = c.claims.Subject
+	}
+	c.ticket = s.admission.NewTicket(key)
+	defer c.ticket.Release()
+	if route.class != nil {
+		if err := c.ticket.Enter(c.ctx, route.class); err != nil {
+			return err
+		}
+	}
+	return route.handler(c)
+}
+
+// authenticateCall accepts Basic credentials only for reads. A browser attaches cached Basic
+// credentials to cross-site forms, and the content type of a body is not checked.
+func (s *Server) authenticateCall(c *call) (err error) {
+	token, isBasic := auth.ParseAuthorization(c.request.Header.Get("Authorization"))
+	if token == "" || isBasic && c.request.Method != http.MethodGet {
+		return status.Errorf(status.Unauthenticated, "the header 'Authorization: Bearer TOKEN' is required")
+	}
+	c.claims, err = s.authority.Verify(token, c.start)
+	c.tokenID = c.claims.ID
+	return err
+}
+
+func (c *call) authorizePath(permission auth.Permission) error {
+	namespace, name := c.request.PathValue("namespace"), c.request.PathValue("name")
+	var err error
+	switch {
+	case name != "":
+		c.subject = namespace + "/" + strings.TrimSuffix(name, ".git")
+		err = api.ValidateName(c.subject)
+	case namespace != "":
+		c.subject = namespace
+		err = api.ValidateNamespace(namespace)
+	default:
+		return c.claims.CheckPermission(permission)
+	}
+	if err != nil {
+		return markInvalid(err)
+	}
+	return c.claims.Authorize(permission, c.subject)
+}
+
+// parseQuery rejects unknown parameters, because ignoring a misspelt one gives a wrong answer.
+func (c *call) parseQuery(parameters string) (err error) {
+	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+		return status.Errorf(status.Invalid, "parse query: %v", err)
+	}
+	for name := range c.query {
+		if known := strings.Fields(parameters); !slices.Contains(known, name) {
+			return status.Errorf(status.Invalid, "unknown query parameter %.80q: expected one of %q", name, known)
+		}
+	}
+	return nil
+}
+
+// getTarget returns the repository in the path.
+func (c *call) getTarget() shardapi.Target { return c.claims.NewTarget(c.subject) }
+
+// getIdempotency returns nil if the request has no Idempotency-Key. The key is private to the
+// caller's token, so nobody obtains another caller's result by guessing a key. The fingerprint
+// covers the decoded body, so field order and white space do not matter.
+func (c *call) getIdempotency() *shardapi.Idempotency {
+	header := c.request.Header.Get(api.IdempotencyKeyHeader)
+	if header == "" {
+		return nil
+	}
+	key := sha256.Sum256(slices.Concat(c.claims.ID[:], []byte(header)))
+	canonical, _ := json.Marshal([]any{c.request.Pattern, c.subject, c.input}) // input was decoded from JSON.
+	fingerprint := sha256.Sum256(canonical)
+	return &shardapi.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:])}
+}
+
+func (c *call) beginResponse(statusCode int, contentType string) {
+	c.hasBegun, c.statusCode = true, statusCode
+	if contentType != "" {
+		c.writer.Header().Set("Content-Type", contentType)
+	}
+	c.writer.WriteHeader(statusCode)
+}
+
+func (c *call) sendJSON(statusCode int, body any) error {
+	c.beginResponse(statusCode, jsonType)
+	return json.NewEncoder(c.writer).Encode(body)
+}
+
+// sendEmpty returns err, or sends statusCode without a body if err is nil.
+func (c *call) sendEmpty(statusCode int, err error) error {
+	if err == nil {
+		c.beginResponse(statusCode, "")
+	}
+	return err
+}

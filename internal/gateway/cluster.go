@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+func (s *Server) getCluster(c *call) error {
+	cluster, err := s.config.Cluster.GetStatus(c.ctx)
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(http.StatusOK, cluster)
+}
+
+func (s *Server) drainNode(c *call) error {
+	return c.sendEmpty(http.StatusAccepted, s.config.Cluster.DrainNode(c.ctx, c.request.PathValue("node")))
+}
+
+func (s *Server) removeNode(c *call) error {
+	return c.sendEmpty(http.StatusNoContent, s.config.Cluster.RemoveNode(c.ctx, c.request.PathValue("node")))
+}
+
+func (s *Server) forceRecover(c *call) error {
+	text, shardCount := c.request.PathValue("shard"), s.config.Directory.GetShardCount()
+	shard, err := strconv.Atoi(text)
+	if err != nil || shard < 0 || shard > shardCount {
+		return status.Errorf(status.Invalid, "shard is %.40q: expected an integer from 0 to %d", text, shardCount)
+	}
+	return c.sendEmpty(http.StatusNoContent, s.config.Cluster.ForceRecover(c.ctx, model.ShardID(shard)))
+}

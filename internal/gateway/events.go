@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+// streamEvents serves the ref feed as server-sent events. Events are read from the repository's
+// committed history by sequence number, so a failover can neither drop nor repeat one.
+func (s *Server) streamEvents(c *call) error {
+	target := c.getTarget()
+	record, err := s.backend.Get(c.ctx, target)
+	if err != nil {
+		return err
+	}
+	target.ID = record.State.ID
+	// A reconnecting EventSource repeats its original URL, so the header takes precedence.
+	seq, err := parseEventCursor(cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("cursor")), &record.State)
+	if err != nil {
+		return err
+	}
+	c.writer.Header().Set("X-Accel-Buffering", "no")
+	c.beginResponse(http.StatusOK, "text/event-stream")
+	if c.request.Method == http.MethodHead {
+		return nil
+	}
+	writeRefEvent(c.writer, api.EventReady, api.RefEvent{Cursor: api.FormatEventCursor(target.ID.String(), seq)})
+	s.relayEvents(c, target, seq)
+	return nil
+}
+
+// relayEvents returns when the client leaves, the server stops, or a failure event has been written.
+func (s *Server) relayEvents(c *call, target shardapi.Target, seq uint64) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	defer context.AfterFunc(s.stopping, cancel)()
+	// Write errors are sticky, so Flush reports them.
+	for http.NewResponseController(c.writer).Flush() == nil {
+		response, err := s.backend.ReadEvents(ctx, target, seq)
+		if ctx.Err() != nil {
+			return
+		}
+		// The owner checks revocation in every read, and this checks expiry.
+		if err = cmp.Or(err, s.authenticateCall(c)); err != nil {
+			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
+			return
+		}
+		for i := range response.Events {
+			writeRefEvent(c.writer, api.EventRefUpdate, describeEvent(target.ID, &response.Events[i]))
+		}
+		if len(response.Events) == 0 {
+			_, _ = io.WriteString(c.writer, ": keepalive\n\n")
+		}
+		seq = max(seq, response.LastSeq)
+	}
+}
+
+func writeRefEvent(writer io.Writer, eventType string, event api.RefEvent) {
+	_, _ = fmt.Fprintf(writer, "id: %s\n", event.Cursor)
+	writeEvent(writer, eventType, event)
+}
+
+func writeEvent(writer io.Writer, eventType string, data any) {
+	encoded, _ := json.Marshal(data) // The api types contain nothing that fails to encode.
+	_, _ = fmt.Fprintf(writer, "event: %s\ndata: %s\n\n", eventType, encoded)
+}
+
+func describeEvent(repo model.RepoID, event *model.RefEvent) api.RefEvent {
+	described := api.RefEvent{Cursor: api.FormatEventCursor(repo.String(), event.Seq), Time: time.UnixMilli(event.Time).UTC()}
+	for _, update := range event.Updates {
+		described.Updates = append(described.Updates, api.RefUpdate{
+			Ref: update.Name, Old: api.NullString(update.Old.String()), New: api.NullString(update.New.String()),
+		})
+	}
+	return described
+}
+
+// parseEventCursor returns the sequence number after which the feed starts. Without a cursor that is now.
+func parseEventCursor(cursor string, state *model.RepoState) (uint64, error) {
+	switch cursor {
+	case "":
+		return state.Seq, nil
+	case api.FirstEventCursor:
+		return 0, nil
+	}
+	id, seqText, _ := strings.Cut(cursor, "-")
+	seq, err := strconv.ParseUint(seqText, 10, 64)
+	if err == nil && id != state.ID.String() {
+		return 0, status.Errorf(status.Conflict, "cursor %.80q belongs to another repository than %s, which has this name now", cursor, state.ID)
+	}
+	if err != nil || seq > state.Seq {
+		return 0, status.Errorf(status.Invalid, "cursor %.80q is neither %q nor the cursor of an event", cursor, api.FirstEventCursor)
+	}
+	return seq, nil
+}

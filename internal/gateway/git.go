@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"gitfleet/api"
+	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+// Header values that all responses share. net/http does not modify them.
+var (
+	noCacheValue   = []string{"no-cache"}
+	closeValue     = []string{"close"}
+	plainTextValue = []string{"text/plain; charset=utf-8"}
+	basicAuthValue = []string{`Basic realm="gitfleet"`}
+)
+
+var gitMetrics = [...]*operationMetrics{
+	smarthttp.AdvertiseFetch: advertiseMetrics,
+	smarthttp.AdvertisePush:  advertiseMetrics,
+	smarthttp.DumbAdvertise:  advertiseMetrics,
+	smarthttp.Fetch:          fetchMetrics,
+	smarthttp.Push:           pushMetrics,
+}
+
+// serveGit adapts net/http to smarthttp.
+func (s *Server) serveGit(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
+	start := time.Now()
+	response := &gitResponse{ResponseWriter: writer, ctx: request.Context(), request: smarthttp.Request{
+		Operation:       operation,
+		Name:            name,
+		Authorization:   request.Header.Get("Authorization"),
+		GitProtocol:     request.Header.Get("Git-Protocol"),
+		ContentEncoding: request.Header.Get("Content-Encoding"),
+		ContentLength:   request.ContentLength,
+		Body:            openBody(writer, request),
+	}}
+	err := s.git.Serve(request.Context(), &response.request, response)
+	record := requestRecord{request: request, metrics: gitMetrics[operation], start: start, statusCode: http.StatusOK}
+	switch {
+	case err == nil:
+		record.finish(nil)
+	case errors.Is(err, smarthttp.ErrNoCredentials):
+		challengeCounter.Inc()
+		writeGitError(writer, status.Unauthenticated, err.Error()+"\n")
+	case response.hasBegun:
+		record.finish(err)
+		panic(http.ErrAbortHandler)
+	default:
+		record.id = getRequestID(request)
+		writer.Header().Set(api.RequestIDHeader, record.id)
+		record.statusCode = writeGitError(writer, status.GetCode(err), err.Error()+" (request "+record.id+")\n")
+		record.finish(err)
+	}
+}
+
+// writeGitError sends message as text/plain, the only type of error body that Git displays.
+func writeGitError(writer http.ResponseWriter, code status.Code, message string) (statusCode int) {
+	header := writer.Header()
+	header["Content-Type"] = plainTextValue
+	header["Date"] = nil
+	if code == status.Unauthenticated {
+		header["Www-Authenticate"] = basicAuthValue
+	}
+	statusCode = writeErrorHeader(writer, code)
+	_, _ = io.WriteString(writer, message) // The client is gone if this fails.
+	return statusCode
+}
+
+// gitResponse implements smarthttp.ResponseWriter. It contains the request to save an allocation.
+type gitResponse struct {
+	http.ResponseWriter
+	ctx      context.Context
+	request  smarthttp.Request
+	hasBegun bool
+	values   [2]string
+}
+
+func (r *gitResponse) Begin(content smarthttp.Header) {
+	r.hasBegun = true
+	header := r.Header()
+	r.values[0] = content.ContentType
+	header["Content-Type"] = r.values[:1:1]
+	header["Cache-Control"] = noCacheValue
+	header["Date"] = nil
+	if content.ContentLength >= 0 {
+		r.values[1] = strconv.FormatInt(content.ContentLength, 10)
+		header["Content-Length"] = r.values[1:]
+	}
+	if content.CloseConnection {
+		header["Connection"] = closeValue
+	}
+}
+
+func (r *gitResponse) Flush() error { return http.NewResponseController(r.ResponseWriter).Flush() }
+
+// FlushToSocket lets packstream send a large pack with sendfile. It returns nil for TLS.
+// net/http does not count those bytes, so it closes the connection after the response.
+func (r *gitResponse) FlushToSocket(int64) (*net.TCPConn, error) {
+	socket, _ := r.ctx.Value(socketKey{}).(*net.TCPConn)
+	return socket, r.Flush()
+}
+
+// openBody returns the request body. A small body must arrive within the server's read timeout;
+// a large one may take any time as long as it does not stall.
+func openBody(writer http.ResponseWriter, request *http.Request) io.Reader {
+	if 0 <= request.ContentLength && request.ContentLength <= model.MaxInlinePackBytes {
+		return request.Body
+	}
+	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer)}
+}
+
+type streamedBody struct {
+	body       io.Reader
+	controller *http.ResponseController
+	// err is sticky: a deadline set after EOF would cancel the request's context when it expires.
+	err error
+}
+
+func (b *streamedBody) Read(buffer []byte) (count int, _ error) {
+	if b.err == nil {
+		b.err = b.controller.SetReadDeadline(time.Now().Add(stallTimeout))
+	}
+	if b.err == nil {
+		count, b.err = b.body.Read(buffer)
+	}
+	return count, b.err
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"gitfleet/api"
+	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/statuspage"
+	"gitfleet/internal/status"
+)
+
+const repositoryPath = "/v1/repos/{namespace}/{name}"
+
+// route is an authenticated REST endpoint.
+type route struct {
+	method, path string
+	// permission is checked on the repository or namespace in path. If path has neither,
+	// the handler authorizes the subject that the request names.
+	permission auth.Permission
+	handler    func(*call) error
+	// class is nil for operator endpoints, which must answer on an overloaded node.
+	class   *admission.Class
+	metrics *operationMetrics
+	// parameters lists the accepted query parameters, separated by spaces.
+	parameters string
+}
+
+func (s *Server) listRoutes() []route {
+	initial, content := s.admission.Initial, s.admission.Content
+	return []route{
+		{"POST", "/v1/repos", auth.Manage, s.createRepository, initial, catalogMetrics, ""},
+		{"GET", "/v1/repos", auth.List, s.listRepositories, content, catalogMetrics, "namespace cursor limit"},
+		{"GET", repositoryPath, auth.Read, s.getRepository, initial, catalogMetrics, ""},
+		{"PATCH", repositoryPath, auth.Manage, s.updateRepository, initial, catalogMetrics, ""},
+		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, ""},
+		{"POST", repositoryPath + "/forks", auth.Write, s.forkRepository, initial, forkMetrics, ""},
+		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, initial, catalogMetrics, ""},
+		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, content, adminMetrics, ""},
+
+		{"GET", repositoryPath + "/refs", auth.Read, s.relayJSON("/refs"), content, contentMetrics, "prefix cursor limit"},
+		{"GET", repositoryPath + "/commits", auth.Read, s.relayJSON("/log"), content, contentMetrics, "ref first_parent cursor limit"},
+		{"POST", repositoryPath + "/commits", auth.Write, s.createCommit, content, contentMetrics, ""},
+		{"GET", repositoryPath + "/commits/{ref...}", auth.Read, s.getCommit, content, contentMetrics, ""},
+		{"GET", repositoryPath + "/tree", auth.Read, s.relayJSON("/tree"), content, contentMetrics, "ref path cursor limit"},
+		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, content, contentMetrics, "ref path"},
+		{"GET", repositoryPath + "/compare", auth.Read, s.relayJSON("/compare"), content, contentMetrics, "base head cursor limit"},
+		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, s.admission.Download, contentMetrics, "ref path"},
+		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, s.admission.Feed, feedMetrics, "cursor"},
+
+		{"POST", "/v1/tokens", auth.Manage, s.mintToken, initial, catalogMetrics, ""},
+		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, initial, catalogMetrics, ""},
+
+		{"GET", "/v1/cluster", auth.Administer, s.getCluster, nil, adminMetrics, ""},
+		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, nil, adminMetrics, ""},
+		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, nil, adminMetrics, ""},
+		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, nil, adminMetrics, ""},
+		{"POST", "/v1/cluster/shards/{shard}/force-recover", auth.Administer, s.forceRecover, nil, adminMetrics, ""},
+	}
+}
+
+func (s *Server) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	profiles := route{"GET", "/debug/pprof/{profile...}", auth.Administer, s.serveProfile, nil, adminMetrics, "seconds debug gc worker"}
+	for _, route := range append(s.listRoutes(), profiles) {
+		mux.HandleFunc(route.method+" "+route.path, func(writer http.ResponseWriter, request *http.Request) {
+			serveCall(writer, request, route.metrics, func(c *call) error { return s.serveRoute(c, &route) })
+		})
+		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
+	}
+	for path, methods := range methodsByPath {
+		allowed := strings.Join(methods, ", ")
+		mux.Handle(path, newErrorHandler(func(c *call) error {
+			c.writer.Header().Set("Allow", allowed)
+			return status.Errorf(methodNotAllowed, "method %.20s is not allowed on %s: expected %s", c.request.Method, path, allowed)
+		}))
+	}
+	mux.Handle("/", newErrorHandler(func(c *call) error {
+		return status.Errorf(status.NotFound, "there is no endpoint %.300q; /v1/openapi.yaml lists the endpoints", c.request.URL.Path)
+	}))
+	mux.Handle("GET /{$}", http.RedirectHandler("/status/", http.StatusFound))
+	mux.Handle("GET /status/", http.StripPrefix("/status", statuspage.NewHandler()))
+	mux.HandleFunc("GET /v1/openapi.yaml", serveOpenAPI)
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /healthz", serveHealth)
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	return mux
+}
+
+func newErrorHandler(getError func(*call) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		serveCall(writer, request, adminMetrics, getError)
+	}
+}
+
+func serveOpenAPI(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Content-Type", "application/yaml")
+	_, _ = io.WriteString(writer, api.OpenAPI)
+}
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if !s.config.Cluster.IsReady() {
+		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is starting or stopping"))
+		return
+	}
+	serveHealth(writer, request)
+}
+
+func (s *Server) serveProfile(c *call) error {
+	switch profile := c.request.PathValue("profile"); {
+	case c.query.Has("worker") && s.config.WorkerProfiles != nil:
+		s.config.WorkerProfiles(c.writer, c.request)
+	case profile == "profile":
+		pprof.Profile(c.writer, c.request)
+	case profile == "trace":
+		pprof.Trace(c.writer, c.request)
+	default:
+		pprof.Index(c.writer, c.request)
+	}
+	return nil
+}

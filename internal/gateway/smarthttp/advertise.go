@@ -1,0 +1,60 @@
+package smarthttp
+
+import (
+	"context"
+
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/shardapi"
+)
+
+// maxDowngradeRefs is the largest ref set that is advertised in v0 to a client that asks for
+// v2. That saves the client one request and costs about 68 bytes a ref.
+const maxDowngradeRefs = 64
+
+// bulkRefCount is the number of refs from which an advertisement counts as a download.
+const bulkRefCount = bulkResponseBytes / 64
+
+func (e *exchange) advertiseFetch(ctx context.Context) error {
+	isV2, refLimit := e.request.isProtocolV2(), 0
+	if isV2 {
+		refLimit = maxDowngradeRefs
+	}
+	advertisement, err := e.getAdvertisement(ctx, false, refLimit)
+	if err != nil {
+		return err
+	}
+	buffer := getBuffer()
+	// Only v2 tells a client the name of an unborn HEAD. An omitted ref list has no HEAD either.
+	if isV2 && !hasHead(advertisement) {
+		buffer.data = protocol.AppendCapabilitiesV2(buffer.data, advertisement.Format)
+	} else {
+		buffer.data = protocol.AppendUploadPackAdvertisement(buffer.data, advertisement.Format, advertisement.DefaultBranch, &advertisement.Refs)
+	}
+	return e.sendBuffer(Header{ContentType: "application/x-git-upload-pack-advertisement"}, buffer)
+}
+
+// advertisePush closes the connection. libcurl silently repeats a POST when a reused
+// connection closes without a response, and the repeat of an applied push would be reported
+// as rejected. It does not repeat the first request of a connection.
+func (e *exchange) advertisePush(ctx context.Context) error {
+	advertisement, err := e.getAdvertisement(ctx, true, 0)
+	if err != nil {
+		return err
+	}
+	buffer := getBuffer()
+	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs)
+	return e.sendBuffer(Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true}, buffer)
+}
+
+func (e *exchange) getAdvertisement(ctx context.Context, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
+	advertisement, err := e.Backend.Advertise(ctx, e.target, forPush, refLimit)
+	if err == nil && len(advertisement.Refs.Refs) >= bulkRefCount {
+		err = e.ticket.Enter(ctx, e.Admission.Download)
+	}
+	return advertisement, err
+}
+
+func hasHead(advertisement *shardapi.Advertisement) bool {
+	_, found := protocol.SearchRefs(advertisement.Refs.Refs, protocol.BranchPrefix+advertisement.DefaultBranch)
+	return found
+}

@@ -1,0 +1,50 @@
+package smarthttp
+
+import (
+	"bufio"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+
+	"gitfleet/internal/status"
+)
+
+// inflater holds the buffers of a gzip stream. Git compresses every fetch request above 1 KB.
+type inflater struct {
+	source *bufio.Reader
+	reader gzip.Reader
+}
+
+var inflaters = sync.Pool{New: func() any { return &inflater{source: bufio.NewReader(nil)} }}
+
+// decodedBody is a request body without its content encoding.
+type decodedBody struct {
+	reader io.Reader
+	// size is negative if it is unknown.
+	size     int64
+	inflater *inflater
+}
+
+// decodeBody removes the content encoding. The caller limits the size and releases the result.
+func (r *Request) decodeBody() (decodedBody, error) {
+	switch r.ContentEncoding {
+	case "", "identity":
+		return decodedBody{reader: r.Body, size: r.ContentLength}, nil
+	case "gzip", "x-gzip":
+		pooled := inflaters.Get().(*inflater)
+		pooled.source.Reset(r.Body)
+		if err := pooled.reader.Reset(pooled.source); err != nil {
+			return decodedBody{}, status.Errorf(status.Invalid, "read gzip request body: %v", err)
+		}
+		return decodedBody{reader: &pooled.reader, size: -1, inflater: pooled}, nil
+	}
+	return decodedBody{}, status.Errorf(status.Invalid, "Content-Encoding %.40q is not supported: expected gzip", r.ContentEncoding)
+}
+
+func (b decodedBody) release() {
+	if b.inflater != nil {
+		b.inflater.source.Reset(nil)
+		inflaters.Put(b.inflater)
+	}
+}

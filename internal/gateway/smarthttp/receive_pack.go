@@ -1,0 +1,93 @@
+package smarthttp
+
+import (
+	"bytes"
+	"context"
+	"io"
+
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+const pushResultType = "application/x-git-receive-pack-result"
+
+// isProbe reports whether request is the flush packet that Git posts before a chunked push.
+// Some versions send it without credentials, and it reads and changes nothing.
+func isProbe(request *Request) bool {
+	return request.Operation == Push && request.Authorization == "" && request.ContentLength == int64(len(pktline.FlushPacket))
+}
+
+func serveProbe(request *Request, response ResponseWriter) error {
+	if body, err := io.ReadAll(request.Body); err != nil || string(body) != pktline.FlushPacket {
+		return ErrNoCredentials
+	}
+	response.Begin(Header{ContentType: pushResultType})
+	return nil
+}
+
+func (e *exchange) servePush(ctx context.Context) error {
+	decoded, err := e.request.decodeBody()
+	if err != nil {
+		return err
+	}
+	defer decoded.release()
+	body, err := e.ticket.ReadBody(ctx, decoded.reader, decoded.size, model.MaxInlinePackBytes)
+	if err != nil {
+		return err
+	}
+	buffered := bytes.NewBuffer(body)
+	if len(body) > model.MaxInlinePackBytes {
+		return e.serveLargePush(ctx, io.MultiReader(buffered, decoded.reader))
+	}
+	commands, err := protocol.ReadPushRequest(buffered)
+	if err != nil {
+		return err
+	}
+	if len(commands.Updates) == 0 {
+		e.response.Begin(Header{ContentType: pushResultType})
+		return nil
+	}
+	request := e.newPushRequest(commands)
+	if request.Pack, err = selectPack(commands, buffered.Bytes()); err != nil {
+		return e.sendReport(commands, nil, err)
+	}
+	result, err := e.Backend.Push(ctx, request)
+	return e.sendReport(commands, result, err)
+}
+
+func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
+	return &shardapi.PushRequest{Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow}
+}
+
+// selectPack returns the pack in rest, which is the part of the body after commands.
+func selectPack(commands *protocol.PushRequest, rest []byte) ([]byte, error) {
+	if !commands.HasPack() {
+		return nil, nil
+	}
+	if len(rest) == 0 {
+		return nil, status.Errorf(status.Invalid, "the push creates or updates a ref but contains no pack")
+	}
+	return rest, nil
+}
+
+func (e *exchange) sendReport(commands *protocol.PushRequest, result *model.PushResult, err error) error {
+	result, err = convertRejection(result, err)
+	if err != nil {
+		return err
+	}
+	buffer := getBuffer()
+	buffer.data = protocol.AppendPushReport(buffer.data, commands, result)
+	return e.sendBuffer(Header{ContentType: pushResultType}, buffer)
+}
+
+// convertRejection turns an error that the content of a push caused into a report,
+// because Git displays a report but not the body of a failed POST.
+func convertRejection(result *model.PushResult, err error) (*model.PushResult, error) {
+	if code := status.GetCode(err); code == status.Invalid || code == status.LimitExceeded {
+		return &model.PushResult{UnpackError: err.Error()}, nil
+	}
+	return result, err
+}

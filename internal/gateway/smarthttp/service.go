@@ -1,0 +1,194 @@
+// Package smarthttp serves Git's smart HTTP protocol on a shardapi.Backend.
+//
+// It does not depend on an HTTP server: the caller parses the request head into a Request,
+// supplies a ResponseWriter, and turns a returned error into a status code.
+package smarthttp
+
+import (
+	"context"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"gitfleet/api"
+	"gitfleet/internal/auth"
+	"gitfleet/internal/blobstore"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/packstream"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+// Operation is one of the protocol's endpoints.
+type Operation uint8
+
+// The operations. DumbAdvertise is GET info/refs without a known service.
+const (
+	AdvertiseFetch Operation = iota
+	AdvertisePush
+	Fetch
+	Push
+	DumbAdvertise
+)
+
+// Request is a parsed smart HTTP request.
+type Request struct {
+	Operation Operation
+	// Name is the repository name, without ".git" and not yet validated.
+	Name string
+	// Authorization, GitProtocol and ContentEncoding are the values of those headers.
+	Authorization, GitProtocol, ContentEncoding string
+	// ContentLength is negative for a chunked body.
+	ContentLength int64
+	Body          io.Reader
+}
+
+// Header describes a response with status 200.
+type Header struct {
+	ContentType string
+	// ContentLength is negative for a chunked body.
+	ContentLength   int64
+	CloseConnection bool
+}
+
+// ResponseWriter sends a response with status 200 that forbids caching.
+type ResponseWriter interface {
+	// Begin is called once, before the first Write.
+	Begin(Header)
+	io.Writer
+	Flush() error
+}
+
+// Service serves the Git requests of one gateway.
+type Service struct {
+	Backend   shardapi.Backend
+	Authority *auth.Authority
+	Admission *admission.Controller
+	Blobs     *blobstore.Store
+	Streamer  *packstream.Streamer
+}
+
+// ErrNoCredentials answers the first request of every Git command that has its token in the URL.
+var ErrNoCredentials = status.Errorf(status.Unauthenticated, "a token is required, as the password or as a Bearer header")
+
+// MatchRoute returns the operation and repository name of a smart HTTP URL.
+// The ".git" suffix and a slash after the repository name are optional.
+func MatchRoute(method, path, query string) (operation Operation, name string, ok bool) {
+	switch method {
+	case "GET":
+		name, ok = strings.CutSuffix(path, "/info/refs")
+		operation = DumbAdvertise
+		if strings.Contains(query, "service="+protocol.UploadPackService) {
+			operation = AdvertiseFetch
+		} else if strings.Contains(query, "service="+protocol.ReceivePackService) {
+			operation = AdvertisePush
+		}
+	case "POST":
+		operation = Fetch
+		if name, ok = strings.CutSuffix(path, "/"+protocol.UploadPackService); !ok {
+			operation = Push
+			name, ok = strings.CutSuffix(path, "/"+protocol.ReceivePackService)
+		}
+	}
+	// The REST path of a repository named "info/refs", or of the refs of "x/info", has no service.
+	if !ok || operation == DumbAdvertise && strings.HasPrefix(path, "/v1/repos/") {
+		return 0, "", false
+	}
+	return operation, strings.TrimSuffix(strings.Trim(name, "/"), ".git"), true
+}
+
+// exchange is one authorized request.
+type exchange struct {
+	*Service
+	request  *Request
+	response ResponseWriter
+	target   shardapi.Target
+	ticket   admission.Ticket
+}
+
+// Serve answers request. If it fails before response.Begin, the caller sends the error as
+// text/plain, which Git displays. If it fails later, the caller must abort the connection:
+// a truncated push response that ends cleanly hangs the client.
+func (s *Service) Serve(ctx context.Context, request *Request, response ResponseWriter) error {
+	if isProbe(request) {
+		return serveProbe(request, response)
+	}
+	class := s.Admission.Continuation
+	if request.Operation != Fetch && request.Operation != Push {
+		class = s.Admission.Initial
+	}
+	if request.Authorization == "" {
+		if err := s.Admission.CheckCapacity(); err != nil {
+			return err
+		}
+		return ErrNoCredentials
+	}
+	target, err := s.authorizeRequest(request)
+	if err != nil {
+		return err
+	}
+	e := exchange{Service: s, request: request, response: response, target: target, ticket: s.Admission.NewTicket(target.Name)}
+	defer e.ticket.Release()
+	if err := e.ticket.Enter(ctx, class); err != nil {
+		return err
+	}
+	switch request.Operation {
+	case AdvertiseFetch:
+		return e.advertiseFetch(ctx)
+	case AdvertisePush:
+		return e.advertisePush(ctx)
+	case Fetch:
+		return e.serveFetch(ctx)
+	case Push:
+		return e.servePush(ctx)
+	}
+	return status.Errorf(status.Invalid, "only the smart HTTP protocol is served: service must be %s or %s",
+		protocol.UploadPackService, protocol.ReceivePackService)
+}
+
+func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
+	token, _ := auth.ParseAuthorization(request.Authorization)
+	claims, err := s.Authority.Verify(token, time.Now())
+	if err != nil {
+		return shardapi.Target{}, err
+	}
+	if err := api.ValidateName(request.Name); err != nil {
+		return shardapi.Target{}, status.Errorf(status.Invalid, "%v", err)
+	}
+	permission := auth.Read
+	if request.Operation == AdvertisePush || request.Operation == Push {
+		permission = auth.Write
+	}
+	return claims.NewTarget(request.Name), claims.Authorize(permission, request.Name)
+}
+
+func (r *Request) isProtocolV2() bool { return strings.Contains(r.GitProtocol, "version=2") }
+
+// maxPooledBytes is the largest response that is assembled in a pooled buffer and written at once.
+const maxPooledBytes = 64 << 10
+
+// responseBuffer is an io.Writer whose content the protocol's Append functions can extend.
+type responseBuffer struct{ data []byte }
+
+var responseBuffers = sync.Pool{New: func() any { return &responseBuffer{data: make([]byte, 0, 4096)} }}
+
+func getBuffer() *responseBuffer { return responseBuffers.Get().(*responseBuffer) }
+
+func (b *responseBuffer) Write(data []byte) (int, error) {
+	b.data = append(b.data, data...)
+	return len(data), nil
+}
+
+// sendBuffer sends buffer as the complete response and returns it to the pool.
+func (e *exchange) sendBuffer(header Header, buffer *responseBuffer) error {
+	header.ContentLength = int64(len(buffer.data))
+	e.response.Begin(header)
+	_, err := e.response.Write(buffer.data)
+	if cap(buffer.data) <= 2*maxPooledBytes {
+		buffer.data = buffer.data[:0]
+		responseBuffers.Put(buffer)
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package smarthttp
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/packstream"
+	"gitfleet/internal/status"
+)
+
+const (
+	fetchResultType = "application/x-git-upload-pack-result"
+	// bulkResponseBytes is the size from which a response can block on a slow client. It then
+	// holds a download slot instead of a slot for small requests.
+	bulkResponseBytes = 256 << 10
+	// The delays between plans add up to about five seconds.
+	initialPlanBackoff = 80 * time.Millisecond
+	maxPlanBackoff     = 3 * time.Second
+)
+
+func (e *exchange) serveFetch(ctx context.Context) error {
+	body, err := e.readFetchRequest(ctx)
+	var result *actorapi.FetchResponse
+	var stream *packstream.Stream
+	if err == nil {
+		result, stream, err = e.planFetch(ctx, body)
+	}
+	if status.GetCode(err) == status.LimitExceeded {
+		// Git displays an ERR packet but not the body of a failed POST.
+		result, err = &actorapi.FetchResponse{Prefix: protocol.AppendFetchError(nil, err.Error())}, nil
+	}
+	if err != nil {
+		return err
+	}
+	if stream != nil {
+		defer stream.Close()
+		return e.sendPack(ctx, result, stream)
+	}
+	e.response.Begin(Header{ContentType: fetchResultType, ContentLength: int64(len(result.Prefix))})
+	_, err = e.response.Write(result.Prefix)
+	return err
+}
+
+func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
+	decoded, err := e.request.decodeBody()
+	if err != nil {
+		return nil, err
+	}
+	defer decoded.release()
+	body, err := e.ticket.ReadBody(ctx, decoded.reader, decoded.size, protocol.MaxUploadRequestBytes)
+	if len(body) > protocol.MaxUploadRequestBytes {
+		return nil, status.Errorf(status.LimitExceeded, "the fetch request exceeds the limit of %d bytes", protocol.MaxUploadRequestBytes)
+	}
+	return body, err
+}
+
+// planFetch returns the owner's response and its pack, if it has one. A plan may name a derived
+// pack on a node that has just died. The owner forgets that location, so a later plan succeeds.
+func (e *exchange) planFetch(ctx context.Context, body []byte) (*actorapi.FetchResponse, *packstream.Stream, error) {
+	// A client that was answered in v0 may still send the v2 header. A v0 body starts with a want.
+	isV2 := e.request.isProtocolV2() && !bytes.HasPrefix(body[min(pktline.HeaderSize, len(body)):], []byte("want "))
+	for backoff := initialPlanBackoff; ; backoff *= 2 {
+		result, err := e.Backend.Fetch(ctx, e.target, isV2, body)
+		if err != nil || result.Plan == nil {
+			return result, nil, err
+		}
+		stream, err := e.Streamer.Open(ctx, result.Plan)
+		if err == nil {
+			return result, stream, nil
+		}
+		if backoff > maxPlanBackoff {
+			return nil, nil, status.Errorf(status.Unavailable, "open pack: %v", err)
+		}
+		select {
+		case <-time.After(backoff):
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+}
+
+func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse, stream *packstream.Stream) error {
+	header := Header{ContentType: fetchResultType, ContentLength: int64(len(result.Prefix)) + stream.Size(result.SideBand)}
+	if result.SideBand {
+		header.ContentLength += int64(len(pktline.FlushPacket))
+	}
+	if header.ContentLength <= maxPooledBytes {
+		buffer := getBuffer()
+		if err := writeFetchResult(buffer, result, stream); err != nil {
+			return err
+		}
+		return e.sendBuffer(header, buffer)
+	}
+	if header.ContentLength >= bulkResponseBytes {
+		if err := e.ticket.Enter(ctx, e.Admission.Download); err != nil {
+			return err
+		}
+		// The stream may bypass the HTTP server, which then cannot reuse the connection.
+		header.CloseConnection = true
+	}
+	e.response.Begin(header)
+	return writeFetchResult(e.response, result, stream)
+}
+
+func writeFetchResult(writer io.Writer, result *actorapi.FetchResponse, stream *packstream.Stream) error {
+	if _, err := writer.Write(result.Prefix); err != nil {
+		return err
+	}
+	if err := stream.Send(writer, result.SideBand); err != nil || !result.SideBand {
+		return err
+	}
+	_, err := writer.Write(flushPacket)
+	return err
+}
+
+var flushPacket = []byte(pktline.FlushPacket)

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"net/http"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"gitfleet/api"
+	"gitfleet/internal/auth"
+	"gitfleet/internal/model"
+)
+
+var latencyBounds = []float64{.00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 15, 60}
+
+var (
+	latencyHistograms = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "gitfleet_http_request_duration_seconds", Help: "Duration of client requests.", Buckets: latencyBounds,
+	}, []string{"operation"})
+	errorCounters = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "gitfleet_http_errors_total", Help: "Failed client requests by HTTP status; 200 is an aborted response.",
+	}, []string{"operation", "status"})
+	challengeCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "gitfleet_http_challenges_total", Help: "Git requests without credentials, answered with 401.",
+	})
+	openConnections = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_http_connections", Help: "Open client connections.",
+	})
+)
+
+// operationMetrics are the series of one value of the operation label.
+type operationMetrics struct {
+	name    string
+	latency prometheus.Histogram
+}
+
+func newOperationMetrics(name string) *operationMetrics {
+	return &operationMetrics{name: name, latency: latencyHistograms.WithLabelValues(name).(prometheus.Histogram)}
+}
+
+var (
+	advertiseMetrics = newOperationMetrics("advertise")
+	fetchMetrics     = newOperationMetrics("fetch")
+	pushMetrics      = newOperationMetrics("push")
+	forkMetrics      = newOperationMetrics("fork")
+	catalogMetrics   = newOperationMetrics("catalog")
+	contentMetrics   = newOperationMetrics("content")
+	feedMetrics      = newOperationMetrics("feed")
+	adminMetrics     = newOperationMetrics("admin")
+)
+
+// Failures are logged at a bounded rate, because an overloaded node refuses thousands of
+// requests a second. Client errors cannot use up the rate of server errors.
+var (
+	clientErrorLogLimiter = rate.NewLimiter(10, 100)
+	serverErrorLogLimiter = rate.NewLimiter(10, 100)
+)
+
+var requestIDPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+// getRequestID returns the client's request id, or a new one.
+func getRequestID(request *http.Request) string {
+	if id := request.Header.Get(api.RequestIDHeader); id != "" && requestIDPattern.MatchString(id) {
+		return id
+	}
+	return rand.Text()[:16]
+}
+
+// requestRecord is what metrics and logs record of a request. Headers, query and body are
+// never logged.
+type requestRecord struct {
+	request    *http.Request
+	metrics    *operationMetrics
+	start      time.Time
+	id         string
+	tokenID    model.TokenID
+	statusCode int
+}
+
+// finish records the request. A success is logged only at the debug level.
+func (r *requestRecord) finish(err error) {
+	duration := time.Since(r.start)
+	r.metrics.latency.Observe(duration.Seconds())
+	ctx, level := r.request.Context(), slog.LevelDebug
+	if err != nil {
+		errorCounters.WithLabelValues(r.metrics.name, strconv.Itoa(r.statusCode)).Inc()
+		isClientError := r.statusCode/100 == 4 || ctx.Err() != nil
+		if isClientError && clientErrorLogLimiter.Allow() {
+			level = slog.LevelInfo
+		} else if !isClientError && serverErrorLogLimiter.Allow() {
+			level = slog.LevelWarn
+		}
+	}
+	if !slog.Default().Enabled(ctx, level) {
+		return
+	}
+	if r.id == "" {
+		r.id = getRequestID(r.request)
+	}
+	attributes := []any{
+		"request_id", r.id, "method", r.request.Method, "path", auth.RedactTokens(r.request.URL.Path), "status", r.statusCode,
+		"duration", duration, "remote_address", r.request.RemoteAddr,
+	}
+	if r.tokenID != (model.TokenID{}) {
+		attributes = append(attributes, "token_id", r.tokenID.String())
+	}
+	if err != nil {
+		attributes = append(attributes, "error", auth.RedactTokens(err.Error()))
+	}
+	slog.Log(ctx, level, "request", attributes...)
+}
