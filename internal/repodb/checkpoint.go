@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/durable"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 )
@@ -47,7 +48,7 @@ func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest) error
 		_ = unix.Unlink(temporaryPath) // It may not exist.
 		return fmt.Errorf("checkpoint from seq %d: %w", request.FirstSeq, err)
 	}
-	return syncDirectory(filepath.Dir(path))
+	return durable.SyncDirectory(filepath.Dir(path))
 }
 
 func writeUpdatedCopy(path, copyPath string, request *actorapi.CheckpointRequest) error {
@@ -89,7 +90,7 @@ func createFile(path string) (*os.File, error) {
 		err = os.Remove(path)
 	case errors.Is(err, fs.ErrNotExist):
 		parent := filepath.Dir(directory)
-		err = errors.Join(os.MkdirAll(directory, 0o700), syncDirectory(parent), syncDirectory(filepath.Dir(parent)))
+		err = errors.Join(os.MkdirAll(directory, 0o700), durable.SyncDirectory(parent), durable.SyncDirectory(filepath.Dir(parent)))
 	default:
 		return file, err
 	}
@@ -115,12 +116,4 @@ func copyDatabase(output *os.File, path string) error {
 	defer source.Close()
 	_, err = io.Copy(output, source)
 	return err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -1,0 +1,187 @@
+package actor
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/repack"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+)
+
+const (
+	// maxSharedMergeBytes is the largest input, packs and indexes, that a shared worker merges.
+	maxSharedMergeBytes = 16 << 20
+	// mergeBytesPerObject approximates the index entry of an object and its state during a merge.
+	mergeBytesPerObject = 256
+	// maxSharedMergeObjectBytes is the largest object that a shared worker may have to rebuild.
+	maxSharedMergeObjectBytes = 4 << 20
+)
+
+// Compact implements actorapi.Compact.
+func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
+	_, committed, err := h.getVersion(ctx, &request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(committed)
+	input, first, end := planCompaction(committed)
+	if input == nil {
+		return &actorapi.StageResponse{}, nil
+	}
+	work := &staged{Compaction: input}
+	if first < end {
+		merge := func(packOutput, indexOutput io.Writer) error {
+			return repack.Merge(ctx, committed.store, first, end, packOutput, indexOutput)
+		}
+		inputBytes, maxObjectBytes := measurePacks(committed.store.ListPacks()[first:end])
+		switch {
+		case !h.exclusive && (inputBytes > maxSharedMergeBytes || maxObjectBytes > maxSharedMergeObjectBytes):
+			err = h.requireExclusive(fmt.Sprintf("merge of %d bytes", inputBytes))
+		case input.AncestorCount > 0 && inputBytes <= model.MaxInlinePackBytes:
+			// A fork is waiting, and one log entry is faster than two replicated blobs.
+			work.Pack, err = mergeInline(merge)
+		default:
+			work.Pack, err = h.mergeToBlobs(ctx, request.Stage, merge)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return newStageResponse(work), nil
+}
+
+// planCompaction chooses the range of the store's packs to merge. input is nil if there is nothing to do.
+func planCompaction(committed *version) (input *compaction, first, end int) {
+	inherited := committed.inherited
+	if ancestorCount := len(inherited.layers); ancestorCount > actorapi.MaxAncestors {
+		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: countKeptAncestors(inherited.layers)}
+		return input, inherited.countPacks(input.KeptAncestorCount), len(inherited.packs)
+	}
+	if !needsCompaction(committed.own) {
+		return nil, 0, 0
+	}
+	chosen, _ := chooseMergeRange(committed.own.Packs)
+	first, end = len(inherited.packs)+chosen.first, len(inherited.packs)+chosen.end
+	return &compaction{
+		FirstOrdinal: committed.own.Packs[chosen.first].Ordinal,
+		PackCount:    end - first,
+		KeyDigest:    computeKeyDigest(committed.store.ListPacks()[first:end]),
+	}, first, end
+}
+
+// measurePacks stops examining objects once inputBytes exceeds maxSharedMergeBytes.
+func measurePacks(packs []*odb.Pack) (inputBytes, maxObjectBytes int64) {
+	for _, opened := range packs {
+		inputBytes += opened.Index.GetPackSize() + int64(opened.Index.Len())*mergeBytesPerObject
+		for position := uint32(0); position < opened.Index.Len() && inputBytes <= maxSharedMergeBytes; position++ {
+			maxObjectBytes = max(maxObjectBytes, opened.Index.GetEntry(position).Size)
+		}
+	}
+	return inputBytes, maxObjectBytes
+}
+
+func computeKeyDigest(packs []*odb.Pack) uint64 {
+	digest := xxhash.New()
+	for _, opened := range packs {
+		key := opened.Index.GetKey()
+		_, _ = digest.Write(key[:])
+	}
+	return digest.Sum64()
+}
+
+type mergeFunc func(packOutput, indexOutput io.Writer) error
+
+func mergeInline(merge mergeFunc) (*layer.Pack, error) {
+	var data, index bytes.Buffer
+	err := merge(&data, &index)
+	return &layer.Pack{Data: data.Bytes(), Index: index.Bytes()}, err
+}
+
+func (h *Host) mergeToBlobs(ctx context.Context, stage model.Stage, merge mergeFunc) (*layer.Pack, error) {
+	var index model.Blob
+	data, err := h.writeBlob(ctx, stage.NewBlobID(mergedPackOrdinal), func(packOutput io.Writer) (err error) {
+		index, err = h.writeBlob(ctx, stage.NewBlobID(indexOrdinal), func(indexOutput io.Writer) error {
+			return merge(packOutput, indexOutput)
+		})
+		return err
+	})
+	return &layer.Pack{DataBlob: &data, IndexBlob: &index}, err
+}
+
+// addCompaction adds a finished merge to an empty draft, unless its input has been replaced.
+func (d *draft) addCompaction(ctx context.Context, input *compaction, merged *layer.Pack) (err error) {
+	inherited := d.inherited
+	switch input.AncestorCount {
+	case 0:
+		d.replacePacks(input, merged)
+	case len(inherited.layers): // A lineage only ever becomes shorter.
+		d.replaceAncestors(input.KeptAncestorCount, merged)
+		inherited, err = d.host.loadInheritance(ctx, inherited.format, *d.change.Lineage)
+	}
+	if err != nil || d.isEmpty() {
+		return err
+	}
+	own, err := d.base.Apply([]layer.Effect{d.effect})
+	if err != nil {
+		return err
+	}
+	compacted, err := d.host.buildVersion(ctx, inherited, own)
+	if err == nil {
+		d.inherited, d.store, d.refs = inherited, compacted.store, compacted.refs
+	}
+	return err
+}
+
+func (d *draft) replacePacks(input *compaction, merged *layer.Pack) {
+	first := d.base.SearchPack(input.FirstOrdinal)
+	end := first + input.PackCount
+	ownPacks := d.store.ListPacks()[len(d.inherited.packs):]
+	if end > len(ownPacks) || computeKeyDigest(ownPacks[first:end]) != input.KeyDigest {
+		return
+	}
+	d.effect.RetiredPacks = layer.OrdinalRange{Start: input.FirstOrdinal, End: d.base.Packs[end-1].Ordinal + 1}
+	for _, retired := range d.base.Packs[first:end] {
+		for _, blob := range retired.ListBlobs() {
+			d.change.RetiredBlobs = append(d.change.RetiredBlobs, blob.ID)
+		}
+	}
+	d.addPack(merged, input.FirstOrdinal)
+}
+
+// replaceAncestors moves the objects and refs of all but keptCount ancestors into the own layer.
+func (d *draft) replaceAncestors(keptCount int, merged *layer.Pack) {
+	if merged != nil {
+		ordinal := int64(-1)
+		if len(d.base.Packs) > 0 {
+			ordinal = min(ordinal, d.base.Packs[0].Ordinal-1)
+		}
+		d.addPack(merged, ordinal)
+	}
+	lineage := d.inherited.lineage
+	for _, entry := range layer.MergeRefEntries(d.inherited.layers[max(keptCount, lineage.RestrictedCount):]...) {
+		if !d.base.HasRefEntry(entry.Ref.Name) {
+			d.effect.CopiedRefs = append(d.effect.CopiedRefs, entry)
+		}
+	}
+	// A deletion is worth copying only if it hides a ref of a kept ancestor.
+	keptRefs := layer.InheritRefs(d.inherited.layers[min(keptCount, lineage.RestrictedCount):keptCount])
+	d.effect.CopiedRefs = slices.DeleteFunc(d.effect.CopiedRefs, func(entry layer.RefEntry) bool {
+		_, isKept := keptRefs.Find(entry.Ref.Name)
+		return entry.HidesInherited && !isKept
+	})
+	if keptCount < lineage.RestrictedCount {
+		lineage.Flattened = slices.Concat(lineage.Ancestors[keptCount:lineage.RestrictedCount], lineage.Flattened)
+		lineage.RestrictedCount = keptCount
+	}
+	lineage.Ancestors = slices.Clone(lineage.Ancestors[:keptCount])
+	d.change.Lineage = &lineage
+}

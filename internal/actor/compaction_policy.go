@@ -1,0 +1,107 @@
+package actor
+
+import "gitfleet/internal/layer"
+
+// See journal/compaction-and-flattening.md.
+const (
+	// Compaction starts at either threshold. An agent session of 54 pushes reaches neither.
+	compactionPackCount   = 128
+	compactionInlineBytes = 2 << 20
+	// blobPackWeight is the number of inline packs that one mergeable blob pack counts as.
+	blobPackWeight = 8
+
+	// Pushes wait for compaction at either limit, which bounds the memory of an actor.
+	backlogPackCount   = 4096
+	backlogInlineBytes = 12 << 20
+
+	// sealedBytes is the size from which a pack or a layer is no longer rewritten.
+	sealedBytes = 32 << 20
+	// maxMergeBytes ends a merge, so that one cannot delay the next for long.
+	maxMergeBytes = 4 * sealedBytes
+	// mergeFactor makes sizes geometric: a merge takes in an older pack or layer only if
+	// that is at most this many times as large as the newer ones together.
+	mergeFactor = 2
+
+	// minFlattenBytes is the size below which layers count as equally small.
+	minFlattenBytes = 64 << 10
+	// maxKeptAncestors is the longest lineage after flattening, whatever the layers' sizes.
+	maxKeptAncestors = 12
+)
+
+func needsCompaction(own *layer.Layer) bool {
+	if own.InlineBytes >= compactionInlineBytes {
+		return true
+	}
+	if len(own.Packs)*blobPackWeight < compactionPackCount {
+		return false
+	}
+	_, totalWeight := chooseMergeRange(own.Packs)
+	return totalWeight >= compactionPackCount
+}
+
+func isBacklogged(own *layer.Layer) bool {
+	if len(own.Packs) < backlogPackCount {
+		return own.InlineBytes >= backlogInlineBytes
+	}
+	// Sealed packs do not count, because no compaction would reduce them.
+	_, totalWeight := chooseMergeRange(own.Packs)
+	return totalWeight >= backlogPackCount || own.InlineBytes >= backlogInlineBytes
+}
+
+// mergeRange is packs[first:end]. Its weight measures what merging it would save.
+type mergeRange struct{ first, end, weight int }
+
+// chooseMergeRange partitions the unsealed packs, from the newest, into geometric
+// ranges. It returns the one of the greatest weight and the sum of all weights.
+func chooseMergeRange(packs []*layer.Pack) (best mergeRange, totalWeight int) {
+	for end := len(packs); end > 0; {
+		candidate := extendMergeRange(packs, end)
+		if totalWeight += candidate.weight; candidate.weight > best.weight {
+			best = candidate
+		}
+		end = min(candidate.first, end-1)
+	}
+	return best, totalWeight
+}
+
+// extendMergeRange returns the longest range before end that is worth one merge.
+func extendMergeRange(packs []*layer.Pack, end int) mergeRange {
+	candidate := mergeRange{first: end, end: end}
+	var mergedBytes, inlineBytes int64
+	for ; candidate.first > 0 && mergedBytes < maxMergeBytes; candidate.first-- {
+		older := packs[candidate.first-1]
+		size := older.GetSize()
+		if older.IsInline() {
+			candidate.weight++
+			inlineBytes += older.GetInlineBytes()
+		} else if size < sealedBytes && (mergedBytes == 0 || size <= mergeFactor*mergedBytes) {
+			candidate.weight += blobPackWeight
+		} else {
+			break
+		}
+		mergedBytes += size
+	}
+	if candidate.end-candidate.first == 1 && inlineBytes == 0 {
+		candidate.weight = 0
+	}
+	candidate.weight = max(candidate.weight, int(inlineBytes*compactionPackCount/compactionInlineBytes))
+	return candidate
+}
+
+// countKeptAncestors returns how many of the oldest layers flattening leaves shared.
+// The first one, usually a baseline with many forks, is never copied.
+func countKeptAncestors(ancestors []*layer.Layer) int {
+	keptCount, copiedBytes := len(ancestors), int64(0)
+	for ; keptCount > 1; keptCount-- {
+		older := ancestors[keptCount-1]
+		size := older.GetRefBytes()
+		for _, stored := range older.Packs {
+			size += stored.GetSize()
+		}
+		if keptCount <= maxKeptAncestors && (size >= sealedBytes || size > mergeFactor*max(copiedBytes, minFlattenBytes)) {
+			break
+		}
+		copiedBytes += size
+	}
+	return keptCount
+}

@@ -1,0 +1,78 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"strings"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+// ResolveForkPoint implements actorapi.ResolveForkPoint. A fork point that the parent
+// does not have gives status.Invalid.
+func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPointRequest) (*actorapi.ForkPointResponse, error) {
+	// The unrestricted version bypasses the actor, where no later call can find it.
+	parent, err := h.loadVersion(ctx, &request.Repo, new(layer.Layer))
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(parent)
+	start, err := parent.findStartRef(request)
+	if err != nil {
+		return nil, err
+	}
+	changes := []layer.RefChange{{Entry: layer.RefEntry{Ref: start}}}
+	defaultBranch, isBranch := strings.CutPrefix(start.Name, protocol.BranchPrefix)
+	if !isBranch {
+		// A clone of a fork at a tag should check that commit out.
+		defaultBranch = request.Repo.DefaultBranch
+		if target := cmp.Or(start.Peeled, start.ID); parent.hasCommit(target) {
+			branch := model.Ref{Name: protocol.BranchPrefix + defaultBranch, ID: target}
+			changes = append(changes, layer.RefChange{Entry: layer.RefEntry{Ref: branch}})
+		}
+	}
+	d := h.newDraft(&request.Repo, &version{own: parent.own})
+	d.addRefChanges(changes)
+	ancestors := request.Repo.Lineage.Ancestors
+	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID}
+	return &actorapi.ForkPointResponse{
+		Effect:        layer.Encode(&d.effect),
+		Change:        model.Change{EffectID: d.effect.ID, Lineage: lineage},
+		DefaultBranch: defaultBranch,
+	}, nil
+}
+
+// findStartRef returns the one ref from which everything in the fork is reachable.
+func (v *version) findStartRef(request *actorapi.ForkPointRequest) (model.Ref, error) {
+	name := cmp.Or(request.Ref, request.Repo.DefaultBranch)
+	if request.Commit == "" {
+		for _, prefix := range [...]string{"", protocol.BranchPrefix, protocol.TagPrefix} {
+			if ref, found := v.refs.Find(prefix + name); found {
+				return ref, nil
+			}
+		}
+		return model.Ref{}, status.Errorf(status.Invalid, "ref %.200q does not exist in the parent repository", name)
+	}
+	if !strings.HasPrefix(name, "refs/") {
+		name = protocol.BranchPrefix + name
+	}
+	id, err := request.Repo.Format.ParseID([]byte(request.Commit))
+	if err = cmp.Or(err, protocol.ValidateRefName(name)); err != nil {
+		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)
+	}
+	if !v.hasCommit(id) {
+		return model.Ref{}, status.Errorf(status.Invalid, "commit %s does not exist in the parent repository", request.Commit)
+	}
+	return model.Ref{Name: name, ID: id}, nil
+}
+
+func (v *version) hasCommit(id object.ID) bool {
+	location, found := v.store.Find(id)
+	return found && v.store.GetType(location) == object.TypeCommit
+}

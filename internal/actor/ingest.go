@@ -1,0 +1,85 @@
+package actor
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/ingest"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+)
+
+// The ordinals of a stage's blobs.
+const (
+	pushedPackOrdinal = iota
+	indexOrdinal
+	mergedPackOrdinal
+)
+
+// Ingest implements actorapi.Ingest.
+func (h *Host) Ingest(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
+	if err := h.requireExclusive("large push"); err != nil {
+		return nil, err
+	}
+	pushed, err := h.indexLargePack(ctx, request)
+	switch {
+	case errors.Is(err, pack.ErrMissingObject):
+		// The report depends on Mutation.FromShallow, which only Prepare receives.
+		return newStageResponse(newRejectedPack(err)), nil
+	case errors.Is(err, pack.ErrInvalid):
+		return &actorapi.StageResponse{UnpackError: err.Error()}, nil
+	case err != nil:
+		return nil, err
+	}
+	return newStageResponse(&staged{Pack: pushed}), nil
+}
+
+func newStageResponse(work *staged) *actorapi.StageResponse {
+	response := &actorapi.StageResponse{Staged: layer.Encode(work)}
+	if work.Pack != nil {
+		response.Blobs = work.Pack.ListBlobs()
+	}
+	return response
+}
+
+func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageRequest) (*layer.Pack, error) {
+	view, err := h.OpenView(ctx, &request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	packID := request.Stage.NewBlobID(pushedPackOrdinal)
+	file, err := h.blobs.Follow(ctx, packID)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// The indexer reports a pack over the limit; this reader only counts.
+	const readLimit = 2 * pack.MaxPackBytes
+	stream := &io.LimitedReader{R: file, N: readLimit}
+	index, err := h.writeBlob(ctx, request.Stage.NewBlobID(indexOrdinal), func(output io.Writer) error {
+		return ingest.IndexLargePack(ctx, view.Store, stream, file, output)
+	})
+	return &layer.Pack{DataBlob: &model.Blob{ID: packID, Size: readLimit - stream.N}, IndexBlob: &index}, err
+}
+
+// writeBlob durably stores what write produces.
+func (h *Host) writeBlob(ctx context.Context, id model.BlobID, write func(io.Writer) error) (model.Blob, error) {
+	file, err := h.blobs.Create(ctx, id)
+	if err != nil {
+		return model.Blob{}, err
+	}
+	defer file.Abort()
+	output := bufio.NewWriterSize(file, 64<<10)
+	if err := write(output); err != nil {
+		return model.Blob{}, err
+	}
+	if err := output.Flush(); err != nil {
+		return model.Blob{}, err
+	}
+	return file.Commit()
+}

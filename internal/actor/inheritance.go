@@ -1,0 +1,161 @@
+package actor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+)
+
+// layerTimeout bounds the load of a layer, which no single caller may cancel.
+const layerTimeout = time.Minute
+
+// sharedLayer is a decoded ancestor. All forks in a worker share it.
+type sharedLayer struct {
+	*layer.Layer
+	openPacks []*odb.Pack
+}
+
+// inheritance is a loaded model.Lineage.
+type inheritance struct {
+	format  object.Format
+	lineage model.Lineage
+	// layers has one element per ancestor; packs is the concatenation of their packs.
+	layers []*layer.Layer
+	packs  []*odb.Pack
+	refs   layer.Refs
+	// isVisible is nil unless the lineage is restricted.
+	isVisible       func(odb.Location) bool
+	visibilityBytes int64
+}
+
+func (h *Host) newStore(inherited *inheritance, ownPacks []*odb.Pack) *odb.Store {
+	store := odb.NewStore(inherited.format, h.objects, append(slices.Clip(inherited.packs), ownPacks...))
+	if inherited.isVisible != nil {
+		store = store.WithVisibility(inherited.isVisible)
+	}
+	return store
+}
+
+// openLineage returns the objects that a repository with lineage inherits.
+func (h *Host) openLineage(ctx context.Context, format object.Format, lineage model.Lineage) (*odb.Store, error) {
+	inherited, err := h.loadInheritance(ctx, format, lineage)
+	if err != nil {
+		return nil, err
+	}
+	return h.newStore(inherited, nil), nil
+}
+
+func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineage model.Lineage) (*inheritance, error) {
+	ancestors, err := loadMissing(lineage.Ancestors, h.resident.getLayer, func(snapshot model.Snapshot) (*sharedLayer, error) {
+		return h.awaitLayer(ctx, snapshot)
+	})
+	if err != nil {
+		return nil, err
+	}
+	inherited := &inheritance{format: format, lineage: lineage, layers: make([]*layer.Layer, len(ancestors))}
+	for index, ancestor := range ancestors {
+		inherited.layers[index] = ancestor.Layer
+		inherited.packs = append(inherited.packs, ancestor.openPacks...)
+	}
+	inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
+	if lineage.RestrictedCount > 0 {
+		err = h.restrictInheritance(ctx, inherited)
+	}
+	return inherited, err
+}
+
+func (h *Host) restrictInheritance(ctx context.Context, inherited *inheritance) error {
+	lineage := inherited.lineage
+	restricted := slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened)
+	isReachable, err := h.loadVisibility(ctx, inherited.format, restricted, *lineage.Root)
+	if err != nil {
+		return err
+	}
+	packCount := inherited.countPacks(lineage.RestrictedCount)
+	inherited.isVisible = func(location odb.Location) bool { return location.Pack >= packCount || isReachable(location) }
+	for _, restrictedPack := range inherited.packs[:packCount] {
+		inherited.visibilityBytes += int64(restrictedPack.Index.Len() / 8)
+	}
+	return nil
+}
+
+// countPacks returns the number of packs in the oldest layerCount layers.
+func (i *inheritance) countPacks(layerCount int) (packCount int) {
+	for _, ancestor := range i.layers[:layerCount] {
+		packCount += len(ancestor.Packs)
+	}
+	return packCount
+}
+
+// loadMissing returns the value of each key. It loads concurrently those for which getCached returns nil.
+func loadMissing[Key, Value any](keys []Key, getCached func(Key) *Value, load func(Key) (*Value, error)) ([]*Value, error) {
+	values := make([]*Value, len(keys))
+	var loads errgroup.Group
+	for index, key := range keys {
+		if values[index] = getCached(key); values[index] == nil {
+			loads.Go(func() (err error) {
+				values[index], err = load(key)
+				return err
+			})
+		}
+	}
+	return values, loads.Wait()
+}
+
+// awaitLayer joins or starts the one load of snapshot.
+func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
+	select {
+	case result := <-h.layerFlight.DoChan(fmt.Sprint(snapshot), func() (any, error) { return h.loadLayer(snapshot) }):
+		if result.Err != nil {
+			return nil, fmt.Errorf("load ancestor %s at seq %d: %w", snapshot.Repo, snapshot.Seq, result.Err)
+		}
+		return result.Val.(*sharedLayer), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (h *Host) loadLayer(snapshot model.Snapshot) (*sharedLayer, error) {
+	if cached := h.resident.getLayer(snapshot); cached != nil {
+		return cached, nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), layerTimeout)
+	defer cancel()
+	if err := h.layerLoads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer h.layerLoads.Release(1)
+	payload, err := actorapi.GetLayer.Call(ctx, h.node, &snapshot)
+	if err != nil {
+		return nil, err
+	}
+	var contents layer.Contents
+	if err := layer.Decode(payload.Data, &contents); err != nil {
+		return nil, err
+	}
+	loaded := &sharedLayer{Layer: layer.New(&contents)}
+	if loaded.openPacks, err = h.openPacks(ctx, contents.Packs); err != nil {
+		return nil, err
+	}
+	h.resident.addLayer(snapshot, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
+	return loaded, nil
+}
+
+// ExportLayer implements actorapi.ExportLayer. It bypasses the actor, whose activation
+// may be waiting for another export.
+func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
+	own, err := h.loadOwnLayer(ctx, *snapshot, new(layer.Layer))
+	if err != nil {
+		return nil, err
+	}
+	return &actorapi.Payload{Data: layer.Encode(own.GetContents())}, nil
+}

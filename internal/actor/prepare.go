@@ -1,0 +1,128 @@
+package actor
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+)
+
+// draft accumulates the accepted mutations of one batch. Each mutation is decided on
+// store and refs, which include the ones before it.
+type draft struct {
+	host  *Host
+	state *model.RepoState
+	// base is the committed own layer.
+	base *layer.Layer
+
+	inherited   *inheritance
+	store       *odb.Store
+	refs        layer.Refs
+	nextOrdinal int64
+	effect      layer.Effect
+	change      model.Change
+}
+
+func (h *Host) newDraft(state *model.RepoState, committed *version) *draft {
+	d := &draft{host: h, state: state, base: committed.own, inherited: committed.inherited, store: committed.store, refs: committed.refs}
+	if packs := d.base.Packs; len(packs) > 0 {
+		// Ordinals below 0 belong to flattened ancestors.
+		d.nextOrdinal = max(0, packs[len(packs)-1].Ordinal+1)
+	}
+	d.effect = layer.Effect{ID: rand.Uint64() | 1, ParentID: state.EffectID, Time: time.Now().UnixMilli(), Totals: d.refs.GetTotals()}
+	return d
+}
+
+// Prepare implements actorapi.Prepare. A mutation that the client got wrong is rejected
+// alone. An error means that storage failed, and then nothing was decided.
+func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*actorapi.PrepareResponse, error) {
+	active, committed, err := h.getVersion(ctx, &request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	d := h.newDraft(&request.Repo, committed)
+	defer runtime.KeepAlive(d)
+	stagedWork, err := d.addCompactions(ctx, request.Mutations)
+	if err != nil {
+		return nil, err
+	}
+	if d.isEmpty() && isBacklogged(d.base) {
+		return &actorapi.PrepareResponse{Backlogged: true, NeedsCompaction: true}, nil
+	}
+	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
+	for index := range request.Mutations {
+		if response.Results[index], err = d.addPush(ctx, &request.Mutations[index], stagedWork[index]); err != nil {
+			return nil, err
+		}
+	}
+	result := committed
+	if !d.isEmpty() {
+		if result, err = d.buildVersion(); err != nil {
+			return nil, err
+		}
+		h.setPrepared(request.Repo.ID, active, result)
+		response.Effect, response.Change = layer.Encode(&d.effect), d.change
+		response.NeedsCompaction = needsCompaction(result.own)
+	}
+	if result.refs.Len() <= actorapi.MaxCachedRefs {
+		response.Refs = result.listRefs()
+	}
+	return response, nil
+}
+
+// addCompactions decodes the staged work of each mutation and adds the first compaction
+// that is still valid. A compaction changes no ref and no visible object, so it may
+// precede the pushes, which then see the lineage that their effect commits with.
+func (d *draft) addCompactions(ctx context.Context, mutations []actorapi.Mutation) ([]*staged, error) {
+	stagedWork := make([]*staged, len(mutations))
+	for index := range mutations {
+		if len(mutations[index].Staged) == 0 {
+			continue
+		}
+		work := new(staged)
+		err := layer.Decode(mutations[index].Staged, work)
+		if err == nil && work.Compaction != nil && d.isEmpty() {
+			err = d.addCompaction(ctx, work.Compaction, work.Pack)
+		}
+		if err != nil {
+			return nil, err
+		}
+		stagedWork[index] = work
+	}
+	return stagedWork, nil
+}
+
+func (d *draft) isEmpty() bool {
+	return len(d.effect.Changes) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil
+}
+
+func (d *draft) addPack(added *layer.Pack, ordinal int64) {
+	added.Ordinal = ordinal
+	d.effect.AddedPacks = append(d.effect.AddedPacks, added)
+	d.change.AddedBlobs = append(d.change.AddedBlobs, added.ListBlobs()...)
+}
+
+func (d *draft) addRefChanges(changes []layer.RefChange) {
+	d.refs = d.refs.WithChanges(changes)
+	d.effect.Changes = append(d.effect.Changes, changes...)
+	d.effect.Totals = d.refs.GetTotals()
+}
+
+// buildVersion completes d.change and returns the version that d.effect produces. The own
+// layer comes from the code that replays effects, so a reloaded actor has the same state.
+func (d *draft) buildVersion() (*version, error) {
+	own, err := d.base.Apply([]layer.Effect{d.effect})
+	if err != nil {
+		return nil, err
+	}
+	d.change.EffectID = d.effect.ID
+	for _, stored := range own.Packs {
+		d.change.SizeBytes += stored.GetSize()
+	}
+	return &version{inherited: d.inherited, own: own, store: d.store, refs: d.inherited.refs.WithLayer(own)}, nil
+}

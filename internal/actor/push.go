@@ -1,0 +1,140 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/ingest"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+)
+
+// push is the decision on one mutation. It changes the draft only in accept.
+type push struct {
+	draft    *draft
+	mutation *actorapi.Mutation
+	// store is the draft's store with the pushed pack.
+	store *odb.Store
+	// rejections is nil, or has one reason per update.
+	rejections    []string
+	rejectedCount int
+}
+
+// addPush decides a mutation. The checks that need no objects come first, so that the
+// loser of a race costs no indexing.
+func (d *draft) addPush(ctx context.Context, mutation *actorapi.Mutation, work *staged) (model.PushResult, error) {
+	p := push{draft: d, mutation: mutation, store: d.store}
+	if p.checkCommands(); p.isRejected() {
+		return p.getResult(), nil
+	}
+	var err error
+	if work == nil {
+		if work, err = d.indexSmallPack(ctx, mutation.Pack); err != nil {
+			return model.PushResult{}, err
+		}
+	}
+	if work.UnpackError != "" {
+		return p.rejectPack(work), nil
+	}
+	if work.Pack != nil {
+		opened, err := d.host.openPack(ctx, work.Pack)
+		if err != nil {
+			return model.PushResult{}, err
+		}
+		p.store = p.store.WithPack(opened)
+	}
+	changes, err := p.checkTargets(ctx)
+	if err != nil {
+		return model.PushResult{}, err
+	}
+	if p.checkCreations(changes); !p.isRejected() {
+		p.accept(changes, work.Pack)
+	}
+	return p.getResult(), nil
+}
+
+func (d *draft) indexSmallPack(ctx context.Context, data []byte) (*staged, error) {
+	if len(data) == 0 {
+		return &staged{}, nil
+	}
+	index, err := ingest.IndexSmallPack(ctx, d.store, data, d.host.exclusive)
+	switch {
+	case errors.Is(err, ingest.ErrNeedsExclusive):
+		return nil, checkExclusive(false, err.Error())
+	case errors.Is(err, pack.ErrInvalid):
+		return newRejectedPack(err), nil
+	default:
+		return &staged{Pack: &layer.Pack{Data: data, Index: index}}, err
+	}
+}
+
+func (p *push) rejectPack(work *staged) model.PushResult {
+	if !work.LacksObjects || !p.mutation.FromShallow {
+		return model.PushResult{UnpackError: work.UnpackError}
+	}
+	for index := range p.iterateRemaining {
+		p.reject(index, reasonShallow)
+	}
+	return p.getResult()
+}
+
+// accept adds the remaining changes to the draft. It keeps the pack only if one of them
+// needs it, so a rejected push stores no object.
+func (p *push) accept(changes []layer.RefChange, pushed *layer.Pack) {
+	d := p.draft
+	accepted := changes[:0]
+	for index, update := range p.iterateRemaining {
+		if update.New != update.Old {
+			accepted = append(accepted, changes[index])
+		}
+	}
+	needsPack := pushed != nil && slices.ContainsFunc(accepted, func(change layer.RefChange) bool {
+		_, isStored := d.store.Find(change.Entry.Ref.ID)
+		return !isStored && !change.Entry.Ref.ID.IsZero()
+	})
+	if needsPack {
+		d.addPack(pushed, d.nextOrdinal)
+		d.store = p.store
+		d.nextOrdinal++
+	}
+	d.addRefChanges(accepted)
+}
+
+// iterateRemaining yields the updates that have not been rejected.
+func (p *push) iterateRemaining(yield func(int, *model.RefUpdate) bool) {
+	for index := range p.mutation.Updates {
+		if (p.rejections == nil || p.rejections[index] == "") && !yield(index, &p.mutation.Updates[index]) {
+			return
+		}
+	}
+}
+
+// reject rejects a remaining update, unless reason is empty.
+func (p *push) reject(index int, reason string) {
+	if reason == "" {
+		return
+	}
+	if p.rejections == nil {
+		p.rejections = make([]string, len(p.mutation.Updates))
+	}
+	p.rejections[index] = reason
+	p.rejectedCount++
+}
+
+// isRejected reports whether no update can be accepted any more.
+func (p *push) isRejected() bool {
+	return p.rejectedCount == len(p.mutation.Updates) || p.mutation.Atomic && p.rejectedCount > 0
+}
+
+func (p *push) getResult() model.PushResult {
+	if p.isRejected() {
+		for index := range p.iterateRemaining {
+			p.reject(index, reasonAtomic)
+		}
+	}
+	return model.PushResult{Rejections: p.rejections}
+}

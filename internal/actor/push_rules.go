@@ -1,0 +1,216 @@
+package actor
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+)
+
+// The limits on a repository's refs, inherited ones included. A worker holds them in memory.
+const (
+	MaxRefCount          = 100_000
+	MaxTotalRefNameBytes = 8 << 20
+)
+
+// Reasons for rejecting an update. Git recognizes reasonStale and advises the user to pull.
+const (
+	reasonStale          = "fetch first"
+	reasonAtomic         = "atomic push failure"
+	reasonShallow        = "shallow update not allowed"
+	reasonDuplicate      = "multiple updates for one ref not allowed"
+	reasonDefaultBranch  = "deletion of the current branch prohibited"
+	reasonDeletion       = "deletion prohibited"
+	reasonNonFastForward = "non-fast-forward"
+	reasonMissingObject  = "missing necessary objects"
+	reasonNotCommit      = "a branch must point to a commit"
+)
+
+// checkCommands applies the rules that need no objects.
+func (p *push) checkCommands() {
+	var nameCounts map[string]int
+	if updates := p.mutation.Updates; len(updates) > 1 {
+		nameCounts = make(map[string]int, len(updates))
+		for index := range updates {
+			nameCounts[updates[index].Name]++
+		}
+	}
+	for index, update := range p.iterateRemaining {
+		if nameCounts[update.Name] > 1 {
+			p.reject(index, reasonDuplicate)
+		} else {
+			p.reject(index, p.checkCommand(update))
+		}
+	}
+}
+
+func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
+	if err := protocol.ValidateRefName(update.Name); err != nil {
+		return err.Error()
+	}
+	current, exists := p.draft.refs.Find(update.Name)
+	branch, isBranch := strings.CutPrefix(update.Name, protocol.BranchPrefix)
+	deletesBranch := isBranch && exists && update.New.IsZero()
+	switch {
+	case current.ID != update.Old:
+		return reasonStale
+	case deletesBranch && branch == p.draft.state.DefaultBranch:
+		return reasonDefaultBranch
+	case deletesBranch && p.draft.state.DenyForcePush: // Otherwise the branch could be recreated anywhere.
+		return reasonDeletion
+	}
+	return ""
+}
+
+// checkTargets applies the rules on new values. The result has one element per update,
+// which is meaningful unless that is rejected.
+func (p *push) checkTargets(ctx context.Context) ([]layer.RefChange, error) {
+	changes := make([]layer.RefChange, len(p.mutation.Updates))
+	for index, update := range p.iterateRemaining {
+		ref := model.Ref{Name: update.Name, ID: update.New}
+		if !ref.ID.IsZero() {
+			reason, err := p.checkTarget(ctx, &ref, update.Old)
+			if err != nil {
+				return nil, err
+			}
+			p.reject(index, reason)
+		}
+		changes[index] = p.draft.refs.NewChange(ref, update.Old)
+	}
+	return changes, nil
+}
+
+// checkTarget also sets ref.Peeled.
+func (p *push) checkTarget(ctx context.Context, ref *model.Ref, old object.ID) (reason string, err error) {
+	location, found := p.store.Find(ref.ID)
+	if !found {
+		return reasonMissingObject, nil
+	}
+	isBranch := strings.HasPrefix(ref.Name, protocol.BranchPrefix)
+	switch objectType := p.store.GetType(location); {
+	case isBranch && objectType != object.TypeCommit:
+		return reasonNotCommit, nil
+	case isBranch && p.draft.state.DenyForcePush && !old.IsZero():
+		if isFastForward, err := hasAncestor(ctx, p.store, location, old); !isFastForward {
+			return reasonNonFastForward, err
+		}
+	case objectType == object.TypeTag:
+		ref.Peeled, err = peelTag(p.store, location)
+	}
+	return "", err
+}
+
+func peelTag(store *odb.Store, location odb.Location) (object.ID, error) {
+	for store.GetType(location) == object.TypeTag {
+		content, err := store.Read(location)
+		if err != nil {
+			return object.ID{}, err
+		}
+		tag, err := store.GetFormat().ParseTag(content)
+		if err == nil {
+			location, err = store.Locate(tag.Target)
+		}
+		if err != nil {
+			return object.ID{}, err
+		}
+	}
+	return store.GetID(location), nil
+}
+
+// hasAncestor reports whether the commit at tip is or descends from ancestorID. It visits
+// only commits of a later generation than the ancestor.
+func hasAncestor(ctx context.Context, store *odb.Store, tip odb.Location, ancestorID object.ID) (bool, error) {
+	ancestor, err := store.Locate(ancestorID)
+	if err != nil {
+		return false, err
+	}
+	ancestorGeneration := store.GetCommit(ancestor).Generation
+	visited := roaring64.New()
+	for stack := []odb.Location{tip}; len(stack) > 0 && ctx.Err() == nil; {
+		location := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; location == ancestor {
+			return true, nil
+		}
+		commit := store.GetCommit(location)
+		if commit.Generation <= ancestorGeneration || !visited.CheckedAdd(uint64(location.Pack)<<32|uint64(location.Position)) {
+			continue
+		}
+		for index := range commit.CountParents() {
+			parent, err := store.Locate(store.ListPacks()[location.Pack].Index.GetID(commit.GetParent(index)))
+			if err != nil {
+				return false, err
+			}
+			stack = append(stack, parent)
+		}
+	}
+	return false, ctx.Err()
+}
+
+// checkCreations rejects new refs that exceed a limit or cause a directory/file conflict.
+// As in Git, a deletion frees its name for the same push unless that is atomic.
+func (p *push) checkCreations(changes []layer.RefChange) {
+	var deletions []layer.RefChange
+	for index, update := range p.iterateRemaining {
+		if update.New.IsZero() {
+			deletions = append(deletions, changes[index])
+		}
+	}
+	names := refNamespace{existing: p.draft.refs.WithChanges(deletions)}
+	totals := names.existing.GetTotals()
+	if p.mutation.Atomic {
+		names.existing = p.draft.refs
+	}
+	for index, update := range p.iterateRemaining {
+		if !update.Old.IsZero() || update.New.IsZero() {
+			continue
+		}
+		increased := totals.Add(&changes[index])
+		if increased.RefCount > MaxRefCount || increased.RefNameBytes > MaxTotalRefNameBytes {
+			p.reject(index, reasonRefLimit)
+		} else if conflict := names.findConflict(update.Name); conflict != "" {
+			p.reject(index, fmt.Sprintf("'%s' exists; cannot create '%s'", conflict, update.Name))
+		} else if totals = increased; index+1 < len(changes) {
+			names.add(update.Name)
+		}
+	}
+}
+
+var reasonRefLimit = fmt.Sprintf("limit exceeded: a repository has at most %d refs with %d bytes of names",
+	MaxRefCount, MaxTotalRefNameBytes)
+
+// refNamespace finds refs that a client could not store together, such as a and a/b.
+type refNamespace struct {
+	existing layer.Refs
+	// added maps each added name, and each of its directories, to that name.
+	added map[string]string
+}
+
+func (n *refNamespace) add(name string) {
+	if n.added == nil {
+		n.added = make(map[string]string)
+	}
+	for end := len(name); end > 0; end = strings.LastIndexByte(name[:end], '/') {
+		n.added[name[:end]] = name
+	}
+}
+
+// findConflict returns a ref that is above or below the new ref name, or "".
+func (n *refNamespace) findConflict(name string) string {
+	for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
+		directory := name[:end]
+		if _, exists := n.existing.Find(directory); exists || n.added[directory] == directory {
+			return directory
+		}
+	}
+	for below := range n.existing.Iterate(name + "/") {
+		return below.Name
+	}
+	return n.added[name]
+}

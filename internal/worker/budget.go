@@ -1,0 +1,35 @@
+package worker
+
+import (
+	"fmt"
+	"runtime"
+)
+
+// MemoryLimitBytes is the limit of each worker's cgroup.
+const MemoryLimitBytes = 128 << 20
+
+// budget divides a worker's memory. What the Go runtime does not use is left for SQLite,
+// kernel structures and the page cache of packs and indexes. See journal/worker-pool.md.
+type budget struct {
+	// residentBytes is for actors and inherited layers; runtimeBytes includes it.
+	residentBytes int64
+	runtimeBytes  int64
+	gcPercent     int
+	threadCount   int
+}
+
+func getBudget(exclusive bool) budget {
+	if exclusive {
+		return budget{residentBytes: 4 << 20, runtimeBytes: 80 << 20, gcPercent: 100, threadCount: 4}
+	}
+	return budget{residentBytes: 32 << 20, runtimeBytes: 96 << 20, gcPercent: 800, threadCount: 1}
+}
+
+// listVariables returns the environment that configures the Go runtime from its start.
+func (b budget) listVariables() []string {
+	return []string{
+		fmt.Sprint("GOMEMLIMIT=", b.runtimeBytes),
+		fmt.Sprint("GOGC=", b.gcPercent),
+		fmt.Sprint("GOMAXPROCS=", min(b.threadCount, runtime.NumCPU())),
+	}
+}

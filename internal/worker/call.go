@@ -1,0 +1,173 @@
+package worker
+
+import (
+	"context"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+)
+
+const (
+	// A call whose worker died isolationDeathCount times may be the cause, and moves to
+	// an exclusive worker. It fails at maxDeathCount.
+	isolationDeathCount = 2
+	maxDeathCount       = 4
+
+	// Larger requests go straight to an exclusive worker, because decoding them takes
+	// too much of a shared worker's memory.
+	maxSharedRequestBytes = 12 << 20
+	// refUpdateBytes approximates the memory that deciding one ref update takes.
+	refUpdateBytes = 1 << 10
+)
+
+// route says which worker may run a call.
+type route struct {
+	repo model.RepoID
+	// usesActor is false for the methods that only read or write the database and the log.
+	usesActor bool
+	// queue admits the call to an exclusive worker.
+	queue       *callQueue
+	isExclusive bool
+}
+
+// lease is the right to run one call in a worker.
+type lease struct {
+	process *process
+	// Either shared or release is set. isFinished is false if the call may still be running.
+	shared  *slot
+	release func(isFinished bool)
+}
+
+func (l lease) end(isFinished bool) {
+	if l.shared != nil {
+		l.shared.callCount.Add(-1)
+	} else {
+		l.release(isFinished)
+	}
+}
+
+// Call runs method in the worker of repo. It repeats the call in an exclusive worker if
+// that is required, and in a new worker if the first one dies. A full queue gives
+// status.Overloaded. No method changes committed state, so the error is never
+// status.OutcomeUnknown. A Checkpoint runs to its end even if ctx does not.
+func Call[Request, Response any](ctx context.Context, pool *Pool, repo model.RepoID,
+	method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	return callMethod(ctx, pool, pool.chooseRoute(repo, method.GetID(), request), method, request)
+}
+
+// CallExclusive is Call without the attempt in a shared worker.
+func CallExclusive[Request, Response any](ctx context.Context, pool *Pool, repo model.RepoID,
+	method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	chosen := pool.chooseRoute(repo, method.GetID(), request)
+	chosen.isExclusive = true
+	return callMethod(ctx, pool, chosen, method, request)
+}
+
+func callMethod[Request, Response any](ctx context.Context, pool *Pool, chosen route,
+	method transport.Method[Request, Response], request *Request,
+) (response *Response, err error) {
+	if method.GetID() == actorapi.Checkpoint.GetID() {
+		// The caller may replace or remove the database as soon as the call returns.
+		ctx = context.WithoutCancel(ctx)
+	}
+	used, err := pool.runAttempts(ctx, chosen, func(worker *process) (err error) {
+		response, err = method.Call(ctx, worker.conn, request)
+		return err
+	})
+	if err == nil {
+		used.end(true)
+	}
+	return response, err
+}
+
+func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route {
+	chosen := route{repo: repo, usesActor: true, queue: p.queues.fetch}
+	requestBytes := 0
+	switch request := request.(type) {
+	case *actorapi.FetchRequest:
+		requestBytes = len(request.Body)
+	case *actorapi.PrepareRequest:
+		chosen.queue = p.queues.write
+		for index := range request.Mutations {
+			requestBytes += len(request.Mutations[index].Pack) + len(request.Mutations[index].Updates)*refUpdateBytes
+		}
+	case *actorapi.StageRequest:
+		chosen.queue = p.queues.write
+		if methodID == actorapi.Ingest.GetID() {
+			chosen.queue, chosen.isExclusive = p.queues.upload, true
+		}
+	case *actorapi.DeriveRequest:
+		// Every dedicated worker may be waiting for this call.
+		chosen.queue, chosen.isExclusive = p.queues.derive, p.dedicated != nil
+		if request.IsLeaf {
+			chosen.queue = p.queues.deriveLeaf
+		}
+	case *actorapi.CheckpointRequest:
+		chosen.queue, chosen.usesActor = p.queues.database, false
+		for _, effect := range request.Effects {
+			requestBytes += len(effect)
+		}
+	case *model.Snapshot, *actorapi.EventsRequest:
+		chosen.queue, chosen.usesActor = p.queues.database, false
+	}
+	chosen.isExclusive = chosen.isExclusive || requestBytes > maxSharedRequestBytes
+	return chosen
+}
+
+// runAttempts repeats attempt until it succeeds or fails for a reason other than its
+// worker. After a success, the caller ends the lease.
+func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*process) error) (lease, error) {
+	for deathCount := 0; ; {
+		acquired, err := p.acquireLease(ctx, chosen)
+		if err != nil {
+			return lease{}, err
+		}
+		if err = attempt(acquired.process); err == nil {
+			return acquired, nil
+		}
+		hasDied := !acquired.process.isConnected()
+		acquired.end(!hasDied && ctx.Err() == nil)
+		if hasDied {
+			<-acquired.process.exited
+			deathCount++
+		}
+		switch code := status.GetCode(err); {
+		case code == status.NeedsExclusive && !chosen.isExclusive:
+			chosen.isExclusive = true
+		case hasDied && deathCount < maxDeathCount && ctx.Err() == nil:
+			chosen.isExclusive = chosen.isExclusive || deathCount >= isolationDeathCount
+		case hasDied || code == status.OutcomeUnknown:
+			return lease{}, status.Errorf(status.Unavailable, "worker %d did not answer: %v", acquired.process.getPID(), err)
+		default:
+			return lease{}, err
+		}
+	}
+}
+
+func (p *Pool) acquireLease(ctx context.Context, chosen route) (lease, error) {
+	if chosen.isExclusive {
+		return p.exclusive.acquireLease(ctx, chosen.queue)
+	}
+	if chosen.usesActor && p.dedicated != nil {
+		return p.dedicated.acquireLease(ctx, chosen.repo)
+	}
+	shared := p.getSharedSlot(chosen.repo)
+	// The calls that fill a worker may all be waiting for an export, so those have a reserve.
+	limit := int32(maxSharedCallCount)
+	if !chosen.usesActor {
+		limit *= 2
+	}
+	if shared.callCount.Add(1) > limit {
+		shared.callCount.Add(-1)
+		return lease{}, refuseCall("the worker of repository %s has %d calls in progress", chosen.repo, limit)
+	}
+	current, err := shared.getProcess()
+	if err != nil {
+		shared.callCount.Add(-1)
+	}
+	return lease{process: current, shared: shared}, err
+}

@@ -1,0 +1,47 @@
+package worker
+
+import (
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/transport"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:ignore settings
+
+// A worker always runs the same binary as its node, so what follows needs no version.
+const (
+	// settingsVariable is the environment variable that holds settings as JSON.
+	settingsVariable = "GITFLEET_WORKER_SETTINGS"
+	// callDescriptor is the worker's end of the socket pair for calls.
+	callDescriptor = 3
+	// acceptDescriptor is the socket on which the worker receives HTTP connections.
+	acceptDescriptor = 4
+	// stateHeader carries the model.RepoState of a content request.
+	stateHeader = "Gitfleet-Repo-State"
+)
+
+type settings struct {
+	DataDirectory  string
+	SpillDirectory string
+	Exclusive      bool
+	MaxActors      int
+}
+
+type evictRequest struct{ Repos []model.RepoID }
+
+// actorStatistics is the encodable form of actor.Statistics.
+type actorStatistics struct {
+	ActorCount      int
+	ResidentBytes   int64
+	ActivationCount int64
+	EvictionCount   int64
+}
+
+// Methods that only the pool calls.
+var (
+	evictMethod      = transport.NewMethod[evictRequest, actorapi.Empty](85)
+	statisticsMethod = transport.NewMethod[actorapi.Empty, actorStatistics](86)
+	// trimMethod returns the memory of an exclusive worker's last call to the system.
+	trimMethod = transport.NewMethod[actorapi.Empty, actorapi.Empty](87)
+)

@@ -1,0 +1,86 @@
+package worker
+
+import (
+	"container/list"
+	"context"
+	"sync"
+
+	"gitfleet/internal/model"
+)
+
+// dedicatedWorkers gives each active actor a worker, and so a cgroup, of its own. A new
+// actor takes over the least recently used idle worker instead of starting a process.
+//
+// It is off by default because it costs more CPU per operation and keeps far fewer actors
+// active. Turn it on when one repository must not be able to restart another's actor.
+// See journal/worker-pool.md.
+type dedicatedWorkers struct {
+	// queue admits as many calls as there are workers, so each finds one idle or its own.
+	queue *callQueue
+
+	mutex    sync.Mutex
+	assigned map[model.RepoID]*dedicatedWorker
+	idle     list.List // of *dedicatedWorker, next to be reassigned first
+}
+
+type dedicatedWorker struct {
+	slot
+	repo        model.RepoID
+	idleElement *list.Element
+}
+
+func newDedicatedWorkers(processes *supervisor, config settings, count int) *dedicatedWorkers {
+	d := &dedicatedWorkers{queue: newCallQueue("actor", count), assigned: make(map[model.RepoID]*dedicatedWorker)}
+	for range count {
+		w := &dedicatedWorker{slot: slot{supervisor: processes, settings: config}}
+		w.idleElement = d.idle.PushBack(w)
+	}
+	return d
+}
+
+func (d *dedicatedWorkers) acquireLease(ctx context.Context, repo model.RepoID) (lease, error) {
+	if err := d.queue.acquirePermit(ctx); err != nil {
+		return lease{}, err
+	}
+	w := d.assignWorker(repo)
+	release := func(bool) {
+		defer d.queue.releasePermit()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		if w.callCount.Add(-1) == 0 {
+			w.idleElement = d.idle.PushBack(w)
+		}
+	}
+	current, err := w.getProcess()
+	if err != nil {
+		release(true)
+	}
+	return lease{process: current, release: release}, err
+}
+
+func (d *dedicatedWorkers) assignWorker(repo model.RepoID) *dedicatedWorker {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	w := d.assigned[repo]
+	if w == nil {
+		w = d.idle.Front().Value.(*dedicatedWorker)
+		delete(d.assigned, w.repo)
+		w.repo, d.assigned[repo] = repo, w
+	}
+	if w.callCount.Add(1) == 1 {
+		d.idle.Remove(w.idleElement)
+	}
+	return w
+}
+
+// markUnused makes the worker of repo the next to be reassigned. It returns its slot, or nil.
+func (d *dedicatedWorkers) markUnused(repo model.RepoID) *slot {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	w := d.assigned[repo]
+	if w == nil {
+		return nil
+	}
+	d.idle.MoveToFront(w.idleElement) // No effect while the worker has calls.
+	return &w.slot
+}

@@ -1,0 +1,135 @@
+// Package worker runs repository actors in child processes, each in a 128 MB cgroup.
+//
+// Pool is the node's side and Run the child's. A repository's calls go to the shared
+// worker that its id hashes to. A call that needs more memory than its share fails with
+// status.NeedsExclusive and is repeated in a worker that runs nothing else. Workers only
+// cache and compute, so any call can be repeated after a worker has died.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/cgroup"
+	"gitfleet/internal/model"
+	"gitfleet/internal/transport"
+)
+
+const (
+	defaultDedicatedWorkerCount = 128
+	// maxSharedCallCount bounds the calls in progress in one shared worker.
+	maxSharedCallCount = 2048
+)
+
+// Config configures a Pool.
+type Config struct {
+	DataDirectory string
+	// Mux serves the methods that workers call on their node.
+	Mux *transport.Mux
+	// WorkerCount is the number of workers that keep actors; 0 chooses a default.
+	WorkerCount int
+	// ActorsPerWorker limits the actors of a worker; with 0 only the byte budget does.
+	// With 1, no two repositories are served in the same cgroup at the same time.
+	ActorsPerWorker int
+	// Cgroups is nil to run on byte budgets alone.
+	Cgroups *cgroup.Hierarchy
+}
+
+// Pool is the set of a node's workers. It is safe for concurrent use.
+type Pool struct {
+	supervisor *supervisor
+	shared     []*slot
+	// dedicated is nil unless ActorsPerWorker is 1. The shared workers then only serve
+	// the methods that use no actor.
+	dedicated *dedicatedWorkers
+	exclusive *exclusiveWorkers
+	queues    exclusiveQueues
+}
+
+// exclusiveQueues separates the calls that need an exclusive worker. Calls whose pace a
+// client sets cannot starve the others. A call waits only for calls of a queue further
+// down, on any node, so the queues cannot deadlock.
+type exclusiveQueues struct {
+	upload, browse, fetch, write, derive, deriveLeaf, database *callQueue
+}
+
+// NewPool starts the shared workers.
+func NewPool(config Config) (*Pool, error) {
+	base := settings{DataDirectory: config.DataDirectory, SpillDirectory: filepath.Join(config.DataDirectory, "spill"), MaxActors: config.ActorsPerWorker}
+	if err := cmp.Or(os.RemoveAll(base.SpillDirectory), os.MkdirAll(base.SpillDirectory, 0o700)); err != nil {
+		return nil, err
+	}
+	coreCount := runtime.GOMAXPROCS(0)
+	heavyCallCount := min(max(coreCount/2, 2), 8)
+	p := &Pool{
+		supervisor: &supervisor{mux: config.Mux, cgroups: config.Cgroups},
+		queues: exclusiveQueues{
+			upload:     newCallQueue("upload", 16),
+			browse:     newCallQueue("browse", 8),
+			fetch:      newCallQueue("fetch", heavyCallCount),
+			write:      newCallQueue("write", heavyCallCount),
+			derive:     newCallQueue("derive", heavyCallCount),
+			deriveLeaf: newCallQueue("derive-leaf", heavyCallCount),
+			database:   newCallQueue("database", heavyCallCount),
+		},
+	}
+	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base}
+	p.exclusive.settings.Exclusive, p.exclusive.settings.MaxActors = true, 1
+
+	sharedCount := cmp.Or(config.WorkerCount, min(max(coreCount/2, 2), 16))
+	if config.ActorsPerWorker == 1 {
+		p.dedicated = newDedicatedWorkers(p.supervisor, base, cmp.Or(config.WorkerCount, defaultDedicatedWorkerCount))
+		sharedCount = heavyCallCount
+	}
+	if err := p.startSharedWorkers(base, sharedCount); err != nil {
+		p.Close()
+		return nil, err
+	}
+	p.exclusive.startSpare()
+	return p, nil
+}
+
+func (p *Pool) startSharedWorkers(config settings, count int) error {
+	var starts errgroup.Group
+	for range count {
+		shared := &slot{supervisor: p.supervisor, settings: config, isPermanent: true}
+		p.shared = append(p.shared, shared)
+		starts.Go(func() error {
+			_, err := shared.getProcess()
+			return err
+		})
+	}
+	return starts.Wait()
+}
+
+// Close stops the workers and removes their cgroups. Calls fail with status.Unavailable.
+func (p *Pool) Close() { p.supervisor.close() }
+
+func (p *Pool) getSharedSlot(repo model.RepoID) *slot {
+	return p.shared[xxhash.Sum64(repo[:])%uint64(len(p.shared))]
+}
+
+// Evict frees the memory of the actors of repos in the background. Correctness does not depend on it.
+func (p *Pool) Evict(repos ...model.RepoID) {
+	reposBySlot := make(map[*slot][]model.RepoID)
+	for _, repo := range repos {
+		owner := p.getSharedSlot(repo)
+		if p.dedicated != nil {
+			owner = p.dedicated.markUnused(repo)
+		}
+		if owner != nil {
+			reposBySlot[owner] = append(reposBySlot[owner], repo)
+		}
+	}
+	for owner, evicted := range reposBySlot {
+		if current := owner.current.Load(); current.isConnected() {
+			go func() { _, _ = evictMethod.Call(context.Background(), current.conn, &evictRequest{Repos: evicted}) }()
+		}
+	}
+}

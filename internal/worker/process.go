@@ -1,0 +1,118 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"gitfleet/internal/cgroup"
+	"gitfleet/internal/transport"
+)
+
+// startTimeout bounds the wait for a new worker to become ready.
+const startTimeout = 30 * time.Second
+
+// process is one worker as its node sees it.
+type process struct {
+	command *exec.Cmd
+	conn    *transport.Conn
+	// acceptSocket carries the connections of httpClient to the worker.
+	acceptSocket *net.UnixConn
+	httpClient   *http.Transport
+	// group is nil without cgroups.
+	group *cgroup.Group
+	// exited is closed once the process has been reaped.
+	exited     chan struct{}
+	wasStopped atomic.Bool
+	// reported is the part of the worker's counters that the metrics already contain.
+	reported reportedUsage
+}
+
+// spawnProcess executes a worker in the node's process group.
+func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
+	encodedSettings, err := json.Marshal(config)
+	if err != nil {
+		return nil, err
+	}
+	callSocket, callFile, err := newSocketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer callFile.Close()
+	acceptSocket, acceptFile, err := newSocketPair()
+	if err != nil {
+		return nil, errors.Join(err, callSocket.Close())
+	}
+	defer acceptFile.Close()
+	command := &exec.Cmd{
+		// This path names the running binary even after an upgrade has replaced the file.
+		Path:       "/proc/self/exe",
+		Args:       []string{os.Args[0], "worker"},
+		Env:        slices.Concat(os.Environ(), getBudget(config.Exclusive).listVariables(), []string{settingsVariable + "=" + string(encodedSettings)}),
+		Stderr:     os.Stderr,
+		ExtraFiles: []*os.File{callFile, acceptFile},
+	}
+	if err := command.Start(); err != nil {
+		return nil, errors.Join(err, callSocket.Close(), acceptSocket.Close())
+	}
+	return &process{
+		command:      command,
+		conn:         transport.NewConn(callSocket, mux),
+		acceptSocket: acceptSocket,
+		httpClient: &http.Transport{
+			DialContext:         func(context.Context, string, string) (net.Conn, error) { return dialSocket(acceptSocket) },
+			DisableCompression:  true,
+			MaxIdleConnsPerHost: 8,
+		},
+		exited: make(chan struct{}),
+	}, nil
+}
+
+// confine moves the process into a cgroup of its own, unless hierarchy is nil.
+func (p *process) confine(hierarchy *cgroup.Hierarchy) (err error) {
+	if hierarchy == nil {
+		return nil
+	}
+	if p.group, err = hierarchy.CreateGroup(MemoryLimitBytes); err != nil {
+		return err
+	}
+	return p.group.AttachProcess(p.getPID())
+}
+
+func (p *process) waitUntilReady() error {
+	_ = p.acceptSocket.SetReadDeadline(time.Now().Add(startTimeout))
+	if _, err := p.acceptSocket.Read(make([]byte, 1)); err != nil {
+		return fmt.Errorf("worker %d did not become ready: %w", p.getPID(), err)
+	}
+	return nil
+}
+
+func (p *process) getPID() int { return p.command.Process.Pid }
+
+// isConnected reports whether p, which may be nil, can take calls.
+func (p *process) isConnected() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.conn.Done():
+		return false
+	default:
+		return true
+	}
+}
+
+// stop ends the worker. That is safe at any time, since it holds no state of its own.
+func (p *process) stop() {
+	p.wasStopped.Store(true)
+	p.conn.Close()
+	_ = p.command.Process.Kill() // It may have exited.
+}

@@ -1,0 +1,113 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"gitfleet/internal/actor"
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+)
+
+// RunIfRequested runs a worker and exits if a Pool started this process. A test binary
+// that creates a Pool calls it from TestMain.
+func RunIfRequested() {
+	if os.Getenv(settingsVariable) == "" {
+		return
+	}
+	if err := Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "worker:", err)
+		os.Exit(1)
+	}
+	syscall.Exit(0) // Unlike os.Exit, it does not wait a second for the race detector.
+}
+
+// Run serves the node that started this process, until that closes the connection or dies.
+func Run() error {
+	var config settings
+	if err := json.Unmarshal([]byte(os.Getenv(settingsVariable)), &config); err != nil {
+		return fmt.Errorf("only a node can start a worker: %s is not set or invalid", settingsVariable)
+	}
+	// A signal to the process group must not stop the workers of a node that is handing over.
+	signal.Ignore(syscall.SIGINT, syscall.SIGTERM)
+	_ = os.WriteFile("/proc/self/comm", []byte("gitfleet"), 0) // Otherwise ps shows "exe".
+
+	callSocket, err := openSocket(os.NewFile(callDescriptor, "calls"))
+	if err != nil {
+		return err
+	}
+	acceptSocket, err := openSocket(os.NewFile(acceptDescriptor, "connections"))
+	if err != nil {
+		return err
+	}
+	mux := transport.NewMux()
+	node := transport.NewConn(callSocket, mux)
+	host := actor.NewHost(actor.Config{
+		DataDirectory:    config.DataDirectory,
+		SpillDirectory:   config.SpillDirectory,
+		Node:             node,
+		Exclusive:        config.Exclusive,
+		MaxResidentBytes: getBudget(config.Exclusive).residentBytes,
+		MaxActors:        config.MaxActors,
+	})
+	registerActorMethods(mux, host)
+	registerControlMethods(mux, host)
+	go serveHTTP(socketListener{acceptSocket}, host)
+	// This byte tells the node that the handlers are registered.
+	if _, err := acceptSocket.Write([]byte{0}); err != nil {
+		return err
+	}
+	<-node.Done()
+	return nil
+}
+
+func registerActorMethods(mux *transport.Mux, host *actor.Host) {
+	registerMethod(mux, actorapi.ListRefs, host.ListRefs)
+	registerMethod(mux, actorapi.Fetch, host.Fetch)
+	registerMethod(mux, actorapi.Prepare, host.Prepare)
+	registerMethod(mux, actorapi.Ingest, host.Ingest)
+	registerMethod(mux, actorapi.Compact, host.Compact)
+	registerMethod(mux, actorapi.ResolveForkPoint, host.ResolveForkPoint)
+	registerMethod(mux, actorapi.ExportLayer, host.ExportLayer)
+	registerMethod(mux, actorapi.Checkpoint, host.Checkpoint)
+	registerMethod(mux, actorapi.ReadEvents, host.ReadEvents)
+	registerMethod(mux, actorapi.BuildDerived, host.BuildDerived)
+	registerMethod(mux, actorapi.VerifyDatabase, host.VerifyDatabase)
+}
+
+func registerControlMethods(mux *transport.Mux, host *actor.Host) {
+	evictMethod.Handle(mux, func(_ context.Context, request *evictRequest) (*actorapi.Empty, error) {
+		host.Evict(request.Repos)
+		return nil, nil
+	})
+	statisticsMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorStatistics, error) {
+		return new(actorStatistics(host.GetStatistics())), nil
+	})
+	trimMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorapi.Empty, error) {
+		debug.FreeOSMemory()
+		return nil, nil
+	})
+}
+
+// registerMethod confines a panic to its call. The state that actors share is immutable,
+// so the other repositories of the worker are unaffected.
+func registerMethod[Request, Response any](mux *transport.Mux, method transport.Method[Request, Response],
+	handle func(context.Context, *Request) (*Response, error),
+) {
+	method.Handle(mux, func(ctx context.Context, request *Request) (response *Response, err error) {
+		defer func() {
+			if value := recover(); value != nil {
+				slog.Error("panic: worker method failed", "method_id", method.GetID(), "value", value, "stack", string(debug.Stack()))
+				err = status.Errorf(status.Internal, "worker method %d failed: %v", method.GetID(), value)
+			}
+		}()
+		return handle(ctx, request)
+	})
+}

@@ -1,0 +1,138 @@
+package worker
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"gitfleet/internal/cgroup"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+)
+
+// restartDelay separates unrequested restarts of a worker that keeps dying.
+const restartDelay = 100 * time.Millisecond
+
+var errClosed = status.Errorf(status.Unavailable, "the worker pool is closed")
+
+// supervisor starts worker processes and cleans up after them.
+type supervisor struct {
+	mux     *transport.Mux
+	cgroups *cgroup.Hierarchy
+
+	mutex     sync.Mutex
+	processes []*process // in order of start
+	closed    bool
+	unreaped  sync.WaitGroup
+}
+
+// startProcess returns a worker that is in its cgroup and ready for calls.
+func (s *supervisor) startProcess(config settings) (*process, error) {
+	started, err := s.addProcess(config)
+	if err == nil {
+		if err = started.confine(s.cgroups); err == nil {
+			err = started.waitUntilReady()
+		}
+		started.reportStart()
+		go s.reapProcess(started)
+		if err != nil {
+			started.stop()
+		}
+	}
+	if err != nil {
+		return nil, status.Errorf(status.Unavailable, "start worker: %v", err)
+	}
+	return started, nil
+}
+
+func (s *supervisor) addProcess(config settings) (*process, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return nil, errClosed
+	}
+	started, err := spawnProcess(config, s.mux)
+	if err == nil {
+		s.processes = append(s.processes, started)
+		s.unreaped.Add(1)
+	}
+	return started, err
+}
+
+func (s *supervisor) reapProcess(p *process) {
+	defer s.unreaped.Done()
+	defer close(p.exited)
+	<-p.conn.Done()
+	isUnexpected := !p.wasStopped.Load()
+	p.stop()
+	_ = p.command.Wait() // The exit status is in ProcessState.
+	_ = p.acceptSocket.Close()
+	p.httpClient.CloseIdleConnections()
+	p.reportExit(isUnexpected)
+	if p.group != nil {
+		if err := p.group.Remove(); err != nil {
+			slog.Warn("cannot remove the cgroup of a worker", "pid", p.getPID(), "error", err)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.processes = slices.DeleteFunc(s.processes, func(other *process) bool { return other == p })
+}
+
+func (s *supervisor) listProcesses() []*process {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.processes)
+}
+
+func (s *supervisor) close() {
+	s.mutex.Lock()
+	s.closed = true
+	s.mutex.Unlock()
+	for _, p := range s.listProcesses() {
+		p.stop()
+	}
+	s.unreaped.Wait()
+}
+
+// slot is a worker that is replaced when it dies.
+type slot struct {
+	supervisor *supervisor
+	settings   settings
+	// isPermanent starts the replacement at once rather than for the next call.
+	isPermanent bool
+
+	current    atomic.Pointer[process]
+	startMutex sync.Mutex
+	callCount  atomic.Int32
+}
+
+// getProcess returns the slot's worker, which it starts if necessary. A replacement starts
+// only after its predecessor has exited, so the two never write the same file.
+func (s *slot) getProcess() (*process, error) {
+	if current := s.current.Load(); current.isConnected() {
+		return current, nil
+	}
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	if current := s.current.Load(); current.isConnected() {
+		return current, nil
+	} else if current != nil {
+		<-current.exited
+	}
+	started, err := s.supervisor.startProcess(s.settings)
+	if err != nil {
+		return nil, err
+	}
+	s.current.Store(started)
+	if s.isPermanent {
+		go func() {
+			<-started.exited
+			time.Sleep(restartDelay)
+			_, _ = s.getProcess() // After a failure, the next call tries again and reports it.
+		}()
+	}
+	return started, nil
+}
