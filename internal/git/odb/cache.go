@@ -65,7 +65,8 @@ func (c *Cache) Add(packKey pack.Key, position uint32, content []byte) {
 	}
 }
 
-func (c *Cache) get(packKey pack.Key, position uint32) ([]byte, bool) {
+// Get returns what Add has stored. The caller must not modify it.
+func (c *Cache) Get(packKey pack.Key, position uint32) ([]byte, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.objects.Get(cacheKey{packKey, position})

@@ -12,7 +12,7 @@ func TestCache_EvictsLeastRecentlyUsedBytes(t *testing.T) {
 	const maxBytes = 100_000
 	cache, key := NewCache(maxBytes, ""), pack.Key{1}
 	isCached := func(packKey pack.Key, position uint32) bool {
-		_, found := cache.get(packKey, position)
+		_, found := cache.Get(packKey, position)
 		return found
 	}
 	for position := range uint32(100) {

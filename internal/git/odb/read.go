@@ -73,7 +73,7 @@ func (r bufferReader) Close() error {
 }
 
 func (s *Store) getCached(location Location) ([]byte, bool) {
-	return s.cache.get(s.packs[location.Pack].Index.GetKey(), location.Position)
+	return s.cache.Get(s.packs[location.Pack].Index.GetKey(), location.Position)
 }
 
 // Load returns the read-only content of an object of any size, allocated in space.

@@ -1,6 +1,9 @@
 package uploadpack
 
 import (
+	"bytes"
+	"io"
+
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/revwalk"
@@ -18,6 +21,8 @@ type entryWriter struct {
 	segmentWriter
 	store     *odb.Store
 	selection *revwalk.Selection
+	// rebuiltEntries may be nil.
+	rebuiltEntries *odb.Cache
 	// allowsThin and allowsOffsetDeltas are the client's capabilities.
 	allowsThin, allowsOffsetDeltas bool
 
@@ -73,7 +78,7 @@ func findBaseIn(objects *revwalk.Set, store *odb.Store, location odb.Location, l
 // addAsRefDelta writes the stored zlib stream of an offset delta behind a new header.
 func (w *entryWriter) addAsRefDelta(location odb.Location, entry *pack.Entry) error {
 	baseID := w.packs[location.Pack].Index.GetID(entry.Base)
-	if err := w.addHeader(pack.EntryHeader{Kind: pack.RefDelta, DataSize: entry.DataSize, BaseID: baseID}); err != nil {
+	if err := writeHeader(&w.segmentWriter, pack.EntryHeader{Kind: pack.RefDelta, DataSize: entry.DataSize, BaseID: baseID}); err != nil {
 		return err
 	}
 	headerLength := int64(entry.HeaderLength)
@@ -82,6 +87,24 @@ func (w *entryWriter) addAsRefDelta(location odb.Location, entry *pack.Entry) er
 
 // addRebuilt resolves a delta and writes the whole object.
 func (w *entryWriter) addRebuilt(location odb.Location, entry *pack.Entry) error {
+	if w.rebuiltEntries == nil || !w.rebuiltEntries.CanHold(entry.Size) {
+		return w.rebuildEntry(&w.segmentWriter, location, entry)
+	}
+	packKey := w.packs[location.Pack].Index.GetKey()
+	rebuilt, found := w.rebuiltEntries.Get(packKey, location.Position)
+	if !found {
+		var buffer bytes.Buffer
+		if err := w.rebuildEntry(&buffer, location, entry); err != nil {
+			return err
+		}
+		rebuilt = buffer.Bytes()
+		w.rebuiltEntries.Add(packKey, location.Position, rebuilt)
+	}
+	_, err := w.Write(rebuilt)
+	return err
+}
+
+func (w *entryWriter) rebuildEntry(output io.Writer, location odb.Location, entry *pack.Entry) error {
 	base, err := w.store.FindBase(location)
 	if err != nil {
 		return err
@@ -95,13 +118,13 @@ func (w *entryWriter) addRebuilt(location odb.Location, entry *pack.Entry) error
 		return err
 	}
 	defer content.Close()
-	if err := w.addHeader(pack.EntryHeader{Kind: pack.Kind(entry.Type), DataSize: entry.Size}); err != nil {
+	if err := writeHeader(output, pack.EntryHeader{Kind: pack.Kind(entry.Type), DataSize: entry.Size}); err != nil {
 		return err
 	}
-	return pack.Deflate(&w.segmentWriter, content)
+	return pack.Deflate(output, content)
 }
 
-func (w *entryWriter) addHeader(header pack.EntryHeader) error {
-	_, err := w.Write(pack.AppendEntryHeader(make([]byte, 0, pack.MaxEntryHeaderSize), header))
+func writeHeader(output io.Writer, header pack.EntryHeader) error {
+	_, err := output.Write(pack.AppendEntryHeader(make([]byte, 0, pack.MaxEntryHeaderSize), header))
 	return err
 }

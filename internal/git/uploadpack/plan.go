@@ -21,6 +21,7 @@ func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 		segmentWriter:      segmentWriter{walker: e.walker, packs: e.Store.ListPacks(), limits: responseLimits, createSpool: e.environment.CreateBlob},
 		store:              e.Store,
 		selection:          &e.selection,
+		rebuiltEntries:     e.RebuiltEntries,
 		allowsThin:         e.request.ThinPack && len(e.commits.Exclude) > 0,
 		allowsOffsetDeltas: e.request.OffsetDelta,
 	}

@@ -34,6 +34,9 @@ type Repository struct {
 	Refs               Refs
 	// DefaultBranch is the short name of the branch that HEAD names.
 	DefaultBranch string
+	// RebuiltEntries caches the whole entries that were built from deltas. The forks of a
+	// parent that keeps moving all need the same ones for their shallow clones.
+	RebuiltEntries *odb.Cache
 }
 
 // BlobWriter writes a node-local blob.

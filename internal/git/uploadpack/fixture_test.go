@@ -1,0 +1,188 @@
+package uploadpack_test
+
+import (
+	"bytes"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/ingest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/model"
+)
+
+type refList []model.Ref
+
+func (l refList) Find(name string) (model.Ref, bool) {
+	if index, found := protocol.SearchRefs(l, name); found {
+		return l[index], true
+	}
+	return model.Ref{}, false
+}
+
+func (l refList) Iterate(prefix string) iter.Seq[model.Ref] {
+	return slices.Values(slices.DeleteFunc(slices.Clone(l), func(ref model.Ref) bool { return !strings.HasPrefix(ref.Name, prefix) }))
+}
+
+// server is a store filled from a real repository, and an Environment with blobs in memory.
+type server struct {
+	t      testing.TB
+	source *gittest.Repository
+	store  *odb.Store
+	refs   refList
+
+	blobs     []*memoryBlob
+	derived   map[string][]byte
+	readCount int
+	costErr   error
+}
+
+func newServer(t testing.TB) *server {
+	return &server{
+		t:       t,
+		source:  gittest.NewRepository(t, object.SHA1),
+		store:   odb.NewStore(object.SHA1, odb.NewCache(16<<20, t.TempDir()), nil),
+		derived: map[string][]byte{},
+	}
+}
+
+type memoryBlob struct {
+	bytes.Buffer
+	server *server
+	blob   model.Blob
+}
+
+func (b *memoryBlob) ReadAt(buffer []byte, offset int64) (int, error) {
+	b.server.readCount++
+	return bytes.NewReader(b.Bytes()).ReadAt(buffer, offset)
+}
+
+func (b *memoryBlob) Commit() (model.Blob, error) {
+	b.server.blobs = append(b.server.blobs, b)
+	b.blob = model.Blob{Node: model.NodeID(len(b.server.blobs)), Size: int64(b.Len())}
+	return b.blob, nil
+}
+
+func (b *memoryBlob) Abort()       {}
+func (b *memoryBlob) Close() error { return nil }
+
+func (s *server) CheckCost(revwalk.Cost) error               { return s.costErr }
+func (s *server) GetPackBlob(source *odb.Pack) model.Blob    { return source.Data.(*memoryBlob).blob }
+func (s *server) CreateBlob() (uploadpack.BlobWriter, error) { return &memoryBlob{server: s}, nil }
+
+func (s *server) OpenBlob(blob model.Blob) (uploadpack.BlobReader, error) {
+	return s.blobs[blob.Node-1], nil
+}
+
+func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedPack, error) {
+	key, err := derivation.MarshalMsg(nil)
+	require.NoError(s.t, err)
+	if s.derived[string(key)] == nil {
+		built, err := derivation.Build(s.store, s)
+		if err != nil {
+			return nil, err
+		}
+		s.derived[string(key)], err = built.MarshalMsg(nil)
+		require.NoError(s.t, err)
+	}
+	var derived uploadpack.DerivedPack
+	_, err = derived.UnmarshalMsg(s.derived[string(key)])
+	return &derived, err
+}
+
+// storePack adds a pack as a blob, so that readCount counts the reads of it.
+func (s *server) storePack(data []byte) {
+	encodedIndex, err := ingest.IndexSmallPack(s.t.Context(), s.store, data, true)
+	require.NoError(s.t, err)
+	index, err := pack.ParseIndex(encodedIndex)
+	require.NoError(s.t, err)
+	blob := &memoryBlob{Buffer: *bytes.NewBuffer(data), server: s}
+	_, err = blob.Commit()
+	require.NoError(s.t, err)
+	s.store = s.store.WithPack(odb.NewPack(index, blob))
+}
+
+// pushMain stores the commits of main that the server lacks, and returns the tip.
+func (s *server) pushMain() string {
+	revisions := "main"
+	if len(s.refs) > 0 {
+		revisions += " ^" + s.refs[0].ID.String()
+	}
+	s.storePack(s.source.CreatePack(revisions, "--thin", "--delta-base-offset"))
+	s.refs = refList{{Name: "refs/heads/main", ID: s.source.ResolveID("main")}}
+	return s.refs[0].ID.String()
+}
+
+func (s *server) clearObjectCache() {
+	s.store = odb.NewStore(object.SHA1, odb.NewCache(16<<20, s.t.TempDir()), s.store.ListPacks())
+	s.readCount = 0
+}
+
+func (s *server) serve(body []byte, protocolV2 bool) (uploadpack.Response, error) {
+	return uploadpack.Serve(uploadpack.Repository{Store: s.store, Refs: s.refs, DefaultBranch: "main"}, s, body, protocolV2)
+}
+
+// encodeLines frames each line, except for the special packets "0000" and "0001".
+func encodeLines(lines ...string) (body []byte) {
+	for _, line := range lines {
+		if line == pktline.FlushPacket || line == pktline.DelimiterPacket {
+			body = append(body, line...)
+		} else {
+			body = pktline.AppendLine(body, line)
+		}
+	}
+	return body
+}
+
+func encodeFetch(arguments ...string) []byte {
+	return encodeLines(slices.Concat([]string{"command=fetch", "0001", "no-progress"}, arguments, []string{"0000"})...)
+}
+
+// fetchInto runs a v2 fetch, has git index the pack in client, and returns the plan.
+func (s *server) fetchInto(client *gittest.Repository, arguments ...string) *model.Plan {
+	response, err := s.serve(encodeFetch(append(arguments, "done")...), true)
+	require.NoError(s.t, err)
+	require.NotNil(s.t, response.Plan, "%s", response.Prefix)
+	var data bytes.Buffer
+	data.Write(pack.AppendHeader(nil, response.Plan.ObjectCount))
+	for _, segment := range response.Plan.Segments {
+		data.Write(segment.Inline)
+		if segment.Inline == nil {
+			blob := s.blobs[response.Plan.Blobs[segment.BlobIndex].Node-1]
+			_, err := io.CopyN(&data, bytes.NewReader(blob.Bytes()[segment.Offset:]), segment.Length)
+			require.NoError(s.t, err)
+		}
+	}
+	client.RunGitWithInput(pack.AppendChecksum(data.Bytes(), object.SHA1), "index-pack", "--stdin", "--fix-thin")
+	return response.Plan
+}
+
+func listStoredObjects(repository *gittest.Repository) []string {
+	return strings.Fields(repository.RunGit("cat-file", "--batch-all-objects", "--batch-check=%(objectname)"))
+}
+
+func (s *server) listExpectedObjects(revListArguments string) []string {
+	arguments := strings.Fields("rev-list --objects --no-object-names " + revListArguments)
+	return slices.Sorted(strings.FieldsSeq(s.source.RunGit(arguments...)))
+}
+
+// requireClone checks that a clone receives each object that rev-list lists once, and no other.
+func (s *server) requireClone(revListArguments string, arguments ...string) *model.Plan {
+	client := gittest.NewRepository(s.t, object.SHA1)
+	plan := s.fetchInto(client, arguments...)
+	expected := s.listExpectedObjects(revListArguments)
+	require.Equal(s.t, expected, listStoredObjects(client))
+	require.EqualValues(s.t, len(expected), plan.ObjectCount)
+	return plan
+}
