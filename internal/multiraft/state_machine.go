@@ -28,7 +28,7 @@ type StateMachine interface {
 	BeginCheckpoint(position Position) func(context.Context) error
 	// FetchSnapshot durably copies the latest checkpoint of the replica on from. The returned
 	// install function durably replaces the state with it, and is called while no Apply or
-	// checkpoint runs. It is not called if the copy has become unnecessary.
+	// checkpoint runs. It is not called if the copy is older than the applied state.
 	FetchSnapshot(ctx context.Context, from model.NodeID) (position Position, install func() error, err error)
 	// Destroy deletes the state after the replica has left this node.
 	Destroy() error

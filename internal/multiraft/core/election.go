@@ -31,6 +31,10 @@ type electionState struct {
 	voteCount int
 	// isYielding abandons the running pre-vote in favor of a simultaneous one.
 	isYielding bool
+	// fence holds the newest voters that a recovering replica has announced. That replica does not
+	// ask former voters, and may have forgotten a vote for one, so they get no further votes.
+	// Memory suffices: requests sent before this process started never reach it.
+	fence membership
 }
 
 // tickLeadership runs the timers of the replica's current role.
@@ -123,7 +127,9 @@ func (r *Replica) observeOwnVote(response *raftpb.Message) {
 func (r *Replica) admitElectionMessage(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return r.canVoteFor(entryID{message.GetIndex(), message.GetLogTerm()})
+		fence := r.election.fence
+		isFenced := message.GetCommit() < fence.index && !slices.Contains(fence.voters, model.NodeID(message.GetFrom()))
+		return !isFenced && r.canVoteFor(entryID{message.GetIndex(), message.GetLogTerm()})
 	case raftpb.MsgPreVoteResp:
 		return message.GetReject() || !r.election.isYielding
 	case raftpb.MsgTimeoutNow:

@@ -24,13 +24,13 @@ func (n *Node) sendHeartbeats() {
 			l.caughtUpIndex, l.heartbeatCommit = l.heartbeatCommit, r.log.commit
 			r.sendClaims()
 		} else if r.leader != 0 {
-			n.addMessage(r.leader, messageSupport, r.shard, r.log.term)
+			n.addMessage(r.leader, messageSupport, r.shard, r.log.term, r.snapshot.minimumIndex)
 			n.getPeer(r.leader).isShared = true
 		}
 	}
 	for _, p := range n.peers {
 		if p.isShared || n.now-p.lastRequestTick < peerTimeoutTicks {
-			n.addMessage(p.id, messageHeartbeat, 0, encodeBool(p.isShared))
+			n.addMessage(p.id, messageHeartbeat, 0, encodeBool(p.isShared), encodeBool(n.canLead()))
 		}
 		if !p.isShared {
 			p.sharedSinceTick, p.isReported = 0, false
@@ -48,7 +48,8 @@ func (r *Replica) sendClaims() {
 }
 
 // handleHeartbeat starts elections in the groups that from has stopped claiming.
-func (n *Node) handleHeartbeat(from *peer, expectsHeartbeats bool) {
+func (n *Node) handleHeartbeat(from *peer, expectsHeartbeats, canLead bool) {
+	from.declinesLeadership = !canLead
 	if expectsHeartbeats {
 		from.lastRequestTick = n.now
 	}
@@ -76,13 +77,13 @@ func (r *Replica) handleClaim(from *peer, term, commit uint64) {
 }
 
 // handleSupport retransmits whatever the follower lacks.
-func (r *Replica) handleSupport(from model.NodeID, term uint64) {
+func (r *Replica) handleSupport(from model.NodeID, term, minimumSnapshotIndex uint64) {
 	if r.markFollowerHeard(from, term) == nil {
 		return
 	}
 	switch progress := r.getProgress(from); {
 	case progress.State == tracker.StateSnapshot:
-		r.offerSnapshot(from, progress.PendingSnapshot)
+		r.renewSnapshotOffer(from, progress.PendingSnapshot, minimumSnapshotIndex)
 	case progress.State == tracker.StateProbe || progress.Match < r.log.getLast().index:
 		r.handleRaftMessage(newRaftMessage(raftpb.MsgHeartbeatResp, from, r.node.config.Self, term))
 	}

@@ -121,6 +121,10 @@ func (r *Replica) isCaughtUp(f *follower, progress tracker.Progress) bool {
 	return r.isResponsive(f) && progress.State == tracker.StateReplicate && progress.Match >= r.leadership.caughtUpIndex
 }
 
+func (r *Replica) canTakeOver(f *follower, progress tracker.Progress) bool {
+	return f.isVoter && !f.peer.declinesLeadership && r.isCaughtUp(f, progress)
+}
+
 // hasQuorum reports whether the leader and the voters that satisfy predicate are a majority.
 func (r *Replica) hasQuorum(predicate func(*follower) bool) bool {
 	count := 1
@@ -164,8 +168,8 @@ func (r *Replica) TransferLeadership(node model.NodeID) error {
 	if r.leadership == nil {
 		return NewNotLeaderError(r.shard, r.leader)
 	}
-	if f := r.findFollower(node); f == nil || !f.isVoter || !r.isCaughtUp(f, r.getProgress(node)) {
-		return status.Errorf(status.Unavailable, "node %d is not a caught-up voter of shard %d", node, r.shard)
+	if f := r.findFollower(node); f == nil || !r.canTakeOver(f, r.getProgress(node)) {
+		return status.Errorf(status.Unavailable, "node %d is not a caught-up voter of shard %d that can lead", node, r.shard)
 	}
 	r.startTransfer(node)
 	return nil
@@ -215,7 +219,7 @@ func (r *Replica) findSuccessor() model.NodeID {
 	}
 	var candidates []model.NodeID
 	r.visitFollowers(func(f *follower, progress tracker.Progress) {
-		if f.isVoter && r.isCaughtUp(f, progress) {
+		if r.canTakeOver(f, progress) {
 			candidates = append(candidates, f.peer.id)
 		}
 	})

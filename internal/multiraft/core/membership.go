@@ -79,6 +79,7 @@ func (r *Replica) ChangeMembership(change MembershipChange, node model.NodeID, p
 		result := r.log.getMembership(r.dispatched.Index).applyChange(change, node)
 		entry := newEntry(entryID{}, raftpb.EntryConfChange, encodeMembershipChange(change, node, result))
 		if err = r.proposeEntry(r.log.term, entry, proposal); err == nil {
+			r.processReady()
 			return
 		}
 	}
@@ -108,6 +109,14 @@ func (r *Replica) checkMembershipChange(change MembershipChange, node model.Node
 	default:
 		return !f.isVoter, nil
 	}
+}
+
+// isQuorumChanging reports whether a change of voters to or from fewer than three is pending.
+// No entry may follow it yet: the leader and the changing node would be a quorum, and that node
+// does not count as a voter when the leader returns with a stale disk.
+func (r *Replica) isQuorumChanging() bool {
+	currentCount, latestCount := len(r.dispatched.Voters), len(r.log.getMembership(r.log.getLast().index).voters)
+	return currentCount != latestCount && min(currentCount, latestCount) < 3
 }
 
 func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {

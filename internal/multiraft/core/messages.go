@@ -10,19 +10,18 @@ import (
 const (
 	// messageRaft: see sendRaftMessage.
 	messageRaft = iota + 1
-	// messageHeartbeat: whether the sender expects heartbeats. It follows all claims and
-	// supports that the sender has for the receiver, in the same batch.
+	// messageHeartbeat: whether the sender expects heartbeats, whether it can lead. It follows all
+	// claims and supports that the sender has for the receiver, in the same batch.
 	messageHeartbeat
 	// messageClaim: term, commit index. The sender leads the group.
 	messageClaim
-	// messageSupport: term. The sender follows the receiver.
+	// messageSupport: term, lowest acceptable snapshot index. The sender follows the receiver.
 	messageSupport
 	// messageReadRequest and messageReadResponse: term, round.
 	messageReadRequest
 	messageReadResponse
-	// messageReportRequest: nonce.
+	// messageReportRequest and messageReport: see appendReportRequest and appendReport.
 	messageReportRequest
-	// messageReport: nonce, report.
 	messageReport
 	// messageSnapshotOffer: term, index and term of the sender's checkpoint.
 	messageSnapshotOffer
@@ -42,14 +41,14 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			r.handleRaftMessage(message)
 		}
 	case messageHeartbeat:
-		n.handleHeartbeat(from, d.readBool())
+		n.handleHeartbeat(from, d.readBool(), d.readBool())
 	case messageClaim:
 		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() {
 			r.handleClaim(from, term, commit)
 		}
 	case messageSupport:
-		if term := d.readInteger(); isDeliverable() {
-			r.handleSupport(from.id, term)
+		if term, minimumSnapshotIndex := d.readInteger(), d.readInteger(); isDeliverable() {
+			r.handleSupport(from.id, term, minimumSnapshotIndex)
 		}
 	case messageReadRequest:
 		if term, round := d.readInteger(), d.readInteger(); isDeliverable() {
@@ -61,12 +60,12 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			r.handleReadResponse(from.id, term, round)
 		}
 	case messageReportRequest:
-		if nonce := d.readInteger(); d.err == nil {
-			n.handleReportRequest(from.id, shard, nonce)
+		if request := d.readReportRequest(); d.err == nil {
+			n.handleReportRequest(from.id, shard, request)
 		}
 	case messageReport:
-		if nonce, received := d.readInteger(), d.readReport(); d.err == nil && r != nil {
-			r.handleReport(from.id, nonce, received)
+		if received := d.readReport(); d.err == nil && r != nil {
+			r.handleReport(from.id, received)
 		}
 	case messageSnapshotOffer:
 		if offer := (snapshotOffer{from.id, d.readInteger(), d.readEntryID()}); isDeliverable() {

@@ -157,6 +157,7 @@ func (n *Node) ReportSynced(offset uint64) {
 func (n *Node) StartHandOver() {
 	n.advanceReplicas()
 	n.isHandingOver = true
+	n.sendHeartbeats()
 	for _, r := range n.replicas {
 		r.transferToSuccessor()
 	}

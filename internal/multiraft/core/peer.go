@@ -28,7 +28,8 @@ type peer struct {
 	// batch is the unsent batch; it is empty or starts with a header.
 	batch []byte
 
-	lastHeardTick uint64
+	lastHeardTick      uint64
+	declinesLeadership bool
 	// sharedSinceTick is the tick since which the peer shares a group with this node, or 0.
 	sharedSinceTick uint64
 	isShared        bool

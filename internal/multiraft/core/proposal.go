@@ -40,7 +40,7 @@ func (r *Replica) proposeEntry(term uint64, entry *raftpb.Entry, proposal Propos
 		r.processReady()
 	}
 	switch {
-	case term == 0 || r.getServingTerm() != term:
+	case term == 0 || r.getServingTerm() != term || r.isQuorumChanging():
 		return NewNotLeaderError(r.shard, r.leader)
 	case r.leadership.transferee != 0:
 		return NewNotLeaderError(r.shard, r.leadership.transferee)

@@ -74,6 +74,9 @@ func (r *Replica) sendRequest(message *raftpb.Message) {
 		}
 	case message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.needsEmptyAppends:
 		// It carries only the commit index, which the next append or claim delivers.
+	case message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote:
+		message.Commit = new(r.log.commit) // See electionState.fence.
+		fallthrough
 	default:
 		r.node.sendRaftMessage(r.shard, message)
 	}

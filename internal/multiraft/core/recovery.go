@@ -19,10 +19,11 @@ import (
 // that still counts, so the word of a confirmed leader is enough for it; that lets a learner join
 // while a voter is down.
 type recovery struct {
-	// nonce ties reports to this recovery.
-	nonce     uint64
+	// request has been sent since startTick. It is replaced whenever newer voters become known.
+	request   reportRequest
 	startTick uint64
-	reports   map[model.NodeID]report
+	// reports holds each node's latest report, which may answer an earlier request.
+	reports map[model.NodeID]report
 	// contacts have sent traffic for the group and may know its membership.
 	contacts []model.NodeID
 	// isAdmitted is set once the reports suffice. From then on floor is valid.
@@ -34,8 +35,18 @@ type recovery struct {
 
 func (r *Replica) startRecovery() {
 	r.stopRaft()
-	r.recovery = &recovery{nonce: r.node.random.Uint64(), startTick: r.node.now, reports: map[model.NodeID]report{}}
+	r.recovery = &recovery{reports: map[model.NodeID]report{}}
+	r.renewRequest()
+}
+
+func (r *Replica) renewRequest() {
+	newest, _ := r.findVoters()
+	r.recovery.request, r.recovery.startTick = reportRequest{nonce: r.node.random.Uint64() | 1, newest: newest}, r.node.now
 	r.requestReports(true)
+}
+
+func (r *Replica) hasReported(node model.NodeID) bool {
+	return node == r.node.config.Self || r.recovery.reports[node].nonce == r.recovery.request.nonce
 }
 
 func (r *Replica) isAwaitingReports() bool { return r.recovery != nil && !r.recovery.isAdmitted }
@@ -64,18 +75,21 @@ func (r *Replica) tickRecovery() {
 }
 
 func (r *Replica) requestReports(isRefresh bool) {
-	nodes := slices.Concat(r.listRequiredVoters(), r.recovery.contacts, r.node.config.Environment.GetReplicas(r.shard))
+	_, required := r.findVoters()
+	nodes := slices.Concat(required, r.recovery.contacts, r.node.config.Environment.GetReplicas(r.shard))
 	slices.Sort(nodes)
+	r.recovery.request.committed = entryID{r.log.commit, r.log.getTerm(r.log.commit)}
 	for _, node := range slices.Compact(nodes) {
-		if _, hasReported := r.recovery.reports[node]; node != r.node.config.Self && (isRefresh || !hasReported) {
-			r.node.addMessage(node, messageReportRequest, r.shard, r.recovery.nonce)
+		if node != r.node.config.Self && (isRefresh || !r.hasReported(node)) {
+			p := r.node.addMessage(node, messageReportRequest, r.shard)
+			p.batch = appendReportRequest(p.batch, r.recovery.request)
 		}
 	}
 }
 
-// listRequiredVoters returns the voters of the newest committed membership in any report, and
-// those that the best log adds to it, because that change may have been committed as well.
-func (r *Replica) listRequiredVoters() []model.NodeID {
+// findVoters returns the voters of the newest committed membership in any report. required adds
+// those of the best log, because its last change may have been committed as well.
+func (r *Replica) findVoters() (committed membership, required []model.NodeID) {
 	newest := r.node.buildReport(r.shard)
 	best := newest
 	for _, node := range slices.Sorted(maps.Keys(r.recovery.reports)) {
@@ -87,14 +101,15 @@ func (r *Replica) listRequiredVoters() []model.NodeID {
 			best = candidate
 		}
 	}
+	committed = membership{index: newest.commit, voters: newest.voters}
 	if best.latestIndex <= newest.commit {
-		return newest.voters
+		return committed, newest.voters
 	}
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(newest.voters, best.latestVoters))))
+	return committed, slices.Compact(slices.Sorted(slices.Values(slices.Concat(newest.voters, best.latestVoters))))
 }
 
-func (r *Replica) handleReport(from model.NodeID, nonce uint64, received report) {
-	if r.recovery == nil || r.recovery.nonce != nonce {
+func (r *Replica) handleReport(from model.NodeID, received report) {
+	if r.recovery == nil || r.recovery.request.nonce != received.nonce {
 		return
 	}
 	r.recovery.reports[from] = received
@@ -105,20 +120,25 @@ func (r *Replica) handleReport(from model.NodeID, nonce uint64, received report)
 	}
 }
 
-// evaluateReports admits the replica if every required voter has reported.
+// evaluateReports admits the replica if every required voter has reported. A node whose
+// promotion nobody knows as committed does not raise the floor: it cannot campaign, and it holds
+// no committed entry alone (see isQuorumChanging).
 func (r *Replica) evaluateReports() {
-	voters := r.listRequiredVoters()
+	committed, required := r.findVoters()
+	if !slices.Equal(committed.voters, r.recovery.request.newest.voters) {
+		r.renewRequest()
+	}
 	var floor entryID
 	var missing []model.NodeID
-	for _, node := range voters {
-		if received, hasReported := r.recovery.reports[node]; !hasReported && node != r.node.config.Self {
+	for _, node := range required {
+		if received := r.recovery.reports[node]; !r.hasReported(node) {
 			missing = append(missing, node)
-		} else if floor.isBefore(received.last) {
+		} else if floor.isBefore(received.last) && slices.Contains(committed.voters, node) {
 			floor = received.last
 		}
 	}
 	switch {
-	case len(voters) == 0:
+	case len(required) == 0:
 	case len(missing) == 0:
 		r.admitReplica(floor)
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:

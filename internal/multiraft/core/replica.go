@@ -92,6 +92,7 @@ func (r *Replica) DiscardState(cause error) {
 	r.node.config.Logger.Error("discarding damaged replica", "shard", r.shard, "error", cause)
 	r.stopRaft()
 	r.failCheckpointWaiters(cause)
+	r.snapshot.minimumIndex = r.dispatched.Index
 	r.log.writeReset(entryID{})
 	r.loadState(Position{})
 	r.startRecovery()

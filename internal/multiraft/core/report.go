@@ -6,10 +6,28 @@ import (
 	"gitfleet/internal/model"
 )
 
+// reportRequest comes from a recovering replica.
+type reportRequest struct {
+	nonce uint64
+	// committed is the last entry that the requester knows as committed.
+	committed entryID
+	// newest holds the newest committed voters that the requester has heard of.
+	newest membership
+}
+
+func appendReportRequest(buffer []byte, r reportRequest) []byte {
+	return appendNodes(appendIntegers(buffer, r.nonce, r.committed.index, r.committed.term, r.newest.index), r.newest.voters)
+}
+
+func (d *decoder) readReportRequest() reportRequest {
+	return reportRequest{d.readInteger(), d.readEntryID(), membership{index: d.readInteger(), voters: d.readNodes()}}
+}
+
 // report is what a node tells a recovering replica about its own replica of the group.
 type report struct {
-	term uint64
-	last entryID
+	nonce uint64
+	term  uint64
+	last  entryID
 	// voters are in effect at commit, and latestVoters from latestIndex to the end of the log.
 	commit, latestIndex  uint64
 	voters, latestVoters []model.NodeID
@@ -22,14 +40,14 @@ type report struct {
 }
 
 func appendReport(buffer []byte, r report) []byte {
-	buffer = appendIntegers(buffer, r.term, r.last.index, r.last.term, r.commit, r.latestIndex)
+	buffer = appendIntegers(buffer, r.nonce, r.term, r.last.index, r.last.term, r.commit, r.latestIndex)
 	buffer = appendNodes(appendNodes(buffer, r.voters), r.latestVoters)
 	return appendIntegers(buffer, encodeBool(r.isLeader), r.match.index, r.match.term, encodeBool(r.isConfirmed))
 }
 
 func (d *decoder) readReport() report {
-	return report{term: d.readInteger(), last: d.readEntryID(), commit: d.readInteger(), latestIndex: d.readInteger(),
-		voters: d.readNodes(), latestVoters: d.readNodes(),
+	return report{nonce: d.readInteger(), term: d.readInteger(), last: d.readEntryID(),
+		commit: d.readInteger(), latestIndex: d.readInteger(), voters: d.readNodes(), latestVoters: d.readNodes(),
 		isLeader: d.readBool(), match: d.readEntryID(), isConfirmed: d.readBool()}
 }
 
@@ -60,36 +78,52 @@ func (n *Node) writeTombstone(shard model.ShardID) {
 	n.log.appendRecord(appendReport(n.log.beginRecord(recordTombstone, shard), n.tombstones[shard]), nil)
 }
 
-// reportRequest is a request that is being answered.
-type reportRequest struct {
+// reportSender answers one request.
+type reportSender struct {
 	node  *Node
-	from  model.NodeID
+	to    model.NodeID
 	shard model.ShardID
 	nonce uint64
 }
 
-func (n *Node) handleReportRequest(from model.NodeID, shard model.ShardID, nonce uint64) {
-	request := reportRequest{n, from, shard, nonce}
-	if sent := request.sendReport(false); sent.isLeader && !sent.hasVoter(from) {
-		n.replicasByShard[shard].ConfirmLeadership(request)
+func (n *Node) handleReportRequest(from model.NodeID, shard model.ShardID, request reportRequest) {
+	r := n.replicasByShard[shard]
+	if r != nil {
+		if r.adoptCommit(request.committed); request.newest.index > r.election.fence.index {
+			r.election.fence = request.newest
+		}
+	}
+	sender := reportSender{n, from, shard, request.nonce}
+	if sent := sender.sendReport(false); sent.isLeader && !sent.hasVoter(from) {
+		r.ConfirmLeadership(sender)
+	}
+}
+
+// adoptCommit lets a replica without a leader learn that a membership change is committed.
+// It may be the only one that reaches the requester's floor, and not know that it is a voter.
+func (r *Replica) adoptCommit(committed entryID) {
+	if r.leader == 0 && r.log.hasEntry(committed) && r.log.getMembership(committed.index).index > r.log.commit {
+		r.log.commit = committed.index
+		r.restartRaft()
 	}
 }
 
 // Complete implements Read.
-func (q reportRequest) Complete(_ uint64, err error) {
+func (s reportSender) Complete(_ uint64, err error) {
 	if err == nil {
-		q.sendReport(true)
+		s.sendReport(true)
 	}
 }
 
-func (q reportRequest) sendReport(isConfirmed bool) report {
-	answer := q.node.buildReport(q.shard)
-	if r := q.node.replicasByShard[q.shard]; r != nil && r.leadership != nil {
-		match := r.getProgress(q.from).Match
+func (s reportSender) sendReport(isConfirmed bool) report {
+	answer := s.node.buildReport(s.shard)
+	answer.nonce = s.nonce
+	if r := s.node.replicasByShard[s.shard]; r != nil && r.leadership != nil {
+		match := r.getProgress(s.to).Match
 		answer.isLeader, answer.match = true, entryID{match, r.log.getTerm(match)}
-		answer.isConfirmed = isConfirmed && !answer.hasVoter(q.from)
+		answer.isConfirmed = isConfirmed && !answer.hasVoter(s.to)
 	}
-	p := q.node.addMessage(q.from, messageReport, q.shard, q.nonce)
+	p := s.node.addMessage(s.to, messageReport, s.shard)
 	p.batch = appendReport(p.batch, answer)
 	return answer
 }

@@ -27,16 +27,24 @@ type snapshotState struct {
 	offer                   snapshotOffer
 	position                Position
 	retryTick               uint64
+	// minimumIndex is the index of a discarded state. The snapshot that replaces it must not be
+	// older, because a read that was confirmed earlier may still be about to use the state.
+	minimumIndex uint64
+}
+
+// renewSnapshotOffer repeats the offer of the checkpoint at index, or arranges for a newer one.
+func (r *Replica) renewSnapshotOffer(to model.NodeID, index, minimumIndex uint64) {
+	if index >= minimumIndex && r.log.getTerm(index) != 0 {
+		r.offerSnapshot(to, index)
+		return
+	}
+	r.checkpoint.requiredIndex = max(r.checkpoint.requiredIndex, minimumIndex)
+	r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure) // The next probe makes a new offer.
+	r.markStepped()
 }
 
 func (r *Replica) offerSnapshot(to model.NodeID, index uint64) {
-	if term := r.log.getTerm(index); term != 0 {
-		r.node.addMessage(to, messageSnapshotOffer, r.shard, r.leadership.term, index, term)
-		return
-	}
-	// The log was truncated past the offer. The next probe makes a new one.
-	r.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
-	r.markStepped()
+	r.node.addMessage(to, messageSnapshotOffer, r.shard, r.leadership.term, index, r.log.getTerm(index))
 }
 
 func (r *Replica) handleSnapshotOffer(offer snapshotOffer) {
@@ -49,7 +57,7 @@ func (r *Replica) handleSnapshotOffer(offer snapshotOffer) {
 		probe := newRaftMessage(raftpb.MsgApp, offer.from, r.node.config.Self, offer.term)
 		*probe.Index, *probe.LogTerm = offer.checkpoint.index, offer.checkpoint.term
 		r.stepRaft(probe)
-	} else if !r.snapshot.isRunning && r.node.now >= r.snapshot.retryTick {
+	} else if !r.snapshot.isRunning && r.node.now >= r.snapshot.retryTick && offer.checkpoint.index >= r.snapshot.minimumIndex {
 		r.snapshot.isRunning = true
 		r.application.StartFetch(offer.from)
 	}
@@ -63,7 +71,7 @@ func (r *Replica) ReportFetch(position Position, err error) {
 	if err != nil {
 		r.node.config.Logger.Warn("snapshot transfer failed", "shard", r.shard, "error", err)
 	}
-	if err != nil || position.Index <= r.log.commit {
+	if err != nil || position.Index <= r.log.commit || position.Index < r.snapshot.minimumIndex {
 		r.snapshot.isRunning, r.snapshot.retryTick = false, r.node.now+retryTicks
 		return
 	}
