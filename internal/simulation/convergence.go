@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/placement/plan"
+)
+
+// runUntil polls condition and reports a violation if it does not hold in time.
+func (s *simulation) runUntil(description string, condition func() bool) {
+	for deadline := s.now + convergenceTimeout; !condition(); s.runFor(250 * time.Millisecond) {
+		if s.now >= deadline {
+			reportViolation("P8: %v without faults did not produce %s%s", convergenceTimeout, description, s.describeReplicas())
+		}
+	}
+}
+
+func (s *simulation) describeReplicas() string {
+	var description strings.Builder
+	for _, shard := range s.placement.Shards {
+		fmt.Fprintf(&description, "\nshard %+v", shard)
+		for _, n := range s.nodes {
+			if r := n.getReplica(shard.ID); r != nil {
+				fmt.Fprintf(&description, "\n  %v %+v", n, r.raft.GetStatus())
+			}
+		}
+	}
+	var names []string
+	for _, n := range s.nodes {
+		names = append(names, fmt.Sprint(n.id), n.name)
+	}
+	return strings.NewReplacer(names...).Replace(description.String())
+}
+
+func (s *simulation) waitForConvergence() {
+	s.runUntil("healthy shards", func() bool { return !slices.ContainsFunc(s.placement.Shards, s.isUnhealthy) })
+}
+
+// isUnhealthy is false if exactly the planned nodes hold shard, follow its preferred leader, and
+// have applied every entry that any replica ever applied.
+func (s *simulation) isUnhealthy(shard plan.Shard) bool {
+	return shard.IsMoving() || slices.ContainsFunc(s.nodes, func(n *node) bool {
+		r := n.getReplica(shard.ID)
+		if r == nil || !shard.HasHolder(n.id) {
+			return r != nil || shard.HasHolder(n.id)
+		}
+		current := r.raft.GetStatus()
+		return current.Recovering || current.Leader != shard.Replicas[0] || !r.getGroup().MatchesTarget(shard.Replicas) ||
+			current.Applied != uint64(len(s.checker.shards[shard.ID].entries))
+	})
+}
+
+// checkFinalState reads every repository on every replica. It then deletes them all, which must
+// leave no record behind.
+func (s *simulation) checkFinalState() {
+	for _, id := range slices.Clone(s.workload.repositories) {
+		for _, holder := range s.placement.Shards[id.Shard()].Replicas {
+			s.nodesByID[holder].getReplica(id.Shard()).checkRepository(id, *s.checker.getKnowledge(id))
+		}
+	}
+	s.runUntil("empty catalogs", func() bool {
+		isEmpty := true
+		for shard, history := range s.checker.shards {
+			for repository := range history.reference.ListByID(model.RepoID{}) {
+				if isEmpty = false; repository.Phase == model.Live {
+					s.deleteRepository(repository.State.ID)
+				}
+			}
+			s.collectGarbage(model.ShardID(shard))
+		}
+		return isEmpty
+	})
+}

@@ -1,0 +1,213 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft/core"
+)
+
+const (
+	scenarioShard model.ShardID = 1
+	// unlimited outlasts every scenario.
+	unlimited = time.Hour
+)
+
+// scenario is a history without random faults, which a test scripts on virtual time.
+type scenario struct {
+	*simulation
+	t *testing.T
+	// leader, first and second are the initial voters of scenarioShard.
+	leader, first, second, spare *node
+}
+
+func startScenario(t *testing.T, seed uint64) *scenario {
+	s := &scenario{simulation: newSimulation(Options{Seed: seed}), t: t}
+	s.isReconciling, s.network.meanLatency = false, time.Millisecond
+	s.startCluster(4, time.Millisecond)
+	voters := s.placement.Shards[scenarioShard].Replicas
+	s.leader, s.first, s.second = s.nodesByID[voters[0]], s.nodesByID[voters[1]], s.nodesByID[voters[2]]
+	for _, n := range s.nodes {
+		if n.tickInterval = core.TickInterval; !slices.Contains(voters, n.id) {
+			s.spare = n
+		}
+	}
+	s.waitUntil(func() bool {
+		s.callLeader(scenarioShard, func(r *replica) { _ = r.raft.TransferLeadership(s.leader.id) })
+		return s.isLeader(s.leader)
+	})
+	s.runFor(time.Second + s.drawDelay(time.Second))
+	return s
+}
+
+func (s *scenario) waitUntil(condition func() bool) {
+	s.t.Helper()
+	for deadline := s.now + convergenceTimeout; !condition(); s.runFor(s.network.meanLatency / 2) {
+		require.Less(s.t, s.now, deadline, "seed %d", s.Seed)
+	}
+}
+
+func (s *scenario) getStatus(n *node) core.Status {
+	return n.getReplica(scenarioShard).raft.GetStatus()
+}
+
+func (s *scenario) isLeader(n *node) bool { return n.getReplica(scenarioShard).servingTerm != 0 }
+
+func (s *scenario) dropLinks(a, b *node) {
+	s.network.droppedUntil[link{a, b}], s.network.droppedUntil[link{b, a}] = unlimited, unlimited
+}
+
+func (s *scenario) restartNode(n *node, image *disk) {
+	n.process, n.disk = nil, image
+	s.startProcess(n)
+}
+
+func (s *scenario) commitEntry() {
+	s.t.Helper()
+	isCommitted := false
+	s.waitUntil(func() bool {
+		s.submitCommand(scenarioShard, &catalog.Command{Time: int64(s.now)}, func(catalog.Outcome) { isCommitted = true })
+		s.runFor(20 * time.Millisecond)
+		return isCommitted
+	})
+}
+
+func (s *scenario) changeMembership(change core.MembershipChange, n *node) {
+	isApplied := false
+	s.waitUntil(func() bool {
+		s.callLeader(scenarioShard, func(r *replica) {
+			r.raft.ChangeMembership(change, n.id, callback[any](func(_ any, err error) { isApplied = isApplied || err == nil }))
+		})
+		s.runFor(20 * time.Millisecond)
+		return isApplied
+	})
+}
+
+func TestFailover_TakesAtMostTwoVirtualSeconds(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario){
+		"killed":  func(s *scenario) { s.leader.process = nil },
+		"paused":  func(s *scenario) { s.leader.process.pausedUntil = unlimited },
+		"cut off": func(s *scenario) { s.dropLinks(s.leader, s.first); s.dropLinks(s.leader, s.second) },
+		"cannot send": func(s *scenario) {
+			s.network.droppedUntil = map[link]time.Duration{{s.leader, s.first}: unlimited, {s.leader, s.second}: unlimited}
+		},
+		"cannot receive": func(s *scenario) {
+			s.network.droppedUntil = map[link]time.Duration{{s.first, s.leader}: unlimited, {s.second, s.leader}: unlimited}
+		},
+		"full disk": func(s *scenario) { s.leader.diskFailsUntil = unlimited; s.commitEntry() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var durations []time.Duration
+			for seed := range uint64(50) {
+				s := startScenario(t, seed)
+				injectFault(s)
+				startTime := s.now
+				s.waitUntil(func() bool { return s.isLeader(s.first) || s.isLeader(s.second) })
+				durations = append(durations, s.now-startTime)
+			}
+			slices.Sort(durations)
+			t.Logf("median %v, maximum %v", durations[len(durations)/2], slices.Max(durations))
+			require.LessOrEqual(t, slices.Max(durations), 2*time.Second)
+		})
+	}
+}
+
+func TestLeader_KeepsItsTerm(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario){
+		"partial partition": func(s *scenario) { s.dropLinks(s.leader, s.first) },
+		"paused follower":   func(s *scenario) { s.first.process.pausedUntil = s.now + 5*time.Second },
+		"starved cluster": func(s *scenario) {
+			for _, n := range s.nodes {
+				n.process.pausedUntil = s.now + 5*time.Second
+			}
+		},
+		"slow disks": func(s *scenario) {
+			for _, n := range s.nodes {
+				n.diskFailsUntil = s.now + 5*time.Second
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(10) {
+				s := startScenario(t, seed)
+				term := s.getStatus(s.leader).Term
+				injectFault(s)
+				s.commitEntry()
+				s.runFor(6 * time.Second)
+				clear(s.network.droppedUntil)
+				s.runFor(2 * time.Second)
+				require.Equal(t, term, s.leader.getReplica(scenarioShard).servingTerm, "seed %d", seed)
+			}
+		})
+	}
+}
+
+func TestLog_IsRetainedForAbsentFollowerAndShrinksWhenIdle(t *testing.T) {
+	s := startScenario(t, 1)
+	s.first.process = nil
+	s.commitEntry()
+	endOffset := s.leader.disk.endOffset
+	s.runFor(30 * time.Second)
+	applied := s.getStatus(s.leader).Applied
+	require.Equal(t, applied, s.leader.disk.checkpoints[scenarioShard].position.Index)
+	s.startProcess(s.first)
+	s.waitUntil(func() bool { return s.getStatus(s.first).Applied == applied })
+	require.Zero(t, s.counters["snapshot"])
+	s.waitUntil(func() bool { return s.leader.disk.startOffset >= endOffset })
+}
+
+func TestStaleDisk_ElectsNobodyUntilEveryVoterReports(t *testing.T) {
+	s := startScenario(t, 1)
+	image := s.first.disk.copyImage()
+	s.dropLinks(s.leader, s.second)
+	s.commitEntry()
+	applied := s.getStatus(s.leader).Applied
+	s.leader.process = nil
+	s.restartNode(s.first, image)
+	s.runFor(10 * time.Second)
+	require.False(t, s.isLeader(s.first) || s.isLeader(s.second))
+	clear(s.network.droppedUntil)
+	s.startProcess(s.leader)
+	s.waitUntil(func() bool { return s.getStatus(s.first).Applied > applied })
+}
+
+// A voter that does not know that its removal is committed campaigns. One vote that it receives
+// is then lost with a disk, and its other request is delayed until that disk is back in use.
+func TestStaleDisk_FencesElectionOfRemovedVoter(t *testing.T) {
+	s := startScenario(t, 1)
+	removed := s.spare
+	removed.process.openReplica(scenarioShard, nil)
+	s.changeMembership(core.AddLearner, removed)
+	s.changeMembership(core.Promote, removed)
+	s.changeMembership(core.RemoveReplica, removed)
+	term, image := s.getStatus(s.leader).Term, s.first.disk.copyImage()
+
+	leaderProcess := s.leader.process
+	leaderProcess.pausedUntil = s.now + 3*time.Second
+	s.dropLinks(s.leader, s.second)
+	s.dropLinks(s.leader, removed)
+	s.dropLinks(s.first, s.second)
+	// The pre-vote of second arrives while the link to first is held.
+	s.network.heldUntil[link{s.first, removed}] = s.now + 2*time.Second
+	s.runFor(2*time.Second - time.Microsecond)
+	releaseTime := s.now + 5*time.Second
+	s.network.heldUntil[link{removed, s.second}] = releaseTime
+	s.waitUntil(func() bool { return s.getStatus(s.first).Term > term })
+	s.runFor(50 * time.Millisecond)
+	removed.process.pausedUntil = releaseTime
+
+	// second reports to first, but cannot lead.
+	s.second.process.core.StartHandOver()
+	delete(s.network.droppedUntil, link{s.first, s.second})
+	delete(s.network.droppedUntil, link{s.second, s.first})
+	s.restartNode(s.first, image)
+	s.commitEntry()
+	require.Equal(t, term, s.getStatus(s.leader).Term)
+	s.runFor(releaseTime + time.Second - s.now)
+	require.Equal(t, term, s.getStatus(s.second).Term, "the removed voter received a third vote")
+}

@@ -1,0 +1,84 @@
+package simulation
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	historyCount = flag.Uint64("histories", 300, "number of histories that TestRun_KeepsPromises simulates")
+	firstSeed    = flag.Uint64("seed", 1, "seed of the first history")
+	isTraced     = flag.Bool("print-events", false, "print the events of each history")
+)
+
+func TestRun_KeepsPromises(t *testing.T) {
+	var mutex sync.Mutex
+	totals := Counters{}
+	var histories errgroup.Group
+	histories.SetLimit(runtime.GOMAXPROCS(0))
+	for offset := range *historyCount {
+		options := Options{Seed: *firstSeed + offset}
+		if *isTraced {
+			options.Trace = os.Stdout
+		}
+		histories.Go(func() error {
+			counters, err := Run(options)
+			if err != nil {
+				t.Error(err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range counters {
+				totals[name] += count
+			}
+			return nil
+		})
+	}
+	require.NoError(t, histories.Wait())
+	t.Log(totals)
+	if *historyCount < 100 {
+		return
+	}
+	for _, name := range strings.Fields(`push fetch fork resolve abort_fork unpin purge checkpoint snapshot
+		add_learner promote remove_replica transfer_leadership destroy crash crash_cluster hand_over pause
+		drop_link hold_link fail_disk empty_disk roll_back_disk corrupt_log lose_checkpoint`) {
+		require.Positive(t, totals[name], "no history contains %s", name)
+	}
+}
+
+func TestRun_IsDeterministic(t *testing.T) {
+	for seed := range uint64(20) {
+		var traces [2]strings.Builder
+		first, err := Run(Options{Seed: seed, Trace: &traces[0]})
+		require.NoError(t, err)
+		second, err := Run(Options{Seed: seed, Trace: &traces[1]})
+		require.NoError(t, err)
+		require.Equal(t, traces[0].String(), traces[1].String())
+		require.Equal(t, first, second)
+	}
+}
+
+func TestRun_DetectsPlantedBugs(t *testing.T) {
+	const maxHistoryCount = 2000
+	for bug, promise := range map[Bug]string{
+		AcknowledgeBeforeSync: "P1", DropExpectedSeq: "P2", ReadWithoutReadIndex: "P3", ReleasePinEarly: "P5", TrustStaleDisk: "P1",
+	} {
+		t.Run(string(bug), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(maxHistoryCount) {
+				if _, err := Run(Options{Seed: seed, Bug: bug}); err != nil && strings.Contains(err.Error(), promise+":") {
+					t.Logf("%.150s", err)
+					return
+				}
+			}
+			t.Errorf("no violation of %s in %d histories", promise, maxHistoryCount)
+		})
+	}
+}
