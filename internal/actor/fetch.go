@@ -1,0 +1,105 @@
+package actor
+
+import (
+	"bufio"
+	"context"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/chunkcache"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/model"
+)
+
+const (
+	// maxSharedCost is the work, about 100 ms, after which a traversal needs an exclusive worker.
+	maxSharedCost revwalk.Cost = 100_000_000
+	// traversalBytes is the memory that a traversal reserves once it is no longer trivial.
+	traversalBytes   = 6 << 20
+	spoolBufferBytes = 128 << 10
+)
+
+// Fetch implements actorapi.Fetch.
+func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*actorapi.FetchResponse, error) {
+	view, err := h.OpenView(ctx, &request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	environment := &fetchEnvironment{ctx: ctx, host: h, view: view}
+	defer environment.releaseMemory()
+	response, err := uploadpack.Serve(uploadpack.Repository{
+		Store:              view.Store,
+		InheritedPackCount: view.InheritedPackCount,
+		Refs:               &view.Refs,
+		DefaultBranch:      request.Repo.DefaultBranch,
+		RebuiltEntries:     h.derived.rebuiltEntries,
+	}, environment, request.Body, request.ProtocolV2)
+	if err != nil {
+		return nil, err
+	}
+	return &actorapi.FetchResponse{Prefix: response.Prefix, Plan: response.Plan, SideBand: response.SideBand}, nil
+}
+
+// fetchEnvironment is the uploadpack.Environment of one call.
+type fetchEnvironment struct {
+	ctx  context.Context
+	host *Host
+	// view is nil while a derived result is built.
+	view *View
+	// release is nil unless traversalBytes are reserved.
+	release func()
+}
+
+func (e *fetchEnvironment) CheckCost(spent revwalk.Cost) (err error) {
+	if spent > maxSharedCost {
+		if err := e.host.requireExclusive("the fetch exceeds the CPU budget of a shared worker"); err != nil {
+			return err
+		}
+	}
+	if e.release != nil {
+		return e.ctx.Err()
+	}
+	e.release, err = e.host.reserveBytes(e.ctx, traversalBytes)
+	return err
+}
+
+func (e *fetchEnvironment) releaseMemory() {
+	if e.release != nil {
+		e.release()
+		e.release = nil
+	}
+}
+
+func (e *fetchEnvironment) GetPackBlob(source *odb.Pack) model.Blob {
+	return source.Data.(*blobReader).blob
+}
+
+func (e *fetchEnvironment) OpenBlob(blob model.Blob) (uploadpack.BlobReader, error) {
+	return e.host.blobs.Open(e.ctx, blob)
+}
+
+func (e *fetchEnvironment) CreateBlob() (uploadpack.BlobWriter, error) {
+	file, err := e.host.blobs.CreateLocal(e.ctx, e.view == nil)
+	if err != nil {
+		return nil, err
+	}
+	return spoolWriter{bufio.NewWriterSize(file, spoolBufferBytes), file}, nil
+}
+
+// spoolWriter buffers the many short writes of a plan.
+type spoolWriter struct {
+	*bufio.Writer
+	file *chunkcache.Writer
+}
+
+func (w spoolWriter) Commit() (model.Blob, error) {
+	defer w.Abort()
+	if err := w.Flush(); err != nil {
+		return model.Blob{}, err
+	}
+	return w.file.Commit()
+}
+
+func (w spoolWriter) Abort() { w.file.Abort() }
