@@ -73,6 +73,14 @@ func (c *Catalog) FinishCheckpoint(checkpoint *Checkpoint) {
 			delete(c.effects, update.Repo)
 			continue
 		}
-		c.effects[update.Repo] = LoggedEffects{FirstSeq: logged.FirstSeq + uint64(appliedCount), Indexes: logged.Indexes[appliedCount:]}
+		c.effects[update.Repo] = logged.Skip(appliedCount)
 	}
+}
+
+// DecodeRepositoryRow returns the record in a stored row, or nil if the row is of another table.
+func DecodeRepositoryRow(key string, value []byte) *model.Repository {
+	if key[:1] != repositoryTable {
+		return nil
+	}
+	return decodeRow[model.Repository](key, value)
 }

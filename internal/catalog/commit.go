@@ -15,6 +15,19 @@ type LoggedEffects struct {
 	Indexes []uint64
 }
 
+// Skip returns the effects after the first count.
+func (l LoggedEffects) Skip(count int) LoggedEffects {
+	return LoggedEffects{FirstSeq: l.FirstSeq + uint64(count), Indexes: l.Indexes[count:]}
+}
+
+// CountThrough returns the number of effects whose sequence number is at most seq.
+func (l LoggedEffects) CountThrough(seq uint64) int {
+	if seq < l.FirstSeq {
+		return 0
+	}
+	return int(min(seq-l.FirstSeq+1, uint64(len(l.Indexes))))
+}
+
 // CheckWritable returns Forbidden if repository refuses pushes.
 func CheckWritable(repository *model.Repository) error {
 	if repository.ReadOnly {

@@ -20,6 +20,20 @@ type NodeID uint64
 // NewNodeID derives the id of the node with the given name.
 func NewNodeID(name string) NodeID { return NodeID(xxhash.Sum64String(name)>>2 + 1) }
 
+// ChooseNode returns the node with the highest rendezvous hash for key, or 0 if nodes is empty.
+func ChooseNode(nodes []NodeID, key []byte) (chosen NodeID) {
+	var input [16]byte
+	var highest uint64
+	binary.BigEndian.PutUint64(input[:], xxhash.Sum64(key))
+	for _, node := range nodes {
+		binary.BigEndian.PutUint64(input[8:], uint64(node))
+		if score := xxhash.Sum64(input[:]); score >= highest {
+			chosen, highest = node, score
+		}
+	}
+	return chosen
+}
+
 // ShardID identifies a Raft group. Data shards are numbered from 1.
 type ShardID uint32
 

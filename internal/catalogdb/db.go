@@ -1,0 +1,76 @@
+// Package catalogdb stores the catalog checkpoints of a node's shards in one Pebble database.
+package catalogdb
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	directoryName = "catalog"
+	// damageMarkerName is the file that makes the next start set a damaged database aside.
+	damageMarkerName = "DAMAGED"
+	blockCacheBytes  = 64 << 20
+	memTableBytes    = 4 << 20
+)
+
+// DB is a node's catalog database.
+type DB struct {
+	directory string
+	pebble    *pebble.DB
+}
+
+// Open opens the catalog database in dataDirectory. A damaged one is set aside and replaced
+// by an empty one, so that each replica recovers from its peers.
+func Open(dataDirectory string) (*DB, error) {
+	db := &DB{directory: filepath.Join(dataDirectory, directoryName)}
+	if _, err := os.Stat(filepath.Join(db.directory, damageMarkerName)); err != nil {
+		if err := db.openPebble(); !pebble.IsCorruptionError(err) && !errors.Is(err, os.ErrNotExist) {
+			return db, err
+		}
+	}
+	quarantine := db.directory + ".damaged"
+	slog.Error("the catalog is damaged; recovering it from the other replicas", "moved_to", quarantine)
+	if err := errors.Join(os.RemoveAll(quarantine), os.Rename(db.directory, quarantine)); err != nil {
+		return nil, fmt.Errorf("set the damaged catalog aside: %w", err)
+	}
+	return db, db.openPebble()
+}
+
+func (db *DB) openPebble() (err error) {
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		CacheSize:          blockCacheBytes,
+		MemTableSize:       memTableBytes,
+		Logger:             logger{},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			markError := os.WriteFile(filepath.Join(db.directory, damageMarkerName), nil, 0o600)
+			logger{}.Fatalf("the catalog is damaged; restart the node to recover it from the other replicas: %v", errors.Join(info.Details, markError))
+		}},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if db.pebble, err = pebble.Open(db.directory, options); err != nil {
+		return fmt.Errorf("open the catalog in %s: %w", db.directory, err)
+	}
+	return nil
+}
+
+// Close closes the database. No Shard may be in use.
+func (db *DB) Close() error { return db.pebble.Close() }
+
+type logger struct{}
+
+func (logger) Infof(format string, arguments ...any) { slog.Debug(fmt.Sprintf(format, arguments...)) }
+
+func (logger) Errorf(format string, arguments ...any) { slog.Error(fmt.Sprintf(format, arguments...)) }
+
+func (logger) Fatalf(format string, arguments ...any) {
+	slog.Error(fmt.Sprintf(format, arguments...))
+	os.Exit(1)
+}

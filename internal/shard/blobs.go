@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+const (
+	blobSyncInterval = 5 * time.Minute
+	blobSyncDelay    = 100 * time.Millisecond
+
+	membershipCheckCount    = 10
+	membershipCheckInterval = 50 * time.Millisecond
+)
+
+// pullBlob stores a blob of an open stage on this node.
+func (s *Service) pullBlob(ctx context.Context, call *pullBlobCall) (*actorapi.Empty, error) {
+	r, err := s.getReplica(call.ID.Stage().Shard)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.disk.checkFreeBytes(minFreeBytesForBlobs + max(call.Source.Size, 0)); err != nil && !s.config.Blobs.Has(call.ID) {
+		return nil, err
+	}
+	defer r.blobSignal.notify() // The stage may have been discarded during the copy.
+	return nil, s.config.Blobs.Pull(ctx, call.ID, call.Source)
+}
+
+// runBlobSync keeps the stored blobs equal to the published and staged ones.
+func (r *replica) runBlobSync() {
+	for wait := blobSyncInterval; sleep(r.ctx, wait, r.blobSignal) && sleep(r.ctx, blobSyncDelay, nil); {
+		wait = blobSyncInterval
+		version := r.blobVersion.Load()
+		if err := r.syncBlobs(); err != nil {
+			slog.Debug("blob synchronization will be retried", "shard", r.id, "error", err)
+			wait, version = retryInterval, 0
+		}
+		r.syncedBlobVersion.Store(version)
+	}
+}
+
+func (r *replica) syncBlobs() error {
+	var published []model.Blob
+	var openStages map[uint64]uint64
+	var appliedIndex uint64
+	err := r.viewCatalog(func(c *catalog.Catalog) error {
+		published, openStages, appliedIndex = c.ListBlobs(), c.ListStages(), c.GetAppliedIndex()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	missing := make(map[model.BlobID]model.Blob, len(published))
+	for _, blob := range published {
+		missing[blob.ID] = blob
+	}
+	stored, err := r.config.Blobs.List(r.id)
+	for _, id := range stored {
+		_, isPublished := missing[id]
+		delete(missing, id)
+		// Only a stage that the applied log has closed can have left garbage.
+		if stage := id.Stage().Index; !isPublished && stage <= appliedIndex && openStages[stage] == 0 {
+			r.config.Blobs.Retire(id)
+		}
+	}
+	for _, blob := range missing {
+		pullError := r.disk.checkFreeBytes(minFreeBytesForWrites + blob.Size)
+		if pullError == nil {
+			pullError = r.config.Blobs.PullLimited(r.ctx, blob.ID, blob)
+		}
+		err = errors.Join(err, pullError)
+	}
+	return err
+}
+
+// IsComplete reports whether this node's replica of shard holds every published blob.
+func (s *Service) IsComplete(shard model.ShardID) bool {
+	report, err := s.getReplicaStatus(context.Background(), &shard)
+	return err == nil && report.Complete
+}
+
+func (s *Service) getReplicaStatus(_ context.Context, shard *model.ShardID) (*replicaStatus, error) {
+	r, err := s.getReplica(*shard)
+	if err != nil {
+		return nil, err
+	}
+	report := new(replicaStatus)
+	var unchecked []model.Blob
+	err = r.viewCatalog(func(c *catalog.Catalog) error {
+		if report.AppliedIndex = c.GetAppliedIndex(); r.syncedBlobVersion.Load() != r.blobVersion.Load() {
+			unchecked = c.ListBlobs()
+		}
+		return nil
+	})
+	report.Complete = !slices.ContainsFunc(unchecked, func(blob model.Blob) bool { return !s.config.Blobs.Has(blob.ID) })
+	return report, err
+}
+
+// GuardMembership runs change, which makes resultingVoters the voters of shard, once a
+// majority of them, and each one that answers, holds every published blob. No blob is
+// published meanwhile.
+func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error {
+	r, err := s.getReplica(shard)
+	if err != nil {
+		return err
+	}
+	r.membershipMutex.Lock()
+	defer r.membershipMutex.Unlock()
+	if _, err := r.getLeader(); err != nil {
+		return err
+	}
+	appliedIndex, err := queryCatalog(r, (*catalog.Catalog).GetAppliedIndex)
+	if err != nil {
+		return err
+	}
+	for range membershipCheckCount {
+		reports := callNodes(ctx, s.config.Network, resultingVoters, replicaStatusMethod, &shard)
+		if len(reports) <= len(resultingVoters)/2 || slices.ContainsFunc(reports, func(r replicaStatus) bool { return !r.Complete }) {
+			break
+		}
+		if !slices.ContainsFunc(reports, func(r replicaStatus) bool { return r.AppliedIndex < appliedIndex }) {
+			return change()
+		}
+		sleep(ctx, membershipCheckInterval, nil)
+	}
+	return status.Errorf(status.Unavailable, "the resulting voters of shard %d do not hold every published pack yet", shard)
+}

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/status"
+	"gitfleet/internal/worker"
+)
+
+const maxEffectBatchBytes = 4 << 20
+
+// BeginCheckpoint implements multiraft.StateMachine.
+func (r *replica) BeginCheckpoint(position multiraft.Position) func(context.Context) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	checkpoint := r.catalog.BeginCheckpoint()
+	return func(ctx context.Context) error {
+		err := r.writeCheckpoint(ctx, position, checkpoint)
+		checkpointCounter.WithLabelValues(getResultLabel(err)).Inc()
+		return err
+	}
+}
+
+// writeCheckpoint stores the catalog rows last: until then a restart replays the log,
+// and a database that is ahead of the catalog skips what it already has.
+func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Position, checkpoint *catalog.Checkpoint) error {
+	for _, id := range checkpoint.Released {
+		if err := r.removeDatabase(id); err != nil {
+			return err
+		}
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, update := range checkpoint.Databases {
+		if r.databaseWriteSlots.Acquire(groupContext, 1) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer r.databaseWriteSlots.Release(1)
+			_, err := runWithRepair(groupContext, r, update.Repo, func() (*actorapi.Empty, error) {
+				return nil, r.writeEffects(groupContext, update)
+			})
+			databaseCounter.WithLabelValues(getResultLabel(err)).Inc()
+			return err
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err(), r.disk.checkFreeBytes(minFreeBytesForCheckpoints)); err != nil {
+		return err
+	}
+	if err := r.rows.Write(position, checkpoint.ListRows()); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.checkpoint = position
+	r.catalog.FinishCheckpoint(checkpoint)
+	return nil
+}
+
+// writeEffects durably applies logged effects to a repository's database.
+func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate) error {
+	defer r.lockDatabase(update.Repo).Unlock()
+	for logged := update.Effects; len(logged.Indexes) > 0; {
+		effects, err := r.readLoggedEffects(logged.Indexes)
+		if err != nil {
+			return err
+		}
+		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, PinnedSeqs: update.PinnedSeqs}
+		if _, err := worker.Call(ctx, r.config.Workers, update.Repo, actorapi.Checkpoint, request); err != nil {
+			return err
+		}
+		logged = logged.Skip(len(effects))
+	}
+	return nil
+}
+
+// readLoggedEffects returns the effects at a non-empty prefix of the log indexes.
+func (r *replica) readLoggedEffects(indexes []uint64) ([][]byte, error) {
+	group, err := r.getGroup()
+	if err != nil {
+		return nil, err
+	}
+	effects := make([][]byte, 0, min(len(indexes), 64))
+	for byteCount := 0; len(effects) < len(indexes) && byteCount < maxEffectBatchBytes; {
+		data, err := group.ReadEntry(indexes[len(effects)])
+		if err != nil {
+			return nil, status.Errorf(status.Unavailable, "read entry %d of shard %d: %v", indexes[len(effects)], r.id, err)
+		}
+		command, err := catalog.DecodeCommand(data)
+		if err != nil {
+			return nil, err
+		}
+		effects = append(effects, command.GetEffect().Data)
+		byteCount += len(data)
+	}
+	return effects, nil
+}
+
+// viewUnreleased calls read with the record of a repository whose data is still kept.
+func (r *replica) viewUnreleased(id model.RepoID, read func(*catalog.Catalog, *model.Repository)) error {
+	return r.viewCatalog(func(c *catalog.Catalog) error {
+		repository := c.GetRepository(id)
+		if catalog.IsReleased(repository) {
+			return newNotFoundError(id.String())
+		}
+		read(c, repository)
+		return nil
+	})
+}
+
+func (r *replica) getLoggedEffects(id model.RepoID) (logged catalog.LoggedEffects, err error) {
+	err = r.viewUnreleased(id, func(c *catalog.Catalog, repository *model.Repository) { logged = c.GetLoggedEffects(repository) })
+	return logged, err
+}
+
+// readEffects serves an actor that catches up. If a checkpoint truncates the log meanwhile,
+// it fails with Unavailable and the gateway repeats the request.
+func (s *Service) readEffects(_ context.Context, request *actorapi.EffectsRequest) (*actorapi.EffectsResponse, error) {
+	r, err := s.getReplica(request.Repo.Shard())
+	if err != nil {
+		return nil, err
+	}
+	logged, err := r.getLoggedEffects(request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	logged = logged.Skip(logged.CountThrough(request.AfterSeq))
+	effects, err := r.readLoggedEffects(logged.Indexes[:logged.CountThrough(request.UntilSeq)])
+	return &actorapi.EffectsResponse{FirstSeq: logged.FirstSeq, Effects: effects}, err
+}

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"log/slog"
+
+	"golang.org/x/sync/singleflight"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+// startCompaction compacts and flattens a repository, unless that is already running.
+// The returned channel reports the end.
+func (l leader) startCompaction(id model.RepoID) <-chan singleflight.Result {
+	return l.compactions.DoChan(string(id[:]), func() (any, error) {
+		err := l.compact(id)
+		compactionCounter.WithLabelValues(getResultLabel(err)).Inc()
+		if err != nil && status.GetCode(err) != status.NotFound {
+			slog.Warn("compaction failed", "repository_id", id, "error", err)
+		}
+		return nil, err
+	})
+}
+
+func (l leader) compact(id model.RepoID) error {
+	if err := l.compactionSlots.Acquire(l.ctx, 1); err != nil {
+		return err
+	}
+	defer l.compactionSlots.Release(1)
+	if err := l.disk.checkFreeBytes(minFreeBytesForBlobs); err != nil {
+		return err
+	}
+	s, err := l.openStage(id)
+	if err != nil {
+		return err
+	}
+	defer s.release()
+	response, err := s.buildAndReplicate(l.ctx, nil, func() (*actorapi.StageResponse, error) {
+		repository, err := l.getLiveRepository(id)
+		if err != nil {
+			return nil, err
+		}
+		return callActor(l.ctx, l.replica, id, actorapi.Compact, &actorapi.StageRequest{Repo: repository.State, Stage: s.id})
+	})
+	if err != nil || len(response.Staged) == 0 {
+		return err
+	}
+	_, err = l.writes.submit(id, &queuedWrite{stage: s, mutation: actorapi.Mutation{Staged: response.Staged}}, l.runBatch)
+	return err
+}

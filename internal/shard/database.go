@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/durable"
+	"gitfleet/internal/model"
+	"gitfleet/internal/repodb"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+	"gitfleet/internal/worker"
+)
+
+const (
+	databasePath = "/database"
+	// scrubInterval is the mean time between two database checks of one replica.
+	scrubInterval = 10 * time.Second
+)
+
+// callActor runs method on the repository's actor.
+func callActor[Q, R any](ctx context.Context, r *replica, id model.RepoID, method transport.Method[Q, R], request *Q) (*R, error) {
+	return runWithRepair(ctx, r, id, func() (*R, error) { return worker.Call(ctx, r.config.Workers, id, method, request) })
+}
+
+// runWithRepair calls use, and once more after a repair if it finds the database damaged.
+func runWithRepair[R any](ctx context.Context, r *replica, id model.RepoID, use func() (*R, error)) (*R, error) {
+	result, err := use()
+	if status.GetCode(err) != status.Corrupt {
+		return result, err
+	}
+	if err := r.repairDatabase(ctx, id, err); err != nil {
+		return nil, err
+	}
+	if result, err = use(); status.GetCode(err) == status.Corrupt {
+		return nil, status.Errorf(status.Unavailable, "the database of repository %s is damaged after a repair: %v", id, err)
+	}
+	return result, err
+}
+
+// repairDatabase replaces a database with a peer's copy that reaches the log's first effect.
+func (r *replica) repairDatabase(ctx context.Context, id model.RepoID, damage error) error {
+	logged, err := r.getLoggedEffects(id)
+	if err != nil {
+		return err
+	}
+	_, err, _ = r.repairs.Do(string(id[:]), func() (any, error) {
+		slog.Warn("replacing a damaged repository database", "repository_id", id, "error", damage)
+		err := r.replaceDatabase(ctx, model.Snapshot{Repo: id, Seq: logged.FirstSeq - 1})
+		repairCounter.WithLabelValues(getResultLabel(err)).Inc()
+		return nil, err
+	})
+	return err
+}
+
+func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) error {
+	if snapshot.Seq == 0 {
+		return r.removeDatabase(snapshot.Repo) // The log still has every effect.
+	}
+	var failures error
+	for _, node := range r.config.Directory.GetReplicas(r.id) {
+		if node == r.config.Network.Self() {
+			continue
+		}
+		_, err := r.copyDatabase(ctx, node, snapshot)
+		if err == nil {
+			return durable.SyncDirectory(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
+		}
+		failures = errors.Join(failures, err)
+	}
+	return status.Errorf(status.Unavailable, "no replica supplied an intact database of repository %s: %v", snapshot.Repo, failures)
+}
+
+// copyDatabase replaces the local file with that of node, which is at snapshot.Seq or
+// later, and returns its size. The caller syncs the directory.
+func (r *replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot) (int64, error) {
+	body, err := snapshot.MarshalMsg(nil)
+	if err != nil {
+		return 0, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, databasePath, bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	response, err := r.config.Network.DoHTTP(node, request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "copy-")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(file.Name())
+	size, err := io.Copy(file, response.Body)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	defer r.lockDatabase(snapshot.Repo).Unlock()
+	return size, os.Rename(file.Name(), path)
+}
+
+// serveDatabase sends a verified database file that contains the requested snapshot.
+// It answers NotFound only if the repository is released or not yet known here.
+func (s *Service) serveDatabase(w http.ResponseWriter, request *http.Request) error {
+	var snapshot model.Snapshot
+	if err := decodeBody(request, &snapshot); err != nil {
+		return err
+	}
+	r, err := s.getReplica(snapshot.Repo.Shard())
+	if err != nil {
+		return err
+	}
+	var update catalog.DatabaseUpdate
+	err = r.viewUnreleased(snapshot.Repo, func(c *catalog.Catalog, repository *model.Repository) { update = c.GetDatabaseUpdate(repository) })
+	if err != nil {
+		return err
+	}
+	// This replica does not repair here: two damaged replicas would wait for each other.
+	if update.Effects.FirstSeq <= snapshot.Seq {
+		if err := r.writeEffects(request.Context(), update); err != nil {
+			return err
+		}
+	}
+	if err := r.verifyDatabase(request.Context(), snapshot); err != nil {
+		return err
+	}
+	file, err := os.Open(repodb.GetPath(s.config.DataDirectory, snapshot.Repo))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(w, file)
+	abortStreamOnError(err)
+	return nil
+}
+
+func (r *replica) verifyDatabase(ctx context.Context, snapshot model.Snapshot) error {
+	_, err := worker.Call(ctx, r.config.Workers, snapshot.Repo, actorapi.VerifyDatabase, &snapshot)
+	return err
+}
+
+func (r *replica) lockDatabase(id model.RepoID) *sync.Mutex {
+	mutex := &r.databaseLocks[int(id[len(id)-1])%len(r.databaseLocks)]
+	mutex.Lock()
+	return mutex
+}
+
+func (r *replica) removeDatabase(id model.RepoID) error {
+	defer r.lockDatabase(id).Unlock()
+	return repodb.Remove(r.config.DataDirectory, id)
+}
+
+// runScrub checks the databases in turn, so that damage is repaired while the other copies are intact.
+func (r *replica) runScrub() {
+	var snapshot model.Snapshot
+	for sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval), nil) {
+		snapshot, _ = queryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
+			for repository := range c.ListByID(snapshot.Repo) {
+				if catalog.IsReleased(repository) {
+					continue
+				}
+				return model.Snapshot{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
+			}
+			return model.Snapshot{}
+		})
+		if snapshot.Seq > 0 {
+			// A failed repair is counted, and tried again on the next use or pass.
+			_, _ = runWithRepair(r.ctx, r, snapshot.Repo, func() (*actorapi.Empty, error) { return nil, r.verifyDatabase(r.ctx, snapshot) })
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+	"gitfleet/internal/worker"
+)
+
+const (
+	derivedCacheBytes = 32 << 20
+	// derivedLocationLifetime bounds how long a node hands out blobs that their builder has lost.
+	derivedLocationLifetime = time.Second
+	maxBuilderCandidates    = 2
+)
+
+type (
+	derivedKey    = [16]byte
+	derivedCache  = otter.Cache[derivedKey, *actorapi.DeriveResponse]
+	derivedLoader = otter.LoaderFunc[derivedKey, *actorapi.DeriveResponse]
+)
+
+// derivedCaches holds the results that this node built, and those it was told of.
+type derivedCaches struct{ built, located *derivedCache }
+
+func newDerivedCaches() derivedCaches {
+	options := otter.Options[derivedKey, *actorapi.DeriveResponse]{
+		MaximumWeight: derivedCacheBytes,
+		Weigher:       func(_ derivedKey, response *actorapi.DeriveResponse) uint32 { return uint32(256 + response.Msgsize()) },
+	}
+	expiring := options
+	expiring.ExpiryCalculator = otter.ExpiryCreating[derivedKey, *actorapi.DeriveResponse](derivedLocationLifetime)
+	return derivedCaches{built: otter.Must(&options), located: otter.Must(&expiring)}
+}
+
+// derive returns a result to a worker. All nodes ask the same rendezvous-hashed builder.
+func (s *Service) derive(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	locate := func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+		ctx = context.WithoutCancel(ctx) // Other callers share this load.
+		nodes := slices.Clone(s.config.Directory.ListLiveNodes())
+		for range min(len(nodes), maxBuilderCandidates) {
+			node := model.ChooseNode(nodes, key[:])
+			nodes = slices.DeleteFunc(nodes, func(other model.NodeID) bool { return other == node })
+			response, err := buildDerivedMethod.Call(ctx, s.config.Network.Peer(node), request)
+			if code := status.GetCode(err); err == nil || code == status.Invalid || code == status.LimitExceeded {
+				return response, err
+			}
+		}
+		return s.buildDerived(ctx, request)
+	}
+	return s.derived.located.Get(ctx, request.Key, derivedLoader(locate))
+}
+
+func (s *Service) buildDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	key := request.Key
+	isLost := func(blob model.Blob) bool { return !s.config.Cache.Holds(blob) }
+	if cached, found := s.derived.built.GetIfPresent(key); found && slices.ContainsFunc(cached.Blobs, isLost) {
+		s.derived.built.Invalidate(key)
+	}
+	return s.derived.built.Get(ctx, key, derivedLoader(func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+		// The key stands in for a repository id, which only selects the worker.
+		return worker.Call(context.WithoutCancel(ctx), s.config.Workers, key, actorapi.BuildDerived, request)
+	}))
+}

@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/router"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+// maxPrefetchBlobBytes admits indexes and small packs. Of a larger pack, a fork reads few chunks.
+const maxPrefetchBlobBytes = 128 << 20
+
+// fork takes repository from pending to live. If it stops early, maintenance aborts the
+// fork and releases its pin.
+func (l leader) fork(ctx context.Context, call *shardapi.CreateCall, repository *model.Repository) (response *shardapi.WriteResponse, err error) {
+	request, id := &call.Request, repository.State.ID
+	repository.Phase, repository.ParentID, repository.ParentName = model.PendingFork, request.Parent.ID, request.Parent.Name
+	l.activeForks.Store(id, nil)
+	defer func() {
+		l.activeForks.Delete(id)
+		if err != nil {
+			l.maintenanceSignal.notify()
+		}
+	}()
+
+	// A pending fork has no result, so a result here is that of an earlier request.
+	response, err = l.proposeAttempt(&catalog.Command{Create: repository}, call.Attempt, request.Idempotency)
+	if err != nil || response.Result != nil {
+		return response, err
+	}
+	pinned, err := router.Call(ctx, l.router, pinMethod, &pinCall{Key: catalog.PinKey{Parent: request.Parent.ID, Fork: id}})
+	if status.GetCode(err) == status.NotFound {
+		return nil, newNotFoundError(request.Parent.Name)
+	} else if err != nil {
+		return nil, err
+	}
+	l.config.Cache.Prefetch(pinned.Prefetch)
+
+	finish := &catalog.FinishFork{Repo: id, Pin: pinned.Pin}
+	if request.Ref != "" || request.Commit != "" {
+		state := model.RepoState{ID: id, Format: finish.Pin.Format, DefaultBranch: finish.Pin.DefaultBranch, Lineage: finish.Pin.Lineage}
+		point, err := callActor(ctx, l.replica, id, actorapi.ResolveForkPoint, &actorapi.ForkPointRequest{Repo: state, Ref: request.Ref, Commit: request.Commit})
+		if err != nil {
+			return nil, err
+		}
+		finish.Effect = &catalog.Effect{Change: point.Change, Data: point.Effect}
+		finish.Pin.DefaultBranch = point.DefaultBranch
+	}
+	return l.proposeAttempt(&catalog.Command{Time: repository.CreatedAt, FinishFork: finish}, call.Attempt, request.Idempotency)
+}
+
+func (l leader) pin(ctx context.Context, call *pinCall) (*pinResponse, error) {
+	var ancestorCount int
+	var blobs []model.Blob
+	err := l.viewCatalog(func(c *catalog.Catalog) error {
+		if parent := c.GetRepository(call.Key.Parent); parent != nil {
+			ancestorCount, blobs = len(parent.State.Lineage.Ancestors), c.ListVisibleBlobs(call.Key.Parent)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if ancestorCount > actorapi.MaxAncestors {
+		// If flattening fails, the fork is still correct and has a longer lineage.
+		select {
+		case <-l.startCompaction(call.Key.Parent):
+		case <-ctx.Done():
+		}
+	}
+	outcome, err := l.propose(&catalog.Command{Pin: &call.Key})
+	if err != nil {
+		return nil, err
+	}
+	isLarge := func(blob model.Blob) bool { return blob.Size > maxPrefetchBlobBytes }
+	return &pinResponse{Pin: *outcome.Pin, Prefetch: slices.DeleteFunc(blobs, isLarge)}, nil
+}
+
+func (l leader) unpin(_ context.Context, call *pinCall) (*actorapi.Empty, error) {
+	_, err := l.propose(&catalog.Command{Unpin: &call.Key})
+	return nil, err
+}
+
+func (l leader) checkFork(ctx context.Context, call *checkForkCall) (*checkForkResponse, error) {
+	response := new(checkForkResponse)
+	return response, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		response.Released = catalog.IsReleased(c.GetRepository(call.Fork))
+		return nil
+	})
+}

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+// leader is a replica that believes it leads in term. The term fences its proposals, and
+// it answers from its own state only after confirmLeadership.
+type leader struct {
+	*replica
+	group *multiraft.Group
+	term  uint64
+}
+
+func (r *replica) getLeader() (leader, error) {
+	group, err := r.getGroup()
+	if err != nil {
+		return leader{}, err
+	}
+	term, err := group.GetLeaderTerm()
+	return leader{replica: r, group: group, term: term}, err
+}
+
+// viewConfirmedCatalog calls read with a state that contains every write acknowledged before the call.
+func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Catalog) error) error {
+	if _, err := l.group.ConfirmLeadership(ctx); err != nil {
+		return err
+	}
+	return l.viewCatalog(read)
+}
+
+// propose commits command and returns its outcome, or the outcome's error.
+func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
+	if command.Time == 0 {
+		command.Time = time.Now().UnixMilli()
+	}
+	result, err := l.group.Propose(l.term, command.Encode())
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	outcome := result.(catalog.Outcome)
+	return outcome, outcome.Err
+}
+
+// proposeAttempt commits command as the given attempt of a client's write.
+func (l leader) proposeAttempt(command *catalog.Command, attempt shardapi.Attempt, idempotency *shardapi.Idempotency) (*shardapi.WriteResponse, error) {
+	command.Attempts, command.Idempotency = []shardapi.Attempt{attempt}, idempotency
+	outcome, err := l.propose(command)
+	if err != nil {
+		return nil, err
+	}
+	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index}, nil
+}
+
+// readRepository returns the current record of target.
+func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (repository *model.Repository, err error) {
+	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		repository, err = findTarget(c, target)
+		return err
+	})
+	if err == nil {
+		l.requests.record(repository.Name)
+	}
+	return repository, err
+}
+
+// findTarget returns the live repository that target names, if its token may use it.
+func findTarget(c *catalog.Catalog, target *shardapi.Target) (*model.Repository, error) {
+	if err := checkToken(c, target.TokenID); err != nil {
+		return nil, err
+	}
+	repository := c.FindRepository(target.Name)
+	if repository == nil || repository.Phase != model.Live || !target.ID.IsZero() && target.ID != repository.State.ID {
+		return nil, newNotFoundError(target.Name)
+	}
+	if !target.TokenRepo.IsZero() && target.TokenRepo != repository.State.ID {
+		return nil, status.Errorf(status.Forbidden, "the token belongs to another repository than %s", target.Name)
+	}
+	return repository, nil
+}
+
+func newNotFoundError(name string) error {
+	return status.Errorf(status.NotFound, "repository %s does not exist", name)
+}
+
+func checkToken(c *catalog.Catalog, token model.TokenID) error {
+	if token != (model.TokenID{}) && c.IsRevoked(token) {
+		return status.Errorf(status.Unauthenticated, "token %s was revoked", token)
+	}
+	return nil
+}

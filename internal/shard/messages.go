@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/transport"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// The methods that replicas and shard leaders call on each other.
+var (
+	pinMethod           = transport.NewMethod[pinCall, pinResponse](110)
+	unpinMethod         = transport.NewMethod[pinCall, actorapi.Empty](111)
+	checkForkMethod     = transport.NewMethod[checkForkCall, checkForkResponse](112)
+	replicaStatusMethod = transport.NewMethod[model.ShardID, replicaStatus](113)
+	clockMethod         = transport.NewMethod[actorapi.Empty, unixMilliseconds](114)
+	pullBlobMethod      = transport.NewMethod[pullBlobCall, actorapi.Empty](115)
+	exportLayerMethod   = transport.NewMethod[model.Snapshot, actorapi.Payload](116)
+	buildDerivedMethod  = transport.NewMethod[actorapi.DeriveRequest, actorapi.DeriveResponse](117)
+)
+
+type pinCall struct{ Key catalog.PinKey }
+
+func (c *pinCall) FindShard(int) model.ShardID { return c.Key.Parent.Shard() }
+
+type pinResponse struct {
+	Pin catalog.Pin
+	// Prefetch lists the parent's blobs that the fork's actor is likely to read.
+	Prefetch []model.Blob
+}
+
+type checkForkCall struct{ Fork model.RepoID }
+
+func (c *checkForkCall) FindShard(int) model.ShardID { return c.Fork.Shard() }
+
+type checkForkResponse struct{ Released bool }
+
+type replicaStatus struct {
+	AppliedIndex uint64
+	// Complete is set if the replica holds every blob that is published at AppliedIndex.
+	Complete bool
+}
+
+type unixMilliseconds int64
+
+type pullBlobCall struct {
+	ID     model.BlobID
+	Source model.Blob
+}

@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"context"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+)
+
+func (l leader) create(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
+	request := &call.Request
+	err := l.viewCatalog(func(c *catalog.Catalog) error {
+		if err := c.AdmitAttempt(call.Attempt); err != nil {
+			return err
+		}
+		return checkToken(c, request.Target.TokenID)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := l.disk.checkFreeBytes(minFreeBytesForWrites); err != nil {
+		return nil, err
+	}
+	now := l.readClock(ctx).latest
+	repository := &model.Repository{
+		State: model.RepoState{
+			ID: model.NewRepoID(l.id), Format: request.Format,
+			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush,
+		},
+		Name: request.Target.Name, ReadOnly: request.ReadOnly,
+		CreatedAt: now, ExpiresAt: catalog.ComputeExpiry(now, request.TTLSeconds),
+	}
+	if request.Parent != nil {
+		return l.fork(ctx, call, repository)
+	}
+	return l.proposeAttempt(&catalog.Command{Time: now, Create: repository}, call.Attempt, request.Idempotency)
+}
+
+func (l leader) update(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command {
+		return &catalog.Command{Update: &catalog.Update{Repo: id, Settings: call.Settings}}
+	})
+}
+
+func (l leader) delete(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command { return &catalog.Command{Delete: &id} })
+}
+
+// changeRepository commits the command that newCommand returns for the target of call.
+// A repeated request gets its first result even if the repository is gone.
+func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall, newCommand func(model.RepoID) *catalog.Command) (*shardapi.WriteResponse, error) {
+	var receipt []byte
+	var repository *model.Repository
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
+		if err := checkToken(c, call.Target.TokenID); err != nil {
+			return err
+		}
+		if receipt, err = c.GetReceipt(call.Idempotency); receipt != nil || err != nil {
+			return err
+		}
+		if repository, err = findTarget(c, &call.Target); err != nil {
+			return err
+		}
+		return c.AdmitAttempt(call.Attempt)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if receipt != nil {
+		return &shardapi.WriteResponse{Result: receipt, Index: call.Attempt.BaseIndex}, nil
+	}
+	command := newCommand(repository.State.ID)
+	command.Time = l.readClock(ctx).latest
+	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
+}
+
+func (l leader) resolve(_ context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+	outcome, err := l.propose(&catalog.Command{Resolve: &call.Attempt})
+	if err != nil {
+		return nil, err
+	}
+	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index, Aborted: !outcome.Repeated}, nil
+}
+
+func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
+	_, err := l.propose(&catalog.Command{Revoke: &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt}})
+	return nil, err
+}
+
+func (l leader) exchangeReceipt(ctx context.Context, call *shardapi.ReceiptCall) (*shardapi.ReceiptResponse, error) {
+	if call.Put {
+		outcome, err := l.propose(&catalog.Command{Time: l.readClock(ctx).latest, Idempotency: &call.Idempotency, PutReceipt: call.Receipt})
+		return &shardapi.ReceiptResponse{Found: true, Receipt: outcome.Result}, err
+	}
+	var receipt []byte
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
+		receipt, err = c.GetReceipt(&call.Idempotency)
+		return err
+	})
+	return &shardapi.ReceiptResponse{Found: receipt != nil, Receipt: receipt}, err
+}

@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+func (l leader) push(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
+	request := &call.Request
+	// A push that commits proves leadership, so only a refusal needs a confirmed read.
+	var repository *model.Repository
+	admit := func(c *catalog.Catalog) (err error) {
+		if repository, err = findTarget(c, &request.Target); err != nil {
+			return err
+		}
+		if err := l.checkPushAllowed(repository, minFreeBytesForWrites); err != nil {
+			return err
+		}
+		return c.AdmitAttempt(call.Attempt)
+	}
+	if l.viewCatalog(admit) != nil {
+		if err := l.viewConfirmedCatalog(ctx, admit); err != nil {
+			return nil, err
+		}
+	}
+	write := &queuedWrite{
+		call:     call,
+		mutation: actorapi.Mutation{Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack},
+	}
+	if call.Upload != 0 {
+		var err error
+		if write.stage, err = l.claimUpload(call.Upload, repository.State.ID); err != nil {
+			return nil, err
+		}
+		defer write.stage.release()
+		write.mutation.Staged = write.stage.staged
+	}
+	return l.writes.submit(repository.State.ID, write, l.runBatch)
+}
+
+func (l leader) checkPushAllowed(repository *model.Repository, minFreeBytes int64) error {
+	if err := catalog.CheckWritable(repository); err != nil {
+		return err
+	}
+	return l.disk.checkFreeBytes(minFreeBytes)
+}
+
+// runBatch gives every write of batch a response or an error.
+func (r *replica) runBatch(id model.RepoID, batch []*queuedWrite) {
+	l, err := r.getLeader()
+	if err == nil {
+		err = l.commitBatch(id, batch)
+	}
+	if err != nil {
+		for _, write := range batch {
+			write.response, write.err = nil, err
+		}
+	}
+}
+
+// commitBatch has the actor decide batch and commits the resulting effect. Any error except
+// OutcomeUnknown means that no write was applied.
+func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
+	request := &actorapi.PrepareRequest{Mutations: make([]actorapi.Mutation, len(batch))}
+	for i, write := range batch {
+		request.Mutations[i] = write.mutation
+	}
+	repository, err := l.getLiveRepository(id)
+	if err != nil {
+		return err
+	}
+	request.Repo = repository.State
+	prepared, err := callActor(l.ctx, l.replica, id, actorapi.Prepare, request)
+	if err != nil {
+		return err
+	}
+	if prepared.Backlogged {
+		l.startCompaction(id)
+		return &status.Error{Code: status.Unavailable, Message: "the repository's compaction is behind its pushes", Leader: uint64(l.config.Network.Self())}
+	}
+	command, err := newCommitCommand(&request.Repo, batch, prepared)
+	if err != nil {
+		return err
+	}
+	var index uint64
+	if len(prepared.Effect) == 0 {
+		index, err = l.confirmRejections(&request.Repo)
+	} else {
+		index, err = l.commitEffect(command, batch, prepared)
+	}
+	for _, write := range batch {
+		write.response.Index = index
+	}
+	return err
+}
+
+// getLiveRepository needs no confirmation to fail, because a deletion is final.
+func (r *replica) getLiveRepository(id model.RepoID) (repository *model.Repository, err error) {
+	err = r.viewCatalog(func(c *catalog.Catalog) error {
+		repository, err = c.GetLiveRepository(id)
+		return err
+	})
+	return repository, err
+}
+
+// newCommitCommand builds the log entry of a prepared batch and the response of each write.
+func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *actorapi.PrepareResponse) (*catalog.Command, error) {
+	commit := &catalog.Commit{
+		Repo: state.ID, ExpectedSeq: state.Seq,
+		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush,
+		Effect: catalog.Effect{Change: prepared.Change, Data: prepared.Effect},
+	}
+	command := &catalog.Command{Commit: commit}
+	for i, write := range batch {
+		result := &prepared.Results[i]
+		write.response = new(shardapi.WriteResponse)
+		isApplied := result.UnpackError == "" && len(result.Rejections) == 0
+		if !isApplied {
+			var err error
+			if write.response.Result, err = result.MarshalMsg(nil); err != nil {
+				return nil, err
+			}
+			isApplied = slices.Contains(result.Rejections, "")
+		}
+		if write.stage != nil {
+			commit.Stages = append(commit.Stages, write.stage.id.Index)
+		}
+		if isApplied && write.call != nil {
+			request := &write.call.Request
+			command.Attempts = append(command.Attempts, write.call.Attempt)
+			commit.Pushes = append(commit.Pushes, catalog.Push{Result: write.response.Result, Idempotency: request.Idempotency, Receipt: request.Receipt})
+		}
+	}
+	return command, nil
+}
+
+// confirmRejections verifies that the state on which a whole batch was rejected is current.
+func (l leader) confirmRejections(state *model.RepoState) (index uint64, err error) {
+	err = l.viewConfirmedCatalog(l.ctx, func(c *catalog.Catalog) error {
+		index = c.GetAppliedIndex()
+		if current, err := c.GetLiveRepository(state.ID); err != nil || current.State.Seq == state.Seq {
+			return err
+		}
+		return catalog.ErrStale
+	})
+	return index, err
+}
+
+func (l leader) commitEffect(command *catalog.Command, batch []*queuedWrite, prepared *actorapi.PrepareResponse) (uint64, error) {
+	commit := command.Commit
+	if len(commit.Stages) > 0 {
+		l.membershipMutex.RLock()
+		defer l.membershipMutex.RUnlock()
+		voters := l.group.GetStatus().Voters
+		for _, write := range batch {
+			if write.stage != nil && !write.stage.hasQuorum(voters) {
+				return 0, status.Errorf(status.Unavailable, "the replicas of shard %d changed while a pack was copied to them", l.id)
+			}
+		}
+	}
+	outcome, err := l.propose(command)
+	if err != nil {
+		return 0, err
+	}
+	if prepared.Refs != nil {
+		l.refs.Set(commit.Repo, cachedRefs{seq: commit.ExpectedSeq + 1, list: prepared.Refs})
+	}
+	if prepared.NeedsCompaction {
+		l.startCompaction(commit.Repo)
+	}
+	return outcome.Index, nil
+}

@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+)
+
+const (
+	refCacheBytes    = 64 << 20
+	eventWaitTimeout = 5 * time.Second
+)
+
+// cachedRefs is the ref list of a repository at seq or later.
+type cachedRefs struct {
+	seq  uint64
+	list *model.RefList
+}
+
+func newRefCache() *otter.Cache[model.RepoID, cachedRefs] {
+	return otter.Must(&otter.Options[model.RepoID, cachedRefs]{
+		MaximumWeight: refCacheBytes,
+		Weigher:       func(_ model.RepoID, refs cachedRefs) uint32 { return uint32(256 + refs.list.Msgsize()) },
+	})
+}
+
+func (l leader) advertise(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
+	repository, err := l.readRepository(ctx, &call.Target)
+	if err != nil {
+		return nil, err
+	}
+	state := &repository.State
+	response := &shardapi.AdvertiseResponse{Advertisement: shardapi.Advertisement{Format: state.Format, DefaultBranch: state.DefaultBranch}}
+	if call.ForPush {
+		if err := l.checkPushAllowed(repository, minFreeBytesForWrites); err != nil {
+			return nil, err
+		}
+		if response.Index, err = queryCatalog(l.replica, (*catalog.Catalog).GetAppliedIndex); err != nil {
+			return nil, err
+		}
+	}
+	refs, err := l.listRefs(ctx, state, call.RefLimit)
+	if err != nil {
+		return nil, err
+	}
+	response.Advertisement.Refs = *refs
+	return response, nil
+}
+
+func (l leader) listRefs(ctx context.Context, state *model.RepoState, limit int) (*model.RefList, error) {
+	if cached, found := l.refs.GetIfPresent(state.ID); found && cached.seq >= state.Seq {
+		if limit > 0 && len(cached.list.Refs) > limit {
+			return &model.RefList{Omitted: true}, nil
+		}
+		return cached.list, nil
+	}
+	refs, err := callActor(ctx, l.replica, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state, Limit: limit})
+	if err == nil && !refs.Omitted && len(refs.Refs) <= actorapi.MaxCachedRefs {
+		l.refs.Set(state.ID, cachedRefs{seq: state.Seq, list: refs})
+	}
+	return refs, err
+}
+
+func (l leader) fetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
+	repository, err := l.readRepository(ctx, &call.Target)
+	if err != nil {
+		return nil, err
+	}
+	request := &actorapi.FetchRequest{Repo: repository.State, ProtocolV2: call.ProtocolV2, Body: call.Body}
+	return callActor(ctx, l.replica, repository.State.ID, actorapi.Fetch, request)
+}
+
+func (l leader) getPlacement(ctx context.Context, target *shardapi.Target) (*shardapi.Placement, error) {
+	if _, err := l.readRepository(ctx, target); err != nil {
+		return nil, err
+	}
+	return &shardapi.Placement{Owner: l.config.Network.Self(), Replicas: l.group.GetStatus().Voters}, nil
+}
+
+func (l leader) list(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+	var page shardapi.Repositories
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		for repository := range c.ListByName(call.Prefix, call.AfterName) {
+			if page = append(page, *repository); len(page) >= call.Limit {
+				break
+			}
+		}
+		return checkToken(c, call.Token)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &page, nil
+}
+
+func (l leader) readEvents(ctx context.Context, call *shardapi.EventsCall) (*actorapi.EventsResponse, error) {
+	const maxEventCount = 256
+	repository, err := l.readRepository(ctx, &call.Target)
+	if err == nil && repository.State.Seq <= call.AfterSeq {
+		select {
+		case <-l.watchRepository(&repository.State):
+		case <-time.After(eventWaitTimeout):
+		case <-ctx.Done():
+		}
+		repository, err = l.readRepository(ctx, &call.Target)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if repository.State.Seq <= call.AfterSeq {
+		return &actorapi.EventsResponse{LastSeq: call.AfterSeq}, nil
+	}
+	request := &actorapi.EventsRequest{Repo: repository.State, AfterSeq: call.AfterSeq, Limit: maxEventCount}
+	return callActor(ctx, l.replica, repository.State.ID, actorapi.ReadEvents, request)
+}
+
+// watchRepository returns a channel that is closed once a repository has left state.
+func (r *replica) watchRepository(state *model.RepoState) <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() != nil {
+		return r.ctx.Done()
+	}
+	watcher := make(chan struct{})
+	if current, err := r.catalog.GetLiveRepository(state.ID); err != nil || current.State.Seq != state.Seq {
+		close(watcher)
+		return watcher
+	}
+	if _, found := r.watchers[state.ID]; !found {
+		r.watchers[state.ID] = watcher
+	}
+	return r.watchers[state.ID]
+}
+
+func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) error {
+	var call shardapi.BrowseCall
+	if err := decodeBody(request, &call); err != nil {
+		return err
+	}
+	l, err := s.findLeader(call.Target.FindShard)
+	if err != nil {
+		return err
+	}
+	ctx := request.Context()
+	repository, err := l.readRepository(ctx, &call.Target)
+	if err != nil {
+		return err
+	}
+	response, err := runWithRepair(ctx, l.replica, repository.State.ID, func() (*http.Response, error) {
+		return s.config.Workers.Browse(ctx, repository.State, call.RequestURI, call.Body)
+	})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	maps.Copy(w.Header(), response.Header)
+	w.WriteHeader(response.StatusCode)
+	_, err = io.Copy(w, response.Body)
+	abortStreamOnError(err)
+	return nil
+}

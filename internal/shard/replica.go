@@ -1,0 +1,189 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/catalogdb"
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/repodb"
+)
+
+// replica is this node's copy of one data shard, and its multiraft.StateMachine.
+type replica struct {
+	*Service
+	id   model.ShardID
+	rows *catalogdb.Shard
+	// ctx ends when the replica stops.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	mutex      sync.RWMutex
+	catalog    *catalog.Catalog
+	checkpoint multiraft.Position
+	// watchers holds a channel for each awaited repository, closed at its next change.
+	watchers map[model.RepoID]chan struct{}
+
+	// databaseLocks serialize the replacement and removal of a database file.
+	databaseLocks [64]sync.Mutex
+	repairs       singleflight.Group
+
+	// blobVersion counts changes of the catalog's blobs; syncedBlobVersion is the last
+	// version whose blobs are all stored here.
+	blobVersion, syncedBlobVersion atomic.Uint64
+	blobSignal                     signal
+
+	// The remaining fields are used while the replica leads.
+	maintenanceSignal signal
+	// maintenanceTime is when maintenance runs next without a signal, in Unix milliseconds.
+	maintenanceTime atomic.Int64
+	clock           quorumClock
+	writes          writeQueues
+	compactions     singleflight.Group
+	// activeForks and activeStages hold what requests on this node are still working on.
+	// Maintenance aborts any other pending fork or open stage.
+	activeForks  sync.Map // model.RepoID -> nil
+	activeStages sync.Map // nonce -> *stage
+	// membershipMutex is shared while blobs are published and exclusive while voters change.
+	membershipMutex sync.RWMutex
+}
+
+// signal wakes a background loop. Notifications are merged.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// OpenStateMachine loads the last checkpoint of shard, if there is one.
+func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine, error) {
+	if previous, err := s.getReplica(shard); err == nil {
+		previous.stop()
+	}
+	r := &replica{
+		Service: s, id: shard, rows: s.store.GetShard(shard),
+		watchers:   map[model.RepoID]chan struct{}{},
+		blobSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
+	}
+	if err := r.loadCheckpoint(); err != nil {
+		return nil, err
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.background.Go(r.runBlobSync)
+	r.background.Go(r.runMaintenance)
+	r.background.Go(r.runScrub)
+	s.replicas.Store(shard, r)
+	return r, nil
+}
+
+// loadCheckpoint resets the catalog to the stored rows. The caller excludes other users of it.
+func (r *replica) loadCheckpoint() error {
+	position, err := r.rows.GetPosition()
+	if err != nil {
+		return err
+	}
+	r.checkpoint, r.catalog = position, catalog.New(r.rows, position.Index, r)
+	r.OnBlobChange()
+	return nil
+}
+
+func (r *replica) stop() {
+	r.replicas.CompareAndDelete(r.id, r)
+	r.mutex.Lock() // No reader of the catalog store outlives this.
+	r.cancel()
+	r.mutex.Unlock()
+	r.background.Wait()
+}
+
+// Destroy implements multiraft.StateMachine.
+func (r *replica) Destroy() error {
+	r.stop()
+	return errors.Join(r.rows.Remove(), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Blobs.RemoveShard(r.id))
+}
+
+// GetCheckpoint implements multiraft.StateMachine.
+func (r *replica) GetCheckpoint() multiraft.Position {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.checkpoint
+}
+
+// Apply implements multiraft.StateMachine. It returns a catalog.Outcome.
+func (r *replica) Apply(index uint64, data []byte) any {
+	var command *catalog.Command
+	if len(data) == 0 {
+		r.maintenanceSignal.notify() // A new leader's first entry is empty.
+	} else {
+		var err error
+		if command, err = catalog.DecodeCommand(data); err != nil {
+			panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.id, err))
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.catalog.Apply(index, command)
+}
+
+// OnRepositoryChange implements catalog.Observer.
+func (r *replica) OnRepositoryChange(repository *model.Repository) {
+	id := repository.State.ID
+	if watcher, found := r.watchers[id]; found {
+		close(watcher)
+		delete(r.watchers, id)
+	}
+	if catalog.IsReleased(repository) {
+		r.refs.Invalidate(id)
+		r.maintenanceSignal.notify()
+	}
+}
+
+// OnBlobChange implements catalog.Observer.
+func (r *replica) OnBlobChange() {
+	r.blobVersion.Add(1)
+	r.blobSignal.notify()
+}
+
+// OnExpiryChange implements catalog.Observer.
+func (r *replica) OnExpiryChange(expiresAt int64) {
+	if expiresAt < r.maintenanceTime.Load() {
+		r.maintenanceSignal.notify()
+	}
+}
+
+// viewCatalog calls read with the applied state. It fails once the replica has stopped.
+func (r *replica) viewCatalog(read func(*catalog.Catalog) error) error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.ctx.Err() != nil {
+		return newNoReplicaError(r.id)
+	}
+	return read(r.catalog)
+}
+
+// queryCatalog is viewCatalog for a query that cannot fail.
+func queryCatalog[T any](r *replica, query func(*catalog.Catalog) T) (result T, err error) {
+	err = r.viewCatalog(func(c *catalog.Catalog) error {
+		result = query(c)
+		return nil
+	})
+	return result, err
+}
+
+func (r *replica) getGroup() (*multiraft.Group, error) {
+	if group := r.host.GetGroup(r.id); group != nil {
+		return group, nil
+	}
+	return nil, newNoReplicaError(r.id)
+}

@@ -1,0 +1,160 @@
+// Package shard runs a node's replicas of the data shards.
+//
+// Every replica applies the log to its catalog, checkpoints effects into the
+// repositories' databases and holds the published blobs. The leader also owns the shard's
+// actors: it answers reads, sequences each repository's writes, drives forks and
+// collects garbage.
+package shard
+
+import (
+	"context"
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/blobstore"
+	"gitfleet/internal/catalogdb"
+	"gitfleet/internal/chunkcache"
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/router"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+	"gitfleet/internal/worker"
+)
+
+const (
+	maxConcurrentCompactions    = 4
+	maxConcurrentDatabaseWrites = 16
+)
+
+// Config holds the parts of a node that its replicas use.
+type Config struct {
+	DataDirectory string
+	Network       *transport.Network
+	Directory     model.Directory
+	Workers       *worker.Pool
+	// WorkerMux serves the calls that workers make to their node.
+	WorkerMux *transport.Mux
+	Blobs     *blobstore.Store
+	Cache     *chunkcache.Cache
+}
+
+// Service holds the data shard replicas of one node.
+type Service struct {
+	config   Config
+	host     *multiraft.Host
+	router   *router.Router
+	store    *catalogdb.DB
+	replicas sync.Map // model.ShardID -> *replica
+
+	refs     *otter.Cache[model.RepoID, cachedRefs]
+	layers   *otter.Cache[model.Snapshot, *actorapi.Payload]
+	derived  derivedCaches
+	disk     diskMonitor
+	requests requestSampler
+
+	compactionSlots    *semaphore.Weighted
+	databaseWriteSlots *semaphore.Weighted
+}
+
+// Open opens the node's catalog store.
+func Open(config Config) (*Service, error) {
+	store, err := catalogdb.Open(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return &Service{
+		config:             config,
+		router:             router.New(config.Network, config.Directory),
+		store:              store,
+		refs:               newRefCache(),
+		layers:             newLayerCache(),
+		derived:            newDerivedCaches(),
+		disk:               diskMonitor{directory: config.DataDirectory},
+		compactionSlots:    semaphore.NewWeighted(maxConcurrentCompactions),
+		databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
+	}, nil
+}
+
+// Start serves requests on the groups of host. It precedes host.Start.
+func (s *Service) Start(host *multiraft.Host) {
+	s.host = host
+	handleOnLeader(s, shardapi.Create, leader.create)
+	handleOnLeader(s, shardapi.Get, leader.readRepository)
+	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)
+	handleOnLeader(s, shardapi.Update, leader.update)
+	handleOnLeader(s, shardapi.Delete, leader.delete)
+	handleOnLeader(s, shardapi.List, leader.list)
+	handleOnLeader(s, shardapi.Advertise, leader.advertise)
+	handleOnLeader(s, shardapi.Fetch, leader.fetch)
+	handleOnLeader(s, shardapi.Upload, leader.upload)
+	handleOnLeader(s, shardapi.Push, leader.push)
+	handleOnLeader(s, shardapi.Resolve, leader.resolve)
+	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)
+	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
+	handleOnLeader(s, shardapi.Receipt, leader.exchangeReceipt)
+	handleOnLeader(s, pinMethod, leader.pin)
+	handleOnLeader(s, unpinMethod, leader.unpin)
+	handleOnLeader(s, checkForkMethod, leader.checkFork)
+
+	network := s.config.Network
+	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
+	replicaStatusMethod.Handle(network.Mux(), s.getReplicaStatus)
+	clockMethod.Handle(network.Mux(), readWallClock)
+	pullBlobMethod.Handle(network.Mux(), s.pullBlob)
+	exportLayerMethod.Handle(network.Mux(), s.exportLayer)
+	buildDerivedMethod.Handle(network.Mux(), s.buildDerived)
+	network.HandleHTTP("POST "+shardapi.BrowsePath, streamHandler(s.serveBrowse))
+	network.HandleHTTP("GET "+catalogPath+"{shard}", streamHandler(s.serveCatalog))
+	network.HandleHTTP("POST "+databasePath, streamHandler(s.serveDatabase))
+
+	actorapi.ReadEffects.Handle(s.config.WorkerMux, s.readEffects)
+	actorapi.GetLayer.Handle(s.config.WorkerMux, s.getLayer)
+	actorapi.Derive.Handle(s.config.WorkerMux, s.derive)
+}
+
+// Close stops the replicas' background work. It follows the host's Close.
+func (s *Service) Close() error {
+	for _, value := range s.replicas.Range {
+		value.(*replica).stop()
+	}
+	return s.store.Close()
+}
+
+// handleOnLeader serves method where this node leads the request's shard.
+func handleOnLeader[Q, R any, P shardapi.Routable[Q]](s *Service, method transport.Method[Q, R], handle func(leader, context.Context, P) (*R, error)) {
+	method.Handle(s.config.Network.Mux(), func(ctx context.Context, request *Q) (*R, error) {
+		owner, err := s.findLeader(P(request).FindShard)
+		if err != nil {
+			return nil, err
+		}
+		return handle(owner, ctx, request)
+	})
+}
+
+func (s *Service) findLeader(findShard func(shardCount int) model.ShardID) (leader, error) {
+	shardCount := s.config.Directory.GetShardCount()
+	if shardCount == 0 {
+		return leader{}, status.Errorf(status.Unavailable, "the node has no placement map yet")
+	}
+	r, err := s.getReplica(findShard(shardCount))
+	if err != nil {
+		return leader{}, err
+	}
+	return r.getLeader()
+}
+
+func (s *Service) getReplica(shard model.ShardID) (*replica, error) {
+	if value, found := s.replicas.Load(shard); found {
+		return value.(*replica), nil
+	}
+	return nil, newNoReplicaError(shard)
+}
+
+func newNoReplicaError(shard model.ShardID) error {
+	return status.Errorf(status.NotLeader, "the node has no replica of shard %d", shard)
+}

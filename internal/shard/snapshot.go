@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/catalogdb"
+	"gitfleet/internal/durable"
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/repodb"
+	"gitfleet/internal/status"
+)
+
+const (
+	catalogPath             = "/catalogs/"
+	databaseCopyConcurrency = 8
+)
+
+// serveCatalog streams the rows of a shard's last checkpoint.
+func (s *Service) serveCatalog(w http.ResponseWriter, request *http.Request) error {
+	shard, err := strconv.ParseUint(request.PathValue("shard"), 10, 32)
+	if err != nil {
+		return err
+	}
+	r, err := s.getReplica(model.ShardID(shard))
+	if err != nil {
+		return err
+	}
+	// The replica, and so the store, stays open until the stream ends.
+	if err := r.viewCatalog(func(*catalog.Catalog) error { r.background.Add(1); return nil }); err != nil {
+		return err
+	}
+	defer r.background.Done()
+	defer context.AfterFunc(r.ctx, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })()
+	abortStreamOnError(r.rows.Export(w))
+	return nil
+}
+
+// FetchSnapshot implements multiraft.StateMachine. It copies the catalog checkpoint of
+// source and each database at that checkpoint or later. A database that is ahead of the
+// catalog is harmless, so files are replaced at once and a repeated call skips them.
+// Blobs follow after the installation.
+func (r *replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multiraft.Position, func() error, error) {
+	var databases []model.Snapshot
+	imported, err := r.importCatalog(ctx, source, func(key string, value []byte) {
+		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
+			databases = append(databases, model.Snapshot{Repo: repository.State.ID, Seq: repository.State.Seq})
+		}
+	})
+	if err == nil {
+		err = r.copyDatabases(ctx, source, databases)
+	}
+	if err != nil {
+		return multiraft.Position{}, nil, err
+	}
+	install := func() error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if err := imported.Commit(); err != nil {
+			return err
+		}
+		return r.loadCheckpoint()
+	}
+	return imported.Position, install, nil
+}
+
+func (r *replica) importCatalog(ctx context.Context, source model.NodeID, visit func(key string, value []byte)) (*catalogdb.Import, error) {
+	if err := r.disk.checkFreeBytes(minFreeBytesForCheckpoints); err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, catalogPath+strconv.Itoa(int(r.id)), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := r.config.Network.DoHTTP(source, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return r.rows.ReadExport(response.Body, visit)
+}
+
+// copyDatabases makes the shard's directory hold the given databases and nothing else.
+func (r *replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot) error {
+	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	unreferenced := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		unreferenced[filepath.Join(directory, entry.Name())] = true
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(databaseCopyConcurrency)
+	for _, snapshot := range databases {
+		path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo)
+		exists := unreferenced[path]
+		delete(unreferenced, path)
+		group.Go(func() error {
+			if groupContext.Err() != nil || exists && r.verifyDatabase(groupContext, snapshot) == nil {
+				return groupContext.Err()
+			}
+			return r.copyDatabaseLimited(groupContext, source, snapshot)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for path := range unreferenced {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return errors.Join(err, durable.SyncDirectory(directory))
+}
+
+func (r *replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, snapshot model.Snapshot) error {
+	if err := r.disk.checkFreeBytes(minFreeBytesForWrites); err != nil {
+		return err
+	}
+	size, err := r.copyDatabase(ctx, source, snapshot)
+	switch status.GetCode(err) {
+	case "":
+		limiter := r.config.Blobs.RepairLimiter()
+		return limiter.WaitN(ctx, min(int(size), limiter.Burst()))
+	case status.NotFound:
+		return nil // The log after the checkpoint releases the repository.
+	case status.Corrupt:
+		return r.replaceDatabase(ctx, snapshot)
+	}
+	return err
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+// stage is a large push or compaction whose blobs are written and replicated outside the log.
+type stage struct {
+	leader   leader
+	nonce    uint64
+	id       model.Stage
+	repo     model.RepoID
+	released chan struct{}
+
+	// built is closed once blobs and staged are set.
+	built  chan struct{}
+	blobs  []model.Blob
+	staged []byte
+	// holders has a key for each node on which every blob is durable.
+	holders sync.Map
+	// awaitingPush is set between the end of an upload and the push that claims it.
+	awaitingPush atomic.Bool
+}
+
+// openStage commits a new stage. The caller releases it.
+func (l leader) openStage(repo model.RepoID) (*stage, error) {
+	s := &stage{leader: l, nonce: rand.Uint64() | 1, repo: repo, released: make(chan struct{}), built: make(chan struct{})}
+	l.activeStages.Store(s.nonce, s)
+	outcome, err := l.propose(&catalog.Command{OpenStage: s.nonce})
+	if err != nil {
+		s.release()
+		return nil, err
+	}
+	s.id = model.Stage{Shard: l.id, Index: outcome.Index}
+	return s, nil
+}
+
+// release lets maintenance discard the stage, unless a commit has closed it.
+func (s *stage) release() {
+	close(s.released)
+	s.leader.activeStages.Delete(s.nonce)
+	s.leader.maintenanceSignal.notify()
+}
+
+// buildAndReplicate runs build, which writes the stage's blobs on this node, and returns
+// once a quorum holds them. The other replicas copy spool, if it is set, while build runs.
+func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build func() (*actorapi.StageResponse, error)) (*actorapi.StageResponse, error) {
+	self, membership := s.leader.config.Network.Self(), s.leader.group.GetStatus()
+	peers := slices.DeleteFunc(slices.Concat(membership.Voters, membership.Learners), func(node model.NodeID) bool { return node == self })
+	copyErrors := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() { copyErrors <- s.copyTo(peer, spool) }()
+	}
+	response, err := build()
+	if err != nil || len(response.Staged) == 0 {
+		return response, err
+	}
+	s.blobs, s.staged = response.Blobs, response.Staged
+	s.holders.Store(self, nil)
+	close(s.built)
+
+	var failures error
+	for remaining := len(peers); !s.hasQuorum(membership.Voters); remaining-- {
+		if remaining == 0 {
+			return nil, status.Errorf(status.Unavailable, "too few replicas of shard %d stored the pack: %v", s.id.Shard, failures)
+		}
+		select {
+		case err := <-copyErrors:
+			failures = errors.Join(failures, err)
+		case <-ctx.Done():
+			return nil, status.Errorf(status.Unavailable, "replicate the pack: %v", context.Cause(ctx))
+		}
+	}
+	return response, nil
+}
+
+// copyTo stores the blobs on node. It may outlive the request, which needs only a quorum.
+func (s *stage) copyTo(node model.NodeID, spool *model.Blob) error {
+	network := s.leader.config.Network
+	if spool != nil {
+		// After a failure, the loop below copies the pack from this node instead.
+		_, _ = pullBlobMethod.Call(s.leader.ctx, network.Peer(node), &pullBlobCall{ID: s.id.NewBlobID(0), Source: *spool})
+	}
+	select {
+	case <-s.built:
+	case <-s.released:
+		return nil // If the blobs were published, the replica fetches what it lacks.
+	}
+	for _, blob := range s.blobs {
+		blob.Node = network.Self()
+		if _, err := pullBlobMethod.Call(s.leader.ctx, network.Peer(node), &pullBlobCall{ID: blob.ID, Source: blob}); err != nil {
+			return err
+		}
+	}
+	s.holders.Store(node, nil)
+	return nil
+}
+
+func (s *stage) hasQuorum(voters []model.NodeID) bool {
+	holderCount := 0
+	for _, voter := range voters {
+		if _, found := s.holders.Load(voter); found {
+			holderCount++
+		}
+	}
+	return holderCount > len(voters)/2
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"context"
+	"time"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+	"gitfleet/internal/worker"
+)
+
+// uploadClaimTimeout is how long a finished upload waits for the push that publishes it.
+const uploadClaimTimeout = 15 * time.Second
+
+// upload validates and replicates the pack that a gateway is spooling.
+func (l leader) upload(ctx context.Context, call *shardapi.PushCall) (*shardapi.UploadResponse, error) {
+	request := &call.Request
+	repository, err := l.readRepository(ctx, &request.Target)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.checkPushAllowed(repository, minFreeBytesForBlobs); err != nil {
+		return nil, err
+	}
+	s, err := l.openStage(repository.State.ID)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.buildAndReplicate(ctx, request.Spool, func() (*actorapi.StageResponse, error) {
+		return l.ingestSpool(ctx, *request.Spool, &actorapi.StageRequest{Repo: repository.State, Stage: s.id, Updates: request.Updates})
+	})
+	if err != nil {
+		s.release()
+		return nil, err
+	}
+	if response.UnpackError != "" {
+		s.release()
+		return &shardapi.UploadResponse{UnpackError: response.UnpackError}, nil
+	}
+	s.awaitingPush.Store(true)
+	time.AfterFunc(uploadClaimTimeout, func() {
+		if s.awaitingPush.CompareAndSwap(true, false) {
+			s.release()
+		}
+	})
+	return &shardapi.UploadResponse{Upload: s.nonce}, nil
+}
+
+// ingestSpool copies spool to the stage's blob 0 while a worker indexes it.
+func (l leader) ingestSpool(ctx context.Context, spool model.Blob, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	pulled := make(chan struct{})
+	go func() {
+		defer close(pulled)
+		if _, err := l.pullBlob(ctx, &pullBlobCall{ID: request.Stage.NewBlobID(0), Source: spool}); err != nil {
+			cancel(err)
+		}
+	}()
+	response, err := runWithRepair(ctx, l.replica, request.Repo.ID, func() (*actorapi.StageResponse, error) {
+		return worker.CallExclusive(ctx, l.config.Workers, request.Repo.ID, actorapi.Ingest, request)
+	})
+	if err == nil && response.UnpackError == "" {
+		<-pulled
+	}
+	if ctx.Err() != nil {
+		return nil, status.Errorf(status.Unavailable, "store the pack: %v", context.Cause(ctx))
+	}
+	return response, err
+}
+
+// claimUpload hands a finished upload to the one push that publishes it.
+func (l leader) claimUpload(nonce uint64, repo model.RepoID) (*stage, error) {
+	if value, found := l.activeStages.Load(nonce); found {
+		if s := value.(*stage); s.repo == repo && s.awaitingPush.CompareAndSwap(true, false) {
+			return s, nil
+		}
+	}
+	return nil, status.Errorf(status.Unavailable, "the owner no longer holds upload %x", nonce)
+}

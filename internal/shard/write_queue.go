@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"sync"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+const (
+	maxQueuedWrites = 1024
+	maxBatchWrites  = 128
+	maxBatchBytes   = 1 << 20
+)
+
+// queuedWrite is a push or a compaction that waits for its repository's next batch.
+type queuedWrite struct {
+	mutation actorapi.Mutation
+	// call is nil for a compaction.
+	call *shardapi.PushCall
+	// stage is nil for a small push.
+	stage *stage
+
+	// finished is closed once response or err is final. It is nil if the write did not wait.
+	finished chan struct{}
+	response *shardapi.WriteResponse
+	err      error
+}
+
+// writeQueues runs one batch at a time for each repository.
+type writeQueues struct {
+	mutex sync.Mutex
+	// waiting has a key for each repository with a running batch.
+	waiting map[model.RepoID][]*queuedWrite
+}
+
+// submit returns once runBatch has processed write. An uncontended write runs on the caller's goroutine.
+func (q *writeQueues) submit(id model.RepoID, write *queuedWrite, runBatch func(model.RepoID, []*queuedWrite)) (*shardapi.WriteResponse, error) {
+	q.mutex.Lock()
+	waiting, isRunning := q.waiting[id]
+	switch {
+	case len(waiting) >= maxQueuedWrites:
+		q.mutex.Unlock()
+		return nil, status.Errorf(status.Overloaded, "the repository already has %d pushes waiting", maxQueuedWrites)
+	case isRunning:
+		write.finished = make(chan struct{})
+		q.waiting[id] = append(waiting, write)
+		q.mutex.Unlock()
+		<-write.finished
+		return write.response, write.err
+	case q.waiting == nil:
+		q.waiting = map[model.RepoID][]*queuedWrite{}
+	}
+	q.waiting[id] = nil
+	q.mutex.Unlock()
+
+	runBatch(id, []*queuedWrite{write})
+	if batch := q.takeBatch(id); batch != nil {
+		go func() {
+			for ; batch != nil; batch = q.takeBatch(id) {
+				runBatch(id, batch)
+				for _, write := range batch {
+					close(write.finished)
+				}
+			}
+		}()
+	}
+	return write.response, write.err
+}
+
+// takeBatch removes the oldest waiting writes. If there are none, it marks the repository idle.
+func (q *writeQueues) takeBatch(id model.RepoID) []*queuedWrite {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waiting := q.waiting[id]
+	if len(waiting) == 0 {
+		delete(q.waiting, id)
+		return nil
+	}
+	count := 0
+	for byteCount := 0; count < min(len(waiting), maxBatchWrites) && byteCount < maxBatchBytes; count++ {
+		byteCount += waiting[count].mutation.Msgsize()
+	}
+	q.waiting[id] = waiting[count:]
+	return waiting[:count:count]
+}
