@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,10 +30,13 @@ type WorkTree struct {
 	t         testing.TB
 }
 
+// NewEmptyDirectory returns a directory into which a client can clone.
+func NewEmptyDirectory(t testing.TB) *WorkTree { return &WorkTree{t.TempDir(), t} }
+
 // NewWorkTree creates an empty repository on the branch main. options are those of git init.
 func NewWorkTree(t testing.TB, options ...string) *WorkTree {
 	t.Helper()
-	w := &WorkTree{t.TempDir(), t}
+	w := NewEmptyDirectory(t)
 	w.RunGit(append([]string{"init", "--initial-branch=main"}, options...)...)
 	return w
 }
@@ -40,18 +44,30 @@ func NewWorkTree(t testing.TB, options ...string) *WorkTree {
 // CloneWorkTree clones remote. options are those of git clone.
 func CloneWorkTree(t testing.TB, remote string, options ...string) *WorkTree {
 	t.Helper()
-	w := &WorkTree{t.TempDir(), t}
+	w := NewEmptyDirectory(t)
 	w.RunGit(append([]string{"clone", remote, "."}, options...)...)
 	return w
 }
 
 // TryGit runs git and returns its trimmed standard output. The error contains standard error.
 func (w *WorkTree) TryGit(arguments ...string) (string, error) {
+	return w.executeGit(nil, new(strings.Builder), arguments)
+}
+
+// TraceGit runs git and returns its standard error, with the HTTP headers and pkt-lines traced.
+func (w *WorkTree) TraceGit(arguments ...string) string {
+	w.t.Helper()
+	var diagnostics strings.Builder
+	_, err := w.executeGit([]string{"GIT_TRACE_PACKET=1", "GIT_TRACE_CURL=1", "GIT_TRACE_CURL_NO_DATA=1"}, &diagnostics, arguments)
+	require.NoError(w.t, err)
+	return diagnostics.String()
+}
+
+func (w *WorkTree) executeGit(environment []string, diagnostics *strings.Builder, arguments []string) (string, error) {
 	ctx, cancel := context.WithTimeout(w.t.Context(), Timeout)
 	defer cancel()
-	var diagnostics strings.Builder
 	command := exec.CommandContext(ctx, "git", arguments...)
-	command.Dir, command.Env, command.Stderr = w.Directory, append(os.Environ(), gitEnvironment...), &diagnostics
+	command.Dir, command.Env, command.Stderr = w.Directory, slices.Concat(os.Environ(), gitEnvironment, environment), diagnostics
 	command.WaitDelay = 10 * time.Second // The remote helper of a killed git keeps the pipes open.
 	output, err := command.Output()
 	if err != nil {
