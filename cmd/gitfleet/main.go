@@ -27,5 +27,6 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newWorkerCommand())
+	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand())
 	return root
 }

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/node"
+)
+
+const defaultSecretFile = "/etc/gitfleet/secret"
+
+type nodeOptions struct {
+	node.Config
+	cgroup, logFormat *choice
+	logLevel          slog.Level
+}
+
+func newNodeCommand() *cobra.Command {
+	var options nodeOptions
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node of a cluster",
+		Long: "Run one node of a cluster. An empty node joins through its seeds, or waits for `gitfleet init`.\n" +
+			environmentHelp,
+		Args:    cobra.NoArgs,
+		PreRunE: applyEnvironment,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.UseCgroups = options.cgroup.value == "on"
+			slog.SetDefault(options.newLogger())
+			return node.Run(cancelOnSignal(command.Context()), options.Config)
+		},
+	}
+	hostName, _ := os.Hostname() // Without a host name, validation asks for --name.
+	flags := command.Flags()
+	flags.StringVar(&options.Name, "name", hostName, "unique and permanent name of the node")
+	flags.StringVar(&options.Zone, "zone", "", "failure domain; the replicas of a shard go to distinct zones")
+	flags.StringVar(&options.DataDirectory, "data-dir", "/var/lib/gitfleet", "data directory, on a local disk")
+	flags.StringVar(&options.SecretFile, "secret-file", defaultSecretFile, "file with the cluster secret, outside the data directory")
+	flags.StringVar(&options.ListenAddress, "listen", ":8400", "address for Git and REST clients")
+	flags.StringVar(&options.PeerListenAddress, "peer-listen", ":8401", "address for other nodes")
+	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "HOST:PORT at which other nodes reach this one (default --peer-listen)")
+	flags.StringSliceVar(&options.Seeds, "seeds", nil, "peer addresses of a few nodes to join through")
+	flags.AddFlagSet(options.newSharedFlags())
+	return command
+}
+
+// newSharedFlags returns the flags that `cluster` passes to each of its nodes.
+func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
+	o.cgroup, o.logFormat = newChoice("on", "off"), newChoice("json", "text")
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	flags.StringVar(&o.PublicURL, "public-url", "", "base of the Git URLs in responses (default the request's host)")
+	flags.StringVar(&o.TLSCertificateFile, "tls-certificate", "", "PEM certificate chain; enables HTTPS for clients")
+	flags.StringVar(&o.TLSKeyFile, "tls-key", "", "PEM private key of --tls-certificate")
+	flags.Var(o.cgroup, "cgroup", "hold each worker to 128 MB with a memory cgroup")
+	flags.IntVar(&o.CPUCount, "cpus", 0, "CPUs that a node is sized for (default all, or an equal share in a local cluster)")
+	flags.IntVar(&o.WorkerCount, "workers", 0, "shared worker processes (default derived from --cpus)")
+	flags.IntVar(&o.ActorsPerWorker, "actors-per-worker", 0, "1 gives each active repository its own cgroup (default as many as fit)")
+	flags.Var(newByteSize(&o.HeapBytes, 4<<30), "heap-bytes", "soft memory limit of the node process, without its workers")
+	flags.Var(newByteSize(&o.CacheBytes, 10<<30), "cache-bytes", "disk space of the chunk cache")
+	flags.Var(newByteSize(&o.CheckpointBytes, multiraft.DefaultCheckpointBytes), "checkpoint-bytes", "size of the Raft log that triggers checkpoints")
+	flags.DurationVar(&o.GracePeriod, "grace-period", 30*time.Second, "how long a node is down before its replicas are replaced")
+	flags.IntVar(&o.MaxMoves, "max-moves", 8, "moving shards that one node may hold or receive")
+	flags.DurationVar(&o.ShutdownTimeout, "shutdown-timeout", time.Minute, "how long running requests may continue after SIGTERM")
+	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "minimum log `level`: debug, info, warn or error")
+	flags.Var(o.logFormat, "log-format", "format of the log on standard error")
+	return flags
+}
+
+func (o *nodeOptions) newLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: o.logLevel}
+	var handler slog.Handler = slog.NewJSONHandler(os.Stderr, options)
+	if o.logFormat.value == "text" {
+		handler = slog.NewTextHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", o.Name)
+}
+
+// cancelOnSignal returns a context that the first SIGINT or SIGTERM ends. Later signals are
+// ignored, so that one sent to both a process and its group does not abort the shutdown.
+func cancelOnSignal(parent context.Context) context.Context {
+	ctx, _ := signal.NotifyContext(parent, syscall.SIGINT, syscall.SIGTERM)
+	return ctx
+}

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const environmentHelp = "Every flag can be set by a variable: --data-dir by GITFLEET_DATA_DIR, and so on."
+
+// applyEnvironment sets each flag that the command line omits from its GITFLEET_ variable.
+func applyEnvironment(command *cobra.Command, _ []string) (err error) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		variable := "GITFLEET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed {
+			if setErr := command.Flags().Set(flag.Name, value); setErr != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
+			}
+		}
+	})
+	return err
+}
+
+// byteSize is a flag value of at least 1 MiB, such as 512MiB or 10GB.
+type byteSize int64
+
+func newByteSize(target *int64, defaultValue int64) *byteSize {
+	*target = defaultValue
+	return (*byteSize)(target)
+}
+
+func (b *byteSize) Set(text string) error {
+	value, err := humanize.ParseBytes(text)
+	if err != nil || value < humanize.MiByte || value > math.MaxInt64 {
+		return errors.New("expected a size of at least 1MiB, such as 512MiB or 10GB")
+	}
+	*b = byteSize(value)
+	return nil
+}
+
+// String is exact, because `cluster` passes the result to its nodes.
+func (b *byteSize) String() string {
+	if *b%humanize.MiByte == 0 {
+		return fmt.Sprintf("%dMiB", int64(*b)/humanize.MiByte)
+	}
+	return strconv.FormatInt(int64(*b), 10)
+}
+
+func (b *byteSize) Type() string { return "size" }
+
+// choice is a flag value from a fixed list, whose first element is the default.
+type choice struct {
+	value   string
+	allowed []string
+}
+
+func newChoice(allowed ...string) *choice { return &choice{allowed[0], allowed} }
+
+func (c *choice) Set(text string) error {
+	if !slices.Contains(c.allowed, text) {
+		return fmt.Errorf("expected one of %s", strings.Join(c.allowed, ", "))
+	}
+	c.value = text
+	return nil
+}
+
+func (c *choice) String() string { return c.value }
+
+func (c *choice) Type() string { return strings.Join(c.allowed, "|") }

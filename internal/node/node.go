@@ -1,0 +1,241 @@
+// Package node assembles one gitfleet node from its components, and starts and stops them in
+// dependency order.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"gitfleet/internal/blobstore"
+	"gitfleet/internal/cgroup"
+	"gitfleet/internal/chunkcache"
+	"gitfleet/internal/durable"
+	"gitfleet/internal/gateway"
+	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
+	"gitfleet/internal/packstream"
+	"gitfleet/internal/placement"
+	"gitfleet/internal/placement/plan"
+	"gitfleet/internal/router"
+	"gitfleet/internal/shard"
+	"gitfleet/internal/transport"
+	"gitfleet/internal/worker"
+)
+
+// After handOverTimeout the remaining shards elect a leader as if the node had failed.
+const handOverTimeout = 3 * time.Second
+
+type node struct {
+	config Config
+	secret []byte
+	// failures receives the first error that requires the node to stop.
+	failures chan error
+	// closers run in reverse order.
+	closers []func() error
+
+	identity  plan.Identity
+	directory *placement.Directory
+	network   *transport.Network
+	blobs     *blobstore.Store
+	cache     *chunkcache.Cache
+	workerMux *transport.Mux
+	workers   *worker.Pool
+	shards    *shard.Service
+	host      *multiraft.Host
+	placement *placement.Service
+	gateway   *gateway.Server
+}
+
+// Run serves until ctx ends or a component fails. It then hands leadership over, finishes the
+// running requests and closes every component.
+func Run(ctx context.Context, config Config) (err error) {
+	n := &node{config: config, failures: make(chan error, 1)}
+	defer func() {
+		for _, closeComponent := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeComponent())
+		}
+	}()
+	for _, start := range []func() error{
+		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.startReplicas, n.startGateway,
+	} {
+		if err := start(); err != nil {
+			return err
+		}
+	}
+	slog.Info("node started", "url", n.identity.URL, "peer_address", n.identity.Address, "zone", config.Zone,
+		"data_directory", config.DataDirectory, "replica_count", len(n.host.ListGroups()), "cgroups", config.UseCgroups)
+	select {
+	case <-ctx.Done():
+	case err = <-n.failures:
+	}
+	n.finishRequests()
+	return err
+}
+
+func (n *node) reportFailure(err error) {
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+func (n *node) addCloser(closeComponent func()) {
+	n.closers = append(n.closers, func() error { closeComponent(); return nil })
+}
+
+func (n *node) applyConfig() (err error) {
+	if err := n.config.validate(); err != nil {
+		return err
+	}
+	configureRuntime(&n.config)
+	n.identity = plan.Identity{Name: n.config.Name, Zone: n.config.Zone, StartedAt: time.Now().UnixNano()}
+	if n.identity.Address, n.identity.URL, err = n.config.getAdvertisedAddresses(); err != nil {
+		return err
+	}
+	n.secret, err = ReadSecret(n.config.SecretFile)
+	return err
+}
+
+func (n *node) openDataDirectory() error {
+	lock, err := LockDirectory(n.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock.Close)
+	return checkDataFormat(n.config.DataDirectory, n.config.Name)
+}
+
+func (n *node) openNetwork() (err error) {
+	self := model.NewNodeID(n.config.Name)
+	if n.directory, err = placement.OpenDirectory(n.config.DataDirectory, self); err != nil {
+		return err
+	}
+	n.network, err = transport.NewNetwork(transport.Config{
+		Self: self, Secret: n.secret, ListenAddress: n.config.PeerListenAddress, Resolve: n.directory.ResolveAddress,
+	})
+	if err == nil {
+		n.addCloser(n.network.Close)
+	}
+	return err
+}
+
+func (n *node) openStorage() (err error) {
+	if n.blobs, err = blobstore.Open(filepath.Join(n.config.DataDirectory, "blobs"), n.network, n.directory); err != nil {
+		return err
+	}
+	n.addCloser(n.blobs.Close)
+	n.cache, err = chunkcache.Open(chunkcache.Config{
+		Directory: filepath.Join(n.config.DataDirectory, "cache"), MaxBytes: n.config.CacheBytes,
+		Store: n.blobs, Network: n.network, Nodes: n.directory,
+	})
+	if err == nil {
+		n.addCloser(n.cache.Close)
+	}
+	return err
+}
+
+func (n *node) startWorkers() (err error) {
+	n.workerMux = transport.NewMux()
+	n.cache.RegisterWorkerMethods(n.workerMux)
+	config := worker.Config{
+		DataDirectory: n.config.DataDirectory, Mux: n.workerMux,
+		WorkerCount: n.config.WorkerCount, ActorsPerWorker: n.config.ActorsPerWorker,
+	}
+	if n.config.UseCgroups {
+		if config.Cgroups, err = cgroup.Open(); err != nil {
+			return fmt.Errorf("no memory cgroup is writable; delegate one, or pass --cgroup=off to run without the kernel's limit: %w", err)
+		}
+	}
+	if n.workers, err = worker.NewPool(config); err == nil {
+		n.addCloser(n.workers.Close)
+	}
+	return err
+}
+
+func (n *node) startReplicas() (err error) {
+	n.shards, err = shard.Open(shard.Config{
+		DataDirectory: n.config.DataDirectory, Network: n.network, Directory: n.directory,
+		Workers: n.workers, WorkerMux: n.workerMux, Blobs: n.blobs, Cache: n.cache,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.shards.Close)
+	n.placement = placement.NewService(placement.Config{
+		Identity: n.identity, Seeds: n.config.Seeds, Directory: n.directory, Network: n.network, Shards: n.shards,
+		GracePeriod: n.config.GracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
+	})
+	n.host, err = multiraft.Open(multiraft.Config{
+		Directory: filepath.Join(n.config.DataDirectory, "log"), Network: n.network, CheckpointBytes: n.config.CheckpointBytes,
+		OpenStateMachine: n.openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: n.placement.RecordLiveness,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.host.Close)
+	// Every component has created its subdirectory by now, and none has acknowledged a write.
+	if err := durable.SyncDirectory(n.config.DataDirectory); err != nil {
+		return err
+	}
+	n.shards.Start(n.host)
+	if err := n.host.Start(); err != nil {
+		return err
+	}
+	n.placement.Start(n.host)
+	n.closers = append(n.closers, n.placement.Close)
+	return nil
+}
+
+func (n *node) openStateMachine(id model.ShardID) (multiraft.StateMachine, error) {
+	if id == model.SystemShard {
+		return n.placement.OpenStateMachine()
+	}
+	return n.shards.OpenStateMachine(id)
+}
+
+func (n *node) startGateway() (err error) {
+	n.gateway, err = gateway.New(gateway.Config{
+		Backend: router.New(n.network, n.directory), Secret: n.secret, Blobs: n.blobs, Streamer: packstream.New(n.cache),
+		Network: n.network, Directory: n.directory, Cluster: n.placement, PublicURL: n.config.PublicURL,
+		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
+	})
+	if err != nil {
+		return err
+	}
+	// The gateway times out stalled connections itself, and TCP keep-alive and Multipath TCP
+	// add system calls and kernel work to every accepted connection.
+	listenConfig := net.ListenConfig{KeepAlive: -1}
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(context.Background(), "tcp", n.config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("bind client address: %w", err)
+	}
+	n.network.Serve()
+	go func() {
+		if err := n.gateway.Serve(listener); err != nil {
+			n.reportFailure(err)
+		}
+	}()
+	return nil
+}
+
+// finishRequests moves leadership to other replicas and waits for the gateway's running
+// requests. The node's replicas keep voting meanwhile.
+func (n *node) finishRequests() {
+	slog.Info("node stopping")
+	n.placement.BeginShutdown()
+	ctx, cancel := context.WithTimeout(context.Background(), n.config.ShutdownTimeout)
+	defer cancel()
+	handOverContext, cancelHandOver := context.WithTimeout(ctx, handOverTimeout)
+	defer cancelHandOver()
+	n.host.HandOver(handOverContext)
+	if err := n.gateway.Shutdown(ctx); err != nil {
+		slog.Warn("aborted running requests", "shutdown_timeout", n.config.ShutdownTimeout, "error", err)
+	}
+}

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+)
+
+const (
+	garbageCollectionPercent = 200
+	heapBallastBytes         = 16 << 20
+)
+
+// heapBallast is never written, so it is not resident. It counts as live heap, which stops a
+// node with little live data from collecting after every few megabytes of request garbage.
+var heapBallast []byte
+
+// configureRuntime applies the CPU and heap settings. GOGC and GOMEMLIMIT take precedence.
+func configureRuntime(config *Config) {
+	if config.CPUCount > 0 {
+		runtime.GOMAXPROCS(config.CPUCount)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbageCollectionPercent)
+		heapBallast = make([]byte, heapBallastBytes)
+		runtime.KeepAlive(heapBallast)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(config.HeapBytes)
+	}
+}
