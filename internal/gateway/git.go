@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -34,7 +32,7 @@ var gitMetrics = [...]*operationMetrics{
 // serveGit adapts net/http to smarthttp.
 func (s *Server) serveGit(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
 	start := time.Now()
-	response := &gitResponse{ResponseWriter: writer, ctx: request.Context(), request: smarthttp.Request{
+	response := &gitResponse{ResponseWriter: writer, request: smarthttp.Request{
 		Operation:       operation,
 		Name:            name,
 		Authorization:   request.Header.Get("Authorization"),
@@ -78,7 +76,6 @@ func writeGitError(writer http.ResponseWriter, code status.Code, message string)
 // gitResponse implements smarthttp.ResponseWriter. It contains the request to save an allocation.
 type gitResponse struct {
 	http.ResponseWriter
-	ctx      context.Context
 	request  smarthttp.Request
 	hasBegun bool
 	values   [2]string
@@ -101,13 +98,6 @@ func (r *gitResponse) Begin(content smarthttp.Header) {
 }
 
 func (r *gitResponse) Flush() error { return http.NewResponseController(r.ResponseWriter).Flush() }
-
-// FlushToSocket lets packstream send a large pack with sendfile. It returns nil for TLS.
-// net/http does not count those bytes, so it closes the connection after the response.
-func (r *gitResponse) FlushToSocket(int64) (*net.TCPConn, error) {
-	socket, _ := r.ctx.Value(socketKey{}).(*net.TCPConn)
-	return socket, r.Flush()
-}
 
 // openBody returns the request body. A small body must arrive within the server's read timeout;
 // a large one may take any time as long as it does not stall.

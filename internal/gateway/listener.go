@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"net"
 	"sync"
 	"time"
@@ -52,16 +51,6 @@ type boundedConn struct {
 	net.Conn
 	listener  *boundedListener
 	closeOnce sync.Once
-}
-
-type socketKey struct{}
-
-// attachSocket adds the socket of a connection without TLS to its context.
-func attachSocket(ctx context.Context, conn net.Conn) context.Context {
-	if plain, ok := conn.(*boundedConn); ok {
-		return context.WithValue(ctx, socketKey{}, plain.Conn)
-	}
-	return ctx
 }
 
 func (c *boundedConn) Write(data []byte) (written int, err error) {

@@ -86,7 +86,6 @@ func New(config Config) (*Server, error) {
 	s.mux = s.newMux()
 	s.http = &http.Server{
 		Handler:        s,
-		ConnContext:    attachSocket,
 		ReadTimeout:    stallTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),

@@ -100,8 +100,6 @@ func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse,
 		if err := e.ticket.Enter(ctx, e.Admission.Download); err != nil {
 			return err
 		}
-		// The stream may bypass the HTTP server, which then cannot reuse the connection.
-		header.CloseConnection = true
 	}
 	e.response.Begin(header)
 	return writeFetchResult(e.response, result, stream)

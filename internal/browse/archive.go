@@ -1,0 +1,117 @@
+package browse
+
+import (
+	"archive/tar"
+	"bufio"
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/status"
+)
+
+const (
+	archiveBufferBytes = 64 << 10
+	// maxSharedArchiveBytes is the largest uncompressed archive that a shared worker writes.
+	maxSharedArchiveBytes = 2 << 20
+	tarBlockBytes         = 512
+)
+
+// sendArchive streams a directory of a commit as tar.gz. Equal requests give equal bytes.
+func (r *request) sendArchive() error {
+	commit, root, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeTree)
+	if err != nil {
+		return err
+	}
+	if !r.view.Exclusive {
+		if err := r.checkArchiveSize(root); err != nil {
+			return err
+		}
+	}
+	output := bufio.NewWriterSize(r, archiveBufferBytes)
+	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // The level is valid.
+	archive := archiveWriter{
+		request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes),
+		modifiedAt: time.Unix(r.store.GetCommit(commit).Time, 0),
+	}
+	if err := r.walkTree("", root, archive.writeNode); err != nil {
+		return err
+	}
+	return errors.Join(archive.tar.Close(), compressor.Close(), output.Flush())
+}
+
+// checkArchiveSize adds up sizes from the pack indexes and stops at the shared worker's limit.
+func (r *request) checkArchiveSize(root object.ID) error {
+	var size int64
+	return r.walkTree("", root, func(_ string, child node) error {
+		size += tarBlockBytes
+		if location, found := r.store.Find(child.id); found {
+			size += r.store.GetEntry(location).Size
+		}
+		if size > maxSharedArchiveBytes {
+			return r.view.RequireExclusive("a large archive")
+		}
+		return nil
+	})
+}
+
+// walkTree visits every node beneath the tree id, a directory before its content.
+func (r *request) walkTree(directory string, id object.ID, visit func(path string, child node) error) error {
+	entries, err := r.openTree(id)
+	if err = cmp.Or(err, checkPathLength(directory)); err != nil {
+		return err
+	}
+	for entries.Next() {
+		path, child := directory+string(entries.Entry.Name), newNode(&entries.Entry)
+		if err = visit(path, child); err == nil && child.isTree() {
+			err = r.walkTree(path+"/", child.id, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return entries.Err()
+}
+
+type archiveWriter struct {
+	*request
+	tar        *tar.Writer
+	buffer     []byte
+	modifiedAt time.Time
+}
+
+// writeNode writes a submodule as an empty directory, as `git archive` does.
+func (a *archiveWriter) writeNode(path string, child node) error {
+	header := &tar.Header{Name: path, Typeflag: tar.TypeReg, Mode: 0o755, ModTime: a.modifiedAt}
+	if child.mode.GetType() != object.TypeBlob {
+		header.Name, header.Typeflag = path+"/", tar.TypeDir
+		return a.tar.WriteHeader(header)
+	}
+	location, err := a.store.Locate(child.id)
+	if err != nil {
+		return err
+	}
+	size := a.store.GetEntry(location).Size
+	if child.mode == object.ModeSymlink {
+		if size > MaxPathBytes {
+			return status.Errorf(status.LimitExceeded, "the target of symbolic link %q exceeds the limit of %d bytes", path, MaxPathBytes)
+		}
+		target, err := a.store.Read(location)
+		if err != nil {
+			return err
+		}
+		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
+		return a.tar.WriteHeader(header)
+	}
+	header.Size = size
+	if child.mode&0o100 == 0 {
+		header.Mode = 0o644
+	}
+	if err := a.tar.WriteHeader(header); err != nil {
+		return err
+	}
+	return a.copyBlob(a.tar, location, a.buffer)
+}

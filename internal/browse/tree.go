@@ -1,0 +1,187 @@
+package browse
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"gitfleet/api"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/status"
+)
+
+const (
+	// MaxPathBytes bounds a path, and so the depth of every recursion over trees.
+	MaxPathBytes = 4096
+	// maxSharedObjectBytes is the largest object that a shared worker inflates.
+	maxSharedObjectBytes = 2 << 20
+)
+
+// node is the object that a tree entry names. The zero value means that there is no entry.
+type node struct {
+	mode object.Mode
+	id   object.ID
+}
+
+func newNode(entry *object.TreeEntry) node { return node{mode: entry.Mode, id: entry.GetID()} }
+
+func (n node) exists() bool { return n.mode != 0 }
+
+func (n node) isTree() bool { return n.exists() && n.mode.GetType() == object.TypeTree }
+
+func (n node) formatMode() string {
+	if !n.exists() {
+		return ""
+	}
+	return fmt.Sprintf("%06o", uint32(n.mode))
+}
+
+func (r *request) checkObjectSize(location odb.Location) error {
+	if r.store.GetEntry(location).Size > maxSharedObjectBytes {
+		return r.view.RequireExclusive("reading a large object")
+	}
+	return nil
+}
+
+func (r *request) readMetadata(location odb.Location) ([]byte, error) {
+	if err := cmp.Or(r.ctx.Err(), r.checkObjectSize(location)); err != nil {
+		return nil, err
+	}
+	return r.store.Read(location)
+}
+
+// openTree returns an iterator over the tree id. The zero id is an empty tree.
+func (r *request) openTree(id object.ID) (object.TreeIterator, error) {
+	if id.IsZero() {
+		return r.format.IterateTree(nil), nil
+	}
+	location, err := r.store.Locate(id)
+	if err != nil {
+		return object.TreeIterator{}, err
+	}
+	content, err := r.readMetadata(location)
+	return r.format.IterateTree(content), err
+}
+
+// resolvePath returns the commit that revision names and its node at the path parameter.
+func (r *request) resolvePath(revision string) (odb.Location, node, error) {
+	commit, err := r.resolveCommit(revision)
+	if err != nil {
+		return commit, node{}, err
+	}
+	path := r.query.Get("path")
+	current := node{mode: object.ModeTree, id: r.getTreeID(commit)}
+	for name := range strings.SplitSeq(path, "/") {
+		if name == "" || name == "." {
+			continue
+		}
+		if current, err = r.findChild(current, name); err != nil {
+			return commit, current, err
+		}
+		if !current.exists() {
+			return commit, current, status.Errorf(status.NotFound, "path %.300q does not exist in commit %s", path, r.store.GetID(commit))
+		}
+	}
+	return commit, current, nil
+}
+
+func (r *request) findChild(parent node, name string) (node, error) {
+	if !parent.isTree() {
+		return node{}, nil
+	}
+	entries, err := r.openTree(parent.id)
+	if err != nil {
+		return node{}, err
+	}
+	for entries.Next() {
+		if string(entries.Entry.Name) == name {
+			return newNode(&entries.Entry), nil
+		}
+	}
+	return node{}, entries.Err()
+}
+
+// resolveTypedPath is resolvePath for a node that must have expectedType.
+func (r *request) resolveTypedPath(revision string, expectedType object.Type) (odb.Location, object.ID, error) {
+	commit, target, err := r.resolvePath(revision)
+	if err == nil && target.mode.GetType() != expectedType {
+		kinds := map[object.Type]string{object.TypeBlob: "file", object.TypeTree: "directory", object.TypeCommit: "submodule"}
+		err = status.Errorf(status.Invalid, "path %.300q is a %s: expected a %s", r.query.Get("path"), kinds[target.mode.GetType()], kinds[expectedType])
+	}
+	return commit, target.id, err
+}
+
+func (r *request) sendTree() error {
+	position, err := r.parseCursor()
+	if err != nil {
+		return err
+	}
+	commit, id, err := r.resolveTypedPath(cmp.Or(position.Commit, r.query.Get("ref")), object.TypeTree)
+	if err != nil {
+		return err
+	}
+	entries, err := r.openTree(id)
+	if err != nil {
+		return err
+	}
+	page := api.Tree{ID: id.String(), Entries: []api.TreeEntry{}}
+	for index := 0; entries.Next(); index++ {
+		if len(page.Entries) == r.limit {
+			page.NextCursor = cursor{Commit: r.store.GetID(commit).String(), Skip: index}.encode()
+			break
+		}
+		if index >= position.Skip {
+			page.Entries = append(page.Entries, r.describeEntry(&entries.Entry))
+		}
+	}
+	if err := entries.Err(); err != nil {
+		return err
+	}
+	return r.sendJSON(page)
+}
+
+func (r *request) describeEntry(entry *object.TreeEntry) api.TreeEntry {
+	child := newNode(entry)
+	described := api.TreeEntry{Name: string(entry.Name), Type: child.mode.GetType().String(), Mode: child.formatMode(), ID: child.id.String()}
+	if location, found := r.store.Find(child.id); found && child.mode.GetType() == object.TypeBlob {
+		described.Size = new(r.store.GetEntry(location).Size)
+	}
+	return described
+}
+
+func (r *request) sendRawFile() error {
+	_, id, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeBlob)
+	if err != nil {
+		return err
+	}
+	location, err := r.store.Locate(id)
+	if err != nil {
+		return err
+	}
+	if err := r.checkObjectSize(location); err != nil {
+		return err
+	}
+	r.writer.Header().Set("Content-Length", strconv.FormatInt(r.store.GetEntry(location).Size, 10))
+	return r.copyBlob(r, location, nil)
+}
+
+// copyBlob streams a blob of any size through buffer, which may be nil.
+func (r *request) copyBlob(output io.Writer, location odb.Location, buffer []byte) error {
+	content, err := r.store.Open(location)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	_, err = io.CopyBuffer(output, content, buffer)
+	return err
+}
+
+func checkPathLength(path string) error {
+	if len(path) > MaxPathBytes {
+		return status.Errorf(status.LimitExceeded, "path %.100q exceeds the limit of %d bytes", path, MaxPathBytes)
+	}
+	return nil
+}
