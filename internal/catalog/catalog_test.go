@@ -1,0 +1,139 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+type nullObserver struct{}
+
+func (nullObserver) OnRepositoryChange(*model.Repository) {}
+func (nullObserver) OnBlobChange()                        {}
+func (nullObserver) OnExpiryChange(int64)                 {}
+
+// applyNext applies command through its encoding, as a replica does.
+func applyNext(t require.TestingT, c *Catalog, command Command) Outcome {
+	decoded, err := DecodeCommand(command.Encode())
+	require.NoError(t, err)
+	return c.Apply(c.GetAppliedIndex()+1, decoded)
+}
+
+func newCreateCommand(id byte, name string, phase model.Phase) Command {
+	return Command{Create: &model.Repository{State: model.RepoState{ID: model.RepoID{id}}, Name: name, Phase: phase}}
+}
+
+func newCatalogWithRepository(t *testing.T) (*Catalog, model.RepoID) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	require.NoError(t, applyNext(t, c, newCreateCommand(1, "a/parent", model.Live)).Err)
+	return c, model.RepoID{1}
+}
+
+func TestCommit_RequiresExpectedSeq(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	require.NoError(t, applyNext(t, c, Command{Commit: &Commit{Repo: id}}).Err)
+	require.ErrorIs(t, applyNext(t, c, Command{Commit: &Commit{Repo: id}}).Err, ErrStale)
+	require.Equal(t, LoggedEffects{FirstSeq: 1, Indexes: []uint64{2}}, c.GetLoggedEffects(c.GetRepository(id)))
+}
+
+func TestCommit_RequiresOpenStage(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	stage := applyNext(t, c, Command{OpenStage: 7}).Index
+	require.Equal(t, map[uint64]uint64{stage: 7}, c.ListStages())
+	applyNext(t, c, Command{DiscardStage: stage})
+	require.ErrorIs(t, applyNext(t, c, Command{Commit: &Commit{Repo: id, Stages: []uint64{stage}}}).Err, ErrStale)
+}
+
+func TestPin_RetainsBlobsOfItsSnapshotOnly(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	first, second := model.Blob{ID: model.BlobID{1}}, model.Blob{ID: model.BlobID{2}}
+	key := PinKey{Parent: id, Fork: model.RepoID{2}}
+	applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{AddedBlobs: []model.Blob{first}}}}})
+	pin := applyNext(t, c, Command{Pin: &key}).Pin
+	require.Equal(t, []model.Snapshot{{Repo: id, Seq: 1}}, pin.Lineage.Ancestors)
+
+	compaction := model.Change{AddedBlobs: []model.Blob{second}, RetiredBlobs: []model.BlobID{first.ID}}
+	applyNext(t, c, Command{Commit: &Commit{Repo: id, ExpectedSeq: 1, Effect: Effect{Change: compaction}}})
+	require.Equal(t, []model.Blob{first, second}, c.ListBlobs())
+
+	applyNext(t, c, Command{Delete: &id})
+	require.Nil(t, c.FindRepository("a/parent"))
+	require.Equal(t, pin, applyNext(t, c, Command{Pin: &key}).Pin)
+	require.Equal(t, []model.Blob{first}, c.ListBlobs())
+	applyNext(t, c, Command{Purge: &id})
+	require.False(t, IsReleased(c.GetRepository(id)))
+
+	applyNext(t, c, Command{Unpin: &key})
+	require.Empty(t, c.ListBlobs())
+	require.Equal(t, []model.RepoID{id}, c.BeginCheckpoint().Released)
+}
+
+func TestResolve_FindsResultOrAbortsAttempt(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	applied, delayed := shardapi.Attempt{Nonce: 1}, shardapi.Attempt{Nonce: 2}
+	newPush := func(attempt shardapi.Attempt) Command {
+		commit := &Commit{Repo: id, ExpectedSeq: c.GetRepository(id).State.Seq, Pushes: []Push{{Result: []byte("report")}}}
+		return Command{Attempts: []shardapi.Attempt{attempt}, Commit: commit}
+	}
+	require.NoError(t, applyNext(t, c, newPush(applied)).Err)
+	resolved := applyNext(t, c, Command{Resolve: &applied})
+	require.True(t, resolved.Repeated)
+	require.Equal(t, "report", string(resolved.Result))
+	require.False(t, applyNext(t, c, Command{Resolve: &delayed}).Repeated)
+	require.Equal(t, status.AttemptExpired, status.GetCode(applyNext(t, c, newPush(delayed)).Err))
+
+	for nonce := range uint64(maxAttemptRecords) {
+		require.NoError(t, applyNext(t, c, newPush(shardapi.Attempt{Nonce: 10 + nonce, BaseIndex: c.GetAppliedIndex()})).Err)
+	}
+	require.Equal(t, status.AttemptExpired, status.GetCode(applyNext(t, c, newPush(delayed)).Err), "a dropped abort still holds")
+	require.Error(t, applyNext(t, c, Command{Resolve: &applied}).Err, "a dropped result is not reported as aborted")
+}
+
+func TestIdempotency_RepeatsFirstResultUntilExpiry(t *testing.T) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	create := func(id, fingerprint byte) Outcome {
+		command := newCreateCommand(id, "a/b", model.Live)
+		command.Idempotency = &shardapi.Idempotency{Key: [16]byte{9}, Fingerprint: [16]byte{fingerprint}}
+		return applyNext(t, c, command)
+	}
+	first := create(1, 0)
+	require.NotEmpty(t, first.Result)
+	require.Equal(t, first.Result, create(2, 0).Result)
+	require.Equal(t, status.Conflict, status.GetCode(create(3, 1).Err))
+	applyNext(t, c, Command{Time: receiptRetention.Milliseconds(), Expire: true})
+	require.Equal(t, status.NameExists, status.GetCode(create(4, 0).Err))
+}
+
+func TestExpire_HonorsChangedTTL(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	for _, seconds := range []int64{1, 5} {
+		applyNext(t, c, Command{Time: 1000, Update: &Update{Repo: id, Settings: shardapi.Settings{TTLSeconds: &seconds}}})
+	}
+	applyNext(t, c, Command{Time: 5999, Expire: true})
+	require.NotNil(t, c.FindRepository("a/parent"))
+	applyNext(t, c, Command{Time: 6000, Expire: true})
+	require.Nil(t, c.FindRepository("a/parent"))
+	require.Zero(t, c.GetNextExpiry())
+}
+
+func TestListByName_StaysWithinPrefix(t *testing.T) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	for index, name := range []string{"a/1", "b/1", "b/2", "b/3", "b2/1"} {
+		applyNext(t, c, newCreateCommand(byte(index+1), name, model.Live))
+	}
+	applyNext(t, c, newCreateCommand(9, "b/pending", model.PendingFork))
+	var names []string
+	for repository := range c.ListByName("b/", "b/1") {
+		names = append(names, repository.Name)
+	}
+	require.Equal(t, []string{"b/2", "b/3"}, names)
+}
+
+func TestDecodeCommand_RejectsUnknownVersion(t *testing.T) {
+	_, err := DecodeCommand([]byte{FormatVersion + 1, 0x80})
+	require.ErrorContains(t, err, "format version")
+}

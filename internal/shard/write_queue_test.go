@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+func TestWriteQueues_BatchWaitingWritesAndRefuseOverflow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queues writeQueues
+		var batchSizes []int
+		unblocked := make(chan struct{})
+		runBatch := func(_ model.RepoID, batch []*queuedWrite) {
+			<-unblocked
+			batchSizes = append(batchSizes, len(batch))
+			for _, write := range batch {
+				write.response = new(shardapi.WriteResponse)
+			}
+		}
+		var writers sync.WaitGroup
+		for range 1 + maxQueuedWrites {
+			writers.Go(func() {
+				response, err := queues.submit(model.RepoID{1}, new(queuedWrite), runBatch)
+				assert.NoError(t, err)
+				assert.NotNil(t, response)
+			})
+		}
+		synctest.Wait()
+		_, err := queues.submit(model.RepoID{1}, new(queuedWrite), runBatch)
+		require.Equal(t, status.Overloaded, status.GetCode(err))
+
+		close(unblocked)
+		writers.Wait()
+		synctest.Wait()
+		require.Len(t, batchSizes, 1+maxQueuedWrites/maxBatchWrites)
+		require.Empty(t, queues.waiting)
+	})
+}
