@@ -28,5 +28,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand())
+	root.AddCommand(newRepoCommand(), newTokenCommand(), newCredentialCommand())
+	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand())
 	return root
 }

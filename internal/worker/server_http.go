@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"gitfleet/internal/actor"
+	"gitfleet/internal/browse"
 	"gitfleet/internal/model"
 	"gitfleet/internal/transport"
 )
@@ -45,6 +46,6 @@ func serveContent(w http.ResponseWriter, r *http.Request, host *actor.Host) erro
 		return err
 	}
 	defer view.Release()
-	http.NotFound(w, r) // browse.Serve(w, r, view)
+	browse.Serve(w, r, view)
 	return nil
 }

@@ -1,0 +1,199 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"gitfleet/api"
+	"gitfleet/client"
+)
+
+const (
+	ttlHelp           = "delete the repository after this time, such as 90m or 24h"
+	readOnlyHelp      = "reject every push"
+	denyForcePushHelp = "reject pushes that discard history"
+)
+
+func newRepoCommand() *cobra.Command {
+	return newGroupCommand("repo", "Create, fork, list, show, update, delete and import repositories",
+		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
+		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoImportCommand())
+}
+
+func newRepoCreateCommand() *cobra.Command {
+	var input api.CreateRequest
+	command := newClientCommand("create NAMESPACE/NAME", "Create an empty repository", func(s *session, arguments []string) (err error) {
+		if input.Name, err = parseRepositoryName(arguments[0]); err != nil {
+			return err
+		}
+		return s.printRepository(s.client.CreateRepository(s.ctx, input))
+	})
+	flags := command.Flags()
+	flags.StringVar(&input.DefaultBranch, "default-branch", "main", "the branch that a clone checks out")
+	flags.StringVar(&input.ObjectFormat, "object-format", "sha1", "sha1 or sha256")
+	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
+	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	return command
+}
+
+func newRepoForkCommand() *cobra.Command {
+	var input api.ForkRequest
+	command := newClientCommand("fork PARENT NAMESPACE/NAME", "Fork a repository", func(s *session, arguments []string) error {
+		parent, parentErr := parseRepositoryName(arguments[0])
+		name, nameErr := parseRepositoryName(arguments[1])
+		if err := cmp.Or(parentErr, nameErr); err != nil {
+			return err
+		}
+		input.Name = name
+		return s.printRepository(s.client.ForkRepository(s.ctx, parent, input))
+	})
+	flags := command.Flags()
+	flags.StringVar(&input.Ref, "ref", "", "keep only this branch or tag and its history")
+	flags.StringVar(&input.Commit, "commit", "", "keep only this commit, given by its full id, and its history")
+	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
+	flags.BoolVar(&input.ReadOnly, "read-only", false, readOnlyHelp)
+	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	return command
+}
+
+func newRepoListCommand() *cobra.Command {
+	return newClientCommand("list [NAMESPACE]", "List repositories", func(s *session, arguments []string) error {
+		repositories, err := client.Collect(s.client.ListRepositories(s.ctx, strings.TrimSuffix(cmp.Or(arguments...), "/")))
+		if err != nil {
+			return err
+		}
+		return s.printResult(repositories, func(table io.Writer) {
+			fmt.Fprintln(table, "NAME\tPARENT\tSIZE\tLAST PUSH\tEXPIRES")
+			for _, r := range repositories {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", r.Name, cmp.Or(r.Parent, "-"), humanize.IBytes(uint64(r.SizeBytes)), formatTime(r.LastPushAt), formatTime(r.ExpiresAt))
+			}
+		})
+	})
+}
+
+func newRepoShowCommand() *cobra.Command {
+	return newClientCommand("show NAMESPACE/NAME", "Show a repository", func(s *session, arguments []string) error {
+		name, err := parseRepositoryName(arguments[0])
+		if err != nil {
+			return err
+		}
+		return s.printRepository(s.client.GetRepository(s.ctx, name))
+	})
+}
+
+func newRepoUpdateCommand() *cobra.Command {
+	var ttl int64
+	var defaultBranch string
+	var readOnly, denyForcePush bool
+	var command *cobra.Command
+	command = newClientCommand("update NAMESPACE/NAME", "Change the settings of a repository", func(s *session, arguments []string) error {
+		name, err := parseRepositoryName(arguments[0])
+		if err != nil {
+			return err
+		}
+		return s.printRepository(s.client.UpdateRepository(s.ctx, name, api.UpdateRequest{
+			TTLSeconds:    selectIfChanged(command, "ttl", &ttl),
+			DefaultBranch: selectIfChanged(command, "default-branch", &defaultBranch),
+			ReadOnly:      selectIfChanged(command, "read-only", &readOnly),
+			DenyForcePush: selectIfChanged(command, "deny-force-push", &denyForcePush),
+		}))
+	})
+	flags := command.Flags()
+	flags.Var((*ttlSeconds)(&ttl), "ttl", ttlHelp+"; 0 removes the expiry")
+	flags.StringVar(&defaultBranch, "default-branch", "", "the branch that a clone checks out")
+	flags.BoolVar(&readOnly, "read-only", false, readOnlyHelp+"; undo with --read-only=false")
+	flags.BoolVar(&denyForcePush, "deny-force-push", false, denyForcePushHelp+"; undo with --deny-force-push=false")
+	return command
+}
+
+// selectIfChanged returns value if the flag was given, and otherwise nil.
+func selectIfChanged[T any](command *cobra.Command, flag string, value *T) *T {
+	if command.Flags().Changed(flag) {
+		return value
+	}
+	return nil
+}
+
+func newRepoDeleteCommand() *cobra.Command {
+	var namespace string
+	command := newClientCommand("delete [NAMESPACE/NAME]", "Delete a repository, or all of a namespace", func(s *session, arguments []string) error {
+		if (namespace == "") == (len(arguments) == 0) {
+			return errors.New("expected either a repository name or --namespace")
+		}
+		if namespace != "" {
+			return s.deleteNamespace(strings.TrimSuffix(namespace, "/"))
+		}
+		name, err := parseRepositoryName(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := s.client.DeleteRepository(s.ctx, name); err != nil {
+			return err
+		}
+		return s.printDone("deleted", name)
+	})
+	command.Flags().StringVar(&namespace, "namespace", "", "delete every repository in this namespace")
+	return command
+}
+
+func (s *session) deleteNamespace(namespace string) error {
+	deletedCount, err := s.client.DeleteNamespace(s.ctx, namespace, func(count int) { s.printProgress("%d repositories deleted so far", count) })
+	if err != nil {
+		return err
+	}
+	return s.printResult(api.NamespaceDeletion{DeletedCount: deletedCount}, func(table io.Writer) {
+		fmt.Fprintf(table, "repositories deleted in %s: %d\n", namespace, deletedCount)
+	})
+}
+
+// printRepository takes the results of a client call.
+func (s *session) printRepository(r *api.Repository, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.printResult(r, func(table io.Writer) {
+		fmt.Fprintf(table, "name\t%s\nid\t%s\nremote\t%s\nparent\t%s\n", r.Name, r.ID, r.Remote, cmp.Or(r.Parent, "-"))
+		fmt.Fprintf(table, "default branch\t%s\nobject format\t%s\n", r.DefaultBranch, r.ObjectFormat)
+		fmt.Fprintf(table, "read-only\t%t\ndeny force push\t%t\n", r.ReadOnly, r.DenyForcePush)
+		fmt.Fprintf(table, "size\t%s own, %s inherited\n", humanize.IBytes(uint64(r.SizeBytes)), humanize.IBytes(uint64(r.InheritedBytes)))
+		fmt.Fprintf(table, "created\t%s\nlast push\t%s\nexpires\t%s\n", formatTime(&r.CreatedAt), formatTime(r.LastPushAt), formatTime(r.ExpiresAt))
+		if r.Token != "" {
+			fmt.Fprintf(table, "token\t%s\ntoken expires\t%s\n", r.Token, formatTime(r.TokenExpiresAt))
+			fmt.Fprintf(table, "\ngit clone %s\n", r.GetAuthenticatedRemote())
+		}
+	})
+}
+
+// parseRepositoryName accepts a name or a pasted remote URL, with or without ".git" or a trailing slash.
+func parseRepositoryName(text string) (string, error) {
+	text = strings.TrimSpace(text)
+	if parsed, err := url.Parse(text); err == nil && parsed.Host != "" {
+		text = parsed.Path
+	}
+	name := strings.TrimSuffix(strings.Trim(text, "/"), ".git")
+	return name, api.ValidateName(name)
+}
+
+// ttlSeconds is a flag value that takes a duration and rounds it up to seconds.
+type ttlSeconds int64
+
+func (t *ttlSeconds) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return errors.New("expected a duration in s, m or h, such as 90m or 168h")
+	}
+	*t = ttlSeconds((duration + time.Second - 1) / time.Second)
+	return nil
+}
+
+func (t *ttlSeconds) String() string { return (time.Duration(*t) * time.Second).String() }
+
+func (t *ttlSeconds) Type() string { return "duration" }

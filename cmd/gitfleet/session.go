@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"gitfleet/client"
+	"gitfleet/internal/localcluster"
+)
+
+// session is the state of one client-side subcommand.
+type session struct {
+	ctx           context.Context
+	config        client.Config
+	client        *client.Client
+	dataDirectory string
+	printsJSON    bool
+	input         io.Reader
+	// output receives the result and diagnostics receives progress, so --json output stays parsable.
+	output, diagnostics io.Writer
+}
+
+// newClientCommand returns a subcommand that calls the REST API. usage is its name followed by
+// its arguments, with optional ones in brackets.
+func newClientCommand(usage, summary string, run func(s *session, arguments []string) error) *cobra.Command {
+	s := &session{}
+	command := &cobra.Command{
+		Use:     usage,
+		Short:   summary,
+		Args:    checkArguments,
+		PreRunE: applyEnvironment,
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			s.ctx = cancelOnSignal(command.Context())
+			s.input, s.output, s.diagnostics = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+			if err := s.completeConfig(); err != nil {
+				return err
+			}
+			if s.client, err = client.New(s.config); err != nil {
+				return err
+			}
+			return run(s, arguments)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&s.config.URLs, "url", nil, "URLs of nodes, separated by commas (or GITFLEET_URL)")
+	flags.StringVar(&s.config.Token, "token", "", "token (or GITFLEET_TOKEN, which other users cannot see in the process list)")
+	flags.StringVar(&s.dataDirectory, "data-dir", "gitfleet-data", "directory whose cluster.json supplies a missing URL and token (or GITFLEET_DATA_DIR)")
+	flags.DurationVar(&s.config.RetryTimeout, "retry-timeout", 10*time.Second, "how long to retry a request after transient failures")
+	flags.BoolVar(&s.printsJSON, "json", false, "print the result as JSON")
+	return command
+}
+
+func checkArguments(command *cobra.Command, arguments []string) error {
+	maxCount := len(strings.Fields(command.Use)) - 1
+	if len(arguments) > maxCount || len(arguments) < maxCount-strings.Count(command.Use, "[") {
+		return fmt.Errorf("usage: %s", command.UseLine())
+	}
+	return nil
+}
+
+// newGroupCommand returns a parent command that rejects unknown subcommands.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+// completeConfig takes a missing URL and token from cluster.json. Its admin token is never
+// sent to a URL that the file does not list.
+func (s *session) completeConfig() error {
+	if len(s.config.URLs) > 0 && s.config.Token != "" {
+		return nil
+	}
+	path := filepath.Join(s.dataDirectory, "cluster.json")
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s does not exist: set GITFLEET_URL and GITFLEET_TOKEN, or --data-dir to the directory of a running `gitfleet cluster`", path)
+	}
+	var manifest localcluster.Cluster
+	if err = cmp.Or(err, json.Unmarshal(data, &manifest)); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	var nodeURLs []string
+	for _, node := range manifest.Nodes {
+		nodeURLs = append(nodeURLs, node.URL)
+	}
+	for _, url := range s.config.URLs {
+		if !slices.Contains(nodeURLs, strings.TrimRight(url, "/")) {
+			return fmt.Errorf("no token for %s, which is not a node in %s: set GITFLEET_TOKEN or --token", url, path)
+		}
+	}
+	if len(s.config.URLs) == 0 {
+		s.config.URLs = nodeURLs
+	}
+	s.config.Token = cmp.Or(s.config.Token, manifest.AdminToken)
+	return nil
+}

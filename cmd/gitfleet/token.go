@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"gitfleet/api"
+	"gitfleet/client"
+)
+
+func newTokenCommand() *cobra.Command {
+	return newGroupCommand("token", "Create and revoke tokens", newTokenCreateCommand(), newTokenRevokeCommand())
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	var input api.TokenRequest
+	command := newClientCommand("create", "Print a new token for a repository or a namespace", func(s *session, _ []string) (err error) {
+		if input.Repo != "" {
+			if input.Repo, err = parseRepositoryName(input.Repo); err != nil {
+				return err
+			}
+		}
+		token, err := s.client.CreateToken(s.ctx, input)
+		if err != nil {
+			return err
+		}
+		return s.printResult(token, func(table io.Writer) {
+			s.printProgress("%s token for %s, id %s, expires %s", token.Access, token.Repo+token.Namespace, token.ID, formatTime(&token.ExpiresAt))
+			fmt.Fprintln(table, token.Token)
+		})
+	})
+	flags := command.Flags()
+	flags.StringVar(&input.Repo, "repo", "", "the repository that the token opens")
+	flags.StringVar(&input.Namespace, "namespace", "", "the namespace that the token opens")
+	flags.StringVar(&input.Access, "access", api.AccessRead, "read or write")
+	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", "lifetime, such as 90m or 24h (default 720h)")
+	command.MarkFlagsOneRequired("repo", "namespace")
+	command.MarkFlagsMutuallyExclusive("repo", "namespace")
+	return command
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	return newClientCommand("revoke ID_OR_TOKEN", "Revoke a token on every node", func(s *session, arguments []string) error {
+		caller, id, subject := s.client, arguments[0], arguments[0]
+		// An id is hexadecimal. A token has a prefix with an underscore, and can revoke itself.
+		if strings.Contains(id, "_") {
+			caller, id, subject = s.client.WithToken(id), client.OwnTokenID, "token"
+		}
+		if err := caller.RevokeToken(s.ctx, id); err != nil {
+			return err
+		}
+		return s.printDone("revoked", subject)
+	})
+}

@@ -1,0 +1,108 @@
+package admission
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/status"
+)
+
+// enqueue returns once a new goroutine waits for a slot. That goroutine sends key when it is admitted.
+func enqueue(ctx context.Context, class *Class, key string, admitted chan<- string) {
+	go func() {
+		if class.Acquire(ctx, key) == nil {
+			admitted <- key
+		}
+	}()
+	synctest.Wait()
+}
+
+func TestClass_Release_servesKeysInRoundRobinOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		class := NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 10, QueueTimeout: time.Second})
+		require.NoError(t, class.Acquire(t.Context(), "hot"))
+		admitted := make(chan string)
+		for _, key := range []string{"hot", "hot", "hot", "a", "b"} {
+			enqueue(t.Context(), class, key, admitted)
+		}
+		running := "hot"
+		for _, expected := range []string{"hot", "a", "b", "hot", "hot"} {
+			class.Release(running)
+			running = <-admitted
+			require.Equal(t, expected, running)
+		}
+		class.Release(running)
+		require.Empty(t, class.runningByKey)
+		require.Empty(t, class.queues)
+	})
+}
+
+func TestClass_Acquire_hotKeyLeavesCapacityForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		class := NewClass("test", Limits{Slots: 2, SlotsPerKey: 1, QueueLength: 2, QueueTimeout: time.Second})
+		require.NoError(t, class.Acquire(t.Context(), "hot"))
+		enqueue(t.Context(), class, "hot", nil)
+		start := time.Now()
+		require.Equal(t, status.Overloaded, status.GetCode(class.Acquire(t.Context(), "hot")))
+		require.NoError(t, class.checkBacklog())
+		require.NoError(t, class.Acquire(t.Context(), "other"))
+		require.Equal(t, start, time.Now())
+
+		require.Equal(t, status.Overloaded, status.GetCode(class.Acquire(t.Context(), "third")))
+		require.Equal(t, time.Second, time.Since(start))
+		synctest.Wait()
+		require.Empty(t, class.queues)
+	})
+}
+
+func TestController_backlogOfContinuationsRefusesNewOperations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		controller.Continuation = NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 2, QueueTimeout: time.Second})
+		admitted := make(chan string, 3)
+		for _, key := range []string{"a", "b", "c"} {
+			enqueue(t.Context(), controller.Continuation, key, admitted)
+		}
+		ticket := controller.NewTicket("d")
+		require.Equal(t, status.Overloaded, status.GetCode(controller.CheckCapacity()))
+		require.Equal(t, status.Overloaded, status.GetCode(ticket.Enter(t.Context(), controller.Initial)))
+		controller.Continuation.Release("a")
+		require.NoError(t, ticket.Enter(t.Context(), controller.Initial))
+	})
+}
+
+func TestTicket_Reserve_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController()
+		first, second := controller.NewTicket("a"), controller.NewTicket("b")
+		require.NoError(t, first.Reserve(t.Context(), largeBudgetBytes))
+		require.Equal(t, status.Overloaded, status.GetCode(second.Reserve(t.Context(), smallBufferBytes+1)))
+		require.NoError(t, second.Reserve(t.Context(), smallBufferBytes))
+		first.Release()
+		require.NoError(t, second.Reserve(t.Context(), largeBudgetBytes))
+	})
+}
+
+func TestTicket_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
+	source := bytes.Repeat([]byte("0123456789abcdefg"), 1<<16)
+	rapid.Check(t, func(t *rapid.T) {
+		body := source[:rapid.IntRange(0, len(source)).Draw(t, "size")]
+		limit := rapid.IntRange(0, len(source)).Draw(t, "limit")
+		sizeHint := rapid.SampledFrom([]int{-1, 0, len(body), len(source)}).Draw(t, "size hint")
+		controller := NewController()
+		ticket := controller.NewTicket("a")
+		buffered, err := ticket.ReadBody(t.Context(), iotest.HalfReader(bytes.NewReader(body)), int64(sizeHint), int64(limit))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(body[:min(len(body), limit+1)], buffered))
+		require.LessOrEqual(t, int64(cap(buffered)), max(ticket.reservedBytes, unreservedBytes))
+		ticket.Release()
+		require.True(t, controller.smallBudget.TryAcquire(smallBudgetBytes) && controller.largeBudget.TryAcquire(largeBudgetBytes))
+	})
+}

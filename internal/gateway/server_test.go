@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/auth"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport/transporttest"
+)
+
+var adminToken = auth.DeriveAdminToken(nil)
+
+type failingBackend struct {
+	shardapi.Backend
+	err error
+}
+
+func (b failingBackend) Create(context.Context, *shardapi.CreateRequest) (*model.Repository, error) {
+	return nil, b.err
+}
+
+func (b failingBackend) Push(context.Context, *shardapi.PushRequest) (*model.PushResult, error) {
+	return nil, b.err
+}
+
+func newTestServer(t *testing.T, backend shardapi.Backend) *Server {
+	server, err := New(Config{Backend: backend, Network: new(transporttest.Cluster).StartNetwork(t, 1)})
+	require.NoError(t, err)
+	return server
+}
+
+func sendAsAdmin(server *Server, method, path, body string) *httptest.ResponseRecorder {
+	request := httptest.NewRequest(method, path, strings.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+adminToken)
+	response := httptest.NewRecorder()
+	server.ServeHTTP(response, request)
+	return response
+}
+
+func TestServer_distinguishesRefusalFromUnknownOutcome(t *testing.T) {
+	deletion := pktline.AppendFlush(pktline.AppendLine(nil, fmt.Sprintf("%040d %040d refs/heads/a\x00report-status", 1, 0)))
+	for code, expectedStatus := range map[status.Code]int{
+		status.Overloaded:     http.StatusTooManyRequests,
+		status.Unavailable:    http.StatusServiceUnavailable,
+		status.OutcomeUnknown: http.StatusGatewayTimeout,
+		status.Corrupt:        http.StatusInternalServerError,
+	} {
+		server := newTestServer(t, failingBackend{err: status.Errorf(code, "reason")})
+		isRefusal := code == status.Overloaded || code == status.Unavailable
+		create := sendAsAdmin(server, "POST", "/v1/repos", `{"name": "a/b"}`)
+		require.Contains(t, create.Body.String(), fmt.Sprintf(`"retryable":%t`, isRefusal))
+		push := sendAsAdmin(server, "POST", "/a/b.git/git-receive-pack", string(deletion))
+		require.Contains(t, push.Header().Get("Content-Type"), "text/plain")
+		for _, response := range []*httptest.ResponseRecorder{create, push} {
+			require.Equal(t, expectedStatus, response.Code)
+			require.Equal(t, isRefusal, response.Header().Get("Retry-After") != "")
+		}
+	}
+}
+
+func TestServer_logsRequestIDWithoutTokens(t *testing.T) {
+	var log bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewJSONHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug})))
+	response := sendAsAdmin(newTestServer(t, nil), "GET", "/v1/"+adminToken+"?token="+adminToken, "")
+	require.Equal(t, http.StatusNotFound, response.Code)
+	require.Contains(t, log.String(), `"request_id":"`+response.Header().Get(api.RequestIDHeader)+`"`)
+	require.NotContains(t, log.String(), adminToken)
+}
+
+func TestOpenAPI_listsEveryRouteAndQueryParameter(t *testing.T) {
+	document, err := openapi3.NewLoader().LoadFromData([]byte(api.OpenAPI))
+	require.NoError(t, err)
+	require.NoError(t, document.Validate(t.Context()))
+	documented, served := map[string]string{}, map[string]string{}
+	for path, item := range document.Paths.Map() {
+		for method, operation := range item.Operations() {
+			var parameters []string
+			for _, parameter := range operation.Parameters {
+				if parameter.Value.In == openapi3.ParameterInQuery {
+					parameters = append(parameters, parameter.Value.Name)
+				}
+			}
+			if isAuthenticated := operation.Security == nil; isAuthenticated {
+				documented[method+" "+path] = strings.Join(parameters, " ")
+			}
+		}
+	}
+	for _, route := range newTestServer(t, nil).listRoutes() {
+		served[route.method+" "+strings.ReplaceAll(route.path, "...", "")] = route.parameters
+	}
+	require.Equal(t, served, documented)
+}
+
+func TestBoundedListener_timesOutClientThatDoesNotRead(t *testing.T) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := newBoundedListener(inner, 1, 10*time.Millisecond)
+	defer listener.Close()
+	// The second iteration needs the slot that the first one frees.
+	for range 2 {
+		client, err := net.Dial("tcp", inner.Addr().String())
+		require.NoError(t, err)
+		defer client.Close()
+		conn, err := listener.Accept()
+		require.NoError(t, err)
+		_, err = conn.Write(make([]byte, 64<<20))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		require.NoError(t, conn.Close())
+	}
+}
