@@ -38,7 +38,7 @@ var (
 	processCount  = usage.addGauge("gitfleet_workers", "Running worker processes.")
 	actorCount    = usage.addGauge("gitfleet_active_actors", "Actors in the memory of workers.")
 	residentBytes = usage.addGauge("gitfleet_actor_resident_bytes", "Estimated memory of active actors and inherited layers.")
-	cgroupPeak    = usage.addGauge("gitfleet_worker_cgroup_peak_bytes", "Highest memory charge of any worker's cgroup, page cache included.")
+	cgroupPeak    = usage.addGauge("gitfleet_worker_peak_bytes", "Highest memory charge of any worker's cgroup, page cache included.")
 )
 
 func init() { prometheus.MustRegister(&usage) }

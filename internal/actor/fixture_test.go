@@ -1,0 +1,212 @@
+package actor
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/blobstore"
+	"gitfleet/internal/chunkcache"
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+	"gitfleet/internal/transport/transporttest"
+)
+
+const mainBranch = "refs/heads/main"
+
+// testNode plays the node for hosts in this process, with real databases and blobs.
+type testNode struct {
+	t         testing.TB
+	directory string
+	mux       *transport.Mux
+	blobs     *blobstore.Store
+	cache     *chunkcache.Cache
+	// host is shared. exclusiveHost runs what that refuses.
+	host, exclusiveHost *Host
+	repositories        sync.Map // model.RepoID to *testRepository
+	commitCount         int
+}
+
+func newTestNode(t testing.TB) *testNode {
+	n := &testNode{t: t, directory: t.TempDir(), mux: transport.NewMux()}
+	cluster := new(transporttest.Cluster)
+	network := cluster.StartNetwork(t, 1)
+	var err error
+	n.blobs, err = blobstore.Open(filepath.Join(n.directory, "blobs"), network, cluster)
+	require.NoError(t, err)
+	t.Cleanup(n.blobs.Close)
+	n.cache, err = chunkcache.Open(chunkcache.Config{Directory: filepath.Join(n.directory, "cache"), Store: n.blobs, Network: network, Nodes: cluster})
+	require.NoError(t, err)
+	t.Cleanup(n.cache.Close)
+	n.cache.RegisterWorkerMethods(n.mux)
+
+	actorapi.ReadEffects.Handle(n.mux, func(_ context.Context, request *actorapi.EffectsRequest) (*actorapi.EffectsResponse, error) {
+		const maxEffectCount = 40
+		found, _ := n.repositories.Load(request.Repo)
+		r := found.(*testRepository)
+		start := max(request.AfterSeq, r.checkpointSeq)
+		return &actorapi.EffectsResponse{FirstSeq: start + 1, Effects: r.effects[start:max(start, min(request.UntilSeq, start+maxEffectCount))]}, nil
+	})
+	actorapi.GetLayer.Handle(n.mux, func(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
+		return n.host.ExportLayer(ctx, snapshot)
+	})
+	actorapi.Derive.Handle(n.mux, func(_ context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+		return tryCallHost(n, (*Host).BuildDerived, request)
+	})
+	n.restartHosts()
+	return n
+}
+
+func (n *testNode) restartHosts() {
+	config := Config{DataDirectory: n.directory, SpillDirectory: n.directory, Node: n.mux, MaxResidentBytes: 32 << 20}
+	n.host = NewHost(config)
+	config.Exclusive = true
+	n.exclusiveHost = NewHost(config)
+}
+
+func tryCallHost[Q, R any](n *testNode, method func(*Host, context.Context, *Q) (*R, error), request *Q) (*R, error) {
+	response, err := method(n.host, n.t.Context(), request)
+	if status.GetCode(err) == status.NeedsExclusive {
+		return method(n.exclusiveHost, n.t.Context(), request)
+	}
+	return response, err
+}
+
+func callHost[Q, R any](n *testNode, method func(*Host, context.Context, *Q) (*R, error), request *Q) *R {
+	response, err := tryCallHost(n, method, request)
+	require.NoError(n.t, err)
+	return response
+}
+
+// newCommit returns a new commit of one new file, and a pack with its three objects.
+func (n *testNode) newCommit(parents ...object.ID) (object.ID, []byte) {
+	n.commitCount++
+	var builder gittest.PackBuilder
+	return builder.AddCommit(fmt.Append(nil, "content ", n.commitCount), parents...), builder.Encode()
+}
+
+// testRepository is the committed state of a repository, as its shard would keep it.
+type testRepository struct {
+	node          *testNode
+	state         model.RepoState
+	effects       [][]byte
+	checkpointSeq uint64
+	pinnedSeqs    []uint64
+}
+
+func (n *testNode) createRepository() *testRepository {
+	r := &testRepository{node: n, state: model.RepoState{ID: model.NewRepoID(1), DefaultBranch: "main"}}
+	n.repositories.Store(r.state.ID, r)
+	return r
+}
+
+func (r *testRepository) fork() *testRepository {
+	if len(r.state.Lineage.Ancestors) > actorapi.MaxAncestors {
+		r.compact()
+	}
+	fork := r.node.createRepository()
+	fork.state.Format, fork.state.Lineage = r.state.Format, r.state.Lineage
+	if r.state.Seq > 0 {
+		r.pinnedSeqs = append(r.pinnedSeqs, r.state.Seq)
+		fork.state.Lineage.Ancestors = append(slices.Clip(r.state.Lineage.Ancestors), model.Snapshot{Repo: r.state.ID, Seq: r.state.Seq})
+	}
+	return fork
+}
+
+func (r *testRepository) forkAt(ref, commit string) *testRepository {
+	fork := r.fork()
+	point := callHost(r.node, (*Host).ResolveForkPoint, &actorapi.ForkPointRequest{Repo: fork.state, Ref: ref, Commit: commit})
+	fork.commitEffect(point.Effect, point.Change)
+	fork.state.DefaultBranch = point.DefaultBranch
+	return fork
+}
+
+func (r *testRepository) commitEffect(effect []byte, change model.Change) {
+	r.effects = append(r.effects, effect)
+	r.state.Seq, r.state.EffectID = r.state.Seq+1, change.EffectID
+	if change.Lineage != nil {
+		r.state.Lineage = *change.Lineage
+	}
+}
+
+func (r *testRepository) prepare(mutations ...actorapi.Mutation) *actorapi.PrepareResponse {
+	return callHost(r.node, (*Host).Prepare, &actorapi.PrepareRequest{Repo: r.state, Mutations: mutations})
+}
+
+// push prepares mutations as one batch and commits the effect.
+func (r *testRepository) push(mutations ...actorapi.Mutation) *actorapi.PrepareResponse {
+	response := r.prepare(mutations...)
+	if response.Effect != nil {
+		r.commitEffect(response.Effect, response.Change)
+	}
+	return response
+}
+
+func newMutation(data []byte, updates ...model.RefUpdate) actorapi.Mutation {
+	return actorapi.Mutation{Pack: data, Updates: updates}
+}
+
+// pushCommit advances or creates a ref by one new commit.
+func (r *testRepository) pushCommit(name string) object.ID {
+	current, _ := r.openView().Refs.Find(name)
+	id, data := r.node.newCommit(current.ID)
+	require.Zero(r.node.t, r.push(newMutation(data, model.RefUpdate{Name: name, Old: current.ID, New: id})).Results[0])
+	return id
+}
+
+func (r *testRepository) newStageRequest() *actorapi.StageRequest {
+	r.node.commitCount++
+	return &actorapi.StageRequest{Repo: r.state, Stage: model.Stage{Shard: 1, Index: uint64(r.node.commitCount)}}
+}
+
+func (r *testRepository) ingest(data []byte) *actorapi.StageResponse {
+	t, request := r.node.t, r.newStageRequest()
+	spool, err := r.node.blobs.CreateSpool()
+	require.NoError(t, err)
+	defer spool.Remove()
+	_, err = spool.Write(data)
+	spool.Finish(err)
+	require.NoError(t, r.node.blobs.Pull(t.Context(), request.Stage.NewBlobID(0), spool.Blob()))
+	return callHost(r.node, (*Host).Ingest, request)
+}
+
+func (r *testRepository) pushLarge(data []byte, updates ...model.RefUpdate) *actorapi.PrepareResponse {
+	return r.push(actorapi.Mutation{Staged: r.ingest(data).Staged, Updates: updates})
+}
+
+func (r *testRepository) stageCompaction() actorapi.Mutation {
+	return actorapi.Mutation{Staged: callHost(r.node, (*Host).Compact, r.newStageRequest()).Staged}
+}
+
+func (r *testRepository) compact() *actorapi.PrepareResponse { return r.push(r.stageCompaction()) }
+
+func (r *testRepository) checkpoint() {
+	callHost(r.node, (*Host).Checkpoint, &actorapi.CheckpointRequest{
+		Repo: r.state.ID, FirstSeq: r.checkpointSeq + 1, Effects: r.effects[r.checkpointSeq:], PinnedSeqs: r.pinnedSeqs,
+	})
+	r.checkpointSeq = r.state.Seq
+}
+
+func (r *testRepository) openView() *View { return callHost(r.node, (*Host).OpenView, new(r.state)) }
+
+func collectRefs(view *View) map[string]object.ID {
+	refs := make(map[string]object.ID)
+	for ref := range view.Refs.Iterate("") {
+		refs[ref.Name] = ref.ID
+	}
+	return refs
+}
+
+func hasObject(view *View, id object.ID) bool {
+	_, found := view.Store.Find(id)
+	return found
+}

@@ -1,0 +1,87 @@
+package cgroup
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFindHierarchy(t *testing.T) {
+	const (
+		mountCPU       = "37 36 0:33 / /sys/fs/cgroup/cpu rw - cgroup cgroup rw,cpu\n"
+		mountV1        = "40 36 0:36 / /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n"
+		mountContainer = "40 36 0:36 /docker/a /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n"
+		mountV2        = "46 36 0:42 / /sys/fs/cgroup rw shared:9 - cgroup2 cgroup2 rw\n"
+	)
+	for name, test := range map[string]struct {
+		membership, mounts string
+		expected           *Hierarchy
+	}{
+		"hybrid":       {"4:memory:/a/b\n1:cpu:/\n0::/c\n", mountV2 + mountCPU + mountV1, &Hierarchy{"/sys/fs/cgroup/memory/a/b", &filesV1}},
+		"container":    {"4:memory:/docker/a\n", mountContainer, &Hierarchy{"/sys/fs/cgroup/memory", &filesV1}},
+		"unified":      {"0::/system.slice/g.service\n", mountV2, &Hierarchy{"/sys/fs/cgroup/system.slice/g.service", &filesV2}},
+		"other root":   {"4:memory:/docker/b\n", mountContainer, nil},
+		"no mount":     {"0::/\n", mountCPU, nil},
+		"no hierarchy": {"1:cpu:/\n", mountCPU, nil},
+	} {
+		found, err := findHierarchy(test.membership, test.mounts)
+		require.Equal(t, test.expected, found, name)
+		require.Equal(t, test.expected == nil, err != nil, name)
+	}
+}
+
+func TestHierarchy_writesV2ControlFiles(t *testing.T) {
+	directory := t.TempDir()
+	groupName := fmt.Sprintf(groupNameFormat, os.Getpid(), lastSerial.Load()+1)
+	expected := map[string]string{
+		"cgroup.subtree_control":       "+memory",
+		leafName + "/cgroup.procs":     strconv.Itoa(os.Getpid()),
+		groupName + "/memory.max":      "1000",
+		groupName + "/memory.swap.max": "0",
+		groupName + "/cgroup.procs":    "42",
+	}
+	for name := range expected {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
+	require.NoError(t, (&Hierarchy{directory, &filesV2}).enableMemoryController())
+	child := &Hierarchy{filepath.Join(directory, leafName), &filesV2}
+	require.NoError(t, child.enableMemoryController())
+	group, err := child.CreateGroup(1000)
+	require.NoError(t, err)
+	require.NoError(t, group.AttachProcess(42))
+	for name, value := range expected {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.Equal(t, value, string(content), name)
+	}
+}
+
+func TestGroup_kernelEnforcesLimit(t *testing.T) {
+	hierarchy, err := Open()
+	if err != nil {
+		t.Skip("no writable memory cgroup:", err)
+	}
+	const limitBytes = 16 << 20
+	group, err := hierarchy.CreateGroup(limitBytes)
+	require.NoError(t, err)
+	command := exec.Command("sh", "-c", "read line; exec dd if=/dev/zero of=/dev/null bs=64M count=1")
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	require.NoError(t, group.AttachProcess(command.Process.Pid))
+	require.NoError(t, input.Close())
+	require.ErrorContains(t, command.Wait(), "killed")
+	require.Equal(t, int64(1), group.ReadUsage().OOMKillCount)
+	require.NoError(t, group.Remove())
+
+	stale := filepath.Join(hierarchy.directory, fmt.Sprintf(groupNameFormat, command.Process.Pid, 1))
+	require.NoError(t, os.Mkdir(stale, 0o755))
+	hierarchy.RemoveStaleGroups()
+	require.NoDirExists(t, stale)
+}
