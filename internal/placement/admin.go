@@ -50,7 +50,7 @@ func retryDuringElection(ctx context.Context, operation func(context.Context) er
 		}
 		select {
 		case <-ctx.Done():
-			return status.Errorf(code, "no leader within %s: %v", electionTimeout, err)
+			return status.Errorf(code, "timed out after %s: %v", electionTimeout, err)
 		case <-time.After(minActiveInterval):
 		}
 	}
@@ -135,7 +135,16 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	})
 }
 
-func (s *Service) handleForceRecover(_ context.Context, request *replicaRequest) (*empty, error) {
+func (s *Service) handleForceRecover(ctx context.Context, request *replicaRequest) (*empty, error) {
+	// A replica ignores the order until it has itself noticed that its leader or quorum is lost.
+	if err := retryDuringElection(ctx, func(context.Context) error {
+		if group := s.host.GetGroup(request.Shard); group != nil && group.GetStatus().Leader != 0 {
+			return status.Errorf(status.OutcomeUnknown, "node %s still has a leader of shard %d", s.Identity.Name, request.Shard)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
 	slog.Warn("forcing recovery without the unreachable voters", "shard", request.Shard)
 	return &empty{}, s.host.ForceRecover(request.Shard)
 }

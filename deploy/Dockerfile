@@ -1,0 +1,16 @@
+# Build from the repository root: docker build -f deploy/Dockerfile -t gitfleet .
+FROM golang:1.26-bookworm AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN go build -trimpath -o /gitfleet ./cmd/gitfleet
+
+FROM debian:bookworm-slim
+RUN useradd --uid 8400 --user-group gitfleet && install -d -o gitfleet -g gitfleet -m 0700 /var/lib/gitfleet
+COPY --from=build /gitfleet /usr/local/bin/gitfleet
+USER gitfleet
+VOLUME /var/lib/gitfleet
+EXPOSE 8400 8401
+ENTRYPOINT ["gitfleet"]
+CMD ["node"]

@@ -1,0 +1,50 @@
+# Example Prometheus alerts. They assume that job "gitfleet" scrapes /metrics on every node.
+groups:
+  - name: gitfleet
+    rules:
+      - alert: GitfleetShardLeaderless
+        expr: gitfleet_placement_leaderless_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} follow no leader; check GET /v1/cluster."
+      - alert: GitfleetLogSyncFailing
+        expr: increase(gitfleet_raft_log_sync_errors_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its Raft log; its disk is full or failing."
+      - alert: GitfleetRepairStalled
+        expr: max(gitfleet_placement_degraded_shards) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards still have a replica on a failed node."
+      - alert: GitfleetNodeDown
+        expr: up{job="gitfleet"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: GitfleetPlacementLeaderUnreachable
+        expr: time() - gitfleet_placement_last_report_timestamp_seconds > 120
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no placement leader, so its shards cannot be repaired."
+      - alert: GitfleetDiskCorruption
+        expr: increase(gitfleet_raft_log_corruptions_total[1h]) > 0 or increase(gitfleet_blob_damaged_chunks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} read data with a wrong checksum; check its disk."
+      - alert: GitfleetLogSyncSlow
+        expr: histogram_quantile(0.99, rate(gitfleet_raft_log_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of log syncs on {{ $labels.instance }} exceeds 50 ms, which delays pushes."
+      - alert: GitfleetOverloaded
+        expr: sum by (instance) (rate(gitfleet_admission_refusals_total[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is refusing requests; add nodes or reduce the load."

@@ -1,0 +1,131 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+func getRecoveryPath(shard uint32) string {
+	return fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard)
+}
+
+func TestEmptiedDataDirectory_IsRefilledOnEveryNodeInTurn(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 4})
+	data := createDataset(t, c.Nodes[0].Client)
+	for _, node := range c.Nodes {
+		node.Kill()
+		node.RemoveData()
+		node.Start()
+		node.WaitUntilReady()
+		c.WaitUntilHealthy()
+	}
+	data.verifyClones(c.Nodes[2].Client)
+	data.pushCommits(c.Nodes[0].Client)
+}
+
+func TestRolledBackDataDirectory_LosesNoAcknowledgedPush(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 4})
+	current, rolledBack, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	data := createDataset(t, current.Client)
+	rolledBack.Kill()
+	backup := rolledBack.CopyData()
+	rolledBack.Start()
+	c.WaitUntilHealthy()
+	lagging.Kill()
+	data.pushCommits(current.Client)
+
+	// The two running nodes are a majority, and neither has the last pushes.
+	c.KillAll()
+	rolledBack.RestoreData(backup)
+	rolledBack.Start()
+	lagging.Start()
+	c.WaitForStatus(func(status *api.Cluster) bool { return status.Nodes[lagging.Index].State == api.NodeLive })
+	_, err := data.tree.TryGit("ls-remote", rolledBack.GetRemote(data.parents[0]))
+	require.ErrorContains(t, err, "503")
+	require.Equal(t, 5, rolledBack.GetStatus().LeaderlessShards)
+
+	current.Start()
+	c.WaitUntilHealthy()
+	current.Kill()
+	data.verifyClones(rolledBack.Client)
+}
+
+func TestDeadNodes_AreReplacedAutomatically(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 5, NodeFlags: []string{"--grace-period=1s"}})
+	data := createDataset(t, c.Nodes[0].Client)
+	var killed []*testcluster.Node
+	for range 2 {
+		node := c.GetNode(c.WaitUntilHealthy().PlacementLeader)
+		node.Kill()
+		killed = append(killed, node)
+		require.Positive(t, c.GetRunningNode().GetStatus().UnderReplicatedShards)
+		record := c.WaitUntilBalanced().Nodes[node.Index]
+		require.Equal(t, api.NodeDead, record.State)
+		require.Zero(t, record.ReplicaCount)
+	}
+	data.verifyClones(c.GetRunningNode().Client)
+	data.pushCommits(c.GetRunningNode().Client)
+
+	// The returning nodes have replicas that their groups removed in the meantime.
+	for _, node := range killed {
+		node.Start()
+		c.WaitForStatus(func(status *api.Cluster) bool { return status.Nodes[node.Index].LeaderCount > 0 })
+	}
+	c.WaitUntilBalanced()
+	data.verifyClones(killed[0].Client)
+}
+
+func TestDataShards_ServeWithoutPlacementLeader(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: 1})
+	data := createDataset(t, c.Nodes[0].Client)
+	holders := c.Nodes[0].GetPlacement(data.parents[0]).Replicas
+	for _, node := range c.Nodes {
+		if !slices.Contains(holders, node.ID) {
+			node.Kill()
+		}
+	}
+	node := c.GetNode(holders[0])
+	node.Restart()
+	status := node.GetStatus()
+	require.Empty(t, status.PlacementLeader)
+	require.EqualValues(t, model.SystemShard, status.UnhealthyShards[0].Shard)
+	data.pushCommits(node.Client)
+	data.verifyClones(node.Client)
+}
+
+func TestForceRecover_RestoresShardsFromOneSurvivor(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	survivor, lost := c.Nodes[0], c.Nodes[1:]
+	data := createDataset(t, survivor.Client)
+	c.WaitUntilHealthy()
+	for _, node := range lost {
+		node.Kill()
+	}
+	status := survivor.GetStatus()
+	require.Equal(t, 3, status.LeaderlessShards)
+	for _, shard := range status.UnhealthyShards {
+		survivor.Call(http.MethodPost, getRecoveryPath(shard.Shard), nil, nil)
+	}
+	data.verifyClones(survivor.Client)
+	for _, node := range lost {
+		testcluster.WaitUntil(t, func() error { return survivor.TryCall(http.MethodDelete, getNodePath(node), nil, nil) })
+		c.AddNode()
+	}
+	require.Len(t, c.WaitUntilBalanced().Nodes, 3)
+	survivor.Kill()
+	data.verifyClones(c.Nodes[3].Client)
+	data.pushCommits(c.Nodes[4].Client)
+}
