@@ -1,0 +1,88 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+	"gitfleet/internal/transport/transporttest"
+)
+
+// startRouter returns a router and the methods of the only replica of its only shard.
+func startRouter(t *testing.T) (*Router, *transport.Mux) {
+	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
+	network := cluster.StartNetwork(t, 1)
+	return New(network, cluster), network.Mux()
+}
+
+func TestPush_ResolvesUnansweredAttempt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		resolution           *shardapi.WriteResponse
+		expectedAttemptCount int
+		expectedCode         status.Code
+	}{
+		"applied":    {&shardapi.WriteResponse{}, 1, ""},
+		"aborted":    {&shardapi.WriteResponse{Aborted: true}, 2, ""},
+		"unresolved": {nil, 1, status.OutcomeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			router, mux := startRouter(t)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			attempts := map[shardapi.Attempt]bool{}
+			shardapi.Push.Handle(mux, func(_ context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
+				if attempts[call.Attempt] = true; len(attempts) == 1 {
+					return nil, status.Errorf(status.OutcomeUnknown, "connection lost")
+				}
+				return nil, nil
+			})
+			shardapi.Resolve.Handle(mux, func(_ context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+				require.Contains(t, attempts, call.Attempt)
+				if testCase.resolution == nil {
+					cancel()
+					return nil, status.Errorf(status.NotLeader, "no leader")
+				}
+				return testCase.resolution, nil
+			})
+			_, err := router.Push(ctx, &shardapi.PushRequest{})
+			require.Equal(t, testCase.expectedCode, status.GetCode(err))
+			require.Len(t, attempts, testCase.expectedAttemptCount)
+		})
+	}
+}
+
+type shardedDirectory struct{ model.Directory }
+
+func (shardedDirectory) GetShardCount() int { return 8 }
+
+func TestList_ReturnsFullPageFromSkewedShards(t *testing.T) {
+	router, mux := startRouter(t)
+	router.directory = shardedDirectory{router.directory}
+	var all []model.Repository
+	shards := map[model.ShardID][]model.Repository{}
+	for index := range 100 {
+		repository, shard := model.Repository{Name: fmt.Sprintf("a/%03d", index)}, model.ShardID(1)
+		if index%7 == 0 {
+			shard += model.ShardID(index % 8)
+		}
+		all, shards[shard] = append(all, repository), append(shards[shard], repository)
+	}
+	shardapi.List.Handle(mux, func(_ context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+		var part shardapi.Repositories
+		for _, repository := range shards[call.Shard] {
+			if repository.Name > call.AfterName && len(part) < call.Limit {
+				part = append(part, repository)
+			}
+		}
+		return &part, nil
+	})
+	page, err := router.List(t.Context(), model.TokenID{}, "a/", "a/009", 40)
+	require.NoError(t, err)
+	require.Equal(t, all[10:50], page)
+}
