@@ -41,7 +41,8 @@ func (r *Replica) startRecovery() {
 
 func (r *Replica) renewRequest() {
 	newest, _ := r.findVoters()
-	r.recovery.request, r.recovery.startTick = reportRequest{nonce: r.node.random.Uint64() | 1, newest: newest}, r.node.now
+	r.recovery.request = reportRequest{r.node.random.Uint64() | 1, newest.committed, newest.voters}
+	r.recovery.startTick = r.node.now
 	r.requestReports(true)
 }
 
@@ -78,7 +79,6 @@ func (r *Replica) requestReports(isRefresh bool) {
 	_, required := r.findVoters()
 	nodes := slices.Concat(required, r.recovery.contacts, r.node.config.Environment.GetReplicas(r.shard))
 	slices.Sort(nodes)
-	r.recovery.request.committed = entryID{r.log.commit, r.log.getTerm(r.log.commit)}
 	for _, node := range slices.Compact(nodes) {
 		if node != r.node.config.Self && (isRefresh || !r.hasReported(node)) {
 			p := r.node.addMessage(node, messageReportRequest, r.shard)
@@ -87,25 +87,24 @@ func (r *Replica) requestReports(isRefresh bool) {
 	}
 }
 
-// findVoters returns the voters of the newest committed membership in any report. required adds
+// findVoters returns the report with the highest commit index. required holds its voters and
 // those of the best log, because its last change may have been committed as well.
-func (r *Replica) findVoters() (committed membership, required []model.NodeID) {
-	newest := r.node.buildReport(r.shard)
+func (r *Replica) findVoters() (newest report, required []model.NodeID) {
+	newest = r.node.buildReport(r.shard)
 	best := newest
 	for _, node := range slices.Sorted(maps.Keys(r.recovery.reports)) {
 		candidate := r.recovery.reports[node]
-		if candidate.commit > newest.commit {
+		if candidate.committed.index > newest.committed.index {
 			newest = candidate
 		}
 		if best.last.isBefore(candidate.last) {
 			best = candidate
 		}
 	}
-	committed = membership{index: newest.commit, voters: newest.voters}
-	if best.latestIndex <= newest.commit {
-		return committed, newest.voters
+	if best.latestIndex <= newest.committed.index {
+		return newest, newest.voters
 	}
-	return committed, slices.Compact(slices.Sorted(slices.Values(slices.Concat(newest.voters, best.latestVoters))))
+	return newest, slices.Compact(slices.Sorted(slices.Values(slices.Concat(newest.voters, best.latestVoters))))
 }
 
 func (r *Replica) handleReport(from model.NodeID, received report) {
@@ -124,8 +123,8 @@ func (r *Replica) handleReport(from model.NodeID, received report) {
 // promotion nobody knows as committed does not raise the floor: it cannot campaign, and it holds
 // no committed entry alone (see isQuorumChanging).
 func (r *Replica) evaluateReports() {
-	committed, required := r.findVoters()
-	if !slices.Equal(committed.voters, r.recovery.request.newest.voters) {
+	newest, required := r.findVoters()
+	if r.recovery.request.committed = newest.committed; !slices.Equal(newest.voters, r.recovery.request.voters) {
 		r.renewRequest()
 	}
 	var floor entryID
@@ -133,7 +132,7 @@ func (r *Replica) evaluateReports() {
 	for _, node := range required {
 		if received := r.recovery.reports[node]; !r.hasReported(node) {
 			missing = append(missing, node)
-		} else if floor.isBefore(received.last) && slices.Contains(committed.voters, node) {
+		} else if floor.isBefore(received.last) && slices.Contains(newest.voters, node) {
 			floor = received.last
 		}
 	}

@@ -9,27 +9,27 @@ import (
 // reportRequest comes from a recovering replica.
 type reportRequest struct {
 	nonce uint64
-	// committed is the last entry that the requester knows as committed.
+	// committed is the newest committed entry that the requester has heard of, and voters are in
+	// effect there.
 	committed entryID
-	// newest holds the newest committed voters that the requester has heard of.
-	newest membership
+	voters    []model.NodeID
 }
 
 func appendReportRequest(buffer []byte, r reportRequest) []byte {
-	return appendNodes(appendIntegers(buffer, r.nonce, r.committed.index, r.committed.term, r.newest.index), r.newest.voters)
+	return appendNodes(appendIntegers(buffer, r.nonce, r.committed.index, r.committed.term), r.voters)
 }
 
 func (d *decoder) readReportRequest() reportRequest {
-	return reportRequest{d.readInteger(), d.readEntryID(), membership{index: d.readInteger(), voters: d.readNodes()}}
+	return reportRequest{d.readInteger(), d.readEntryID(), d.readNodes()}
 }
 
 // report is what a node tells a recovering replica about its own replica of the group.
 type report struct {
-	nonce uint64
-	term  uint64
-	last  entryID
-	// voters are in effect at commit, and latestVoters from latestIndex to the end of the log.
-	commit, latestIndex  uint64
+	nonce           uint64
+	term            uint64
+	last, committed entryID
+	// voters are in effect at committed, and latestVoters from latestIndex to the end of the log.
+	latestIndex          uint64
 	voters, latestVoters []model.NodeID
 	isLeader             bool
 	// match is the last entry that the requester has acknowledged to this leader.
@@ -40,14 +40,14 @@ type report struct {
 }
 
 func appendReport(buffer []byte, r report) []byte {
-	buffer = appendIntegers(buffer, r.nonce, r.term, r.last.index, r.last.term, r.commit, r.latestIndex)
+	buffer = appendIntegers(buffer, r.nonce, r.term, r.last.index, r.last.term, r.committed.index, r.committed.term, r.latestIndex)
 	buffer = appendNodes(appendNodes(buffer, r.voters), r.latestVoters)
 	return appendIntegers(buffer, encodeBool(r.isLeader), r.match.index, r.match.term, encodeBool(r.isConfirmed))
 }
 
 func (d *decoder) readReport() report {
 	return report{nonce: d.readInteger(), term: d.readInteger(), last: d.readEntryID(),
-		commit: d.readInteger(), latestIndex: d.readInteger(), voters: d.readNodes(), latestVoters: d.readNodes(),
+		committed: d.readEntryID(), latestIndex: d.readInteger(), voters: d.readNodes(), latestVoters: d.readNodes(),
 		isLeader: d.readBool(), match: d.readEntryID(), isConfirmed: d.readBool()}
 }
 
@@ -70,7 +70,7 @@ func (n *Node) buildReport(shard model.ShardID) report {
 		return tombstone
 	}
 	latest := r.log.getMembership(last.index)
-	return report{term: term, last: last, commit: r.log.commit, latestIndex: latest.index,
+	return report{term: term, last: last, committed: entryID{r.log.commit, r.log.getTerm(r.log.commit)}, latestIndex: latest.index,
 		voters: r.log.getMembership(r.log.commit).voters, latestVoters: latest.voters}
 }
 
@@ -89,8 +89,8 @@ type reportSender struct {
 func (n *Node) handleReportRequest(from model.NodeID, shard model.ShardID, request reportRequest) {
 	r := n.replicasByShard[shard]
 	if r != nil {
-		if r.adoptCommit(request.committed); request.newest.index > r.election.fence.index {
-			r.election.fence = request.newest
+		if r.adoptCommit(request.committed); request.committed.index > r.election.fence.index {
+			r.election.fence = membership{index: request.committed.index, voters: request.voters}
 		}
 	}
 	sender := reportSender{n, from, shard, request.nonce}
