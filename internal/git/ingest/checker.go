@@ -16,7 +16,12 @@ type checker struct {
 	store *odb.Store
 	// links has one buffer per worker. A record is the expected type and a binary id.
 	links []*spill.Buffer
+	// linked has a bit for each position that a commit or a tree of the pack names.
+	linked []uint64
 }
+
+// fromTag marks the type in the record of a tag's link.
+const fromTag object.Type = 0x80
 
 func newChecker(store *odb.Store, config *pack.IndexerConfig) *checker {
 	c := &checker{store: store, links: make([]*spill.Buffer, config.WorkerCount)}
@@ -48,7 +53,7 @@ func collectLinks(links *spill.Buffer, format object.Format, visited *pack.Objec
 		return err
 	case object.TypeTag:
 		tag, err := format.ParseTag(visited.Content)
-		appendLink(links, tag.TargetType, tag.Target.Bytes())
+		appendLink(links, tag.TargetType|fromTag, tag.Target.Bytes())
 		return err
 	case object.TypeTree:
 		// The delta base is either stored, and so complete, or checked as part of this pack.
@@ -69,6 +74,7 @@ func appendLink(links *spill.Buffer, expectedType object.Type, hash []byte) {
 }
 
 func (c *checker) verifyLinks(index *pack.Index) error {
+	c.linked = make([]uint64, index.Len()/64+1)
 	for _, buffer := range c.links {
 		records, err := buffer.Map()
 		if err != nil {
@@ -81,13 +87,36 @@ func (c *checker) verifyLinks(index *pack.Index) error {
 		}
 		buffer.Release()
 	}
+	if !c.hasUnlinkedObject(index) {
+		index.MarkConnected()
+	}
 	return nil
 }
 
+// hasUnlinkedObject reports whether no commit or tree of the pack names one of its new trees or blobs.
+func (c *checker) hasUnlinkedObject(index *pack.Index) bool {
+	for position := range index.Len() {
+		if c.linked[position/64]>>(position%64)&1 != 0 {
+			continue
+		}
+		if objectType := index.GetType(position); objectType == object.TypeTree || objectType == object.TypeBlob {
+			if _, isStored := c.store.FindHash(index.GetHash(position)); !isStored {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (c *checker) verifyLink(index *pack.Index, expectedType object.Type, hash []byte) error {
+	isFromTag := expectedType&fromTag != 0
+	expectedType &^= fromTag
 	var actualType object.Type
 	if position, found := index.FindHash(hash); found {
 		actualType = index.GetType(position)
+		if !isFromTag {
+			c.linked[position/64] |= 1 << (position % 64)
+		}
 	} else if location, found := c.store.FindHash(hash); found {
 		actualType = c.store.GetType(location)
 	} else {

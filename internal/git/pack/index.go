@@ -36,6 +36,7 @@ const (
 
 	flagsField     = 7
 	commitDiffFlag = 1
+	connectedFlag  = 2
 
 	// maxRecordedDepth is the value at which Entry.Depth saturates.
 	maxRecordedDepth = 1<<14 - 1
@@ -163,6 +164,13 @@ func (x *Index) IsCommitDiff() bool { return x.flags&commitDiffFlag != 0 }
 
 // MarkCommitDiff makes IsCommitDiff true for later parses of encodedIndex.
 func MarkCommitDiff(encodedIndex []byte) { encodedIndex[flagsField] |= commitDiffFlag }
+
+// IsConnected reports whether the pack's commits are known to reach each of its trees and
+// blobs that has no older visible copy.
+func (x *Index) IsConnected() bool { return x.flags&connectedFlag != 0 }
+
+// MarkConnected makes IsConnected true. It must precede encoding or sharing the index.
+func (x *Index) MarkConnected() { x.flags |= connectedFlag }
 
 // GetPackSize returns the size of the pack, header and checksum included.
 func (x *Index) GetPackSize() int64 { return x.endOffset + int64(x.format.Size()) }

@@ -35,11 +35,12 @@ func (e *advertisementEncoder) appendRef(id object.ID, name, suffix string) {
 	buffer = append(e.format.AppendHex(buffer, id), ' ')
 	buffer = append(append(buffer, name...), suffix...)
 	if e.capabilities != "" {
-		buffer = append(append(buffer, 0), e.capabilities...)
+		// libgit2 1.9 fails if object-format is the last capability.
+		buffer = append(append(buffer, "\x00object-format="...), e.format.String()...)
+		buffer = append(append(buffer, ' '), e.capabilities...)
 		if e.headTarget != "" {
 			buffer = append(append(buffer, " symref=HEAD:"...), e.headTarget...)
 		}
-		buffer = append(append(buffer, " object-format="...), e.format.String()...)
 		e.capabilities = ""
 	}
 	e.buffer = pktline.EndLine(buffer, start)

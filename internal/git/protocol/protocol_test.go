@@ -39,14 +39,14 @@ func TestValidateRefName(t *testing.T) {
 func TestAppendUploadPackAdvertisement(t *testing.T) {
 	list := &model.RefList{Refs: []model.Ref{{Name: "refs/heads/main", ID: firstID}, {Name: "refs/tags/v1", ID: secondID, Peeled: firstID}}}
 	expected := encodeLine("# service=git-upload-pack") + "0000" +
-		encodeLine(firstHex, " HEAD\x00", uploadPackCapabilities, " symref=HEAD:refs/heads/main object-format=sha1") +
+		encodeLine(firstHex, " HEAD\x00object-format=sha1 ", uploadPackCapabilities, " symref=HEAD:refs/heads/main") +
 		encodeLine(firstHex, " refs/heads/main") + encodeLine(secondHex, " refs/tags/v1") + encodeLine(firstHex, " refs/tags/v1^{}") + "0000"
 	require.Equal(t, expected, string(AppendUploadPackAdvertisement(nil, object.SHA1, "main", list)))
 }
 
 func TestAppendReceivePackAdvertisement_emptyRepository(t *testing.T) {
 	expected := encodeLine("# service=git-receive-pack") + "0000" +
-		encodeLine(strings.Repeat("0", 64), " capabilities^{}\x00", receivePackCapabilities, " object-format=sha256") + "0000"
+		encodeLine(strings.Repeat("0", 64), " capabilities^{}\x00object-format=sha256 ", receivePackCapabilities) + "0000"
 	require.Equal(t, expected, string(AppendReceivePackAdvertisement(nil, object.SHA256, &model.RefList{})))
 }
 

@@ -46,6 +46,8 @@ type merger struct {
 	builder *pack.IndexBuilder
 
 	writtenCount uint32
+	// isConnected is set if every source is connected and has no hidden object.
+	isConnected bool
 }
 
 // Merge writes one pack, with its index, that can replace store.ListPacks()[first:end].
@@ -83,6 +85,9 @@ func Merge(ctx context.Context, store *odb.Store, first, end int, packOutput, in
 	if err != nil {
 		return err
 	}
+	if m.isConnected {
+		index.MarkConnected()
+	}
 	_, err = index.WriteTo(indexOutput)
 	return err
 }
@@ -114,7 +119,9 @@ func (m *merger) getPlacement(location odb.Location) placement {
 
 // selectEntries marks the oldest visible copies as pending and returns their number.
 func (m *merger) selectEntries() (objectCount uint32) {
+	m.isConnected = true
 	for location := range m.iterateSources {
+		m.isConnected = m.isConnected && m.getIndex(location.Pack).IsConnected() && m.store.IsVisible(location)
 		state := uint64(dropped)
 		if oldest, found := m.store.FindHash(m.getIndex(location.Pack).GetHash(location.Position)); found && oldest == location {
 			state = pending

@@ -32,7 +32,12 @@ type Selection struct {
 func (w *Walker) SelectRange(selection *Selection, commits *Range, filter protocol.Filter) error {
 	collector := treeCollector{walker: w, filter: filter, objects: &selection.Objects}
 	if len(commits.Exclude) == 0 && selection.Objects.Len() == 0 {
-		return collector.addHistory(commits)
+		if err := collector.addWholePacks(commits); err != nil {
+			return err
+		}
+		if selection.Objects.Len() == 0 {
+			return collector.addHistory(commits)
+		}
 	}
 	collector.replaced = &selection.Bases
 	selector := rangeSelector{treeCollector: collector, commits: commits}
@@ -45,10 +50,12 @@ func (w *Walker) SelectRange(selection *Selection, commits *Range, filter protoc
 // SelectHistory returns the objects of commits, which must exclude nothing. For a single
 // commit, repeated holds the objects that more than one tree entry names.
 func (w *Walker) SelectHistory(commits *Range, filter protocol.Filter) (objects, repeated Set, err error) {
-	collector := treeCollector{walker: w, filter: filter, objects: &objects}
-	if commits.IsSingleCommit() {
-		collector.repeated = &repeated
+	if !commits.IsSingleCommit() {
+		var selection Selection
+		err = w.SelectRange(&selection, commits, filter)
+		return selection.Objects, repeated, err
 	}
+	collector := treeCollector{walker: w, filter: filter, objects: &objects, repeated: &repeated}
 	err = collector.addHistory(commits)
 	return objects, repeated, err
 }

@@ -11,6 +11,7 @@ import (
 )
 
 // deepen writes the shallow and unshallow lines and extends e.commits to match.
+// The lines have no final newline, which libgit2 would reject.
 func (e *exchange) deepen() error {
 	cut, err := e.computeCut()
 	if err != nil {

@@ -24,14 +24,22 @@ func commitChanges(repository *gittest.Repository, commands ...string) {
 func TestServe_fullCloneIsOneRangePerPack(t *testing.T) {
 	s := newServer(t)
 	s.source.AddCommits(60, 10, 300)
-	require.Len(t, s.requireClone("main", "ofs-delta", "want "+s.pushMain()).Segments, 1)
-
+	previous := s.pushMain()
 	s.source.AddCommits(1, 3, 300)
 	tip := s.pushMain()
 	s.clearObjectCache()
+	require.Len(t, s.requireClone(previous, "ofs-delta", "want "+previous).Segments, 1)
 	require.Len(t, s.requireClone("main", "ofs-delta", "want "+tip).Segments, 2)
 	require.Len(t, s.derived, 1)
 	require.Zero(t, s.readCount)
+}
+
+func TestServe_cloneOmitsTreeThatOnlyATagNames(t *testing.T) {
+	s := newServer(t)
+	s.source.AddCommits(3, 10, 300)
+	s.source.RunGit("tag", "--message=Tree", "tree", "main^{tree}")
+	s.storePack(s.source.CreatePack("main~1 tree"))
+	s.requireClone("main~1", "want "+s.source.ResolveID("main~1").String())
 }
 
 func TestServe_cloneSelectsExactObjects(t *testing.T) {
@@ -142,7 +150,7 @@ func TestServe_monitorErrorEndsTheRequest(t *testing.T) {
 	s := newServer(t)
 	s.source.AddCommits(100, 20, 600)
 	s.costErr = errors.New("over budget")
-	_, err := s.serve(encodeFetch("want "+s.pushMain(), "done"), true)
+	_, err := s.serve(encodeFetch("want "+s.pushMain(), "deepen 50", "done"), true)
 	require.ErrorIs(t, err, s.costErr)
 }
 

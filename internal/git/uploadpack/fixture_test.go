@@ -138,6 +138,8 @@ func encodeLines(lines ...string) (body []byte) {
 	for _, line := range lines {
 		if line == pktline.FlushPacket || line == pktline.DelimiterPacket {
 			body = append(body, line...)
+		} else if strings.HasPrefix(strings.TrimPrefix(line, "un"), "shallow ") {
+			body = pktline.End(append(body, "0000"+line...), len(body))
 		} else {
 			body = pktline.AppendLine(body, line)
 		}

@@ -26,9 +26,9 @@ func (e *exchange) negotiateV0() (sendsPack bool, err error) {
 			return false, err
 		}
 		sendsPack = isReady && e.request.NoDone
-		e.appendAcknowledgments(common, " common", sendsPack)
+		e.appendAcknowledgments(common, " common\n", sendsPack)
 		if isReady {
-			e.appendIDLine("ACK ", common[0], " ready")
+			e.appendIDLine("ACK ", common[0], " ready\n")
 		}
 		e.appendLine("NAK")
 		if !sendsPack {
@@ -38,7 +38,7 @@ func (e *exchange) negotiateV0() (sendsPack bool, err error) {
 	if len(common) == 0 {
 		e.appendLine("NAK")
 	} else {
-		e.appendIDLine("ACK ", common[0], "")
+		e.appendIDLine("ACK ", common[0], "\n")
 	}
 	return sendsPack, nil
 }
@@ -51,7 +51,7 @@ func (e *exchange) negotiateV2() (sendsPack bool, err error) {
 			return false, err
 		}
 		e.appendLine("acknowledgments")
-		e.appendAcknowledgments(common, "", isReady)
+		e.appendAcknowledgments(common, "\n", isReady)
 		if len(common) == 0 {
 			e.appendLine("NAK")
 		}
@@ -101,5 +101,5 @@ func (e *exchange) appendLine(line string) {
 func (e *exchange) appendIDLine(prefix string, location odb.Location, suffix string) {
 	buffer, start := pktline.Begin(e.response.Prefix)
 	buffer = e.request.Format.AppendHex(append(buffer, prefix...), e.Store.GetID(location))
-	e.response.Prefix = pktline.EndLine(append(buffer, suffix...), start)
+	e.response.Prefix = pktline.End(append(buffer, suffix...), start)
 }

@@ -1,0 +1,63 @@
+package revwalk
+
+import (
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+)
+
+const indexEntryCost Cost = 50
+
+// addWholePacks selects the leading packs that a clone receives completely, without reading
+// a tree. The commits of a connected pack reach all of its trees and blobs, and leading
+// packs link only to each other, so the result is exact and complete.
+func (c *treeCollector) addWholePacks(commits *Range) error {
+	if commits.Grafts.Len() > 0 || len(commits.Include) == 0 || c.filter.Kind == protocol.OmitTrees {
+		return nil
+	}
+	var reachable Set
+	err := c.walker.WalkCommits(commits, func(commit odb.Location) (bool, error) { return reachable.Add(commit), nil })
+	if err != nil {
+		return err
+	}
+	var objects Set
+	for packIndex := range c.walker.store.ListPacks() {
+		objects.Clear()
+		if isWhole, err := c.collectPack(&objects, packIndex, &reachable); !isWhole || err != nil {
+			return err
+		}
+		c.objects.AddAll(&objects)
+	}
+	return nil
+}
+
+// collectPack adds the canonical objects of a pack, except tags, to objects. It stops and
+// returns false unless the pack is connected and all of its commits are in reachable.
+func (c *treeCollector) collectPack(objects *Set, packIndex int, reachable *Set) (isWhole bool, err error) {
+	store := c.walker.store
+	index := store.ListPacks()[packIndex].Index
+	if !index.IsConnected() {
+		return false, nil
+	}
+	if err := c.walker.Spend(indexEntryCost * Cost(index.Len())); err != nil {
+		return false, err
+	}
+	for position := range index.Len() {
+		location, objectType := odb.Location{Pack: packIndex, Position: position}, index.GetType(position)
+		if packIndex > 0 {
+			if canonical, found := store.FindHash(index.GetHash(position)); found && canonical.Pack < packIndex {
+				continue
+			}
+		}
+		if objectType == object.TypeTag {
+			continue
+		}
+		if !store.IsVisible(location) || objectType == object.TypeCommit && !reachable.Contains(location) {
+			return false, nil
+		}
+		if !c.isOmitted(location, objectType) {
+			objects.Add(location)
+		}
+	}
+	return true, nil
+}
