@@ -131,7 +131,7 @@ func (r *request) sendTree() error {
 	for index := 0; entries.Next(); index++ {
 		if len(page.Entries) == r.limit {
 			page.NextCursor = cursor{Commit: r.store.GetID(commit).String(), Skip: index}.encode()
-			break
+			return r.sendJSON(page)
 		}
 		if index >= position.Skip {
 			page.Entries = append(page.Entries, r.describeEntry(&entries.Entry))

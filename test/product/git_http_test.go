@@ -1,0 +1,116 @@
+package product
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/test/testcluster"
+)
+
+func TestAdvertisementSelectsProtocolVersion(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	node.Call("POST", "/v1/repos", api.CreateRequest{Name: "team/app", DefaultBranch: "trunk"}, nil)
+	isVersion2 := func() bool {
+		response, err := node.TrySend("GET", "/team/app.git/info/refs?service=git-upload-pack", nil, http.Header{"Git-Protocol": {"version=2"}})
+		require.NoError(t, err)
+		return strings.Contains(string(response.Body), "version 2")
+	}
+	workTree := testcluster.CloneWorkTree(t, node.GetRemote("team/app"))
+	require.Equal(t, "trunk", workTree.RunGit("branch", "--show-current"), "only v2 names an unborn HEAD")
+	workTree.CommitFile("a", []byte("a"))
+	arguments := []string{"push", "origin", "trunk"}
+	workTree.RunGit(arguments...)
+	require.False(t, isVersion2())
+	for i := range 100 {
+		arguments = append(arguments, fmt.Sprintf("trunk:branch%d", i))
+	}
+	workTree.RunGit(arguments...)
+	require.True(t, isVersion2())
+}
+
+func TestPushUsesNewConnectionAndAnonymousProbe(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	node.CreateRepository("team/app")
+	advertisement, err := http.Get(node.GetRemote("team/app") + "/info/refs?service=git-receive-pack")
+	require.NoError(t, err)
+	defer advertisement.Body.Close()
+	require.True(t, advertisement.Close, "libcurl may repeat a POST on a reused connection")
+	require.Equal(t, 200, node.WithToken("").Send("POST", "/team/app.git/git-receive-pack", "0000").StatusCode)
+	require.Equal(t, 401, node.WithToken("").Send("POST", "/team/app.git/git-receive-pack", "0001").StatusCode)
+}
+
+func TestBadPackGetsClearErrorAndChangesNothing(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	node.CreateRepository("team/app")
+	before := node.Send("GET", "/v1/repos/team/app", nil).Body
+	const path = "/team/app.git/git-receive-pack"
+	require.Equal(t, 400, node.Send("POST", path, "not a pkt-line").StatusCode)
+	for _, size := range []int{100, 3 << 20} {
+		var builder gittest.PackBuilder
+		id := builder.AddObject(object.TypeBlob, testcluster.GenerateBytes(1, size))
+		commands := string(pktline.AppendFlush(pktline.AppendLine(nil, fmt.Sprintf("%040d %s refs/tags/blob\x00report-status", 0, id))))
+		valid := string(builder.Encode())
+		for damage, pack := range map[string]string{
+			"missing":        "",
+			"wrong magic":    "JUNK" + valid[4:],
+			"truncated":      valid[:len(valid)-30],
+			"wrong checksum": valid[:len(valid)-4] + "XXXX",
+		} {
+			response := node.Send("POST", path, commands+pack)
+			require.Contains(t, string(response.Body), "ng refs/tags/blob", "%s pack of %d bytes", damage, size)
+			require.NotContains(t, string(response.Body), "unpack ok")
+		}
+	}
+	require.Equal(t, before, node.Send("GET", "/v1/repos/team/app", nil).Body)
+	workTree := testcluster.NewWorkTree(t)
+	require.Empty(t, workTree.RunGit("ls-remote", node.GetRemote("team/app")))
+	for remote, expectedMessage := range map[string]string{
+		node.WithToken("wrong").GetRemote("team/app"): "remote: the token is malformed",
+		node.GetRemote("team/-app"):                   `remote: repository name "team/-app" is invalid`,
+		node.GetRemote("team/absent"):                 "remote: repository ",
+	} {
+		_, err := workTree.TryGit("fetch", remote)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestClientTLS(t *testing.T) {
+	// httptest supplies a certificate for 127.0.0.1 and a client that trusts it.
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	certificate := issuer.TLS.Certificates[0]
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	require.NoError(t, err)
+	writePEM := func(blockType string, data []byte) string {
+		path := filepath.Join(t.TempDir(), "file.pem")
+		require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), 0o600))
+		return path
+	}
+	certificatePath := writePEM("CERTIFICATE", certificate.Certificate[0])
+	cluster := testcluster.Start(t, testcluster.Options{NodeFlags: []string{"--tls-certificate=" + certificatePath, "--tls-key=" + writePEM("PRIVATE KEY", key)}})
+
+	admin, err := client.New(client.Config{URLs: []string{cluster.Nodes[0].URL}, Token: cluster.AdminToken, HTTPClient: issuer.Client()})
+	require.NoError(t, err)
+	repository, err := admin.CreateRepository(t.Context(), api.CreateRequest{Name: "team/app"})
+	require.NoError(t, err)
+	require.True(t, strings.HasPrefix(repository.Remote, "https://"), repository.Remote)
+	t.Setenv("GIT_SSL_CAINFO", certificatePath)
+	workTree := testcluster.NewWorkTree(t)
+	commit := workTree.CommitFile("large", testcluster.GenerateBytes(1, 3<<20))
+	workTree.RunGit("push", repository.GetAuthenticatedRemote(), "main")
+	require.Equal(t, commit, testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote()).RunGit("rev-parse", "HEAD"))
+}

@@ -1,0 +1,218 @@
+package product
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/test/testcluster"
+)
+
+// The kinds of token that may call an endpoint.
+var (
+	administrators = []string{"admin"}
+	managers       = []string{"admin", "namespace write"}
+	listers        = []string{"admin", "namespace write", "namespace read"}
+	writers        = []string{"admin", "namespace write", "repository write"}
+	readers        = []string{"admin", "namespace write", "namespace read", "repository write", "repository read"}
+)
+
+type endpoint struct {
+	method, path string
+	body         any
+	allowed      []string
+	// allowedStatus is the answer to an allowed token.
+	allowedStatus int
+}
+
+// listEndpoints returns a request to every endpoint, the destructive ones last.
+func listEndpoints(namespace, spareTokenID string) []endpoint {
+	name := namespace + "/app"
+	path := "/v1/repos/" + name
+	return []endpoint{
+		{"GET", "/" + name + ".git/info/refs?service=git-upload-pack", nil, readers, 200},
+		{"GET", "/" + name + ".git/info/refs?service=git-receive-pack", nil, writers, 200},
+		{"POST", "/" + name + ".git/git-upload-pack", "0000", readers, 200},
+		{"POST", "/" + name + ".git/git-receive-pack", fmt.Sprintf("0062%040d %040d refs/heads/a0000", 1, 0), writers, 200},
+		{"POST", "/v1/repos", api.CreateRequest{Name: namespace + "/new"}, managers, 201},
+		{"GET", "/v1/repos?namespace=" + namespace, nil, listers, 200},
+		{"GET", path, nil, readers, 200},
+		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, managers, 200},
+		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, writers, 201},
+		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "-other/fork"}, administrators, 201},
+		{"GET", path + "/placement", nil, readers, 200},
+		{"GET", path + "/refs", nil, readers, 200},
+		{"GET", path + "/commits", nil, readers, 200},
+		{"POST", path + "/commits", newCommitRequest("topic", "", "a", "a"), writers, 201},
+		{"GET", path + "/commits/main", nil, readers, 200},
+		{"GET", path + "/tree", nil, readers, 200},
+		{"GET", path + "/raw?path=README", nil, readers, 200},
+		{"GET", path + "/compare?base=main", nil, readers, 200},
+		{"GET", path + "/archive", nil, readers, 200},
+		{"GET", path + "/events", nil, readers, 200},
+		{"POST", "/v1/tokens", api.TokenRequest{Repo: name, Access: api.AccessWrite}, managers, 201},
+		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace, Access: api.AccessRead}, administrators, 201},
+		{"DELETE", "/v1/tokens/" + spareTokenID, nil, administrators, 204},
+		{"GET", "/v1/cluster", nil, administrators, 200},
+		{"GET", "/v1/cluster/traffic", nil, administrators, 200},
+		{"POST", "/v1/cluster/nodes/absent/drain", nil, administrators, 404},
+		{"DELETE", "/v1/cluster/nodes/absent", nil, administrators, 404},
+		{"POST", "/v1/cluster/shards/9999/force-recover", nil, administrators, 400},
+		{"GET", "/debug/pprof/heap", nil, administrators, 200},
+		{"DELETE", path, nil, writers, 204},
+		{"DELETE", "/v1/namespaces/" + namespace, nil, managers, 200},
+	}
+}
+
+// obtainToken returns a token of the given kind for the repository "app" in namespace.
+func (f *fixture) obtainToken(kind, namespace string) string {
+	switch kind {
+	case "admin":
+		return f.AdminToken
+	case "missing":
+		return ""
+	case "malformed":
+		return f.AdminToken[:len(f.AdminToken)-1]
+	case "other repository":
+		return f.Nodes[0].CreateRepository(namespace + "/app2").Token
+	case "other namespace":
+		return f.mintToken(api.TokenRequest{Namespace: namespace[:len(namespace)-1], Access: api.AccessWrite}).Token
+	}
+	input := api.TokenRequest{Namespace: namespace, Access: api.AccessWrite}
+	if strings.Contains(kind, "repository") {
+		input.Namespace, input.Repo = "", namespace+"/app"
+	}
+	if strings.HasSuffix(kind, "read") {
+		input.Access = api.AccessRead
+	}
+	if kind == "expired" {
+		input.TTLSeconds = 1
+	}
+	token := f.mintToken(input)
+	switch kind {
+	case "revoked namespace":
+		f.requireStatus(204, f.AdminToken, "DELETE", "/v1/tokens/"+token.ID, nil)
+	case "revoked repository":
+		f.requireStatus(204, token.Token, "DELETE", "/v1/tokens/self", nil)
+	case "expired":
+		testcluster.WaitUntil(f.t, func() error {
+			if response := f.send(token.Token, "GET", "/v1/repos", nil); response.StatusCode == http.StatusOK {
+				return response
+			}
+			return nil
+		})
+	}
+	return token.Token
+}
+
+func TestEveryEndpointWithEveryKindOfToken(t *testing.T) {
+	f := startFixture(t)
+	deniedStatuses := map[string][]int{
+		"missing": {401}, "malformed": {401}, "expired": {401},
+		// A revoked token that also lacks the permission is refused before its owner is asked.
+		"revoked namespace": {401, 403}, "revoked repository": {401, 403},
+		"other repository": {403}, "other namespace": {403},
+	}
+	for _, kind := range readers {
+		deniedStatuses[kind] = []int{403}
+	}
+	for kind, denied := range deniedStatuses {
+		namespace := strings.ReplaceAll(kind, " ", "-")
+		f.createWithReadme(namespace + "/app")
+		token := f.obtainToken(kind, namespace)
+		readState := func() string { return string(f.Nodes[0].Send("GET", "/v1/repos", nil).Body) }
+		for _, e := range listEndpoints(namespace, f.mintToken(api.TokenRequest{Namespace: namespace, Access: api.AccessRead}).ID) {
+			before := readState()
+			var response *testcluster.Response
+			if _, isGitBody := e.body.(string); isGitBody {
+				response = f.Nodes[1].WithToken(token).Send(e.method, e.path, e.body)
+			} else {
+				response = f.send(token, e.method, e.path, e.body)
+			}
+			description := fmt.Sprintf("%s %s with %s token: %.200q", e.method, e.path, kind, response.Body)
+			if slices.Contains(e.allowed, kind) {
+				require.Equal(t, e.allowedStatus, response.StatusCode, description)
+			} else {
+				require.Contains(t, denied, response.StatusCode, description)
+				require.Equal(t, before, readState(), description)
+			}
+		}
+	}
+	f.requireEveryOperationListed()
+}
+
+// requireEveryOperationListed fails if the OpenAPI file has an authenticated operation that
+// listEndpoints lacks, or a public one that needs a token.
+func (f *fixture) requireEveryOperationListed() {
+	var document *openapi3.T
+	listed := map[*openapi3.Operation]bool{}
+	for _, e := range listEndpoints("team", "id") {
+		request, err := http.NewRequest(e.method, e.path, nil)
+		require.NoError(f.t, err)
+		if route, _, err := f.router.FindRoute(request); err == nil {
+			document, listed[route.Operation] = route.Spec, true
+		}
+	}
+	for path, item := range document.Paths.Map() {
+		for method, operation := range item.Operations() {
+			if isPublic := operation.Security != nil; isPublic {
+				f.requireStatus(200, "", method, path, nil)
+			} else {
+				require.True(f.t, listed[operation], "%s %s is not tested", method, path)
+			}
+		}
+	}
+}
+
+func TestForkTokenOpensNeitherParentNorSiblingNorReusedName(t *testing.T) {
+	f := startFixture(t)
+	f.createWithReadme("team/parent")
+	token := f.Nodes[0].ForkRepository("team/parent", "team/fork").Token
+	f.Nodes[0].ForkRepository("team/parent", "team/sibling")
+	testcluster.CloneWorkTree(t, f.Nodes[1].WithToken(token).GetRemote("team/fork"))
+	f.Nodes[0].DeleteRepository("team/fork")
+	f.createWithReadme("team/fork")
+
+	workTree := testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", []byte("a"))
+	for _, name := range []string{"team/parent", "team/sibling", "team/fork"} {
+		path := "/v1/repos/" + name
+		for _, suffix := range []string{"", "/placement", "/raw?path=README", "/events"} {
+			f.requireStatus(403, token, "GET", path+suffix, nil)
+		}
+		f.requireStatus(403, token, "POST", path+"/forks", api.ForkRequest{Name: "team/copy"})
+		f.requireStatus(403, token, "POST", path+"/commits", newCommitRequest("topic", "", "a", "a"))
+		f.requireStatus(403, token, "DELETE", path, nil)
+		remote := f.Nodes[2].WithToken(token).GetRemote(name)
+		for _, arguments := range [][]string{{"fetch", remote}, {"push", remote, "main:topic"}} {
+			_, err := workTree.TryGit(arguments...)
+			require.ErrorContains(t, err, "error: 403")
+		}
+	}
+	f.requireStatus(404, f.AdminToken, "GET", "/v1/repos/team/copy", nil)
+}
+
+func TestTokenCannotExtendItsOwnAccess(t *testing.T) {
+	f := startFixture(t)
+	manager := f.mintToken(api.TokenRequest{Namespace: "team", Access: api.AccessWrite, TTLSeconds: 600})
+	created, err := f.admin.WithToken(manager.Token).CreateRepository(t.Context(), api.CreateRequest{Name: "team/app", DenyForcePush: true})
+	require.NoError(t, err)
+	fork, err := f.admin.WithToken(created.Token).ForkRepository(t.Context(), "team/app", api.ForkRequest{Name: "team/fork", ReadOnly: true})
+	require.NoError(t, err)
+	minted, err := f.admin.WithToken(manager.Token).CreateToken(t.Context(), api.TokenRequest{Repo: "team/app", Access: api.AccessRead, TTLSeconds: 9999})
+	require.NoError(t, err)
+	require.Equal(t, manager.ExpiresAt, *fork.TokenExpiresAt)
+	require.Equal(t, manager.ExpiresAt, minted.ExpiresAt)
+
+	f.requireStatus(403, created.Token, "DELETE", "/v1/repos/team/app", nil)
+	f.requireStatus(403, fork.Token, "DELETE", "/v1/repos/team/fork", nil)
+	require.NoError(t, f.admin.RevokeToken(t.Context(), created.ID))
+	f.requireStatus(401, created.Token, "GET", "/v1/repos/team/app", nil)
+	f.requireStatus(200, minted.Token, "GET", "/v1/repos/team/app", nil)
+}
