@@ -3,12 +3,14 @@ package blobstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
 )
 
 const (
@@ -82,14 +84,17 @@ func (s *Store) FetchChunk(ctx context.Context, blob model.Blob, index int, cons
 	if blob.Node != 0 {
 		nodes = slices.Insert(nodes, 0, blob.Node)
 	}
-	err := errNoSource
+	failure := errNoSource
 	for _, node := range nodes {
 		attempt, cancel := context.WithTimeout(ctx, ChunkTimeout)
-		err = chunkfile.Request{Blob: blob, First: index, Count: 1}.Fetch(attempt, s.network, node, chunksPath, consume)
+		err := chunkfile.Request{Blob: blob, First: index, Count: 1}.Fetch(attempt, s.network, node, chunksPath, consume)
 		cancel()
 		if err == nil {
 			return nil
 		}
+		if !errors.Is(failure, transport.ErrConnecting) {
+			failure = err
+		}
 	}
-	return status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from nodes %v: %v", index, blob.ID, nodes, err)
+	return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from nodes %v", index, blob.ID, nodes), failure)
 }

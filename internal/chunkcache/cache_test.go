@@ -130,7 +130,9 @@ func TestFile_ReadAt_survivesLossOfCacheFile(t *testing.T) {
 		func() { require.NoError(t, os.RemoveAll(nodes[1].config.Directory)) },
 		func() {
 			for _, entry := range nodes[1].listEntries() {
-				require.NoError(t, os.Truncate(entry.file.Path(), 0))
+				if entry.file.IsLinked() {
+					require.NoError(t, os.Truncate(entry.file.Path(), 0))
+				}
 			}
 		},
 	}

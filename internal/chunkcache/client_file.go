@@ -120,7 +120,8 @@ func (f *File) loadChunks(ctx context.Context, first, end int, use func() error)
 		if err == nil {
 			err = f.applyResponse(response, end, use)
 		}
-		if !errors.Is(err, errFileReplaced) || attempt == maxOpenAttempts {
+		retryable := errors.Is(err, errFileReplaced) || errors.Is(err, chunkfile.ErrTruncated)
+		if !retryable || attempt == maxOpenAttempts {
 			return err
 		}
 	}
@@ -158,20 +159,19 @@ func (f *File) ReadAt(output []byte, offset int64) (int, error) {
 	return readContent(output, offset, f.blob.Size, f.readRange)
 }
 
-func (f *File) readRange(output []byte, offset int64) (count int, err error) {
-	read := func() (err error) {
-		count, err = f.content.file.ReadAt(output, offset)
-		return err
-	}
+func (f *File) readRange(output []byte, offset int64) (int, error) {
+	read := func() error { return chunkfile.ReadLoaded(f.content.file, f.blob.Size, output, offset) }
 	first, end := chunkfile.FindChunks(offset, int64(len(output)))
 	f.mutex.RLock()
 	// A failed read is also a miss: the node replaces a truncated file.
 	hit := f.content.file != nil && f.verified.FindMissing(first, end) == end && read() == nil
 	f.mutex.RUnlock()
 	if !hit {
-		err = f.loadChunks(context.Background(), first, end, read)
+		if err := f.loadChunks(context.Background(), first, end, read); err != nil {
+			return 0, err
+		}
 	}
-	return count, err
+	return len(output), nil
 }
 
 // Map loads the whole blob and returns a read-only mapping, which is valid until Close.

@@ -3,7 +3,10 @@ package chunkcache
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -11,6 +14,7 @@ import (
 	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
 )
 
 const (
@@ -20,7 +24,8 @@ const (
 	stripeCount = 16
 	// With at most maxDirectReaders nodes that are not holders, they all read from the holders:
 	// a peer would add a copy to most transfers and save little.
-	maxDirectReaders = 2
+	maxDirectReaders    = 2
+	connectPollInterval = 50 * time.Millisecond
 )
 
 func (c *Cache) registerPeerMethods() {
@@ -105,15 +110,27 @@ func (c *Cache) fillChunk(ctx context.Context, blob model.Blob, index int, store
 	if isNodeLocal(blob.ID) {
 		return c.fetchFromCache(ctx, blob.Node, blob, index, consume)
 	}
-	return c.config.Store.FetchChunk(ctx, blob, index, consume)
+	return retryWhileConnecting(func() error { return c.config.Store.FetchChunk(ctx, blob, index, consume) })
+}
+
+// retryWhileConnecting keeps the slow handshakes at the start of a burst from failing
+// reads or diverting them to the holders.
+func retryWhileConnecting(fetch func() error) error {
+	for {
+		if err := fetch(); !errors.Is(err, transport.ErrConnecting) {
+			return err
+		}
+		time.Sleep(connectPollInterval)
+	}
 }
 
 func (c *Cache) fetchFromCache(ctx context.Context, node model.NodeID, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
 	ctx, cancel := context.WithTimeout(ctx, blobstore.ChunkTimeout)
 	defer cancel()
 	request := chunkfile.Request{Blob: blob, First: index, Count: 1}
-	if err := request.Fetch(ctx, c.config.Network, node, chunksPath, consume); err != nil {
-		return status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from node %d: %v", index, blob.ID, node, err)
+	err := retryWhileConnecting(func() error { return request.Fetch(ctx, c.config.Network, node, chunksPath, consume) })
+	if err != nil {
+		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from node %d", index, blob.ID, node), err)
 	}
 	return nil
 }

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
 	"sync"
 
+	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/git/pktline"
 )
 
@@ -89,14 +89,14 @@ func (o *output) writeBytes(data []byte) error {
 }
 
 // writeRange sends a range of file, and writes it to checksum unless that is nil.
-func (o *output) writeRange(file *os.File, offset int64, length int, checksum hash.Hash) error {
+func (o *output) writeRange(file *chunkfile.File, offset int64, length int, checksum hash.Hash) error {
 	for length > 0 {
 		count, err := o.prepareFrame(length)
 		if err != nil {
 			return err
 		}
 		data := o.extendBuffer(count)
-		if _, err := file.ReadAt(data, offset); err != nil {
+		if err := file.ReadLoaded(data, offset); err != nil {
 			return fmt.Errorf("read %d bytes of a blob at offset %d: %w", len(data), offset, err)
 		}
 		if checksum != nil {

@@ -77,7 +77,7 @@ func (s *Stream) sendBlobSegment(out *output, segment *model.Segment, checksum h
 			return err
 		}
 		length := min(end, (index+1)*chunkfile.ChunkBytes) - offset
-		if err := out.writeRange(file.Content(), offset, int(length), checksum); err != nil {
+		if err := out.writeRange(file, offset, int(length), checksum); err != nil {
 			return err
 		}
 		offset += length

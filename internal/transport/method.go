@@ -1,7 +1,7 @@
 // Package transport carries calls, one-way messages and bulk HTTP streams between
 // nodes, and calls between a node and its workers.
 //
-// A failed call returns a *status.Error. Unavailable and Overloaded mean that the
+// A failed call has a status code. Unavailable and Overloaded mean that the
 // handler did not run; OutcomeUnknown means that the request was queued or sent but not
 // answered. Any code can also come from the handler.
 package transport

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,11 @@ const (
 	suspicionPeriod = 10 * time.Second
 )
 
+// ErrConnecting is wrapped by the Unavailable error of a call that stopped waiting for a
+// dial to a node that has not timed out recently. The node may only be slow, so a caller
+// with no alternative can retry; the dial's own timeouts bound such retries.
+var ErrConnecting = status.Errorf(status.Unavailable, "connection is not established yet")
+
 // link is a connection and the dial that establishes it.
 type link struct {
 	conn        *Conn
@@ -29,7 +35,7 @@ type link struct {
 	// dialEnded is nil for an accepted connection.
 	dialEnded    chan struct{}
 	dialStart    time.Time
-	waitDeadline time.Time
+	waitDuration time.Duration
 }
 
 // peer is the Endpoint of another node. It sends on one connection until that closes,
@@ -60,7 +66,7 @@ func (p *peer) waitForConn(ctx context.Context) (*Conn, error) {
 	if current.established.Load() {
 		return current.conn, nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, current.waitDeadline)
+	ctx, cancel := context.WithDeadline(ctx, current.dialStart.Add(current.waitDuration))
 	defer cancel()
 	select {
 	case <-current.dialEnded:
@@ -70,6 +76,9 @@ func (p *peer) waitForConn(ctx context.Context) (*Conn, error) {
 		return current.conn, nil
 	}
 	cause := context.Cause(current.conn.lifetime)
+	if cause == nil && p.id != 0 && current.waitDuration == dialWait {
+		return nil, fmt.Errorf("connect to node %d: %w", p.id, ErrConnecting)
+	}
 	if cause == nil {
 		cause = ctx.Err()
 	}
@@ -101,9 +110,9 @@ func (p *peer) getLink() *link {
 
 func (p *peer) startDialLocked(previous *link) *link {
 	next := &link{conn: p.network.newConn(), dialEnded: make(chan struct{}), dialStart: time.Now()}
-	next.waitDeadline = next.dialStart.Add(dialWait)
+	next.waitDuration = dialWait
 	if previous != nil && previous.conn.hasTimedOutSince(next.dialStart.Add(-suspicionPeriod)) {
-		next.waitDeadline = next.dialStart.Add(probeWait)
+		next.waitDuration = probeWait
 	}
 	go func() {
 		defer close(next.dialEnded)

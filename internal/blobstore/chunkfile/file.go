@@ -2,17 +2,24 @@ package chunkfile
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"gitfleet/internal/status"
 )
 
 // verificationLifetime is the time after which chunks are verified again before use.
 const verificationLifetime = time.Minute
+
+// ErrTruncated reports a file that has lost its end since it was opened.
+var ErrTruncated = status.Errorf(status.Unavailable, "blob file is truncated")
 
 var lastGeneration atomic.Uint64
 
@@ -61,14 +68,14 @@ func Open(path string, fetch FetchFunc) (*File, error) {
 }
 
 // CreateSparse creates a file in directory whose chunks are all absent until Load fetches
-// them. It has no trailer, so it cannot be opened again.
+// them. Instead of a trailer it has one byte for ReadLoaded, so it cannot be opened again.
 func CreateSparse(directory string, size int64, fetch FetchFunc) (*File, error) {
 	file, err := createTemporary(directory)
 	if err != nil {
 		return nil, err
 	}
 	var f *File
-	if err = file.Truncate(size); err == nil {
+	if err = file.Truncate(size + 1); err == nil {
 		f, err = newFile(file, fetch)
 	}
 	if err != nil {
@@ -96,8 +103,22 @@ func newFile(file *os.File, fetch FetchFunc) (*File, error) {
 // GetInode returns the inode number, by which processes recognize a replaced file.
 func GetInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
-// Content returns the underlying file, for positional reads of loaded chunks.
-func (f *File) Content() *os.File { return f.file }
+// ReadLoaded fills output from loaded chunks of a file with contentSize bytes of content.
+// A chunk stored after a truncation would turn the lost chunks into zeros, but no chunk
+// extends the file beyond its content, so the length reveals the truncation.
+func ReadLoaded(file *os.File, contentSize int64, output []byte, offset int64) error {
+	_, readErr := file.ReadAt(output, offset)
+	fileSize, err := file.Seek(0, io.SeekEnd)
+	if err == nil && fileSize <= contentSize {
+		return ErrTruncated
+	}
+	return errors.Join(readErr, err)
+}
+
+// ReadLoaded fills output from loaded chunks.
+func (f *File) ReadLoaded(output []byte, offset int64) error {
+	return ReadLoaded(f.file, f.size, output, offset)
+}
 
 // Path returns the path at which the file was opened.
 func (f *File) Path() string { return f.file.Name() }

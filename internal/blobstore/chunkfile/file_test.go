@@ -62,7 +62,7 @@ func TestFile_Load_fetchesEachChunkOnce(t *testing.T) {
 
 	// Damage after a verification is found once that has expired.
 	generation := file.GetGeneration()
-	_, err = file.Content().WriteAt([]byte{0xff}, 3*ChunkBytes)
+	_, err = file.file.WriteAt([]byte{0xff}, 3*ChunkBytes)
 	require.NoError(t, err)
 	file.verifiedAt = time.Now().Add(-2 * verificationLifetime)
 	defer file.Retain().Release()

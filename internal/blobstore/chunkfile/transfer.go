@@ -33,15 +33,15 @@ var SentBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "gitfleet_blob_sent_bytes_total", Help: "Blob bytes sent as replica, spool, origin of a node-local blob, or cache_peer.",
 }, []string{"role"})
 
-// bufferQuota limits the chunk buffers of one activity. The quotas total 44 MB, plus 10 MB
+// bufferQuota limits the chunk buffers of one activity. The quotas total 18 MB, plus 7 MB
 // of TLS records. They cannot deadlock: a sender borrows only once its chunk is readable,
 // and a receiver only once its sender has started to write.
 type bufferQuota chan struct{}
 
 var (
-	sendBuffers    = make(bufferQuota, 32)
-	receiveBuffers = make(bufferQuota, 48)
-	verifyBuffers  = make(bufferQuota, 8)
+	sendBuffers    = make(bufferQuota, 20)
+	receiveBuffers = make(bufferQuota, 12)
+	verifyBuffers  = make(bufferQuota, 4)
 	bufferPool     = sync.Pool{New: func() any { return new([frameHeaderBytes + ChunkBytes]byte) }}
 )
 
