@@ -1,0 +1,38 @@
+# Streaming pack plans
+
+## Problem
+
+A burst of depth-1 clones sends the same 5-10 MB thousands of times, in side-band frames
+of 65,515 bytes, followed by a checksum of the whole pack.
+
+## Options
+
+CPU of the sending thread in ms for an 8 MB cached blob on a new loopback connection. Ranges
+of three alternating runs (two for one cell) on a shared 32-vCPU KVM guest with BBR.
+
+| | Fast receiver, other core | Receiver on the same core (both ends) | Slow receiver (computes MD5) |
+| --- | --- | --- | --- |
+| `pread`, SHA-1, 256 KB writes | 8.4-9.7 | 7.1-7.8 (10.1-11.8) | 8.6-8.9 |
+| The same with a cached checksum (kept) | 3.5-4.4 | 1.3-1.8 (3.7-4.6) | 3.1-3.4 |
+| `writev` from an existing mapping | 4.3-5.0 | 1.1-1.6 (2.7-4.1) | 2.7-3.0 |
+| `sendfile` per frame, `TCP_CORK` | 7.3-8.2 | 1.8-2.0 (7.4-8.3) | 2.4-2.5 |
+| `sendfile` per frame, `MSG_MORE` | 9.0-9.2 | 1.6-1.7 (7.0-8.0) | 2.5-2.9 |
+| `sendfile` per frame, neither | 4.1-4.4 | 1.3-1.6 (7.6-9.4) | 2.3-2.8 |
+| `sendfile` without frames | 3.1-3.3 | 1.1 (6.4-7.7) | 1.5-1.6 |
+
+The cached checksum is the one large gain. The cache holds the hash state after the last
+blob segment, so forks that append different inline objects share it if their object counts
+are equal.
+
+Wrong guess: `sendfile` would win. It was built (commit 2e357bc) and removed (commit
+0bc8437). It saves under 1 ms with a slow receiver, costs up to 4 ms more with a fast one,
+and the two ends together always used more CPU. The likely cause is that each frame becomes
+its own packets and wake-ups. A mapping is about as fast as the copy, and would turn a disk
+error into SIGBUS in the node.
+
+Selecting Reno instead of BBR for the socket lowered the kept variant from 4.5 to 3.0-3.4 ms
+(two runs). The choice is left to the operating system.
+
+A 3 KB inline plan takes 2.5-2.6 µs and two allocations. The first stream of an 8 MB remote
+blob takes 21-25 ms, including TLS handshakes. `go test -run '^$' -bench . ./internal/packstream`
+times the inline plan and the kept variant.
