@@ -43,3 +43,5 @@ a first dial is in progress, at the cost of up to 5 s if that node is paused.
   beneath a worker's mapping, are not detected by the cache.
 - Files in use, and derived blobs used within a minute, can exceed the size limit. An evicted
   file keeps its disk space for 15 s if a worker has it open, and until `Close` if mapped.
+- A peer that exceeds a transport timeout is bypassed. On an overloaded machine with the race
+  detector, the 30-node test failed in one of six runs: the holder sent 1.13 times the blob.

@@ -2,13 +2,10 @@ package chunkcache
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"gitfleet/internal/blobstore"
 	"gitfleet/internal/blobstore/chunkfile"
@@ -69,26 +66,16 @@ func (c *Cache) listHolders(blob model.Blob) []model.NodeID {
 // score, and nodes with different views of the cluster cannot form a cycle.
 func (c *Cache) choosePeer(blob model.Blob, index int) model.NodeID {
 	self, holders := c.config.Network.Self(), c.listHolders(blob)
-	best, bestScore, readerCount := self, computeScore(blob.ID, index, self), 1
+	readers := []model.NodeID{self}
 	for _, node := range c.config.Nodes.ListLiveNodes() {
-		if node == self || slices.Contains(holders, node) {
-			continue
-		}
-		readerCount++
-		if score := computeScore(blob.ID, index, node); score > bestScore {
-			best, bestScore = node, score
+		if node != self && !slices.Contains(holders, node) {
+			readers = append(readers, node)
 		}
 	}
-	if readerCount <= maxDirectReaders || IsOneOff(blob.ID) {
+	if len(readers) <= maxDirectReaders || IsOneOff(blob.ID) {
 		return self
 	}
-	return best
-}
-
-// computeScore is the rendezvous hash of a chunk's stripe and a node.
-func computeScore(id model.BlobID, index int, node model.NodeID) uint64 {
-	key := append(make([]byte, 0, 32), id[:]...)
-	return xxhash.Sum64(binary.BigEndian.AppendUint64(append(key, byte(index%stripeCount)), uint64(node)))
+	return model.ChooseNode(readers, append(blob.ID[:], byte(index%stripeCount)))
 }
 
 // fillChunk handles a miss: it tries the cache peer, then the holders.
