@@ -1,0 +1,238 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/cgroup"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
+)
+
+func TestMain(m *testing.M) {
+	RunIfRequested()
+	os.Exit(m.Run())
+}
+
+var testRef = model.Ref{Name: "refs/heads/main", ID: object.NewID([]byte("01234567890123456789"))}
+
+// startPool returns a pool in which every repository's first effect creates testRef.
+// beforeGetLayer runs at the start of each GetLayer call.
+func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context, *Pool)) *Pool {
+	config.DataDirectory, config.Mux = t.TempDir(), transport.NewMux()
+	pool, err := NewPool(config)
+	require.NoError(t, err)
+	t.Cleanup(pool.Close)
+	effect := layer.Encode(&layer.Effect{ID: 1, Totals: layer.Totals{RefCount: 1}, CopiedRefs: []layer.RefEntry{{Ref: testRef}}})
+	actorapi.ReadEffects.Handle(config.Mux, func(context.Context, *actorapi.EffectsRequest) (*actorapi.EffectsResponse, error) {
+		return &actorapi.EffectsResponse{FirstSeq: 1, Effects: [][]byte{effect}}, nil
+	})
+	actorapi.GetLayer.Handle(config.Mux, func(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
+		if beforeGetLayer != nil {
+			beforeGetLayer(ctx, pool)
+		}
+		return Call(ctx, pool, snapshot.Repo, actorapi.ExportLayer, snapshot)
+	})
+	return pool
+}
+
+// newForkState returns an untouched fork of a new repository.
+func newForkState() model.RepoState {
+	return model.RepoState{ID: model.NewRepoID(1), Lineage: model.Lineage{Ancestors: []model.Snapshot{{Repo: model.NewRepoID(1), Seq: 1}}}}
+}
+
+func checkRefs(ctx context.Context, pool *Pool, state model.RepoState) error {
+	list, err := Call(ctx, pool, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: state})
+	if err == nil && (len(list.Refs) != 1 || list.Refs[0] != testRef) {
+		err = fmt.Errorf("refs are %v, expected %v", list.Refs, testRef)
+	}
+	return err
+}
+
+func readMetric(t *testing.T, name string) float64 {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
+		}
+	}
+	t.Fatalf("metric %s is not registered", name)
+	return 0
+}
+
+func TestCall_hidesWorkerDeathsUpToLimit(t *testing.T) {
+	var remainingKills atomic.Int32
+	pool := startPool(t, Config{WorkerCount: 1}, func(ctx context.Context, pool *Pool) {
+		if remainingKills.Add(-1) >= 0 {
+			// The caller is the only worker with an actor.
+			for _, p := range pool.supervisor.listProcesses() {
+				if statistics, err := statisticsMethod.Call(ctx, p.conn, &actorapi.Empty{}); err == nil && statistics.ActorCount > 0 {
+					_ = p.command.Process.Kill()
+				}
+			}
+			<-ctx.Done()
+		}
+	})
+	remainingKills.Store(maxDeathCount)
+	require.Equal(t, status.Unavailable, status.GetCode(checkRefs(t.Context(), pool, newForkState())))
+
+	crashCountBefore := readMetric(t, "gitfleet_worker_crashes_total")
+	remainingKills.Store(maxDeathCount - 1)
+	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
+	require.Equal(t, crashCountBefore+maxDeathCount-1, readMetric(t, "gitfleet_worker_crashes_total"))
+	require.Eventually(t, func() bool { return pool.shared[0].current.Load().isConnected() }, time.Minute, time.Millisecond)
+}
+
+func TestWorker_followsLifetimeOfNode(t *testing.T) {
+	pool := startPool(t, Config{WorkerCount: 1}, nil)
+	worker := pool.shared[0].current.Load()
+	processGroup, err := syscall.Getpgid(worker.getPID())
+	require.NoError(t, err)
+	require.Equal(t, syscall.Getpgrp(), processGroup)
+
+	require.NoError(t, worker.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
+	require.True(t, worker.isConnected())
+
+	unsupervised, err := spawnProcess(pool.shared[0].settings, transport.NewMux())
+	require.NoError(t, err)
+	require.NoError(t, unsupervised.waitUntilReady())
+	unsupervised.conn.Close()
+	require.NoError(t, unsupervised.command.Wait())
+
+	pool.Close()
+	require.Empty(t, pool.supervisor.listProcesses())
+	require.Equal(t, status.Unavailable, status.GetCode(checkRefs(t.Context(), pool, newForkState())))
+}
+
+func TestCall_fullQueueRefusesAndDoesNotBlockOthers(t *testing.T) {
+	blocked := make(chan struct{})
+	pool := startPool(t, Config{WorkerCount: 1}, func(ctx context.Context, _ *Pool) {
+		blocked <- struct{}{}
+		<-ctx.Done()
+	})
+	pool.queues.upload = newCallQueue("upload", 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	upload := func() error {
+		state := newForkState()
+		_, err := Call(ctx, pool, state.ID, actorapi.Ingest, &actorapi.StageRequest{Repo: state})
+		return err
+	}
+	var uploads errgroup.Group
+	for range 1 + maxQueueLength {
+		uploads.Go(upload)
+	}
+	<-blocked
+	require.Eventually(t, func() bool { return pool.queues.upload.waitingCount.Load() == maxQueueLength }, time.Minute, time.Millisecond)
+	require.Equal(t, status.Overloaded, status.GetCode(upload()))
+
+	_, err := CallExclusive(t.Context(), pool, model.RepoID{}, actorapi.Prepare, &actorapi.PrepareRequest{})
+	require.NoError(t, err)
+	cancel()
+	require.Contains(t, []status.Code{status.Overloaded, status.Unavailable}, status.GetCode(uploads.Wait()))
+}
+
+func TestPool_oneActorPerWorkerServesMoreRepositoriesThanWorkers(t *testing.T) {
+	const workerCount = 3
+	// Every worker waits for an export at the same time.
+	var arrivals sync.WaitGroup
+	var arrivalCount atomic.Int32
+	arrivals.Add(workerCount)
+	pool := startPool(t, Config{WorkerCount: workerCount, ActorsPerWorker: 1}, func(context.Context, *Pool) {
+		if arrivalCount.Add(1) <= workerCount {
+			arrivals.Done()
+		}
+		arrivals.Wait()
+	})
+	var calls errgroup.Group
+	for range 100 {
+		calls.Go(func() error { return checkRefs(t.Context(), pool, newForkState()) })
+	}
+	require.NoError(t, calls.Wait())
+	require.Equal(t, float64(workerCount), readMetric(t, "gitfleet_active_actors"))
+}
+
+func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {
+	hierarchy, err := cgroup.Open()
+	if err != nil {
+		t.Skip("no writable memory cgroup:", err)
+	}
+	pool := startPool(t, Config{WorkerCount: 2, Cgroups: hierarchy}, nil)
+	var memberships []string
+	for _, shared := range pool.shared {
+		membership, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", shared.current.Load().getPID()))
+		require.NoError(t, err)
+		require.Contains(t, string(membership), "gitfleet-worker-")
+		memberships = append(memberships, string(membership))
+	}
+	require.NotEqual(t, memberships[0], memberships[1])
+	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
+	require.LessOrEqual(t, readMetric(t, "gitfleet_worker_peak_bytes"), float64(MemoryLimitBytes))
+}
+
+func TestPool_forwardsHTTP(t *testing.T) {
+	pool := startPool(t, Config{WorkerCount: 1}, nil)
+	response, err := pool.Browse(t.Context(), newForkState(), "/refs", nil)
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Contains(t, string(body), testRef.ID.String())
+	_, err = pool.Browse(t.Context(), newForkState(), "/log?ref=absent", nil)
+	require.Equal(t, status.NotFound, status.GetCode(err))
+	require.Zero(t, pool.shared[0].callCount.Load())
+
+	for query, expectedStatus := range map[string]int{"worker=0": http.StatusOK, "worker=99": http.StatusBadRequest} {
+		recorder := httptest.NewRecorder()
+		pool.ServeProfile(recorder, httptest.NewRequest(http.MethodGet, "/debug/pprof/heap?"+query, nil))
+		require.Equal(t, expectedStatus, recorder.Code)
+	}
+}
+
+// BenchmarkCall reports the CPU time of both processes for a call to an active actor.
+func BenchmarkCall(b *testing.B) {
+	readCPUTime := func() (total time.Duration) {
+		for _, who := range []int{syscall.RUSAGE_SELF, syscall.RUSAGE_CHILDREN} {
+			var used syscall.Rusage
+			require.NoError(b, syscall.Getrusage(who, &used))
+			total += time.Duration(used.Utime.Nano() + used.Stime.Nano())
+		}
+		return total
+	}
+	for _, callerCount := range []int{1, 16} {
+		b.Run(fmt.Sprint("callers=", callerCount), func(b *testing.B) {
+			start, state := readCPUTime(), newForkState()
+			pool := startPool(b, Config{WorkerCount: 1}, nil)
+			var calls errgroup.Group
+			for range callerCount {
+				calls.Go(func() (err error) {
+					for count := 0; count < b.N/callerCount && err == nil; count++ {
+						err = checkRefs(b.Context(), pool, state)
+					}
+					return err
+				})
+			}
+			require.NoError(b, calls.Wait())
+			pool.Close()
+			b.ReportMetric(float64(readCPUTime()-start)/float64(b.N), "cpu-ns/op")
+		})
+	}
+}
