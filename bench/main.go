@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newSessionCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(),
+	root.AddCommand(newSessionCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(), newGrowthCommand(),
 		newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newMergeCommand(), newPeerCommand())
 	return root
 }

@@ -87,6 +87,19 @@ func newBurstCommand() *cobra.Command {
 	})
 }
 
+func newGrowthCommand() *cobra.Command {
+	var s scenario.Growth
+	return newScenarioCommand("growth", "Compare operations on deep forks, many refs and long histories", &s, func(flags *pflag.FlagSet) {
+		addShapeFlags(flags, &s.Shape)
+		flags.IntVar(&s.Depth, "depth", 1000, "length of a fork chain with a push at every level")
+		flags.IntVar(&s.RefCount, "refs", 50_000, "refs of one repository")
+		flags.IntVar(&s.PushCount, "pushes", 0, "earlier pushes to one repository")
+		flags.StringVar(&s.Parent, "parent", "", "existing repository to fork as well")
+		addCountFlag(flags, &s.RoundCount, "rounds", 20, "turns through the repositories")
+		addCountFlag(flags, &s.SampleCount, "samples", 25, "forks, pushes and fetches of each repository in a round")
+	})
+}
+
 func newPopulateCommand() *cobra.Command {
 	var s scenario.Populate
 	return newScenarioCommand("populate", "Create a baseline and forks of it, and leave them in place", &s, func(flags *pflag.FlagSet) {

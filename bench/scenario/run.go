@@ -40,8 +40,9 @@ type Run struct {
 	// CertificateFile holds the certificate authorities for real git, or is empty.
 	CertificateFile string
 
-	namespace string
-	clones    *verify.CloneChecker
+	namespace   string
+	labelPrefix string
+	clones      *verify.CloneChecker
 }
 
 // Execute runs scenario in a new namespace. It fails if any answer was wrong.
@@ -93,7 +94,7 @@ type attempt struct {
 // beginAttempt measures latency from start, which in an open loop is the scheduled time.
 func (r *Run) beginAttempt(operation, repository string, start time.Time) attempt {
 	node := r.Deployment.PickNode()
-	return attempt{report.Request{Operation: operation, Node: node.ID, Repository: repository, Start: start}, r, node}
+	return attempt{report.Request{Operation: r.labelPrefix + operation, Node: node.ID, Repository: repository, Start: start}, r, node}
 }
 
 func (a *attempt) getRemote(token string) gitclient.Remote {
