@@ -23,7 +23,7 @@ func newStatusCommand() *cobra.Command {
 
 func printCluster(table io.Writer, cluster *api.Cluster) {
 	recovery := cluster.Recovery
-	fmt.Fprintf(table, "shards\t%d data, %d leaderless, %d under-replicated, %d moving\n",
+	fmt.Fprintf(table, "shards\t%d data + 1 system, %d leaderless, %d under-replicated, %d moving\n",
 		cluster.ShardCount, cluster.LeaderlessShards, cluster.UnderReplicatedShards, recovery.MovingShards)
 	fmt.Fprintf(table, "replicas\t%d of %d full\n", recovery.FullReplicas, recovery.ExpectedReplicas)
 	fmt.Fprintf(table, "placement leader\t%s\n", cmp.Or(cluster.PlacementLeader, "none"))

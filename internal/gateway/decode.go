@@ -7,6 +7,7 @@ import (
 	"io"
 	"reflect"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -62,6 +63,9 @@ func describeJSONError(err error, input any) error {
 	}
 	if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
 		return status.Errorf(status.Invalid, "the request body is not JSON: %v at byte %d", err, syntaxErr.Offset)
+	}
+	if timeErr, ok := errors.AsType[*time.ParseError](err); ok {
+		return status.Errorf(status.Invalid, "time %.60q is not in RFC 3339 format, such as 2026-01-02T15:04:05+01:00", timeErr.Value)
 	}
 	if field, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
 		known := listFields(reflect.TypeOf(input), "")

@@ -34,7 +34,7 @@ type contentPage struct {
 
 func (f *fixture) getContent(suffix string) []byte {
 	f.t.Helper()
-	return f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app"+suffix, nil).Body
+	return f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/team/app"+suffix, nil)
 }
 
 // formatPages reads every page, seven items at a time, in the formats of the git commands they are compared to.

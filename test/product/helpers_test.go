@@ -100,11 +100,11 @@ func (f *fixture) validateExchange(request *http.Request, response *testcluster.
 	require.NoError(f.t, openapi3filter.ValidateResponse(f.t.Context(), output.SetBodyBytes(response.Body)))
 }
 
-func (f *fixture) requireStatus(expectedStatus int, token, method, path string, body any, header ...string) *testcluster.Response {
+func (f *fixture) requireStatus(expectedStatus int, token, method, path string, body any, header ...string) []byte {
 	f.t.Helper()
 	response := f.send(token, method, path, body, header...)
 	require.Equal(f.t, expectedStatus, response.StatusCode, "%s %s: %.500s", method, path, response.Body)
-	return response
+	return response.Body
 }
 
 func decodeJSON[T any](t *testing.T, data []byte) (value T) {

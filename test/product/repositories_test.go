@@ -39,10 +39,10 @@ func TestIdempotencyKeyReplaysFirstResponse(t *testing.T) {
 	require.Equal(t, sendAll(f.Nodes[0]), sendAll(f.Nodes[1]))
 
 	changed := f.requireStatus(409, f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/app"}, api.IdempotencyKeyHeader, "0")
-	require.Contains(t, string(changed.Body), `"conflict"`)
+	require.Contains(t, string(changed), `"conflict"`)
 	otherToken := f.mintToken(api.TokenRequest{Namespace: "team", Access: api.AccessWrite}).Token
 	otherCaller := f.requireStatus(409, otherToken, "POST", "/v1/repos", requests[0].body, api.IdempotencyKeyHeader, "0")
-	require.Contains(t, string(otherCaller.Body), `"name_exists"`)
+	require.Contains(t, string(otherCaller), `"name_exists"`)
 }
 
 func TestInvalidRequestGetsClearErrorAndChangesNothing(t *testing.T) {
@@ -116,7 +116,7 @@ func TestSettingsAndMetadata(t *testing.T) {
 	workTree.CommitFile("b", testcluster.GenerateBytes(1, 100_000))
 	workTree.RunGit("push", remote, "main", "main:next")
 	update := func(input api.UpdateRequest) api.Repository {
-		return decodeJSON[api.Repository](t, f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/team/app", input).Body)
+		return decodeJSON[api.Repository](t, f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/team/app", input))
 	}
 
 	repository := update(api.UpdateRequest{DefaultBranch: new("next"), DenyForcePush: new(true), TTLSeconds: new(int64(600))})

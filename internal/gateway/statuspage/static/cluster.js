@@ -34,7 +34,7 @@ function renderSummary(cluster) {
 
   const figures = [
     ["Reachable nodes", `${nodes.length - downCount} / ${nodes.length}`, downCount ? "bad" : ""],
-    ["Data shards", formatNumber(cluster.shard_count), ""],
+    ["Shards, data + system", `${formatNumber(cluster.shard_count)} + 1`, ""],
     ["Leaderless shards", formatNumber(leaderless), leaderless ? "bad" : ""],
     ["Under-replicated shards", formatNumber(underReplicated), underReplicated ? "warning" : ""],
     ["Placement leader", cluster.placement_leader || "none", cluster.placement_leader ? "" : "bad"],
