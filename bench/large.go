@@ -38,7 +38,7 @@ func newLargeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&r.datasetNames, "datasets", []string{"blob", "small-objects", "delta-chain", "history", "refs"},
-		"datasets to measure; huge is a 6 GiB push that needs about 35 GB of disk")
+		"datasets to measure; others are many-objects (5 million) and huge (6 GiB, needs 35 GB of disk)")
 	flags.StringVar(&r.datasetDirectory, "dataset-dir", filepath.Join(os.TempDir(), "gitfleet-datasets"), "directory that keeps the generated datasets between runs")
 	flags.Float64Var(&r.scale, "scale", 1, "size of the datasets as a fraction of the full size")
 	addCountFlag(flags, &r.pushCount, "pushes", 1, "simultaneous pushes, each to its own repository")

@@ -27,6 +27,7 @@ var All = []Dataset{
 	{Name: "delta-chain", write: writeDeltaChain, compression: -1},
 	{Name: "history", write: writeHistory, compression: 1, needsRepack: true},
 	{Name: "refs", write: writeRefs, compression: -1},
+	{Name: "many-objects", write: writeManyObjects, compression: -1},
 	{Name: "huge", write: writeHuge, compression: 0},
 }
 

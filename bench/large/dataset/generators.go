@@ -57,6 +57,19 @@ func writeRefs(stream *importStream, scale float64) {
 	}
 }
 
+// writeManyObjects writes five million tiny objects in 500,000 commits. Their index is
+// twice as large as a worker's memory limit.
+func writeManyObjects(stream *importStream, scale float64) {
+	const filesPerCommit = 6
+	for range applyScale(500_000, scale) {
+		stream.beginCommit(mainBranch)
+		directory := stream.random.IntN(100)
+		for number := range filesPerCommit {
+			stream.writeFile(fmt.Sprintf("%d/%d/%d.txt", directory/10, directory%10, number), fmt.Append(nil, stream.random.Uint64()))
+		}
+	}
+}
+
 // history is the working tree of writeHistory.
 type history struct {
 	*importStream

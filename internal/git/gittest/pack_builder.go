@@ -51,23 +51,29 @@ func (b *PackBuilder) Encode() []byte {
 	return pack.AppendChecksum(append(pack.AppendHeader(nil, b.count), b.entries...), object.SHA1)
 }
 
-// EncodeDelta returns a delta whose result is repeatCount copies of a base of 1 to
-// 2^24-1 bytes, followed by a suffix of 1 to 127 bytes.
+// EncodeDelta returns a delta whose result is repeatCount copies of the base,
+// followed by a suffix of 1 to 127 bytes.
 func EncodeDelta(baseSize, repeatCount int, suffix string) []byte {
+	const maxCopySize = 1<<24 - 1
 	delta := binary.AppendUvarint(nil, uint64(baseSize))
 	delta = binary.AppendUvarint(delta, uint64(baseSize*repeatCount+len(suffix)))
 	for range repeatCount {
-		delta = append(delta, 0xf0, byte(baseSize), byte(baseSize>>8), byte(baseSize>>16))
+		for offset := 0; offset < baseSize; offset += maxCopySize {
+			size := min(baseSize-offset, maxCopySize)
+			delta = binary.LittleEndian.AppendUint32(append(delta, 0xff), uint32(offset))
+			delta = append(delta, byte(size), byte(size>>8), byte(size>>16))
+		}
 	}
 	return append(append(delta, byte(len(suffix))), suffix...)
 }
 
-// EncodeDeltaBomb returns a well-formed pack of under 100 KB that inflates to 1 TB.
-func EncodeDeltaBomb() []byte {
+// EncodeDeltaBomb returns a well-formed pack that adds under 100 KB to content and inflates
+// to a million times its size.
+func EncodeDeltaBomb(content []byte) []byte {
 	var builder PackBuilder
-	base := builder.AddObject(object.TypeBlob, make([]byte, 1<<20))
+	base := builder.AddObject(object.TypeBlob, content)
 	for number := range 1000 {
-		builder.AddRefDelta(base, EncodeDelta(1<<20, 1000, string(rune(number+1))))
+		builder.AddRefDelta(base, EncodeDelta(len(content), 1000, string(rune(number+1))))
 	}
 	return builder.Encode()
 }

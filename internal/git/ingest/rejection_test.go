@@ -129,7 +129,7 @@ func TestIndexSmallPack_RejectsDamagedPacks(t *testing.T) {
 
 func TestIndexSmallPack_RejectsBombs(t *testing.T) {
 	store := newStore(t, object.SHA1)
-	requireRejection(t, store, gittest.EncodeDeltaBomb(), "inflated size in bytes")
+	requireRejection(t, store, gittest.EncodeDeltaBomb(make([]byte, 1<<20)), "inflated size in bytes")
 	requireRejection(t, store, pack.AppendHeader(nil, pack.MaxObjectCount+1), "object count")
 	requireRejection(t, store, pack.AppendHeader(nil, pack.MaxObjectCount), "truncated")
 }
