@@ -33,7 +33,8 @@ type Node struct {
 	ID  string `json:"id"`
 	URL string `json:"url"`
 	// PID leads the node's process group. It is 0 for a node on another machine.
-	PID int `json:"pid"`
+	PID     int    `json:"pid"`
+	LogPath string `json:"log_file,omitempty"`
 	// Endpoint is set by Deployment.Resolve.
 	Endpoint *gitclient.Endpoint `json:"-"`
 

@@ -17,7 +17,7 @@ const (
 	startTimeout = 2 * time.Minute
 	stopTimeout  = 30 * time.Second
 	pollInterval = 20 * time.Millisecond
-	logTailBytes = 4000
+	logTailBytes = 2000
 )
 
 // Process is a cluster or a peer that this program started.
@@ -78,13 +78,18 @@ func (p *Process) waitUntilReady(ctx context.Context, clusterFile string) error 
 	}
 }
 
-// ReadLogTail returns the end of the servers' output, or why it cannot be read.
+// ReadLogTail returns the end of the process's output and of each node's log.
 func (p *Process) ReadLogTail() string {
-	log, err := os.ReadFile(p.logPath)
-	if err != nil {
-		return err.Error()
+	tails := readTail(p.logPath)
+	for _, node := range p.Nodes {
+		tails = append(tails, readTail(node.LogPath)...)
 	}
-	return string(log[max(0, len(log)-logTailBytes):])
+	return string(tails)
+}
+
+func readTail(path string) []byte {
+	log, _ := os.ReadFile(path) // A node need not have a log of its own.
+	return log[max(0, len(log)-logTailBytes):]
 }
 
 // Stop ends the servers and waits for them. A signal fails only if its process has already exited.

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/bench/report"
+	"gitfleet/test/testcluster"
+)
+
+// TestMain lets the launcher start the test binary as the peer.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "peer" {
+		main()
+		return
+	}
+	m.Run()
+}
+
+func runBench(t *testing.T, arguments ...string) (string, error) {
+	var output strings.Builder
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(&output)
+	root.SetErr(&output)
+	err := root.ExecuteContext(t.Context())
+	return output.String(), err
+}
+
+func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
+	for arguments, targetSuffix := range map[string]string{
+		"session --sessions=8 --clients=4 --baselines=2 --batch-setup --warmup=0s --duration=500ms": "",
+		"hot-repository --clients=4 --rate=50 --warmup=0s --duration=500ms":                         "+tls",
+		"hot-branch --clients=4 --warmup=0s --duration=500ms":                                       "",
+		"burst --forks=6 --clients=2 --push-to-head":                                                "",
+		"burst --forks=3 --clients=2 --clone=blobless":                                              "",
+		"populate --forks=6 --clients=2 --push":                                                     "",
+		"operations --samples=1 --large-files=100 --large-commits=5":                                "",
+	} {
+		t.Run(arguments, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "reports.json")
+			output, err := runBench(t, append(strings.Fields(arguments), "--files=48", "--commits=3", "--seed=1", "--json", path,
+				"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(),
+				"--targets", testcluster.GetExecutable(t)+targetSuffix+",peer"+targetSuffix)...)
+			require.NoError(t, err, output)
+			require.Contains(t, output, "per server core")
+			reports, err := report.ReadFile(path)
+			require.NoError(t, err)
+			require.Len(t, reports, 2)
+			for _, result := range reports {
+				require.Empty(t, result.Errors)
+				require.Positive(t, result.Total.Outcomes[report.Completed], output)
+				require.Positive(t, result.SumServerCores(), output)
+			}
+		})
+	}
+}
+
+func TestRootCommand_rejectsInvalidInput(t *testing.T) {
+	t.Setenv(tokenVariable, "token")
+	for arguments, expected := range map[string]string{
+		"session --sessions=0":           "expected a positive integer",
+		"session --urls=no-scheme":       "http[s]://HOST:PORT",
+		"session --cluster=missing.json": "no such file",
+		"merge main_test.go":             "parse main_test.go",
+	} {
+		_, err := runBench(t, strings.Fields(arguments)...)
+		require.ErrorContains(t, err, expected)
+	}
+}
