@@ -68,7 +68,8 @@ func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
 	flags.Var(newByteSize(&o.CheckpointBytes, multiraft.DefaultCheckpointBytes), "checkpoint-bytes", "size of the Raft log that triggers checkpoints")
 	flags.DurationVar(&o.GracePeriod, "grace-period", 30*time.Second, "how long a node is down before its replicas are replaced")
 	flags.IntVar(&o.MaxMoves, "max-moves", 8, "moving shards that one node may hold or receive")
-	flags.DurationVar(&o.ShutdownTimeout, "shutdown-timeout", time.Minute, "how long running requests may continue after SIGTERM")
+	flags.DurationVar(&o.ShutdownDelay, "shutdown-delay", 2*time.Second, "how long an unready node accepts new requests after SIGTERM")
+	flags.DurationVar(&o.ShutdownTimeout, "shutdown-timeout", time.Minute, "how long running requests may continue after --shutdown-delay")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "minimum log `level`: debug, info, warn or error")
 	flags.Var(o.logFormat, "log-format", "format of the log on standard error")
 	return flags

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"gitfleet/internal/blobstore"
 	"gitfleet/internal/blobstore/chunkfile"
@@ -45,6 +46,8 @@ type Cache struct {
 	estimatedBytes atomic.Int64
 	limitExceeded  chan struct{}
 	prefetcher     prefetcher
+	// lastOriginRead is when a chunk of one of this node's own blobs was last sent.
+	lastOriginRead atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	files map[model.Blob]*chunkfile.File
@@ -106,7 +109,11 @@ func (c *Cache) Acquire(blob model.Blob) (*chunkfile.File, error) {
 	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "create cache file of %d bytes for blob %s: %v", blob.Size, blob.ID, err)
 	}
-	return c.addFile(blob, created), nil
+	file := c.addFile(blob, created)
+	if isNodeLocal(blob.ID) && blob.Size > chunkfile.ChunkBytes {
+		c.startCopy(file)
+	}
+	return file, nil
 }
 
 // acquireExisting returns the cache's or the replica's file of blob, or nil.

@@ -47,6 +47,7 @@ func (c *Cache) serveChunks(request chunkfile.Request, send chunkfile.SendFunc) 
 	}
 	defer file.Release()
 	if c.isOwn(request.Blob) {
+		defer func() { c.lastOriginRead.Store(new(time.Now())) }()
 		return send(file, "origin")
 	}
 	return send(file, "cache_peer")

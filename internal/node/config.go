@@ -29,7 +29,8 @@ type Config struct {
 	CPUCount, WorkerCount, ActorsPerWorker int
 	HeapBytes, CacheBytes, CheckpointBytes int64
 	MaxMoves                               int
-	GracePeriod, ShutdownTimeout           time.Duration
+	GracePeriod                            time.Duration
+	ShutdownDelay, ShutdownTimeout         time.Duration
 }
 
 func (c *Config) validate() error {
@@ -42,6 +43,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--max-moves is %d, expected at least 1", c.MaxMoves)
 	case c.GracePeriod <= 0 || c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--grace-period (%s) and --shutdown-timeout (%s) must be positive", c.GracePeriod, c.ShutdownTimeout)
+	case c.ShutdownDelay < 0:
+		return fmt.Errorf("--shutdown-delay (%s) must not be negative", c.ShutdownDelay)
 	}
 	for _, seed := range c.Seeds {
 		if _, _, err := net.SplitHostPort(seed); err != nil {

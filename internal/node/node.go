@@ -226,16 +226,20 @@ func (n *node) startGateway() (err error) {
 }
 
 // finishRequests moves leadership to other replicas and waits for the gateway's running
-// requests. The node's replicas keep voting meanwhile.
+// requests. The node's replicas keep voting meanwhile. New requests are accepted during
+// ShutdownDelay, because a git command makes several and a load balancer polls readiness.
 func (n *node) finishRequests() {
 	slog.Info("node stopping")
 	n.placement.BeginShutdown()
-	ctx, cancel := context.WithTimeout(context.Background(), n.config.ShutdownTimeout)
-	defer cancel()
-	handOverContext, cancelHandOver := context.WithTimeout(ctx, handOverTimeout)
+	delay := time.After(n.config.ShutdownDelay)
+	handOverContext, cancelHandOver := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancelHandOver()
 	n.host.HandOver(handOverContext)
+	<-delay
+	ctx, cancel := context.WithTimeout(context.Background(), n.config.ShutdownTimeout)
+	defer cancel()
 	if err := n.gateway.Shutdown(ctx); err != nil {
 		slog.Warn("aborted running requests", "shutdown_timeout", n.config.ShutdownTimeout, "error", err)
 	}
+	n.cache.WaitForCopies(ctx)
 }

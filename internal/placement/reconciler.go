@@ -78,7 +78,7 @@ func (s *Service) joinReplica(shard model.ShardID) error {
 func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 	for id, group := range s.iterateGroups {
 		shard := &view.Shards[id]
-		if _, err := group.GetLeaderTerm(); err == nil {
+		if isServingLeader(group) {
 			state := getGroupState(group)
 			if step := plan.FindNextStep(shard.Replicas, state); step.Action != plan.Wait {
 				s.startOperation(ctx, shard.ID, step, func(ctx context.Context) error {
@@ -91,6 +91,11 @@ func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 			})
 		}
 	}
+}
+
+func isServingLeader(group *multiraft.Group) bool {
+	_, err := group.GetLeaderTerm()
+	return err == nil
 }
 
 func getGroupState(group *multiraft.Group) plan.Group {

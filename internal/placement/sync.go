@@ -59,13 +59,16 @@ func (s *Service) buildReport() *report {
 	view := s.getMap()
 	built := &report{Greeting: s.getGreeting()}
 	var peers []model.NodeID
-	for _, id := range view.localShards {
-		shard := &view.Shards[id]
-		peers = append(peers, shard.ListHolders()...)
-		if !shard.IsMoving() {
-			continue
+	for id, group := range s.iterateGroups {
+		if int(id) >= len(view.Shards) {
+			break // The cached map was lost.
 		}
-		if group, _, err := s.getLedGroup(id); err == nil && getGroupState(group).MatchesTarget(shard.Replicas) {
+		shard, state := &view.Shards[id], getGroupState(group)
+		if shard.HasHolder(s.self) {
+			// A verdict on a node outside every local group is no longer updated.
+			peers = append(append(peers, state.Voters...), state.Learners...)
+		}
+		if shard.IsMoving() && isServingLeader(group) && state.MatchesTarget(shard.Replicas) {
 			built.CompletedMoves = append(built.CompletedMoves, shardVersion{id, shard.Version})
 		}
 	}

@@ -4,6 +4,7 @@ package operations
 import (
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
@@ -73,7 +75,7 @@ func (d *dataset) verifyClones(client *testcluster.Client) {
 	}
 }
 
-// workload runs git continuously through a changing set of gateways. Any failed command or
+// workload pushes, fetches and forks continuously through a changing set of gateways. Any failed command or
 // stale fetch fails the test.
 type workload struct {
 	t *testing.T
@@ -112,22 +114,44 @@ func (w *workload) pushAndFetch(name string, source, mirror *testcluster.WorkTre
 	if err := w.runRemoteCommand(source, "push", name); err != nil {
 		return err
 	}
+	if err := w.fetchTip(mirror, name, pushed); err != nil {
+		return err
+	}
+	if round%5 != 0 {
+		return nil
+	}
+	fork := api.ForkRequest{Name: fmt.Sprintf("%s-%d", name, round)}
+	if err := w.useGateway(func(node *testcluster.Node) error {
+		return node.TryCall(http.MethodPost, "/v1/repos/"+name+"/forks", fork, nil)
+	}); err != nil {
+		return err
+	}
+	return w.fetchTip(mirror, fork.Name, pushed)
+}
+
+func (w *workload) fetchTip(mirror *testcluster.WorkTree, name, expected string) error {
 	if err := w.runRemoteCommand(mirror, "fetch", name); err != nil {
 		return err
 	}
 	fetched, err := mirror.TryGit("rev-parse", "main")
-	if err == nil && fetched != pushed {
-		return fmt.Errorf("fetched %s from %s after pushing %s", fetched, name, pushed)
+	if err == nil && fetched != expected {
+		return fmt.Errorf("fetched %s from %s, expected %s", fetched, name, expected)
 	}
 	return err
 }
 
 func (w *workload) runRemoteCommand(tree *testcluster.WorkTree, command, name string) error {
+	return w.useGateway(func(node *testcluster.Node) error {
+		defer w.commandCount.Add(1)
+		_, err := tree.TryGit(command, node.GetRemote(name), "main:main")
+		return err
+	})
+}
+
+func (w *workload) useGateway(operation func(*testcluster.Node) error) error {
 	w.gatewayMutex.RLock()
 	defer w.gatewayMutex.RUnlock()
-	defer w.commandCount.Add(1)
-	_, err := tree.TryGit(command, w.gateways[rand.IntN(len(w.gateways))].GetRemote(name), "main:main")
-	return err
+	return operation(w.gateways[rand.IntN(len(w.gateways))])
 }
 
 // setGateways returns once no command runs through any other node.

@@ -59,7 +59,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	config := localcluster.Config{
 		Executable: GetExecutable(t), Directory: t.TempDir(), ShardCount: cmp.Or(options.ShardCount, 8),
-		NodeFlags: append([]string{"--cpus=2", "--checkpoint-bytes=16MiB", "--log-format=text"}, options.NodeFlags...),
+		NodeFlags: append([]string{"--cpus=2", "--checkpoint-bytes=16MiB", "--shutdown-delay=0s", "--log-format=text"}, options.NodeFlags...),
 	}
 	for range cmp.Or(options.NodeCount, 3) {
 		config.Ports = append(config.Ports, reserveNodePorts(t))

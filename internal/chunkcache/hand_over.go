@@ -1,0 +1,36 @@
+package chunkcache
+
+import (
+	"context"
+	"time"
+
+	"gitfleet/internal/blobstore/chunkfile"
+)
+
+// A node-local blob disappears when its origin stops, which would abort the responses that
+// other nodes are streaming from it. So a reader copies the whole blob at once, however slow
+// its client is, and a stopping origin waits for those copies.
+
+// copyIdleInterval exceeds the time between two chunk requests of a running copy.
+const copyIdleInterval = time.Second
+
+// startCopy loads all chunks of file in the background.
+func (c *Cache) startCopy(file *chunkfile.File) {
+	file.Retain()
+	go func() {
+		defer file.Release()
+		// A reader loads a missing chunk again, and reports the error if that fails too.
+		_ = file.Load(c.lifetime, 0, chunkfile.CountChunks(file.Size()))
+	}()
+}
+
+// WaitForCopies returns once no node is copying a node-local blob from this one, or ctx ends.
+func (c *Cache) WaitForCopies(ctx context.Context) {
+	for last := c.lastOriginRead.Load(); last != nil && time.Since(*last) < copyIdleInterval; last = c.lastOriginRead.Load() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(copyIdleInterval - time.Since(*last)):
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package operations
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/test/testcluster"
+)
+
+func TestShutdownDelay_ServesGitWithoutLeadership(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2, NodeFlags: []string{"--shutdown-delay=1h"}})
+	node := c.Nodes[0]
+	c.WaitUntilBalanced()
+	node.SendSignal(syscall.SIGTERM)
+	testcluster.WaitUntil(t, func() error {
+		if status := node.GetStatus(); status.Nodes[0].LeaderCount > 0 || status.LeaderlessShards > 0 {
+			return errors.New("the leadership has not been handed over")
+		}
+		return nil
+	})
+	require.Equal(t, http.StatusServiceUnavailable, node.Send(http.MethodGet, "/readyz", nil).StatusCode)
+	createDataset(t, node.Client).verifyClones(node.Client)
+}
+
+// A shallow clone streams a derived pack, which only the node that built it has.
+func TestRestart_KeepsSlowCloneThroughAnotherNodeRunning(t *testing.T) {
+	t.Parallel()
+	const fileCount, fileBytes = 4000, 16 << 10
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	tree := testcluster.NewWorkTree(t)
+	for index := range uint64(fileCount) {
+		require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%d", tree.Directory, index), testcluster.GenerateBytes(index, fileBytes), 0o644))
+	}
+	tree.RunGit("-c", "core.compression=0", "add", ".")
+	tree.CommitFile("README", []byte("first"))
+	name := c.Nodes[0].CreateRepository("data/large").Name
+	tree.RunGit("-c", "core.compression=0", "-c", "pack.window=0", "push", c.Nodes[0].GetRemote(name), "main")
+	// Without these files the tip is scattered over the stored pack, so it is copied, not referenced.
+	tree.RunGit("rm", "--quiet", "*[02468]")
+	tip := tree.CommitFile("README", []byte("second"))
+	tree.RunGit("push", c.Nodes[0].GetRemote(name), "main")
+
+	// At least one of the two gateways is not the builder.
+	for _, gateway := range c.Nodes[:2] {
+		request := fmt.Sprintf("0032want %s\n000ddeepen 1\n00000009done\n", tip)
+		response, err := http.Post(gateway.GetRemote(name)+"/git-upload-pack", "application/x-git-upload-pack-request", bytes.NewBufferString(request))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		for _, node := range c.Nodes {
+			if node != gateway {
+				node.Restart()
+				c.WaitUntilHealthy()
+			}
+		}
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err, "clone through node %s", gateway.ID)
+		require.Greater(t, len(body), fileCount*fileBytes/2)
+		pack, checksum := body[bytes.Index(body, []byte("PACK")):len(body)-sha1.Size], body[len(body)-sha1.Size:]
+		require.Equal(t, [sha1.Size]byte(checksum), sha1.Sum(pack))
+	}
+}
