@@ -63,14 +63,15 @@ type Host struct {
 
 // NewHost returns a host without active actors.
 func NewHost(config Config) *Host {
+	objects := odb.NewCache(objectCacheBytes, config.SpillDirectory)
 	return &Host{
 		dataDirectory:  config.DataDirectory,
 		exclusive:      config.Exclusive,
 		node:           config.Node,
 		blobs:          chunkcache.NewClient(config.Node),
-		objects:        odb.NewCache(objectCacheBytes, config.SpillDirectory),
+		objects:        objects,
 		derived:        newDerivedCache(),
-		resident:       newResidentSet(config.MaxResidentBytes, config.MaxActors),
+		resident:       newResidentSet(config.MaxResidentBytes, config.MaxActors, objects),
 		transientBytes: semaphore.NewWeighted(maxTransientBytes),
 		ownLoads:       semaphore.NewWeighted(maxConcurrentLoads),
 		layerLoads:     semaphore.NewWeighted(maxConcurrentLoads),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/model"
 )
 
@@ -30,6 +31,8 @@ type residentEntry struct {
 type residentSet struct {
 	maxBytes  int64
 	maxActors int
+	// objects may use the part of maxBytes that the entries do not.
+	objects *odb.Cache
 
 	mutex sync.Mutex
 	// An actor's key has Seq 0, which no inherited layer has.
@@ -38,8 +41,8 @@ type residentSet struct {
 	statistics Statistics
 }
 
-func newResidentSet(maxBytes int64, maxActors int) *residentSet {
-	set := &residentSet{maxBytes: maxBytes, maxActors: maxActors, layerCount: make(map[model.RepoID]int)}
+func newResidentSet(maxBytes int64, maxActors int, objects *odb.Cache) *residentSet {
+	set := &residentSet{maxBytes: maxBytes, maxActors: maxActors, objects: objects, layerCount: make(map[model.RepoID]int)}
 	set.entries, _ = simplelru.NewLRU(math.MaxInt, set.subtractEntry) // Fails only for a size below 1.
 	return set
 }
@@ -107,12 +110,13 @@ func (s *residentSet) resizeEntry(entry *residentEntry, size int64) {
 	for s.statistics.ResidentBytes > s.maxBytes || s.maxActors > 0 && s.statistics.ActorCount > s.maxActors {
 		_, oldest, _ := s.entries.GetOldest()
 		if oldest == entry {
-			return
+			break
 		}
 		if s.entries.RemoveOldest(); oldest.actor != nil {
 			s.statistics.EvictionCount++
 		}
 	}
+	s.objects.SetExtraBytes(max(0, s.maxBytes-s.statistics.ResidentBytes))
 }
 
 // Evict drops the actors and the inherited layers of repos.

@@ -65,6 +65,7 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusiv
 		if revwalk.IsCommitDiff(store.WithPack(odb.NewPack(index, pack.Bytes(data)))) {
 			pack.MarkCommitDiff(encodedIndex)
 		}
+		store.EvictBases(index)
 		return nil
 	})
 	if !exclusive && (errors.Is(err, pack.ErrOverBudget) || errors.Is(err, spill.ErrExhausted)) {

@@ -26,9 +26,10 @@ type Cache struct {
 	maxBytes       int64
 	spillDirectory string
 
-	mutex     sync.Mutex
-	usedBytes int64
-	objects   *simplelru.LRU[cacheKey, []byte]
+	mutex      sync.Mutex
+	usedBytes  int64
+	extraBytes int64
+	objects    *simplelru.LRU[cacheKey, []byte]
 }
 
 // NewCache returns a cache of at most maxBytes. An empty spillDirectory means os.TempDir.
@@ -59,9 +60,32 @@ func (c *Cache) Add(packKey pack.Key, position uint32, content []byte) {
 	}
 	c.objects.Add(key, content)
 	c.usedBytes += int64(cap(content)) + cacheEntryOverhead
-	for c.usedBytes > c.maxBytes {
+	c.evictExcess()
+}
+
+// SetExtraBytes lets the cache exceed maxBytes by memory that its owner does not need now.
+func (c *Cache) SetExtraBytes(size int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.extraBytes = size
+	c.evictExcess()
+}
+
+func (c *Cache) evictExcess() {
+	for c.usedBytes > c.maxBytes+c.extraBytes {
 		_, evicted, _ := c.objects.RemoveOldest()
 		c.usedBytes -= int64(cap(evicted)) + cacheEntryOverhead
+	}
+}
+
+// removeObject drops an object that is unlikely to be read again.
+func (c *Cache) removeObject(packKey pack.Key, position uint32) {
+	key := cacheKey{packKey, position}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if content, found := c.objects.Peek(key); found {
+		c.objects.Remove(key)
+		c.usedBytes -= int64(cap(content)) + cacheEntryOverhead
 	}
 }
 

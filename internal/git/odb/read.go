@@ -79,6 +79,13 @@ func (s *Store) getCached(location Location) ([]byte, bool) {
 // Load returns the read-only content of an object of any size, allocated in space.
 // It is valid until the buffer is released; the buffer is nil if the cache owns the content.
 func (s *Store) Load(location Location, space *spill.Space) (content []byte, buffer *spill.Buffer, err error) {
+	// Caching the results at distances 0, 1, 2, 4, ... makes a walk along the chain
+	// cheap in both directions, and one cold read does not flush the cache.
+	return s.loadChain(location, space, func(distance int) bool { return distance&(distance-1) == 0 })
+}
+
+// loadChain caches the objects that isCached selects by their distance from location.
+func (s *Store) loadChain(location Location, space *spill.Space, isCached func(distance int) bool) (content []byte, buffer *spill.Buffer, err error) {
 	chain, content, err := s.collectChain(make([]Location, 0, 16), location)
 	if err != nil {
 		return nil, nil, err
@@ -93,9 +100,7 @@ func (s *Store) Load(location Location, space *spill.Space) (content []byte, buf
 		} else if err != nil {
 			return nil, nil, fmt.Errorf("read object %s: %w", s.GetID(link), err)
 		}
-		// Caching the results at distances 0, 1, 2, 4, ... makes a walk along the chain
-		// cheap in both directions, and one cold read does not flush the cache.
-		if distance&(distance-1) == 0 && s.cache.CanHold(int64(len(content))) {
+		if isCached(distance) && s.cache.CanHold(int64(len(content))) {
 			content = bytes.Clone(content)
 			buffer.Release()
 			buffer = nil
