@@ -20,6 +20,7 @@ type target struct {
 	deployment *deployment.Deployment
 	// certificateFile holds the certificate authorities of its https URLs, or is empty.
 	certificateFile string
+	isTemporary     bool
 }
 
 // launcher starts targets on this machine, one at a time and each on an empty data directory.
@@ -84,7 +85,7 @@ func (l *launcher) launchTarget(ctx context.Context, name string, measure func(c
 		return err
 	}
 	defer process.Stop()
-	if err := measure(ctx, target{name, process.Deployment, certificateFile}); err != nil {
+	if err := measure(ctx, target{name: name, deployment: process.Deployment, certificateFile: certificateFile, isTemporary: true}); err != nil {
 		return fmt.Errorf("%w\nend of the servers' output:\n%s", err, process.ReadLogTail())
 	}
 	return nil

@@ -101,7 +101,10 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 	if err := t.deployment.Resolve(r.timeout, roots); err != nil {
 		return err
 	}
-	run := scenario.Run{Deployment: t.deployment, Recorder: report.NewRecorder(r.name, t.name), Seed: r.seed, CertificateFile: t.certificateFile}
+	run := scenario.Run{
+		Deployment: t.deployment, Recorder: report.NewRecorder(r.name, t.name), Seed: r.seed,
+		CertificateFile: t.certificateFile, SkipCleanup: t.isTemporary,
+	}
 	if r.startAt != 0 {
 		run.StartAt = time.Unix(r.startAt, 0)
 	}

@@ -64,12 +64,12 @@ func (s *Burst) Execute(ctx context.Context, run *Run) error {
 		return err
 	}
 	err := runTasks(ctx, s.ForkCount, s.ClientCount, func(ctx context.Context, index int) error {
-		return run.deleteWithRetries(ctx, run.formatName("fork-%d", index))
+		return run.cleanUpRepository(ctx, run.formatName("fork-%d", index))
 	})
 	if err != nil || s.Parent != "" {
 		return err
 	}
-	return run.deleteWithRetries(ctx, r.ref.repository.name)
+	return run.cleanUpRepository(ctx, r.ref.repository.name)
 }
 
 func (r *burstRun) prepareParent(ctx context.Context) (err error) {

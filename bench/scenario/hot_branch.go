@@ -63,7 +63,7 @@ func (s *HotBranch) Execute(ctx context.Context, run *Run) error {
 	if err != nil {
 		return err
 	}
-	return run.deleteWithRetries(ctx, target.name)
+	return run.cleanUpRepository(ctx, target.name)
 }
 
 func (r *racer) addTip(tip object.ID) {

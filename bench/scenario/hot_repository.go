@@ -46,5 +46,5 @@ func (s *HotRepository) Execute(ctx context.Context, run *Run) error {
 	if err != nil {
 		return err
 	}
-	return run.deleteWithRetries(ctx, target.name)
+	return run.cleanUpRepository(ctx, target.name)
 }

@@ -60,7 +60,11 @@ func (r *Run) deleteRepository(name string, start time.Time) error {
 	return a.recordResult(a.getAPI().DeleteRepository(name))
 }
 
-func (r *Run) deleteWithRetries(ctx context.Context, name string) error {
+// cleanUpRepository deletes a repository after the measured window.
+func (r *Run) cleanUpRepository(ctx context.Context, name string) error {
+	if r.SkipCleanup {
+		return nil
+	}
 	return retryStep(ctx, func() error { return r.deleteRepository(name, time.Now()) })
 }
 

@@ -39,6 +39,8 @@ type Run struct {
 	StartAt time.Time
 	// CertificateFile holds the certificate authorities for real git, or is empty.
 	CertificateFile string
+	// SkipCleanup leaves the repositories on a deployment that is about to be discarded.
+	SkipCleanup bool
 
 	namespace   string
 	labelPrefix string

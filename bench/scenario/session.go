@@ -72,7 +72,7 @@ func (s *Session) Execute(ctx context.Context, run *Run) error {
 		return err
 	}
 	return runTasks(ctx, s.BaselineCount, 1, func(ctx context.Context, index int) error {
-		return run.deleteWithRetries(ctx, r.parents[index])
+		return run.cleanUpRepository(ctx, r.parents[index])
 	})
 }
 
@@ -181,5 +181,5 @@ func (r *sessionRun) closeSlot(ctx context.Context, index int) error {
 			return err
 		}
 	}
-	return r.run.deleteWithRetries(ctx, a.ref.repository.name)
+	return r.run.cleanUpRepository(ctx, a.ref.repository.name)
 }

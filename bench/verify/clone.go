@@ -44,7 +44,8 @@ type cloneKey struct {
 type CloneChecker struct {
 	// memoryLimit is the size up to which a clone is copied to memory.
 	memoryLimit int
-	// verdicts maps each cloneKey to a memoized func() error.
+	// verdicts maps each cloneKey to its error. That is nil while the first clone is being
+	// verified: repetitions do not wait, so verification holds up one client and not the load.
 	verdicts sync.Map
 	gitSlots chan struct{}
 	// A larger clone is copied to a file only if no file has been verified since the last
@@ -119,23 +120,33 @@ func (c *Clone) Check(tip object.ID, kind CloneKind, shallows []object.ID) error
 		return Errorf("%s clone has the shallow list %v, expected %v", kind, shallows, expected)
 	}
 	key := cloneKey{tip, kind, c.digest.Sum64()}
-	verdict, found := c.checker.verdicts.Load(key)
-	switch {
-	case found:
-	case c.isLarge && c.tail == nil:
-		c.checker.spoolLock.Lock() // Wait for the clone that has a copy.
-		defer c.checker.spoolLock.Unlock()
-		if verdict, found = c.checker.verdicts.Load(key); !found {
-			c.checker.hasVerifiedFile.Store(false)
-			return ErrUnverified
-		}
-	default:
-		verdict, _ = c.checker.verdicts.LoadOrStore(key, sync.OnceValue(func() error { return c.verifyCopy(key) }))
+	if c.isLarge && c.tail == nil && !c.checker.waitForVerdict(key) {
+		return ErrUnverified
+	}
+	verdict, isRepetition := c.checker.verdicts.LoadOrStore(key, nil)
+	if !isRepetition {
+		verdict = c.verifyCopy(key)
+		c.checker.verdicts.Store(key, verdict)
 	}
 	if c.tail != nil {
 		c.checker.hasVerifiedFile.Store(true)
 	}
-	return verdict.(func() error)()
+	err, _ := verdict.(error)
+	return err
+}
+
+// waitForVerdict reports whether key is known, or becomes so through the clone that is being copied to a file.
+func (c *CloneChecker) waitForVerdict(key cloneKey) bool {
+	if _, found := c.verdicts.Load(key); found {
+		return true
+	}
+	c.spoolLock.Lock()
+	defer c.spoolLock.Unlock()
+	_, found := c.verdicts.Load(key)
+	if !found {
+		c.hasVerifiedFile.Store(false)
+	}
+	return found
 }
 
 func (c *Clone) verifyCopy(key cloneKey) error {
