@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/placement/plan"
-	"gitfleet/internal/status"
 )
 
 // Directory is a node's cached copy of the placement map. It is persisted, so that a restarted
@@ -54,10 +52,7 @@ func OpenDirectory(dataDirectory string, self model.NodeID) (*Directory, error) 
 		return nil, err
 	}
 	stored, err := readMapFile(d.getCachePath())
-	if status.GetCode(err) == status.Corrupt {
-		slog.Warn("discarding the cached placement map", "error", err)
-		stored = &storedMap{}
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	d.savedVersion = stored.Map.Version

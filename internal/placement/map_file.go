@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"os"
 
 	"gitfleet/internal/durable"
-	"gitfleet/internal/status"
 )
 
 // A map file is a CRC-32 of the remaining bytes, the format version, and a storedMap.
@@ -27,8 +27,8 @@ func writeMapFile(path string, stored *storedMap) error {
 	return durable.WriteFile(path, data)
 }
 
-// readMapFile returns a zero storedMap if path does not exist, and status.Corrupt if the
-// file is damaged.
+// readMapFile returns a zero storedMap if path does not exist or fails its checksum.
+// The node then behaves as with an empty disk, and gets the map from its peers.
 func readMapFile(path string) (*storedMap, error) {
 	stored := &storedMap{}
 	data, err := os.ReadFile(path)
@@ -38,7 +38,8 @@ func readMapFile(path string) (*storedMap, error) {
 	case err != nil:
 		return nil, err
 	case len(data) < mapFileHeaderSize || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]):
-		return nil, status.Errorf(status.Corrupt, "map file %s fails its checksum", path)
+		slog.Warn("ignoring a map file that fails its checksum", "path", path)
+		return stored, nil
 	case data[crc32.Size] != mapFileVersion:
 		return nil, fmt.Errorf("map file %s has format version %d, expected %d", path, data[crc32.Size], mapFileVersion)
 	}

@@ -18,8 +18,10 @@ const entryVersion = 1
 // stateMachine is the local replica of the system shard.
 type stateMachine struct {
 	service *Service
-	loaded  multiraft.Position
 	current atomic.Pointer[plan.Map]
+	// checkpoint equals the checkpoint file. Peers are served from it, so later damage to the
+	// file does not block their snapshots.
+	checkpoint atomic.Pointer[storedMap]
 }
 
 // OpenStateMachine loads the state of the system shard.
@@ -28,13 +30,14 @@ func (s *Service) OpenStateMachine() (multiraft.StateMachine, error) {
 	if err != nil {
 		return nil, err
 	}
-	machine := &stateMachine{service: s, loaded: stored.Position}
+	machine := &stateMachine{service: s}
+	machine.checkpoint.Store(stored)
 	machine.setMap(&stored.Map)
 	s.machine.Store(machine)
 	return machine, nil
 }
 
-func (m *stateMachine) GetCheckpoint() multiraft.Position { return m.loaded }
+func (m *stateMachine) GetCheckpoint() multiraft.Position { return m.checkpoint.Load().Position }
 
 // Apply returns whether the entry changed the map. An update is a compare-and-swap on the
 // version that it was planned from.
@@ -64,7 +67,15 @@ func (m *stateMachine) setMap(next *plan.Map) {
 
 func (m *stateMachine) BeginCheckpoint(position multiraft.Position) func(context.Context) error {
 	stored := &storedMap{Position: position, Map: *m.current.Load()}
-	return func(context.Context) error { return writeMapFile(m.service.Directory.getCheckpointPath(), stored) }
+	return func(context.Context) error { return m.writeCheckpoint(stored) }
+}
+
+func (m *stateMachine) writeCheckpoint(stored *storedMap) error {
+	if err := writeMapFile(m.service.Directory.getCheckpointPath(), stored); err != nil {
+		return err
+	}
+	m.checkpoint.Store(stored)
+	return nil
 }
 
 func (m *stateMachine) FetchSnapshot(ctx context.Context, from model.NodeID) (multiraft.Position, func() error, error) {
@@ -73,7 +84,7 @@ func (m *stateMachine) FetchSnapshot(ctx context.Context, from model.NodeID) (mu
 		return multiraft.Position{}, nil, err
 	}
 	install := func() error {
-		if err := writeMapFile(m.service.Directory.getCheckpointPath(), stored); err != nil {
+		if err := m.writeCheckpoint(stored); err != nil {
 			return err
 		}
 		m.setMap(&stored.Map)
@@ -85,9 +96,9 @@ func (m *stateMachine) FetchSnapshot(ctx context.Context, from model.NodeID) (mu
 func (m *stateMachine) Destroy() error { return os.RemoveAll(m.service.Directory.getCheckpointPath()) }
 
 func (s *Service) handleGetCheckpoint(context.Context, *empty) (*storedMap, error) {
-	stored, err := readMapFile(s.Directory.getCheckpointPath())
-	if err == nil && stored.Position.Index == 0 {
+	machine := s.machine.Load()
+	if machine == nil || machine.GetCheckpoint().Index == 0 {
 		return nil, status.Errorf(status.Unavailable, "node %s has no checkpoint of the system shard", s.Identity.Name)
 	}
-	return stored, err
+	return machine.checkpoint.Load(), nil
 }

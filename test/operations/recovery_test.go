@@ -3,6 +3,8 @@ package operations
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -30,6 +32,21 @@ func TestEmptiedDataDirectory_IsRefilledOnEveryNodeInTurn(t *testing.T) {
 	}
 	data.verifyClones(c.Nodes[2].Client)
 	data.pushCommits(c.Nodes[0].Client)
+}
+
+func TestCorruptPlacementFiles_AreReplacedFromPeers(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 2, ShardCount: 1})
+	// A node that joins later has a checkpoint of the system shard, from its snapshot.
+	node := c.AddNode()
+	c.WaitUntilBalanced()
+	node.Kill()
+	for _, name := range []string{"cached-map", "checkpoint"} {
+		require.NoError(t, os.Truncate(filepath.Join(node.DataDirectory, "placement", name), 20))
+	}
+	node.Start()
+	node.WaitUntilReady()
+	require.Equal(t, 6, c.WaitUntilHealthy().Recovery.FullReplicas)
 }
 
 func TestRolledBackDataDirectory_LosesNoAcknowledgedPush(t *testing.T) {
