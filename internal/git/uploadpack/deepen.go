@@ -3,6 +3,7 @@ package uploadpack
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
@@ -80,11 +81,28 @@ func (e *exchange) cutByRange() (cut revwalk.Cut, err error) {
 		}
 		history.Exclude = e.appendRefCommit(history.Exclude, ref)
 	}
-	cut, err = e.walker.CutByRange(&history, e.request.Deepen.Since)
-	if err == nil && cut.Interior.Len()+cut.Boundary.Len() == 0 {
-		err = newRequestError("no commits selected for shallow requests")
+	if cut, err = e.walker.CutByRange(&history, e.request.Deepen.Since); err != nil {
+		return cut, err
 	}
+	if cut.Interior.Len()+cut.Boundary.Len() == 0 {
+		return cut, newRequestError("no commits selected for shallow requests")
+	}
+	cut.Boundary, err = e.findReachableBoundary(&cut)
 	return cut, err
+}
+
+// findReachableBoundary omits the boundary commits that lie behind a merge on the boundary.
+// Git lists them without sending them, and the client's next --unshallow then fails.
+func (e *exchange) findReachableBoundary(cut *revwalk.Cut) (boundary revwalk.Set, err error) {
+	history := revwalk.Range{Include: slices.AppendSeq(slices.Clone(e.commits.Include), e.commits.Grafts.All())}
+	err = e.walker.WalkCommits(&history, func(commit odb.Location) (bool, error) {
+		if cut.Boundary.Contains(commit) {
+			boundary.Add(commit)
+			return false, nil
+		}
+		return cut.Interior.Contains(commit) || !e.commits.Grafts.Contains(commit), nil
+	})
+	return boundary, err
 }
 
 // appendRefCommit appends the commit that ref peels to, if it peels to one.
