@@ -27,7 +27,7 @@ func (s *simulation) configureNetwork() {
 }
 
 func (s *simulation) sendBatch(l link, batch []byte) {
-	if s.now < s.network.droppedUntil[l] || s.drawFault(s.network.lossRate) {
+	if s.counters["batch"]++; s.now < s.network.droppedUntil[l] || s.drawFault(s.network.lossRate) {
 		return
 	}
 	if s.drawFault(s.network.duplicationRate) {

@@ -88,6 +88,12 @@ func (s *scenario) changeMembership(change core.MembershipChange, n *node) {
 	})
 }
 
+func (s *scenario) addSpareVoter() {
+	s.spare.process.openReplica(scenarioShard, nil)
+	s.changeMembership(core.AddLearner, s.spare)
+	s.changeMembership(core.Promote, s.spare)
+}
+
 func TestFailover_TakesAtMostTwoVirtualSeconds(t *testing.T) {
 	for name, injectFault := range map[string]func(*scenario){
 		"killed":  func(s *scenario) { s.leader.process = nil },
@@ -147,6 +153,42 @@ func TestLeader_KeepsItsTerm(t *testing.T) {
 	}
 }
 
+func TestRequests_UseFewestBatchesAndRecords(t *testing.T) {
+	s := startScenario(t, 1)
+	countBatches := func(operation func()) int {
+		// The operation falls between two heartbeats.
+		count := s.counters["batch"]
+		s.waitUntil(func() bool { return s.counters["batch"] > count })
+		s.runFor(20 * time.Millisecond)
+		count = s.counters["batch"]
+		operation()
+		s.runFor(20 * time.Millisecond)
+		return s.counters["batch"] - count
+	}
+	recordCount := len(s.first.disk.records)
+	require.Equal(t, 4, countBatches(s.commitEntry), "an append and an acknowledgment per follower")
+	isConfirmed := false
+	require.Equal(t, 2, countBatches(func() { s.readShard(scenarioShard, func(*replica) { isConfirmed = true }) }))
+	require.True(t, isConfirmed)
+	require.Equal(t, s.getStatus(s.leader).Applied, s.getStatus(s.first).Applied)
+	require.Len(t, s.first.disk.records, recordCount+1)
+}
+
+func TestForceRecover_KeepsTheBestSurvivingLog(t *testing.T) {
+	s := startScenario(t, 1)
+	s.addSpareVoter()
+	s.dropLinks(s.leader, s.first)
+	s.commitEntry()
+	applied := s.getStatus(s.leader).Applied
+	s.leader.process, s.second.process = nil, nil
+	s.runFor(2 * time.Second)
+	s.first.getReplica(scenarioShard).raft.ForceRecover()
+	s.spare.getReplica(scenarioShard).raft.ForceRecover()
+	s.commitEntry()
+	s.waitUntil(func() bool { return s.getStatus(s.first).Applied > applied })
+	require.ElementsMatch(t, []model.NodeID{s.first.id, s.spare.id}, s.getStatus(s.first).Voters)
+}
+
 func TestLog_IsRetainedForAbsentFollowerAndShrinksWhenIdle(t *testing.T) {
 	s := startScenario(t, 1)
 	s.first.process = nil
@@ -181,14 +223,11 @@ func TestStaleDisk_ElectsNobodyUntilEveryVoterReports(t *testing.T) {
 func TestStaleDisk_FencesElectionOfRemovedVoter(t *testing.T) {
 	s := startScenario(t, 1)
 	removed := s.spare
-	removed.process.openReplica(scenarioShard, nil)
-	s.changeMembership(core.AddLearner, removed)
-	s.changeMembership(core.Promote, removed)
+	s.addSpareVoter()
 	s.changeMembership(core.RemoveReplica, removed)
 	term, image := s.getStatus(s.leader).Term, s.first.disk.copyImage()
 
-	leaderProcess := s.leader.process
-	leaderProcess.pausedUntil = s.now + 3*time.Second
+	s.leader.process.pausedUntil = s.now + 3*time.Second
 	s.dropLinks(s.leader, s.second)
 	s.dropLinks(s.leader, removed)
 	s.dropLinks(s.first, s.second)
