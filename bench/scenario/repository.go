@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"gitfleet/bench/gitclient"
@@ -97,10 +96,7 @@ func (r *Run) cloneRepository(request cloneRequest, start time.Time) error {
 		err = request.checkRefs(result.Refs)
 	}
 	if err == nil {
-		err = clone.Check(result.Tip, request.kind, result.Shallows)
-	}
-	if errors.Is(err, verify.ErrUnverified) {
-		a.Operation, err = a.Operation+" (unverified)", nil
+		err = clone.Submit(result.Tip, request.kind, result.Shallows)
 	}
 	if err == nil {
 		r.Recorder.AddRequest(report.Request{Operation: "fork to clone", Latency: sinceFork, Outcome: report.Completed, IsAuxiliary: true})

@@ -51,6 +51,8 @@ type Run struct {
 func (r *Run) Execute(ctx context.Context, scenario Scenario) error {
 	r.namespace, r.clones = fmt.Sprintf("bench-%08x", rand.Uint32()), verify.NewCloneChecker()
 	err := scenario.Execute(ctx, r)
+	verification := r.beginAttempt("clone verification", r.namespace, time.Now())
+	_ = verification.recordResult(r.clones.Wait()) // Only a wrong answer fails the run.
 	if count := r.Recorder.GetReport().RunOutcomes[report.Wrong]; count > 0 {
 		return errors.Join(err, verify.Errorf("%d in this run", count))
 	}

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -13,13 +14,14 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"gitfleet/bench/stockgit"
 	"gitfleet/internal/git/object"
 )
 
-// ErrUnverified reports a large clone with new content of which no copy was kept.
-var ErrUnverified = errors.New("clone was not verified")
+// ErrUnverified reports large clones of which no copy was kept.
+var ErrUnverified = errors.New("clones were not verified")
 
 // CloneKind selects the objects of a clone.
 type CloneKind string
@@ -38,25 +40,70 @@ type cloneKey struct {
 	digest uint64
 }
 
-// CloneChecker has stock git verify each distinct clone once, and recognizes repetitions by
-// a digest. Since ids are hashes, a pack that is connected from the expected tip is correct.
-// It is safe for concurrent use.
+// CloneChecker has stock git verify each distinct clone once, in the background, and
+// recognizes repetitions by a digest. Since ids are hashes, a pack that is connected from the
+// expected tip is correct. It is safe for concurrent use.
 type CloneChecker struct {
-	// memoryLimit is the size up to which a clone is copied to memory.
-	memoryLimit int
-	// verdicts maps each cloneKey to its error. That is nil while the first clone is being
-	// verified: repetitions do not wait, so verification holds up one client and not the load.
-	verdicts sync.Map
-	gitSlots chan struct{}
-	// A larger clone is copied to a file only if no file has been verified since the last
-	// ErrUnverified, and only by the holder of spoolLock. That bounds disk use to one pack.
-	spoolLock       sync.Mutex
-	hasVerifiedFile atomic.Bool
+	// memoryLimit is the size up to which every clone is copied, to memory.
+	memoryLimit   int
+	verifications errgroup.Group
+
+	mutex sync.Mutex
+	// submitted holds the clones whose verification has begun.
+	submitted map[cloneKey]bool
+	// uncopied holds the other clones.
+	uncopied map[cloneKey]bool
+	// A larger clone is copied to a file only if it is the first or uncopied is not empty, and
+	// only one at a time. That bounds disk use to one pack and its indexed copy.
+	hasUsedFile, isUsingFile bool
 }
 
 // NewCloneChecker returns a checker that has verified nothing yet.
 func NewCloneChecker() *CloneChecker {
-	return &CloneChecker{memoryLimit: 16 << 20, gitSlots: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	c := &CloneChecker{memoryLimit: 16 << 20, submitted: map[cloneKey]bool{}, uncopied: map[cloneKey]bool{}}
+	c.verifications.SetLimit(runtime.GOMAXPROCS(0))
+	return c
+}
+
+// Wait returns the first error of the verifications, after every Clone has been closed.
+func (c *CloneChecker) Wait() error {
+	err := c.verifications.Wait()
+	if err == nil && len(c.uncopied) > 0 {
+		err = fmt.Errorf("%w: %d distinct packs above %d bytes", ErrUnverified, len(c.uncopied), c.memoryLimit)
+	}
+	return err
+}
+
+func (c *CloneChecker) acquireFile() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isUsingFile || c.hasUsedFile && len(c.uncopied) == 0 {
+		return false
+	}
+	c.hasUsedFile, c.isUsingFile = true, true
+	return true
+}
+
+func (c *CloneChecker) releaseFile() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isUsingFile = false
+}
+
+// registerClone reports whether the caller must verify its copy.
+func (c *CloneChecker) registerClone(key cloneKey, hasCopy bool) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.submitted[key] {
+		return false
+	}
+	if hasCopy {
+		c.submitted[key] = true
+		delete(c.uncopied, key)
+	} else {
+		c.uncopied[key] = true
+	}
+	return hasCopy
 }
 
 // Clone is an io.Writer that receives the pack of one clone.
@@ -67,6 +114,8 @@ type Clone struct {
 	head    []byte
 	tail    *os.File
 	isLarge bool
+	// references counts the caller and the verification.
+	references atomic.Int32
 }
 
 var clonePool = sync.Pool{New: func() any { return &Clone{} }}
@@ -76,6 +125,7 @@ func (c *CloneChecker) BeginClone() *Clone {
 	clone := clonePool.Get().(*Clone)
 	*clone = Clone{checker: c, head: clone.head[:0]}
 	clone.digest.Reset()
+	clone.references.Store(1)
 	return clone
 }
 
@@ -83,9 +133,9 @@ func (c *CloneChecker) BeginClone() *Clone {
 func (c *Clone) Write(data []byte) (_ int, err error) {
 	if !c.isLarge && len(c.head)+len(data) > c.checker.memoryLimit {
 		c.isLarge = true
-		if !c.checker.hasVerifiedFile.Load() && c.checker.spoolLock.TryLock() {
+		if c.checker.acquireFile() {
 			if c.tail, err = os.CreateTemp("", "bench-clone-"); err != nil {
-				c.checker.spoolLock.Unlock()
+				c.checker.releaseFile()
 				return 0, err
 			}
 		}
@@ -100,18 +150,21 @@ func (c *Clone) Write(data []byte) (_ int, err error) {
 	return c.digest.Write(data)
 }
 
-// Close releases the copy.
+// Close releases the copy, once no verification needs it.
 func (c *Clone) Close() {
+	if c.references.Add(-1) > 0 {
+		return
+	}
 	if c.tail != nil {
 		c.tail.Close()
 		os.Remove(c.tail.Name())
-		c.checker.spoolLock.Unlock()
+		c.checker.releaseFile()
 	}
 	clonePool.Put(c)
 }
 
-// Check checks that the pack and the shallow list form a complete clone of tip.
-func (c *Clone) Check(tip object.ID, kind CloneKind, shallows []object.ID) error {
+// Submit checks the shallow list, and has CloneChecker.Wait fail unless the pack is a complete clone of tip.
+func (c *Clone) Submit(tip object.ID, kind CloneKind, shallows []object.ID) error {
 	var expected []object.ID
 	if kind == ShallowClone {
 		expected = []object.ID{tip}
@@ -119,39 +172,17 @@ func (c *Clone) Check(tip object.ID, kind CloneKind, shallows []object.ID) error
 	if !slices.Equal(shallows, expected) {
 		return Errorf("%s clone has the shallow list %v, expected %v", kind, shallows, expected)
 	}
-	key := cloneKey{tip, kind, c.digest.Sum64()}
-	if c.isLarge && c.tail == nil && !c.checker.waitForVerdict(key) {
-		return ErrUnverified
+	if key := (cloneKey{tip, kind, c.digest.Sum64()}); c.checker.registerClone(key, !c.isLarge || c.tail != nil) {
+		c.references.Add(1)
+		c.checker.verifications.Go(func() error {
+			defer c.Close()
+			return c.verifyCopy(key)
+		})
 	}
-	verdict, isRepetition := c.checker.verdicts.LoadOrStore(key, nil)
-	if !isRepetition {
-		verdict = c.verifyCopy(key)
-		c.checker.verdicts.Store(key, verdict)
-	}
-	if c.tail != nil {
-		c.checker.hasVerifiedFile.Store(true)
-	}
-	err, _ := verdict.(error)
-	return err
-}
-
-// waitForVerdict reports whether key is known, or becomes so through the clone that is being copied to a file.
-func (c *CloneChecker) waitForVerdict(key cloneKey) bool {
-	if _, found := c.verdicts.Load(key); found {
-		return true
-	}
-	c.spoolLock.Lock()
-	defer c.spoolLock.Unlock()
-	_, found := c.verdicts.Load(key)
-	if !found {
-		c.hasVerifiedFile.Store(false)
-	}
-	return found
+	return nil
 }
 
 func (c *Clone) verifyCopy(key cloneKey) error {
-	c.checker.gitSlots <- struct{}{}
-	defer func() { <-c.checker.gitSlots }()
 	var data io.Reader = bytes.NewReader(c.head)
 	if c.tail != nil {
 		if _, err := c.tail.Seek(0, io.SeekStart); err != nil {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -94,24 +95,25 @@ func TestCheckFetch_detectsChangedContentUnderValidChecksums(t *testing.T) {
 
 func checkClone(t *testing.T, checker *CloneChecker, data []byte, kind CloneKind, shallows ...object.ID) error {
 	clone := checker.BeginClone()
-	defer clone.Close()
 	for chunk := range slices.Chunk(data, 1000) {
 		_, err := clone.Write(chunk)
 		require.NoError(t, err)
 	}
-	return clone.Check(baseline.GetTip(), kind, shallows)
+	err := clone.Submit(baseline.GetTip(), kind, shallows)
+	clone.Close()
+	return errors.Join(err, checker.Wait())
 }
 
-func TestClone_Check(t *testing.T) {
-	checker, tip := NewCloneChecker(), baseline.GetTip()
+func TestCloneChecker(t *testing.T) {
+	tip := baseline.GetTip()
 	encodeTip := func(omitted object.Type) []byte { return encodePack(encodeObjects(baseline.TipObjects, omitted, 1)) }
 	complete := encodeTip(0)
-	require.NoError(t, checkClone(t, checker, baseline.Pack, FullClone))
-	require.NoError(t, checkClone(t, checker, baseline.Pack, BloblessClone))
-	require.NoError(t, checkClone(t, checker, complete, ShallowClone, tip))
-	require.ErrorIs(t, checkClone(t, checker, complete, ShallowClone), ErrWrongAnswer, "no shallow line")
-	require.ErrorIs(t, checkClone(t, checker, complete, FullClone), ErrWrongAnswer, "no history")
-	require.ErrorIs(t, checkClone(t, checker, complete, BloblessClone), ErrWrongAnswer, "no history")
+	require.NoError(t, checkClone(t, NewCloneChecker(), baseline.Pack, FullClone))
+	require.NoError(t, checkClone(t, NewCloneChecker(), baseline.Pack, BloblessClone))
+	require.NoError(t, checkClone(t, NewCloneChecker(), complete, ShallowClone, tip))
+	require.ErrorIs(t, checkClone(t, NewCloneChecker(), complete, ShallowClone), ErrWrongAnswer, "no shallow line")
+	require.ErrorIs(t, checkClone(t, NewCloneChecker(), complete, FullClone), ErrWrongAnswer, "no history")
+	require.ErrorIs(t, checkClone(t, NewCloneChecker(), complete, BloblessClone), ErrWrongAnswer, "no history")
 
 	damaged, entries := slices.Clone(complete), encodeObjects(baseline.TipObjects, 0, 0)
 	damaged[len(damaged)/2] ^= 1
@@ -121,12 +123,13 @@ func TestClone_Check(t *testing.T) {
 		"missing commit": encodeTip(object.TypeCommit),
 		"duplicate":      encodePack(entries, entries[:1]),
 	} {
+		checker := NewCloneChecker()
+		require.NoError(t, checkClone(t, checker, complete, ShallowClone, tip))
 		require.ErrorIs(t, checkClone(t, checker, data, ShallowClone, tip), ErrWrongAnswer, name)
-		require.ErrorIs(t, checkClone(t, checker, data, ShallowClone, tip), ErrWrongAnswer, "%s, repeated", name)
 	}
 }
 
-func TestClone_Check_aboveMemoryLimit(t *testing.T) {
+func TestCloneChecker_aboveMemoryLimit(t *testing.T) {
 	checker, truncated := NewCloneChecker(), baseline.Pack[:len(baseline.Pack)-1]
 	checker.memoryLimit = 4096
 	require.NoError(t, checkClone(t, checker, baseline.Pack, FullClone))
