@@ -10,7 +10,7 @@ import (
 	"gitfleet/bench/deployment"
 )
 
-const samplingInterval = 25 * time.Millisecond
+const samplingInterval = 100 * time.Millisecond
 
 // memorySampler tracks the peak memory of the nodes of a local deployment and of their children.
 type memorySampler struct {

@@ -85,6 +85,19 @@ func TestIndexSmallPack_NeedsExclusiveForLargeResultsAndBases(t *testing.T) {
 	gittest.RequireObjects(t, store, []gittest.Object{result, gittest.NewBlob([]byte("small"))})
 }
 
+func TestIndexSmallPack_ChargesTheStoredChainOfASmallBase(t *testing.T) {
+	const size, depth = 1 << 20, 100
+	var stored, thin gittest.PackBuilder
+	stored.AddObject(object.TypeBlob, make([]byte, size))
+	for number := range depth {
+		stored.AddOffsetDelta(gittest.EncodeDelta(size+number, 1, "x"))
+	}
+	stored.AddOffsetDelta(gittest.EncodeDelta(size+depth, 0, "small"))
+	thin.AddRefDelta(gittest.NewBlob([]byte("small")).ID, gittest.EncodeDelta(5, 1, "!"))
+	_, err := ingest.IndexSmallPack(t.Context(), pushLargePack(t, newStore(t, object.SHA1), stored.Encode()), thin.Encode(), false)
+	require.ErrorIs(t, err, ingest.ErrNeedsExclusive)
+}
+
 func TestIndexLargePack_SpillsTablesOfManyObjects(t *testing.T) {
 	var builder gittest.PackBuilder
 	var expected []gittest.Object

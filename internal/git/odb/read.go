@@ -79,17 +79,19 @@ func (s *Store) getCached(location Location) ([]byte, bool) {
 // Load returns the read-only content of an object of any size, allocated in space.
 // It is valid until the buffer is released; the buffer is nil if the cache owns the content.
 func (s *Store) Load(location Location, space *spill.Space) (content []byte, buffer *spill.Buffer, err error) {
-	// Caching the results at distances 0, 1, 2, 4, ... makes a walk along the chain
-	// cheap in both directions, and one cold read does not flush the cache.
-	return s.loadChain(location, space, func(distance int) bool { return distance&(distance-1) == 0 })
-}
-
-// loadChain caches the objects that isCached selects by their distance from location.
-func (s *Store) loadChain(location Location, space *spill.Space, isCached func(distance int) bool) (content []byte, buffer *spill.Buffer, err error) {
-	chain, content, err := s.collectChain(make([]Location, 0, 16), location)
+	chain, cached, err := s.collectChain(make([]Location, 0, 16), location)
 	if err != nil {
 		return nil, nil, err
 	}
+	// Caching the results at distances 0, 1, 2, 4, ... makes a walk along the chain
+	// cheap in both directions, and one cold read does not flush the cache.
+	return s.loadChain(chain, cached, space, func(distance int) bool { return distance&(distance-1) == 0 })
+}
+
+// loadChain applies a result of collectChain. It caches the objects that isCached selects
+// by their distance from the start of chain.
+func (s *Store) loadChain(chain []Location, cached []byte, space *spill.Space, isCached func(distance int) bool) (content []byte, buffer *spill.Buffer, err error) {
+	content = cached
 	for distance, link := range slices.Backward(chain) {
 		source, base := s.packs[link.Pack], buffer
 		content, buffer, err = pack.LoadEntry(space, source.Data, source.Index.GetEntry(link.Position), content)

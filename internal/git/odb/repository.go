@@ -16,15 +16,33 @@ func (s *Store) FindGeneration(hash []byte) (uint32, bool) {
 }
 
 // LoadBase implements pack.Repository for the visible objects.
-func (s *Store) LoadBase(hash []byte, space *spill.Space) (pack.Base, bool, error) {
+func (s *Store) LoadBase(hash []byte, space *spill.Space, chargeWork func(int64) error) (pack.Base, bool, error) {
 	location, found := s.FindHash(hash)
 	if !found {
 		return pack.Base{}, false, nil
 	}
+	chain, cached, err := s.collectChain(make([]Location, 0, 16), location)
+	if err == nil {
+		err = chargeWork(s.estimateWork(chain))
+	}
+	if err != nil {
+		return pack.Base{}, true, err
+	}
 	entry := s.GetEntry(location)
 	// The pushed object supersedes its base. Only a tree is read once more, to compare the two.
-	content, buffer, err := s.loadChain(location, space, func(distance int) bool { return distance == 0 && entry.Type == object.TypeTree })
+	content, buffer, err := s.loadChain(chain, cached, space, func(distance int) bool { return distance == 0 && entry.Type == object.TypeTree })
 	return pack.Base{Type: entry.Type, Depth: entry.Depth, Content: content, Buffer: buffer}, true, err
+}
+
+// estimateWork returns the cost of loading chain, in the unit of one inflated and hashed
+// byte. Copying a byte of a delta's result costs a fraction of that.
+func (s *Store) estimateWork(chain []Location) (workBytes int64) {
+	const entryOverheadBytes, copySpeedup = 256, 8
+	for _, location := range chain {
+		entry := s.GetEntry(location)
+		workBytes += entryOverheadBytes + entry.DataSize + entry.Size/copySpeedup
+	}
+	return workBytes
 }
 
 // EvictBases removes from the cache the objects of earlier small pushes that the deltas

@@ -25,8 +25,9 @@ type Base struct {
 // Repository holds the objects that precede a pack.
 type Repository interface {
 	History
-	// LoadBase loads the object with the given binary id into space.
-	LoadBase(hash []byte, space *spill.Space) (base Base, found bool, err error)
+	// LoadBase loads the object with the given binary id into space. It first passes the cost
+	// of the object's delta chain to chargeWork, and stops if that fails.
+	LoadBase(hash []byte, space *spill.Space, chargeWork func(workBytes int64) error) (base Base, found bool, err error)
 }
 
 // Object is a resolved entry. Its slices are valid only during IndexerConfig.VisitObject.

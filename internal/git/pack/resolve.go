@@ -108,15 +108,17 @@ func (x *indexer) resolveFromRepository(ctx context.Context, worker int, task ui
 	if hash == nil {
 		return nil
 	}
-	base, found, err := x.Repository.LoadBase(hash, x.Space)
+	base, found, err := x.Repository.LoadBase(hash, x.Space, func(workBytes int64) error {
+		return x.chargeInflation(workBytes, x.builder.index.endOffset)
+	})
 	if err != nil || !found {
 		return err
 	}
 	root := frame{Base: base, link: x.builder.AddExternal(hash)}
 	root.children = x.deltas.listChildren(root.link, hash)
-	if err := x.chargeInflation(int64(len(base.Content)), x.builder.index.endOffset); err != nil || !x.advanceFrame(&root) {
+	if !x.advanceFrame(&root) {
 		base.Buffer.Release()
-		return err
+		return nil
 	}
 	return x.resolveTree(ctx, worker, root)
 }
