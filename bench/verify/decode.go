@@ -2,6 +2,8 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha1"
 	"fmt"
 	"io"
 	"sync"
@@ -41,6 +43,19 @@ func inflate(input *bytes.Reader, size int64) (data []byte, err error) {
 		err = fmt.Errorf("inflated size differs from the declared %d bytes", size)
 	}
 	return data, err
+}
+
+// DecodePack returns the objects of a pack. findLocal supplies the delta bases of a thin pack.
+func DecodePack(data []byte, findLocal func(object.ID) (workload.Object, bool)) (workload.ObjectSet, error) {
+	entryCount, err := pack.ParseHeader(data)
+	if err = cmp.Or(CheckChecksum(data), err); err != nil {
+		return nil, err
+	}
+	entries, err := decodeEntries(data[pack.HeaderSize:len(data)-sha1.Size], entryCount)
+	if err != nil {
+		return nil, err
+	}
+	return resolveEntries(entries, findLocal)
 }
 
 // decodeEntries inflates the bytes between a pack's header and its checksum.

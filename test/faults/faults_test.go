@@ -1,0 +1,86 @@
+// Package faults checks the promises in docs/guarantees.md on real processes that fail under load.
+package faults
+
+import (
+	"flag"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/test/faults/checker"
+)
+
+var (
+	seed       = flag.Uint64("seed", 1, "seed of the workload and of the schedule of faults")
+	faultCount = flag.Int("faults", 0, "number of faults, drawn in shuffled rounds (default the short schedule)")
+	faultKinds = flag.String("kinds", "", "comma-separated kinds that -faults draws from (default all)")
+	actionRate = flag.Int("rate", 120, "actions started per second")
+)
+
+// faults holds every kind of fault. Each function injects the fault and ends it.
+var faults = map[string]func(*harness){
+	"kill-owner":          (*harness).killOwner,
+	"kill-all":            (*harness).killAllNodes,
+	"kill-repeatedly":     (*harness).killRepeatedly,
+	"kill-during-repair":  (*harness).killDuringRepair,
+	"kill-workers":        (*harness).killWorkers,
+	"interrupt-huge-push": (*harness).interruptHugePush,
+	"worker-oom":          (*harness).exhaustWorkerMemory,
+	"restart":             (*harness).restartGracefully,
+	"pause-owner":         (*harness).pauseOwner,
+	"replace-node":        (*harness).replaceNode,
+	"isolate-owner":       (*harness).isolateOwner,
+	"deposed-owner":       (*harness).resumeDeposedOwner,
+	"split":               (*harness).splitCluster,
+	"one-way":             (*harness).cutOneDirection,
+	"one-link":            (*harness).cutOneLink,
+	"random-links":        (*harness).cutRandomLinks,
+	"slow-disk":           (*harness).delaySyncs,
+	"full-disk":           (*harness).failWrites,
+	"empty-disk":          (*harness).emptyDisk,
+	"old-disk":            (*harness).rollBackDisk,
+	"corrupt-databases":   corruptFiles("repos"),
+	"corrupt-blobs":       corruptFiles("blobs"),
+	"corrupt-cache":       corruptFiles("cache"),
+	"corrupt-log":         corruptFiles("log"),
+	"corrupt-catalog":     corruptFiles("catalog"),
+}
+
+var shortSchedule = []string{
+	"kill-owner", "deposed-owner", "kill-workers", "interrupt-huge-push", "old-disk", "kill-all", "corrupt-databases", "empty-disk",
+}
+
+func (h *harness) buildSchedule() (schedule []string) {
+	if *faultCount == 0 {
+		return shortSchedule
+	}
+	kinds := slices.Sorted(maps.Keys(faults))
+	if *faultKinds != "" {
+		selected := strings.Split(*faultKinds, ",")
+		require.Subset(h.t, kinds, selected)
+		kinds = selected
+	}
+	for len(schedule) < *faultCount {
+		for _, index := range h.random.Perm(len(kinds)) {
+			schedule = append(schedule, kinds[index])
+		}
+	}
+	return schedule[:*faultCount]
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	h := startHarness(t, *seed)
+	h.runLoadFor(2*time.Second, 2*time.Second)
+	h.waitUntilHealthy()
+	for _, name := range h.buildSchedule() {
+		h.injectFault(name)
+	}
+	if violations := h.checkHistory(); len(violations) > 0 {
+		t.Error(checker.SummarizeViolations(violations))
+	}
+	h.waitForCollection()
+}

@@ -1,0 +1,154 @@
+// Package history is the record of what clients sent to a cluster and what they received.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+const formatVersion = 1
+
+// Kind is the type of an operation.
+type Kind string
+
+// The kinds of operation.
+const (
+	Create Kind = "create"
+	Fork   Kind = "fork"
+	Delete Kind = "delete"
+	// Lookup resolves Name to Repo.
+	Lookup Kind = "lookup"
+	// Read returns all refs, or only Ref if that is set.
+	Read Kind = "read"
+	// Snapshot is the Read of a new fork, before any client can push to it.
+	Snapshot Kind = "snapshot"
+	Push     Kind = "push"
+	// Probe names Commit by id without supplying it, in a fetch or a push.
+	Probe Kind = "probe"
+	// Feed reads Events from the creation of Repo.
+	Feed     Kind = "feed"
+	Revoke   Kind = "revoke"
+	UseToken Kind = "use_token"
+)
+
+// Outcome is what a response says about its request.
+type Outcome string
+
+// The outcomes. Only a write that is OK or Unknown may take effect.
+const (
+	OK Outcome = "ok"
+	// Unknown is a write that received status 500, 504 or no complete response.
+	Unknown Outcome = "unknown"
+	// Failed is status 429 or 503, a request that was not sent, or an unanswered read.
+	Failed Outcome = "failed"
+	// NotFound means that Repo does not have Name or, without Repo, that no repository has it.
+	NotFound   Outcome = "not_found"
+	NameExists Outcome = "name_exists"
+	// Stale is a push of which every update lost its compare-and-swap.
+	Stale         Outcome = "stale"
+	MissingObject Outcome = "missing_object"
+	Unauthorized  Outcome = "unauthorized"
+)
+
+// RefNames are the refs that the history describes. The checker relies on two properties of the
+// workload: every pushed value is new, and only the last ref is ever deleted. That one changes
+// only in an atomic push with the first. A repository therefore never returns to an earlier state.
+var RefNames = [...]string{"refs/heads/main", "refs/heads/topic-a", "refs/heads/topic-b", "refs/tags/transient"}
+
+// Refs holds the commit id of each of RefNames, or the empty string.
+type Refs [len(RefNames)]string
+
+// Update is a compare-and-swap of RefNames[Ref].
+type Update struct {
+	Ref      int
+	Old, New string
+	// Parent is the parent of the commit New.
+	Parent string `json:",omitempty"`
+	// IsRejected is set if the server answered this update with "ng".
+	IsRejected bool `json:",omitempty"`
+}
+
+// Operation is one request and its response.
+type Operation struct {
+	Kind    Kind
+	Outcome Outcome
+	// Start and End are monotonic times since the start of the workload.
+	Start, End time.Duration
+	URL        string `json:",omitempty"`
+	Name       string `json:",omitempty"`
+	// Repo is the repository id to which the request's token is bound, or that was returned.
+	Repo string `json:",omitempty"`
+	// Key is the Idempotency-Key.
+	Key        string        `json:",omitempty"`
+	ParentName string        `json:",omitempty"`
+	ParentRepo string        `json:",omitempty"`
+	TTL        time.Duration `json:",omitempty"`
+	// Ref is the index of the one ref that was read, or to which a fork is restricted.
+	Ref *int `json:",omitempty"`
+	// Commit is the target of a Probe, or the commit to which a fork is restricted.
+	Commit   string     `json:",omitempty"`
+	Refs     Refs       `json:",omitzero"`
+	Updates  []Update   `json:",omitempty"`
+	IsAtomic bool       `json:",omitempty"`
+	Events   [][]Update `json:",omitempty"`
+	TokenID  string     `json:",omitempty"`
+	Error    string     `json:",omitempty"`
+	// Defect describes a response that is wrong in any state, such as an incomplete pack.
+	Defect string `json:",omitempty"`
+}
+
+// MayBeApplied reports whether the response allows a write to take effect.
+func (o *Operation) MayBeApplied() bool { return o.Outcome == OK || o.Outcome == Unknown }
+
+// IsTransient reports whether the response says nothing about the state of the cluster.
+func (o *Operation) IsTransient() bool { return o.Outcome == Failed || o.Outcome == Unknown }
+
+func (o *Operation) String() string {
+	summary := *o
+	summary.Events = nil
+	encoded, _ := json.Marshal(summary) // Every field can be encoded.
+	return string(encoded)
+}
+
+type header struct{ Version int }
+
+// WriteFile stores operations as JSON lines after a header line.
+func WriteFile(path string, operations []*Operation) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(file)
+	encoder := json.NewEncoder(output)
+	err = encoder.Encode(header{formatVersion})
+	for index := 0; index < len(operations) && err == nil; index++ {
+		err = encoder.Encode(operations[index])
+	}
+	return errors.Join(err, output.Flush(), file.Close())
+}
+
+// ReadFile loads the result of WriteFile.
+func ReadFile(path string) (operations []*Operation, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decoder := json.NewDecoder(file)
+	var first header
+	if err := decoder.Decode(&first); err != nil || first.Version != formatVersion {
+		return nil, fmt.Errorf("%s is not a history of version %d", path, formatVersion)
+	}
+	for decoder.More() {
+		operation := new(Operation)
+		if err := decoder.Decode(operation); err != nil {
+			return nil, fmt.Errorf("decode operation %d of %s: %w", len(operations), path, err)
+		}
+		operations = append(operations, operation)
+	}
+	return operations, nil
+}
