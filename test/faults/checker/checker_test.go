@@ -1,0 +1,110 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/test/faults/history"
+)
+
+type operation = history.Operation
+
+// In these histories a repository's id equals its name, and all updates are on the first ref.
+
+func newPush(repo string, outcome history.Outcome, old, next string) operation {
+	update := history.Update{Old: old, New: next, Parent: old, IsRejected: outcome == history.Stale}
+	return operation{Kind: history.Push, Outcome: outcome, Name: repo, Repo: repo, Updates: []history.Update{update}}
+}
+
+func newRead(repo string, commits ...string) operation {
+	read := operation{Kind: history.Read, Outcome: history.OK, Name: repo, Repo: repo}
+	copy(read.Refs[:], commits)
+	return read
+}
+
+func newSnapshot(commit string) operation {
+	return operation{Kind: history.Snapshot, Outcome: history.OK, Name: "fork", Repo: "fork", Refs: history.Refs{commit}}
+}
+
+func newProbe(repo, commit string) operation {
+	return operation{Kind: history.Probe, Outcome: history.OK, Name: repo, Repo: repo, Commit: commit}
+}
+
+func newFeed(updates ...history.Update) operation {
+	return operation{Kind: history.Feed, Outcome: history.OK, Name: "base", Repo: "base", Events: slices.Collect(slices.Chunk(updates, 1))}
+}
+
+// listFailedChecks checks a sequential history in which "base" starts with the commit "a".
+func listFailedChecks(operations []operation) (checks []string) {
+	creation := operation{Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "base", Key: "create"}
+	var timed []*history.Operation
+	for index, current := range append([]operation{creation, newPush("base", history.OK, "", "a")}, operations...) {
+		current.Start = time.Duration(2*index) * time.Second
+		current.End = current.Start + time.Second
+		timed = append(timed, &current)
+	}
+	for _, violation := range CheckHistory(timed) {
+		checks = append(checks, violation.Check)
+	}
+	return checks
+}
+
+var (
+	fork           = operation{Kind: history.Fork, Outcome: history.OK, Name: "fork", Repo: "fork", Key: "fork", ParentName: "base", ParentRepo: "base"}
+	restrictedFork = operation{Kind: history.Fork, Outcome: history.OK, Name: "fork", Repo: "fork", Key: "fork", ParentName: "base", ParentRepo: "base", Ref: new(0), Commit: "a"}
+	pushB          = newPush("base", history.OK, "a", "b")
+	unansweredPush = newPush("base", history.Unknown, "a", "b")
+	deletion       = operation{Kind: history.Delete, Outcome: history.OK, Name: "base", Key: "delete"}
+	recreation     = operation{Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second", Key: "second", TTL: 5 * time.Second}
+	failedLookup   = operation{Kind: history.Lookup, Outcome: history.NotFound, Name: "base"}
+	revocation     = operation{Kind: history.Revoke, Outcome: history.OK, TokenID: "token"}
+	tokenUse       = operation{Kind: history.UseToken, Outcome: history.OK, TokenID: "token"}
+)
+
+func TestCheckHistory_acceptsValidHistories(t *testing.T) {
+	for name, operations := range map[string][]operation{
+		"unanswered push is lost":         {unansweredPush, newPush("base", history.OK, "a", "c")},
+		"unanswered push is applied late": {unansweredPush, newRead("base", "a"), newPush("base", history.Stale, "a", "c"), newRead("base", "b")},
+		"fork outlives its parent":        {fork, newSnapshot("a"), pushB, deletion, newRead("fork", "a"), newProbe("fork", "a")},
+		"repository expires":              {deletion, recreation, deletion, deletion, failedLookup},
+		"complete feed":                   {pushB, newFeed(history.Update{New: "a"}, history.Update{Old: "a", New: "b"})},
+		"token is used before revocation": {tokenUse, revocation},
+	} {
+		require.Empty(t, listFailedChecks(operations), name)
+	}
+}
+
+func TestCheckHistory_findsViolations(t *testing.T) {
+	atomicPush := operation{Kind: history.Push, Outcome: history.Unknown, Name: "base", Repo: "base", IsAtomic: true,
+		Updates: []history.Update{{Old: "a", New: "b"}, {Ref: 1, New: "c"}}}
+	for _, test := range []struct {
+		name, expectedCheck string
+		operations          []operation
+	}{
+		{"lost push", Linearizability, []operation{pushB, newRead("base", "a")}},
+		{"read goes back", Linearizability, []operation{unansweredPush, newRead("base", "a"), newRead("base", "b"), newRead("base", "a"), newRead("base", "b")}},
+		{"race without a winner", Linearizability, []operation{newPush("base", history.Stale, "a", "b")}},
+		{"partial atomic push", Linearizability, []operation{atomicPush, newRead("base", "a", "c")}},
+		{"stale fork", Linearizability, []operation{pushB, fork, newSnapshot("a")}},
+		{"lost repository", Linearizability, []operation{failedLookup}},
+		{"deleted repository returns", Linearizability, []operation{deletion, newRead("base", "a")}},
+		{"early expiry", Linearizability, []operation{deletion, recreation, failedLookup}},
+		{"replay takes effect", Linearizability, []operation{deletion, {Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second"}, deletion, failedLookup}},
+		{"two winners", SingleWinner, []operation{pushB, newPush("base", history.OK, "a", "c")}},
+		{"refused push is applied", NeverApplied, []operation{newPush("base", history.Failed, "a", "b"), newRead("base", "b")}},
+		{"rejected push leaves objects", NeverApplied, []operation{pushB, newPush("base", history.Stale, "a", "c"), newProbe("base", "c")}},
+		{"parent leaks into fork", ForkIsolation, []operation{fork, newSnapshot("a"), pushB, newProbe("fork", "b")}},
+		{"fork leaks into parent", ForkIsolation, []operation{fork, newSnapshot("a"), newPush("fork", history.OK, "a", "b"), newProbe("base", "b")}},
+		{"restricted fork has later history", ForkIsolation, []operation{pushB, newPush("base", history.OK, "b", "c"), restrictedFork, newSnapshot("a"), newProbe("fork", "c")}},
+		{"missing commit", Content, []operation{{Kind: history.Probe, Outcome: history.MissingObject, Repo: "base", Commit: "a", Refs: history.Refs{"a"}}}},
+		{"replay fails", Idempotency, []operation{{Kind: history.Create, Outcome: history.NameExists, Name: "base", Key: "create"}}},
+		{"revoked token works", Revocation, []operation{revocation, tokenUse}},
+		{"feed has a gap", EventFeed, []operation{pushB, newFeed(history.Update{Old: "a", New: "b"})}},
+		{"feed repeats an event", EventFeed, []operation{newFeed(history.Update{New: "a"}, history.Update{New: "a"})}},
+	} {
+		require.Contains(t, listFailedChecks(test.operations), test.expectedCheck, test.name)
+	}
+}
