@@ -2,6 +2,7 @@ package faults
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +19,7 @@ import (
 )
 
 // maxPlantedFaultCount is the number of faults within which a planted bug must be caught.
-const maxPlantedFaultCount = 40
+const maxPlantedFaultCount = 20
 
 var plantsBugs = flag.Bool("planted", false, "check that the harness catches the bugs in testdata")
 
@@ -27,7 +29,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range []struct{ name, fault, expectedCheck string }{
 		{"no-read-index", "deposed-owner", checker.Linearizability},
-		{"no-expected-seq", "random-links", checker.Linearizability},
+		{"no-expected-seq", "kill-workers", checker.SingleWinner},
 		{"trust-stale-disk", "old-disk", checker.Linearizability},
 		{"early-unpin", "kill-all", checker.Content},
 		{"refuse-unresolved-write", "kill-owner", checker.NeverApplied},
@@ -36,15 +38,45 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Setenv("GITFLEET_TEST_BINARY", buildWithPatch(t, filepath.Join("testdata", bug.name+".patch")))
 			h := startHarness(t, *seed)
 			defer h.stopLoad()
+			h.runLoadFor(15*time.Second, 15*time.Second)
 			for count := 1; count <= maxPlantedFaultCount; count++ {
 				h.waitUntilHealthy()
 				faults[bug.fault](h)
 				h.holdFault()
 				violations := checker.CheckHistory(h.load.ListOperations())
+				if bug.expectedCheck == checker.Content { // Lost data looks like an outage until the audit.
+					violations = h.checkHistory()
+				}
 				if slices.ContainsFunc(violations, func(v checker.Violation) bool { return v.Check == bug.expectedCheck }) {
+					h.logf("caught after %d faults\n%s", count, checker.SummarizeViolations(violations))
 					return
 				}
 			}
+			t.Errorf("%d faults caused no violation of %s", maxPlantedFaultCount, bug.expectedCheck)
 		})
 	}
+}
+
+// buildWithPatch builds the server with patched copies of the files that patchPath changes.
+func buildWithPatch(t *testing.T, patchPath string) (executable string) {
+	root, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	patchPath, err = filepath.Abs(patchPath)
+	require.NoError(t, err)
+	copies := testcluster.NewWorkTree(t)
+	replacements := map[string]string{}
+	for line := range strings.Lines(copies.RunGit("apply", "--numstat", patchPath)) {
+		name := strings.Fields(line)[2]
+		original, replacement := filepath.Join(root, name), filepath.Join(copies.Directory, name)
+		content, err := os.ReadFile(original)
+		require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(replacement), 0o755), os.WriteFile(replacement, content, 0o644)))
+		replacements[original] = replacement
+	}
+	copies.RunGit("apply", patchPath)
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	overlayPath, executable := filepath.Join(copies.Directory, "overlay.json"), filepath.Join(copies.Directory, "gitfleet")
+	require.NoError(t, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o644)))
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable, "gitfleet/cmd/gitfleet").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return executable
 }

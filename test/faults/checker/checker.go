@@ -40,7 +40,7 @@ type checker struct {
 	// results holds the earliest success of each Idempotency-Key. Its Start is that of the first
 	// request with the key that may have been applied.
 	results map[string]*history.Operation
-	// creations and snapshots are indexed by repository id. creations holds elements of results.
+	// creations and snapshots are indexed by repository id.
 	creations map[string]*history.Operation
 	snapshots map[string]history.Refs
 	// unansweredForks holds the parent's and the fork's name. Such a fork is reachable only under
@@ -85,6 +85,10 @@ func (c *checker) buildIndexes() {
 		if operation.Kind == history.Fork && operation.Outcome == history.Unknown {
 			c.unansweredForks[[2]string{operation.ParentName, operation.Name}] = true
 		}
+		isCreation := operation.Outcome == history.OK && (operation.Kind == history.Create || operation.Kind == history.Fork)
+		if isCreation && operation.Key == "" {
+			c.creations[operation.Repo] = operation
+		}
 		if operation.Key == "" || !operation.MayBeApplied() {
 			continue
 		}
@@ -92,7 +96,7 @@ func (c *checker) buildIndexes() {
 		if earlier := c.results[operation.Key]; operation.Outcome == history.OK && (earlier == nil || operation.End < earlier.End) {
 			result := *operation
 			result.Start = firstAttempts[operation.Key].Start
-			if c.results[operation.Key] = &result; operation.Kind != history.Delete {
+			if c.results[operation.Key] = &result; isCreation {
 				c.creations[operation.Repo] = &result
 			}
 		}

@@ -19,7 +19,7 @@ const (
 type state struct {
 	repo string
 	refs history.Refs
-	// hasUnknownRefs is set until the first read of a fork whose creation was not acknowledged.
+	// hasUnknownRefs is set until the first read of a fork that has no history.Snapshot.
 	hasUnknownRefs bool
 }
 
@@ -163,9 +163,9 @@ func (c *checker) addOperation(names partitions, operation *history.Operation) {
 // addCreation also adds the expiry, and a fork's read of its parent.
 func (c *checker) addCreation(names partitions, operation *history.Operation) {
 	snapshot, hasSnapshot := c.snapshots[operation.Repo]
-	created := state{repo: operation.Repo, refs: snapshot}
+	created := state{repo: operation.Repo, refs: snapshot, hasUnknownRefs: operation.Kind == history.Fork && !hasSnapshot}
 	if operation.Outcome == history.Unknown {
-		created = state{repo: unidentified, hasUnknownRefs: operation.Kind == history.Fork}
+		created.repo = unidentified
 	}
 	p := names.getPartition(operation.Name)
 	p.addStep(operation, func(s state) (state, bool) { return created, isFree(s) })

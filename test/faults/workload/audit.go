@@ -16,16 +16,22 @@ import (
 	"gitfleet/test/faults/history"
 )
 
-const auditConcurrency = 4
+const auditConcurrency = 32
 
 // Audit adds the final state to the history. It must follow Run and the end of all faults. It
-// returns an error if the cluster does not answer; wrong answers are left to the checker.
+// returns an error if the listing fails or is wrong; everything else is left to the checker.
 func (w *Workload) Audit(ctx context.Context) error {
 	w.newSession(ctx).addTemporary(w.chainTip)
 	var group errgroup.Group
 	group.SetLimit(auditConcurrency)
 	for _, target := range slices.Concat(w.permanent, w.temporary.copyItems()) {
-		group.Go(func() error { return w.newSession(ctx).auditRepository(target) })
+		group.Go(func() error {
+			if err := w.newSession(ctx).auditRepository(target); err != nil {
+				const defect = "the repository fails the audit after all faults have ended"
+				w.recordOperation(history.Operation{Kind: history.Read, Outcome: history.Failed, Name: target.name, Repo: target.id, Defect: defect}, err)
+			}
+			return nil
+		})
 	}
 	return errors.Join(group.Wait(), w.newSession(ctx).auditNames())
 }
@@ -59,9 +65,9 @@ func (s *session) auditRepository(target *repository) error {
 	clone := s.beginOperation(history.Read, target, endpoint)
 	var err error
 	if clone.Refs, err = cloneAndVerify(strings.Replace(endpoint.URL, "://", "://git:"+target.token+"@", 1) + "/" + target.name); err != nil {
-		clone.Defect = "git cannot clone and verify the repository"
+		return err
 	}
-	s.recordOperation(clone, err)
+	s.recordOperation(clone, nil)
 	return nil
 }
 

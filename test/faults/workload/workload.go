@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,9 @@ type Workload struct {
 	// replays repeat a completed request.
 	replays    list[func(*session)]
 	operations list[*history.Operation]
+
+	clockMutex sync.Mutex
+	suspension time.Duration
 }
 
 // session is the state of one action.
@@ -143,7 +147,15 @@ func (w *Workload) newSession(ctx context.Context) *session {
 	return &session{w, ctx, rand.New(rand.NewPCG(w.config.Seed, w.serial.Add(1)))}
 }
 
-func (w *Workload) getTime() time.Duration { return time.Since(w.startedAt) }
+// getTime is monotonic, but includes suspensions of this machine, because TTLs do.
+func (w *Workload) getTime() time.Duration {
+	w.clockMutex.Lock()
+	defer w.clockMutex.Unlock()
+	now := time.Now()
+	elapsed := now.Sub(w.startedAt)
+	w.suspension = max(w.suspension, now.Round(0).Sub(w.startedAt)-elapsed)
+	return elapsed + w.suspension
+}
 
 func (w *Workload) generateName(prefix string) string {
 	return fmt.Sprintf("%s/%s-%d", w.namespace, prefix, w.serial.Add(1))
