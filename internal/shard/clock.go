@@ -8,12 +8,14 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
+	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 )
 
 const (
 	clockSampleLifetime = 30 * time.Second
 	clockSampleTimeout  = 250 * time.Millisecond
+	maxClockStep        = 100 * time.Millisecond
 )
 
 // timeRange bounds the current time in Unix milliseconds, provided that a majority of the
@@ -23,40 +25,62 @@ type timeRange struct{ earliest, latest int64 }
 
 // quorumClock extrapolates a sampled timeRange with the monotonic clock.
 type quorumClock struct {
-	mutex     sync.Mutex
-	sampledAt time.Time
-	sample    timeRange
+	mutex  sync.Mutex
+	sample timeRange
+	term   uint64
+	// sampledAtWall is sampledAt without its monotonic reading.
+	sampledAt, sampledAtWall time.Time
 }
 
 func readWallClock(context.Context, *actorapi.Empty) (*unixMilliseconds, error) {
 	return new(unixMilliseconds(time.Now().UnixMilli())), nil
 }
 
-// readClock returns the current time. Only its first call waits for the voters.
-func (l leader) readClock(ctx context.Context) timeRange {
-	clock := &l.clock
-	clock.mutex.Lock()
-	defer clock.mutex.Unlock()
-	if clock.sampledAt.IsZero() {
-		sample, ok := l.sampleClocks(ctx)
-		if !ok {
-			return timeRange{latest: time.Now().UnixMilli()}
-		}
-		clock.sampledAt, clock.sample = time.Now(), sample
+// readClock returns the current time. earliest is 0 if no majority of the voters answers.
+func (l leader) readClock() timeRange {
+	return l.clock.readTime(l.term, func() (timeRange, bool) { return l.sampleClocks(l.ctx) })
+}
+
+// readExpiryBase returns the time from which ttlSeconds count. A TTL needs a majority's clocks.
+func (l leader) readExpiryBase(ttlSeconds int64) (int64, error) {
+	now := l.readClock()
+	if now.earliest == 0 && ttlSeconds > 0 {
+		return 0, status.Errorf(status.Unavailable, "too few replicas of shard %d reported their time", l.id)
 	}
-	elapsed := time.Since(clock.sampledAt)
-	now := timeRange{earliest: clock.sample.earliest + elapsed.Milliseconds(), latest: clock.sample.latest + elapsed.Milliseconds()}
+	return now.latest, nil
+}
+
+// readTime waits for sampleClocks only in a new term and after a step of the wall clock. Either
+// may follow a suspension of the machine, during which the monotonic clock stands still.
+func (c *quorumClock) readTime(term uint64, sampleClocks func() (timeRange, bool)) timeRange {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if local := time.Now(); c.term != term || (local.Sub(c.sampledAtWall)-local.Sub(c.sampledAt)).Abs() > maxClockStep {
+		sample, ok := sampleClocks()
+		if !ok {
+			return timeRange{latest: local.UnixMilli()}
+		}
+		c.term = term
+		c.setSample(sample)
+	}
+	elapsed := time.Since(c.sampledAt)
+	now := timeRange{earliest: c.sample.earliest + elapsed.Milliseconds(), latest: c.sample.latest + elapsed.Milliseconds()}
 	if elapsed > clockSampleLifetime {
-		clock.sampledAt, clock.sample = time.Now(), now
+		c.setSample(now)
 		go func() {
-			if sample, ok := l.sampleClocks(l.ctx); ok {
-				clock.mutex.Lock()
-				defer clock.mutex.Unlock()
-				clock.sampledAt, clock.sample = time.Now(), sample
+			if sample, ok := sampleClocks(); ok {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.setSample(sample)
 			}
 		}()
 	}
 	return now
+}
+
+func (c *quorumClock) setSample(sample timeRange) {
+	now := time.Now()
+	c.sample, c.sampledAt, c.sampledAtWall = sample, now, now.Round(0)
 }
 
 // sampleClocks reads the voters' clocks. It fails unless a majority answers.

@@ -64,7 +64,7 @@ func (l leader) expireRows() (time.Duration, error) {
 	if err != nil || next == 0 {
 		return maintenanceInterval, err
 	}
-	now := l.readClock(l.ctx).earliest
+	now := l.readClock().earliest
 	if now == 0 {
 		return retryInterval, nil
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 
 	"gitfleet/internal/actorapi"
@@ -23,7 +24,10 @@ func (l leader) create(ctx context.Context, call *shardapi.CreateCall) (*shardap
 	if err := l.disk.checkFreeBytes(minFreeBytesForWrites); err != nil {
 		return nil, err
 	}
-	now := l.readClock(ctx).latest
+	now, err := l.readExpiryBase(request.TTLSeconds)
+	if err != nil {
+		return nil, err
+	}
 	repository := &model.Repository{
 		State: model.RepoState{
 			ID: model.NewRepoID(l.id), Format: request.Format,
@@ -72,7 +76,9 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 		return &shardapi.WriteResponse{Result: receipt, Index: call.Attempt.BaseIndex}, nil
 	}
 	command := newCommand(repository.State.ID)
-	command.Time = l.readClock(ctx).latest
+	if command.Time, err = l.readExpiryBase(*cmp.Or(call.Settings.TTLSeconds, new(int64))); err != nil {
+		return nil, err
+	}
 	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
 }
 
@@ -91,7 +97,7 @@ func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*acto
 
 func (l leader) exchangeReceipt(ctx context.Context, call *shardapi.ReceiptCall) (*shardapi.ReceiptResponse, error) {
 	if call.Put {
-		outcome, err := l.propose(&catalog.Command{Time: l.readClock(ctx).latest, Idempotency: &call.Idempotency, PutReceipt: call.Receipt})
+		outcome, err := l.propose(&catalog.Command{Time: l.readClock().latest, Idempotency: &call.Idempotency, PutReceipt: call.Receipt})
 		return &shardapi.ReceiptResponse{Found: true, Receipt: outcome.Result}, err
 	}
 	var receipt []byte
