@@ -29,6 +29,13 @@ var gitMetrics = [...]*operationMetrics{
 	smarthttp.Push:           pushMetrics,
 }
 
+// isSmallGitRequest selects the requests whose body is buffered and whose response is not flushed in parts.
+func isSmallGitRequest(request *http.Request) bool {
+	operation, _, ok := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery)
+	mayInflate := operation == smarthttp.Push && request.Header["Content-Encoding"] != nil
+	return ok && !mayInflate && request.ContentLength <= model.MaxInlinePackBytes
+}
+
 // serveGit adapts net/http to smarthttp.
 func (s *Server) serveGit(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
 	start := time.Now()

@@ -4,15 +4,13 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"gitfleet/internal/socket"
 )
 
-const (
-	// maxConnections bounds the memory of idle and waiting clients. Further connections wait
-	// in the kernel's accept queue.
-	maxConnections = 20_000
-	// maxWriteBytes is the progress that a client must make within one write timeout.
-	maxWriteBytes = 1 << 20
-)
+// maxConnections bounds the memory of idle and waiting clients. Further connections wait
+// in the kernel's accept queue.
+const maxConnections = 20_000
 
 // boundedListener limits the number of open connections and the duration of each write.
 type boundedListener struct {
@@ -39,7 +37,9 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	openConnections.Inc()
-	return &boundedConn{Conn: conn, listener: l}, nil
+	wrapped := socket.Wrap(conn)
+	wrapped.StallTimeout = l.writeTimeout
+	return &boundedConn{Conn: wrapped, listener: l}, nil
 }
 
 func (l *boundedListener) Close() error {
@@ -48,26 +48,15 @@ func (l *boundedListener) Close() error {
 }
 
 type boundedConn struct {
-	net.Conn
+	*socket.Conn
 	listener  *boundedListener
 	closeOnce sync.Once
-}
-
-func (c *boundedConn) Write(data []byte) (written int, err error) {
-	for written < len(data) && err == nil {
-		if err = c.SetWriteDeadline(time.Now().Add(c.listener.writeTimeout)); err == nil {
-			var count int
-			count, err = c.Conn.Write(data[written:min(written+maxWriteBytes, len(data))])
-			written += count
-		}
-	}
-	return written, err
 }
 
 // CloseWrite lets net/http half-close after an early response, so that a client that is still
 // uploading reads the status instead of a reset.
 func (c *boundedConn) CloseWrite() error {
-	if conn, ok := c.Conn.(*net.TCPConn); ok {
+	if conn, ok := c.Conn.Conn.(*net.TCPConn); ok {
 		return conn.CloseWrite()
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/auth"
 	"gitfleet/internal/blobstore"
 	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/fastpath"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
 	"gitfleet/internal/packstream"
@@ -65,6 +66,7 @@ type Server struct {
 	git       *smarthttp.Service
 	mux       *http.ServeMux
 	http      *http.Server
+	fastPath  *fastpath.Server
 	tlsConfig *tls.Config
 	// stopping ends when Shutdown starts. Ref feeds would otherwise never finish.
 	stopping context.Context
@@ -90,6 +92,7 @@ func New(config Config) (*Server, error) {
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
+	s.fastPath = fastpath.NewServer(s, isSmallGitRequest, stallTimeout)
 	stopping, stop := context.WithCancel(context.Background())
 	s.stopping = stopping
 	s.http.RegisterOnShutdown(stop)
@@ -103,6 +106,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	listener = newBoundedListener(listener, maxConnections, stallTimeout)
 	if s.tlsConfig != nil {
 		listener = tls.NewListener(listener, s.tlsConfig)
+	} else {
+		listener = s.fastPath.Intercept(listener)
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -112,6 +117,7 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Shutdown stops accepting connections and waits for running requests. When ctx ends, it aborts them.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.fastPath.Shutdown(ctx)
 	if err := s.http.Shutdown(ctx); err != nil {
 		return errors.Join(err, s.http.Close())
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"gitfleet/internal/socket"
 	"gitfleet/internal/status"
 )
 
@@ -55,7 +56,7 @@ var callPool = sync.Pool{New: func() any { return &outgoingCall{result: make(cha
 func NewConn(conn net.Conn, mux *Mux) *Conn {
 	c := newUnstartedConn(mux, &executor{})
 	context.AfterFunc(c.lifetime, c.executor.close)
-	c.start(wrapSocket(conn))
+	c.start(socket.Wrap(conn))
 	return c
 }
 

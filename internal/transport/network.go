@@ -160,7 +160,7 @@ func (n *Network) newConn() *Conn {
 
 func (n *Network) startConn(conn *Conn, stream *secureConn, remote model.NodeID) {
 	// The option only shortens recovery, so a failure to set it is ignored.
-	_ = stream.getSocket().raw.Control(func(descriptor uintptr) {
+	_ = stream.getSocket().Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmitTimeout.Milliseconds()))
 	})
 	openConnections.Inc()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/socket"
 )
 
 const (
@@ -118,7 +119,7 @@ func performHandshake(ctx context.Context, conn net.Conn, config *tls.Config,
 	newSide func(net.Conn, *tls.Config) *tls.Conn) (*secureConn, tls.ConnectionState, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	records := &recordWriter{Conn: wrapSocket(conn)}
+	records := &recordWriter{Conn: socket.Wrap(conn)}
 	side := newSide(records, config)
 	if err := side.HandshakeContext(ctx); err != nil {
 		conn.Close()
@@ -146,7 +147,7 @@ func (c *secureConn) Write(data []byte) (int, error) {
 // Close omits the close_notify alert, which could block. Frames and HTTP detect truncation.
 func (c *secureConn) Close() error { return c.records.Close() }
 
-func (c *secureConn) getSocket() *socket { return c.records.Conn.(*socket) }
+func (c *secureConn) getSocket() *socket.Conn { return c.records.Conn.(*socket.Conn) }
 
 // recordWriter collects the writes between beginBatch and flushBatch.
 type recordWriter struct {

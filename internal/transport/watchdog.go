@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"gitfleet/internal/socket"
 )
 
 const (
@@ -46,7 +48,7 @@ func (d *silenceDetector) recordTick(received bool) (failed bool) {
 // HTTP streams are outstanding. Conn.mutex guards it.
 type watchdog struct {
 	silenceDetector
-	socket      *socket
+	socket      *socket.Conn
 	armed       bool
 	streamCount int
 }
@@ -93,7 +95,7 @@ func (c *Conn) advanceWatchdog() (failed bool) {
 		return false
 	}
 	// Unread bytes mean that this process is slow, not the peer.
-	received := c.received.Swap(false) || c.watchdog.socket.hasUnreadBytes()
+	received := c.received.Swap(false) || c.watchdog.socket.HasUnreadBytes()
 	if c.watchdog.recordTick(received) {
 		return true
 	}

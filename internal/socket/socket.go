@@ -1,0 +1,137 @@
+// Package socket reads and writes connections with raw system calls. Those on a
+// non-blocking descriptor cannot block, and the ordinary path makes the runtime wake its
+// monitor thread and hand the processor to another thread.
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const readBufferBytes = 128 << 10
+
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
+
+// Conn buffers the reads of a non-blocking descriptor, and holds the buffer only while
+// it has unread bytes. It allows one reader and one writer at a time.
+type Conn struct {
+	net.Conn
+	// StallTimeout, if positive, fails a Write that makes no progress for that long.
+	StallTimeout time.Duration
+	raw          syscall.RawConn
+
+	input      *[readBufferBytes]byte
+	unread     []byte
+	readErr    error
+	output     []byte
+	writeErr   error
+	hasStalled bool
+	// The method values are stored to avoid an allocation per call.
+	readCallback, writeCallback func(descriptor uintptr) bool
+}
+
+// Wrap takes over an open TCP or Unix connection.
+func Wrap(conn net.Conn) *Conn {
+	raw, _ := conn.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
+	s := &Conn{Conn: conn, raw: raw}
+	s.readCallback, s.writeCallback = s.tryRead, s.tryWrite
+	return s
+}
+
+func (s *Conn) Read(output []byte) (int, error) {
+	if s.input == nil {
+		if err := s.raw.Read(s.readCallback); err != nil {
+			return 0, err
+		}
+		if s.input == nil {
+			return 0, s.readErr
+		}
+	}
+	count := copy(output, s.unread)
+	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+		readBuffers.Put(s.input)
+		s.input, s.unread = nil, nil
+	}
+	return count, nil
+}
+
+func (s *Conn) tryRead(descriptor uintptr) (done bool) {
+	input := readBuffers.Get().(*[readBufferBytes]byte)
+	count, errno := transferBytes(unix.SYS_READ, descriptor, input[:])
+	if errno == 0 && count > 0 {
+		s.input, s.unread = input, input[:count]
+		return true
+	}
+	readBuffers.Put(input)
+	switch errno {
+	case unix.EAGAIN:
+		return false
+	case 0:
+		s.readErr = io.EOF
+	default:
+		s.readErr = os.NewSyscallError("read", errno)
+	}
+	return true
+}
+
+func (s *Conn) Write(data []byte) (int, error) {
+	s.output = data
+	err := s.raw.Write(s.writeCallback)
+	count := len(data) - len(s.output)
+	s.output = nil
+	if s.hasStalled {
+		s.hasStalled = false
+		_ = s.SetWriteDeadline(time.Time{}) // It fails only after Close.
+	}
+	if err == nil {
+		err = s.writeErr
+	}
+	return count, err
+}
+
+func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
+	for len(s.output) > 0 {
+		count, errno := transferBytes(unix.SYS_WRITE, descriptor, s.output[:min(len(s.output), maxWriteBytes)])
+		if errno == unix.EAGAIN {
+			if s.StallTimeout > 0 {
+				s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.StallTimeout)) == nil
+			}
+			return false
+		}
+		if errno != 0 {
+			s.writeErr = os.NewSyscallError("write", errno)
+			break
+		}
+		s.output = s.output[count:]
+	}
+	return true
+}
+
+// maxWriteBytes bounds the duration of a raw system call, which cannot be preempted.
+const maxWriteBytes = 512 << 10
+
+func transferBytes(trap, descriptor uintptr, data []byte) (int, syscall.Errno) {
+	for {
+		count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+		if errno != unix.EINTR {
+			return int(count), errno
+		}
+	}
+}
+
+// Control calls use with the descriptor, unless the connection is closed.
+func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }
+
+// HasUnreadBytes reports whether the kernel holds received bytes.
+func (s *Conn) HasUnreadBytes() bool {
+	count := 0
+	_ = s.raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	return count > 0
+}
