@@ -25,7 +25,9 @@ type Catalog struct {
 	effects map[model.RepoID]LoggedEffects
 	// released lists the repositories whose database became garbage after the last checkpoint.
 	released []model.RepoID
-	observer Observer
+	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.
+	hasRevocations bool
+	observer       Observer
 }
 
 // Observer is told, during Apply, of changes that need work outside the state machine.
@@ -61,6 +63,10 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 	}
 	if c.attempts = getRow[attemptLog](&c.overlay, attemptLogKey); c.attempts == nil {
 		c.attempts = new(attemptLog)
+	}
+	for range scanRows[numberRow](&c.overlay, revocationTable, "") {
+		c.hasRevocations = true
+		break
 	}
 	return c
 }

@@ -60,11 +60,12 @@ func (c *Catalog) revoke(revocation *Revocation) {
 	if !c.IsRevoked(revocation.Token) {
 		key := revocationTable + string(revocation.Token[:])
 		c.insert(key, new(numberRow))
+		c.hasRevocations = true
 		c.scheduleExpiry(revocation.ExpiresAt, key)
 	}
 }
 
 // IsRevoked reports whether token was revoked in this shard.
 func (c *Catalog) IsRevoked(token model.TokenID) bool {
-	return getRow[numberRow](&c.overlay, revocationTable+string(token[:])) != nil
+	return c.hasRevocations && getRow[numberRow](&c.overlay, revocationTable+string(token[:])) != nil
 }
