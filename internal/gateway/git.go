@@ -13,6 +13,8 @@ import (
 	"gitfleet/internal/status"
 )
 
+const longPauseTimeout = 15 * time.Minute
+
 // Header values that all responses share. net/http does not modify them.
 var (
 	noCacheValue   = []string{"no-cache"}
@@ -112,19 +114,27 @@ func openBody(writer http.ResponseWriter, request *http.Request) io.Reader {
 	if 0 <= request.ContentLength && request.ContentLength <= model.MaxInlinePackBytes {
 		return request.Body
 	}
-	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer)}
+	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout}
 }
 
 type streamedBody struct {
 	body       io.Reader
 	controller *http.ResponseController
+	timeout    time.Duration
 	// err is sticky: a deadline set after EOF would cancel the request's context when it expires.
 	err error
 }
 
+// AllowLongPause implements smarthttp.PausableBody.
+func (b *streamedBody) AllowLongPause(isAllowed bool) {
+	if b.timeout = stallTimeout; isAllowed {
+		b.timeout = longPauseTimeout
+	}
+}
+
 func (b *streamedBody) Read(buffer []byte) (count int, _ error) {
 	if b.err == nil {
-		b.err = b.controller.SetReadDeadline(time.Now().Add(stallTimeout))
+		b.err = b.controller.SetReadDeadline(time.Now().Add(b.timeout))
 	}
 	if b.err == nil {
 		count, b.err = b.body.Read(buffer)

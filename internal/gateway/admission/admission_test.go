@@ -51,7 +51,7 @@ func TestClass_Acquire_hotKeyLeavesCapacityForOthers(t *testing.T) {
 		enqueue(t.Context(), class, "hot", nil)
 		start := time.Now()
 		require.Equal(t, status.Overloaded, status.GetCode(class.Acquire(t.Context(), "hot")))
-		require.NoError(t, class.checkBacklog())
+		require.False(t, class.isQueueFull())
 		require.NoError(t, class.Acquire(t.Context(), "other"))
 		require.Equal(t, start, time.Now())
 
@@ -62,19 +62,37 @@ func TestClass_Acquire_hotKeyLeavesCapacityForOthers(t *testing.T) {
 	})
 }
 
-func TestController_backlogOfContinuationsRefusesNewOperations(t *testing.T) {
+func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController()
-		controller.Continuation = NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 2, QueueTimeout: time.Second})
-		admitted := make(chan string, 3)
-		for _, key := range []string{"a", "b", "c"} {
-			enqueue(t.Context(), controller.Continuation, key, admitted)
-		}
-		ticket := controller.NewTicket("d")
+		controller.Initial = NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 1, QueueTimeout: time.Second})
+		first, second := controller.NewTicket("a"), controller.NewTicket("b")
+		require.NoError(t, first.Enter(t.Context(), controller.Initial))
+		admitted := make(chan string)
+		enqueue(t.Context(), controller.Initial, "c", admitted)
+		require.NoError(t, second.Enter(t.Context(), controller.Continuation))
+		first.Release()
 		require.Equal(t, status.Overloaded, status.GetCode(controller.CheckCapacity()))
-		require.Equal(t, status.Overloaded, status.GetCode(ticket.Enter(t.Context(), controller.Initial)))
-		controller.Continuation.Release("a")
-		require.NoError(t, ticket.Enter(t.Context(), controller.Initial))
+		second.Release()
+		require.Equal(t, "c", <-admitted)
+		require.NoError(t, controller.CheckCapacity())
+	})
+}
+
+func TestAdaptiveLimit_fallsOnlyWhileMostRequestsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxSlots = 4096
+		limit := newAdaptiveLimit(maxSlots)
+		for _, phase := range []struct{ slowPercent, expectedSlots int }{{40, maxSlots}, {90, minSlots}, {10, maxSlots}} {
+			for i := range 10_000 {
+				start := <-time.After(time.Millisecond)
+				if i%10 < phase.slowPercent/10 {
+					start = start.Add(-2 * targetLatency)
+				}
+				limit.recordRequest(start)
+			}
+			require.Equal(t, phase.expectedSlots, limit.slots, "%d%% slow", phase.slowPercent)
+		}
 	})
 }
 

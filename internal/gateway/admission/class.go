@@ -68,7 +68,7 @@ type keyQueue struct {
 func NewClass(name string, limits Limits) *Class {
 	return &Class{
 		limits:       limits,
-		refusal:      status.Errorf(status.Overloaded, "this node is at its limit of %s requests; nothing was applied, retry the command", name),
+		refusal:      status.Errorf(status.Overloaded, "this node is overloaded (admission class %s); nothing was applied, retry the command", name),
 		runningGauge: runningGauges.WithLabelValues(name),
 		queuedGauge:  queuedGauges.WithLabelValues(name),
 		refusals:     refusalCounters.WithLabelValues(name),
@@ -123,32 +123,36 @@ func (c *Class) Release(key string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.addRunning(key, -1)
-	// At most Slots/SlotsPerKey queues are skipped.
-	for element := c.rotation.Front(); element != nil; element = element.Next() {
-		if queue := element.Value.(*keyQueue); c.runningByKey[queue.key] < c.limits.SlotsPerKey {
-			c.rotation.MoveToBack(element)
-			c.addRunning(queue.key, 1)
-			close(c.removeWaiter(queue, queue.waiters.Front()))
-			return
+	c.admitWaiters()
+}
+
+// forceAcquire takes a slot for key even if none is free, which delays the waiters.
+func (c *Class) forceAcquire(key string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addRunning(key, 1)
+}
+
+func (c *Class) setSlots(slots int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limits.Slots = slots
+	c.admitWaiters()
+}
+
+// admitWaiters hands out the free slots. It skips at most Slots/SlotsPerKey queues for each.
+func (c *Class) admitWaiters() {
+	for element := c.rotation.Front(); element != nil && c.runningCount < c.limits.Slots; {
+		queue := element.Value.(*keyQueue)
+		if c.runningByKey[queue.key] >= c.limits.SlotsPerKey {
+			element = element.Next()
+			continue
 		}
+		c.rotation.MoveToBack(element)
+		c.addRunning(queue.key, 1)
+		close(c.removeWaiter(queue, queue.waiters.Front()))
+		element = c.rotation.Front()
 	}
-}
-
-// checkQueue fails with status.Overloaded if the queue is full. It takes no lock.
-func (c *Class) checkQueue() error {
-	if c.isQueueFull() {
-		return c.refuseRequest()
-	}
-	return nil
-}
-
-// checkBacklog fails with status.Overloaded if more requests wait than one repository
-// can cause. It takes no lock.
-func (c *Class) checkBacklog() error {
-	if 2*c.queuedCount.Load() > int64(c.limits.QueueLength) {
-		return c.refuseRequest()
-	}
-	return nil
 }
 
 func (c *Class) isQueueFull() bool { return c.queuedCount.Load() >= int64(c.limits.QueueLength) }

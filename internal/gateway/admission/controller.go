@@ -25,8 +25,8 @@ const (
 type Controller struct {
 	// Initial admits the first request of an operation: an advertisement or a REST call.
 	Initial *Class
-	// Continuation admits the POSTs of Git operations that have started. Its long queue
-	// timeout lets them finish, and its backlog stops new operations.
+	// Continuation admits the POSTs of Git operations that have started. They also occupy
+	// slots of Initial, without waiting for them, so started operations finish before new ones start.
 	Continuation *Class
 	// Upload admits packs that are spooled to disk.
 	Upload *Class
@@ -37,6 +37,7 @@ type Controller struct {
 	// Feed admits ref feeds, which stay open.
 	Feed *Class
 
+	limit                    *adaptiveLimit
 	smallBudget, largeBudget *semaphore.Weighted
 }
 
@@ -46,12 +47,13 @@ func NewController() *Controller {
 	// The slots cover that backlog, so other repositories do not queue behind it.
 	slots := min(1024*runtime.GOMAXPROCS(0), 4096)
 	return &Controller{
-		Initial:      NewClass("initial", Limits{Slots: slots, SlotsPerKey: 256, QueueLength: slots, QueueTimeout: time.Second}),
-		Continuation: NewClass("continuation", Limits{Slots: slots / 4, SlotsPerKey: slots / 16, QueueLength: slots, QueueTimeout: 30 * time.Second}),
+		Initial:      NewClass("initial", Limits{Slots: slots, SlotsPerKey: minSlots / 2, QueueLength: 1024, QueueTimeout: 5 * time.Second}),
+		Continuation: NewClass("continuation", Limits{Slots: slots, SlotsPerKey: 256, QueueLength: 1024, QueueTimeout: 30 * time.Second}),
 		Upload:       NewClass("upload", Limits{Slots: 64, SlotsPerKey: 32, QueueLength: 128, QueueTimeout: 30 * time.Second}),
 		Download:     NewClass("download", Limits{Slots: 256, SlotsPerKey: 128, QueueLength: 2048, QueueTimeout: 30 * time.Second}),
 		Content:      NewClass("content", Limits{Slots: 128, SlotsPerKey: 32, QueueLength: 1024, QueueTimeout: 10 * time.Second}),
 		Feed:         NewClass("feed", Limits{Slots: 4096, SlotsPerKey: 1024}),
+		limit:        newAdaptiveLimit(slots),
 		smallBudget:  semaphore.NewWeighted(smallBudgetBytes),
 		largeBudget:  semaphore.NewWeighted(largeBudgetBytes),
 	}
@@ -60,10 +62,10 @@ func NewController() *Controller {
 // CheckCapacity fails with status.Overloaded if a new operation should not start. It is cheap
 // enough to run before authentication, which saves a refused Git client its second request.
 func (c *Controller) CheckCapacity() error {
-	if err := c.Initial.checkQueue(); err != nil {
-		return err
+	if c.Initial.isQueueFull() {
+		return c.Initial.refuseRequest()
 	}
-	return c.Continuation.checkBacklog()
+	return nil
 }
 
 // Ticket is what one request holds: a slot of at most one class, and reserved bytes.
@@ -72,6 +74,7 @@ type Ticket struct {
 	controller    *Controller
 	key           string
 	class         *Class
+	enteredAt     time.Time
 	reservedBytes int64
 }
 
@@ -81,15 +84,13 @@ func (c *Controller) NewTicket(key string) Ticket { return Ticket{controller: c,
 // Enter gives up the current slot, if any, and takes one of class.
 func (t *Ticket) Enter(ctx context.Context, class *Class) error {
 	t.releaseSlot()
-	if class == t.controller.Initial {
-		if err := t.controller.Continuation.checkBacklog(); err != nil {
-			return err
-		}
-	}
 	if err := class.Acquire(ctx, t.key); err != nil {
 		return err
 	}
-	t.class = class
+	if class == t.controller.Continuation {
+		t.controller.Initial.forceAcquire(t.key)
+	}
+	t.class, t.enteredAt = class, time.Now()
 	return nil
 }
 
@@ -118,9 +119,19 @@ func (t *Ticket) Release() {
 }
 
 func (t *Ticket) releaseSlot() {
-	if t.class != nil {
-		t.class.Release(t.key)
-		t.class = nil
+	c, class := t.controller, t.class
+	if class == nil {
+		return
+	}
+	t.class = nil
+	class.Release(t.key)
+	if class == c.Continuation {
+		c.Initial.Release(t.key)
+	}
+	if class == c.Continuation || class == c.Initial {
+		if slots, hasChanged := c.limit.recordRequest(t.enteredAt); hasChanged {
+			c.Initial.setSlots(slots)
+		}
 	}
 }
 

@@ -17,6 +17,19 @@ import (
 
 const keepaliveInterval = 5 * time.Second
 
+// PausableBody is an optional interface of Request.Body. When the commands of a push fill Git's
+// buffer, Git sends them and only then computes the pack, which can take minutes.
+type PausableBody interface {
+	// AllowLongPause selects a longer read timeout, or restores the usual one.
+	AllowLongPause(isAllowed bool)
+}
+
+func (e *exchange) allowLongPause(isAllowed bool) {
+	if body, ok := e.request.Body.(PausableBody); ok {
+		body.AllowLongPause(isAllowed)
+	}
+}
+
 // errPushEnded stops the upload of a push that the owner has already refused.
 var errPushEnded = errors.New("the push ended before its pack was received")
 
@@ -41,6 +54,7 @@ func (e *exchange) serveLargePush(ctx context.Context, body io.Reader) error {
 	if err := e.ticket.Enter(ctx, e.Admission.Upload); err != nil {
 		return err
 	}
+	e.allowLongPause(true)
 	commands, err := protocol.ReadPushRequest(e.ticket.NewReservingReader(ctx, body))
 	if status.GetCode(err) == status.LimitExceeded && discardBody(body) {
 		e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
@@ -68,6 +82,8 @@ func (e *exchange) serveLargePush(ctx context.Context, body io.Reader) error {
 
 // serveSpooledPush writes the pack to a spool, from which the replicas read while it grows.
 func (e *exchange) serveSpooledPush(ctx context.Context, commands *protocol.PushRequest, packStart []byte, body io.Reader) error {
+	// From here on a stalled client occupies a worker.
+	e.allowLongPause(false)
 	spool, err := e.Blobs.CreateSpool()
 	if err != nil {
 		return newSpoolError(err)
