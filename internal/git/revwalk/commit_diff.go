@@ -59,7 +59,18 @@ func (w *Walker) selectCommitDiff(commit odb.Location) (*Selection, error) {
 	return diff, collector.addCommitTree(commit, parents)
 }
 
-// addCommitDiff selects a whole pack for which IsCommitDiff was true.
+// isVisibleCommitDiff reports whether IsCommitDiff was true for a pack and its objects are
+// still canonical. A later restriction may hide one in favor of an older, formerly hidden copy.
+func (w *Walker) isVisibleCommitDiff(packIndex int) bool {
+	index := w.store.ListPacks()[packIndex].Index
+	isVisible := index.IsCommitDiff()
+	for position := uint32(0); isVisible && position < index.Len(); position++ {
+		isVisible = w.store.IsVisible(odb.Location{Pack: packIndex, Position: position})
+	}
+	return isVisible
+}
+
+// addCommitDiff selects a whole pack for which isVisibleCommitDiff is true.
 func (s *rangeSelector) addCommitDiff(packIndex int) error {
 	index := s.walker.store.ListPacks()[packIndex].Index
 	for position := range index.Len() {

@@ -3,6 +3,7 @@ package revwalk
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"gitfleet/internal/git/odb"
 )
@@ -108,6 +109,13 @@ const maxReachSteps = 20_000
 
 // AllReach reports whether a bounded search finds a path from each source commit to a target commit.
 func (w *Walker) AllReach(sources, targets []odb.Location) (bool, error) {
+	// The usual fetch is of one child of a target, which needs no sets.
+	if len(sources) == 1 {
+		parents, err := w.AppendParents(make([]odb.Location, 0, 2), sources[0])
+		if err != nil || len(parents) > 0 && slices.Contains(targets, parents[0]) {
+			return err == nil, err
+		}
+	}
 	search := reachSearch{walker: w, minGeneration: math.MaxUint32}
 	for _, target := range targets {
 		search.targets.Add(target)

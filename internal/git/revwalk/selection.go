@@ -137,7 +137,7 @@ func (s *rangeSelector) addCommit(commit odb.Location) error {
 			s.edges = append(s.edges, base)
 		}
 	}
-	if hasParents && s.filter.Kind == protocol.NoFilter && s.walker.store.ListPacks()[commit.Pack].Index.IsCommitDiff() {
+	if hasParents && s.filter.Kind == protocol.NoFilter && s.walker.isVisibleCommitDiff(commit.Pack) {
 		return s.addCommitDiff(commit.Pack)
 	}
 	return s.addCommitTree(commit, bases)

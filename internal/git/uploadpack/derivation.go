@@ -44,6 +44,8 @@ type DerivedPack struct {
 // derivedLimits bounds a plan that is copied for every clone.
 var derivedLimits = planLimits{inlineBytes: 4 << 10, segmentCount: 16}
 
+const entryLengthsMemoryBytes = 1 << 20
+
 var errNeedsSpool = errors.New("plan needs a spool")
 
 // Build computes the derivation. It does not call environment.Derive.
@@ -84,14 +86,16 @@ func (d *Derivation) Build(store *odb.Store, environment Environment) (*DerivedP
 
 func (p *DerivedPack) writeEntries(writer *entryWriter) (err error) {
 	defer writer.discard()
-	var lengths []byte
+	lengths := writer.store.GetCache().NewSpace(entryLengthsMemoryBytes).NewBuffer(0)
+	defer lengths.Release()
+	var varint [binary.MaxVarintLen64]byte
 	for location := range writer.selection.Objects.All() {
 		offset := writer.size
 		if err := writer.addEntry(location); err != nil {
 			return err
 		}
 		if p.HasEntryLengths {
-			lengths = binary.AppendUvarint(lengths, uint64(writer.size-offset))
+			lengths.Append(binary.AppendUvarint(varint[:0], uint64(writer.size-offset)))
 		}
 	}
 	if err := writer.flush(); err != nil {
@@ -99,7 +103,11 @@ func (p *DerivedPack) writeEntries(writer *entryWriter) (err error) {
 	}
 	if p.HasEntryLengths {
 		p.EntryLengthsOffset = writer.spoolSize
-		if err := writer.appendToSpool(lengths); err != nil {
+		encoded, err := lengths.Map()
+		if err != nil {
+			return err
+		}
+		if err := writer.appendToSpool(encoded); err != nil {
 			return err
 		}
 	}

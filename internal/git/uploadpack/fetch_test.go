@@ -11,7 +11,6 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 )
 
@@ -126,15 +125,39 @@ func TestServe_renamedDirectoryIsNotSentAgain(t *testing.T) {
 	require.EqualValues(t, 2, plan.ObjectCount)
 }
 
+// restrictTo hides the stored objects that revision does not reach, as a fork at a commit does.
+func (s *server) restrictTo(revision string) {
+	store := s.store.WithVisibility(nil)
+	root, err := store.Locate(s.source.ResolveID(revision))
+	require.NoError(s.t, err)
+	visible, err := revwalk.NewWalker(store, s.CheckCost).SelectReachable(root)
+	require.NoError(s.t, err)
+	s.store = store.WithVisibility(func(location odb.Location) bool {
+		return location.Pack >= len(store.ListPacks()) || visible.Contains(location)
+	})
+	s.refs = refList{{Name: "refs/heads/main", ID: store.GetID(root)}}
+}
+
+func TestServe_objectPushedAgainIsSentOnceAfterSecondRestriction(t *testing.T) {
+	s := newServer(t)
+	s.source.AddCommits(1, 1, 1)
+	commitChanges(s.source, "M 100644 inline hidden\ndata 4\ntext")
+	s.pushMain()
+	s.source.RunGit("update-ref", "refs/heads/main", "main~1")
+	s.restrictTo("main")
+	commitChanges(s.source, "M 100644 inline first\ndata 4\ntext")
+	s.pushMain()
+	commitChanges(s.source, "C first second")
+	tip := s.pushMain()
+	s.restrictTo("main")
+	s.requireClone("main ^main~2", "want "+tip, "have "+s.source.ResolveID("main~2").String())
+}
+
 func TestServe_hiddenObjectsAreNeitherSentNorDeltaBases(t *testing.T) {
 	s := newServer(t)
 	s.source.AddCommits(8, 50, 50)
 	hiddenTip, root := s.pushMain(), s.source.ResolveID("main~4")
-	rootLocation, err := s.store.Locate(root)
-	require.NoError(t, err)
-	visible, _, err := revwalk.NewWalker(s.store, s.CheckCost).SelectHistory(&revwalk.Range{Include: []odb.Location{rootLocation}}, protocol.Filter{})
-	require.NoError(t, err)
-	s.store = s.store.WithVisibility(func(location odb.Location) bool { return location.Pack > 0 || visible.Contains(location) })
+	s.restrictTo("main~4")
 
 	s.requireClone("main~4", "thin-pack", "ofs-delta", "want "+root.String(), "have "+hiddenTip)
 	response, err := s.serve(encodeFetch("want "+hiddenTip, "done"), true)

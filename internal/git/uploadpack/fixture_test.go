@@ -37,10 +37,11 @@ func (l refList) Iterate(prefix string) iter.Seq[model.Ref] {
 
 // server is a store filled from a real repository, and an Environment with blobs in memory.
 type server struct {
-	t      testing.TB
-	source *gittest.Repository
-	store  *odb.Store
-	refs   refList
+	t              testing.TB
+	source         *gittest.Repository
+	store          *odb.Store
+	refs           refList
+	rebuiltEntries *odb.Cache
 
 	blobs     []*memoryBlob
 	derived   map[string][]byte
@@ -50,10 +51,11 @@ type server struct {
 
 func newServer(t testing.TB) *server {
 	return &server{
-		t:       t,
-		source:  gittest.NewRepository(t, object.SHA1),
-		store:   odb.NewStore(object.SHA1, odb.NewCache(16<<20, t.TempDir()), nil),
-		derived: map[string][]byte{},
+		t:              t,
+		source:         gittest.NewRepository(t, object.SHA1),
+		store:          odb.NewStore(object.SHA1, odb.NewCache(16<<20, t.TempDir()), nil),
+		rebuiltEntries: odb.NewCache(4<<20, ""),
+		derived:        map[string][]byte{},
 	}
 }
 
@@ -130,7 +132,7 @@ func (s *server) clearObjectCache() {
 }
 
 func (s *server) serve(body []byte, protocolV2 bool) (uploadpack.Response, error) {
-	return uploadpack.Serve(uploadpack.Repository{Store: s.store, Refs: s.refs, DefaultBranch: "main"}, s, body, protocolV2)
+	return uploadpack.Serve(uploadpack.Repository{Store: s.store, Refs: s.refs, DefaultBranch: "main", RebuiltEntries: s.rebuiltEntries}, s, body, protocolV2)
 }
 
 // encodeLines frames each line, except for the special packets "0000" and "0001".
