@@ -34,6 +34,8 @@ type testNode struct {
 	host, exclusiveHost *Host
 	repositories        sync.Map // model.RepoID to *testRepository
 	commitCount         int
+	// interceptDerive, if set, sees each Derive request and may fail it.
+	interceptDerive func(*actorapi.DeriveRequest) error
 }
 
 func newTestNode(t testing.TB) *testNode {
@@ -60,6 +62,11 @@ func newTestNode(t testing.TB) *testNode {
 		return n.host.ExportLayer(ctx, snapshot)
 	})
 	actorapi.Derive.Handle(n.mux, func(_ context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+		if n.interceptDerive != nil {
+			if err := n.interceptDerive(request); err != nil {
+				return nil, err
+			}
+		}
 		return tryCallHost(n, (*Host).BuildDerived, request)
 	})
 	n.restartHosts()

@@ -192,6 +192,7 @@ func BenchmarkServe(b *testing.B) {
 	}
 	for name, arguments := range map[string][]string{
 		"incremental":      incremental,
+		"incremental_cold": incremental,
 		"depth1_untouched": {"want " + tips[0], "deepen 1", "done"},
 		"depth1_1_push":    {"want " + tips[1], "deepen 1", "done"},
 		"depth1_54_pushes": {"want " + tips[pushCount], "deepen 1", "done"},
@@ -201,6 +202,9 @@ func BenchmarkServe(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
+				if name == "incremental_cold" {
+					s.clearObjectCache()
+				}
 				if response, err := s.serve(body, true); response.Plan == nil {
 					b.Fatalf("no plan: %v %s", err, response.Prefix)
 				}

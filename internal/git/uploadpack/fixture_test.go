@@ -127,7 +127,7 @@ func (s *server) pushMain() string {
 }
 
 func (s *server) clearObjectCache() {
-	s.store = odb.NewStore(object.SHA1, odb.NewCache(16<<20, s.t.TempDir()), s.store.ListPacks())
+	s.store = odb.NewStore(object.SHA1, odb.NewCache(16<<20, ""), s.store.ListPacks())
 	s.readCount = 0
 }
 
