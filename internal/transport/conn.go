@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -56,7 +57,10 @@ var callPool = sync.Pool{New: func() any { return &outgoingCall{result: make(cha
 func NewConn(conn net.Conn, mux *Mux) *Conn {
 	c := newUnstartedConn(mux, &executor{})
 	context.AfterFunc(c.lifetime, c.executor.close)
-	c.start(socket.Wrap(conn))
+	if _, hasDescriptor := conn.(syscall.Conn); hasDescriptor {
+		conn = socket.Wrap(conn)
+	}
+	c.start(conn)
 	return c
 }
 
