@@ -1,15 +1,17 @@
 package faults
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // unknownNode is the source of a connection whose process has closed it.
@@ -106,7 +108,11 @@ func (n *network) waitForLink(getFrom, getTo func() int) {
 
 // findSource returns the index of the node that holds the other end of conn.
 func (n *network) findSource(conn net.Conn) int {
-	socket := findPeerSocket(conn)
+	inode, err := findPeerInode(conn)
+	if err != nil {
+		return unknownNode
+	}
+	socket := fmt.Sprintf("socket:[%d]", inode)
 	for pid, index := range n.nodeIndexes.Range {
 		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is valid.
 		for _, path := range descriptors {
@@ -118,17 +124,59 @@ func (n *network) findSource(conn net.Conn) int {
 	return unknownNode
 }
 
-// findPeerSocket returns the link target of the descriptor at the other end of conn, or "".
-// A read of the socket table may skip entries while it changes, so a miss is retried.
-func findPeerSocket(conn net.Conn) string {
-	const attemptCount, inodeField = 3, 6
-	addresses := fmt.Sprintf("0100007F:%04X 0100007F:%04X", conn.RemoteAddr().(*net.TCPAddr).Port, conn.LocalAddr().(*net.TCPAddr).Port)
-	for range attemptCount {
-		table, _ := os.ReadFile("/proc/self/net/tcp") // An error is a miss.
-		if _, rest, found := strings.Cut(string(table), addresses); found {
-			line, _, _ := strings.Cut(rest, "\n")
-			return "socket:[" + strings.Fields(line)[inodeField] + "]"
-		}
+// socketID is struct inet_diag_sockid of sock_diag(7).
+type socketID struct {
+	LocalPort, RemotePort       [2]byte
+	LocalAddress, RemoteAddress [16]byte
+	Interface                   uint32
+	Cookie                      uint64
+}
+
+// findPeerInode returns the inode of the socket at the other end of the loopback connection conn.
+// A scan of /proc/net/tcp would stall the connection for seconds on a busy machine.
+func findPeerInode(conn net.Conn) (uint32, error) {
+	request := struct {
+		Header           unix.NlMsghdr
+		Family, Protocol uint8
+		_                [6]byte
+		ID               socketID
+	}{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP}
+	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	loopback := [16]byte{127, 0, 0, 1}
+	request.ID = socketID{LocalAddress: loopback, RemoteAddress: loopback, Cookie: math.MaxUint64}
+	binary.BigEndian.PutUint16(request.ID.LocalPort[:], uint16(conn.RemoteAddr().(*net.TCPAddr).Port))
+	binary.BigEndian.PutUint16(request.ID.RemotePort[:], uint16(conn.LocalAddr().(*net.TCPAddr).Port))
+	var response struct {
+		Header unix.NlMsghdr
+		_      uint32
+		_      socketID
+		_      [4]uint32
+		Inode  uint32
 	}
-	return ""
+	descriptor, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return 0, err
+	}
+	kernel := os.NewFile(uintptr(descriptor), "sock_diag")
+	defer kernel.Close()
+	if err = binary.Write(kernel, binary.NativeEndian, request); err == nil {
+		err = binary.Read(kernel, binary.NativeEndian, &response)
+	}
+	if err == nil && response.Header.Type != unix.SOCK_DIAG_BY_FAMILY {
+		err = fmt.Errorf("sock_diag does not find the socket %s", conn.RemoteAddr())
+	}
+	return response.Inode, err
+}
+
+// Without this lookup, a partition would let most traffic pass.
+func TestNetworkIdentifiesSource(t *testing.T) {
+	n, listener := newNetwork(t), listenOnLoopback(t)
+	n.nodeIndexes.Store(os.Getpid(), 3)
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	require.Equal(t, 3, n.findSource(accepted))
 }
