@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -30,17 +31,23 @@ type DB struct {
 // by an empty one, so that each replica recovers from its peers.
 func Open(dataDirectory string) (*DB, error) {
 	db := &DB{directory: filepath.Join(dataDirectory, directoryName)}
+	damage := errors.New("an earlier process read a corrupt block")
 	if _, err := os.Stat(filepath.Join(db.directory, damageMarkerName)); err != nil {
-		if err := db.openPebble(); !pebble.IsCorruptionError(err) && !errors.Is(err, os.ErrNotExist) {
-			return db, err
+		if damage = db.openPebble(); damage == nil || !isDamage(damage) {
+			return db, damage
 		}
 	}
 	quarantine := db.directory + ".damaged"
-	slog.Error("the catalog is damaged; recovering it from the other replicas", "moved_to", quarantine)
+	slog.Error("the catalog is damaged; recovering it from the other replicas", "moved_to", quarantine, "error", damage)
 	if err := errors.Join(os.RemoveAll(quarantine), os.Rename(db.directory, quarantine)); err != nil {
 		return nil, fmt.Errorf("set the damaged catalog aside: %w", err)
 	}
 	return db, db.openPebble()
+}
+
+// isDamage reports whether err blames the files. Pebble gives a truncated table no error type.
+func isDamage(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")
 }
 
 func (db *DB) openPebble() (err error) {
@@ -57,6 +64,9 @@ func (db *DB) openPebble() (err error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	if db.pebble, err = pebble.Open(db.directory, options); err != nil {
 		return fmt.Errorf("open the catalog in %s: %w", db.directory, err)
+	}
+	if err := db.checkContinuity(); err != nil {
+		return errors.Join(err, db.Close())
 	}
 	return nil
 }

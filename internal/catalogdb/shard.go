@@ -92,7 +92,7 @@ func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte
 	encoded, err := position.MarshalMsg([]byte{catalog.FormatVersion})
 	batch := s.pebble.NewBatch()
 	defer batch.Close()
-	err = errors.Join(err, batch.Set([]byte(s.prefix+positionKey), encoded, nil))
+	err = errors.Join(err, batch.Set([]byte(s.prefix+positionKey), encoded, nil), s.addLink(batch, position.Index))
 	for key, value := range rows {
 		if value == nil {
 			err = errors.Join(err, batch.Delete([]byte(s.prefix+key), nil))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tinylib/msgp/msgp"
@@ -46,7 +47,7 @@ func (s *Shard) ReadExport(r io.Reader, visit func(key string, value []byte)) (*
 		}
 		if key == positionKey {
 			imported.Position, err = decodePosition(value)
-		} else {
+		} else if !strings.HasPrefix(key, linkPrefix) {
 			visit(key, value)
 		}
 		err = errors.Join(err, imported.batch.Set([]byte(s.prefix+key), value, nil))
