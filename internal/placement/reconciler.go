@@ -59,11 +59,31 @@ func (s *Service) startOperation(ctx context.Context, shard model.ShardID, step 
 // joinReplicas creates the missing local groups. An empty group only follows.
 func (s *Service) joinReplicas(ctx context.Context, view *mapView) {
 	for _, shard := range view.localShards {
-		if s.host.GetGroup(shard) == nil {
-			s.startOperation(ctx, shard, plan.Step{Action: "join", Node: s.self}, func(context.Context) error {
-				return s.joinReplica(shard)
-			})
+		s.startJoin(ctx, shard)
+	}
+}
+
+// openOrphanedShards creates a group for each shard that has files but none, so that
+// reconcileGroups destroys them with its usual checks. Such files are left when a damaged log
+// no longer mentions a shard, or when a blob arrives after its replica was destroyed.
+func (s *Service) openOrphanedShards(ctx context.Context, view *mapView) {
+	const checkInterval = 15 * time.Second
+	if time.Since(s.orphanCheckTime) < checkInterval {
+		return
+	}
+	s.orphanCheckTime = time.Now()
+	for _, shard := range s.Shards.ListStoredShards() {
+		if int(shard) < len(view.Shards) {
+			s.startJoin(ctx, shard)
 		}
+	}
+}
+
+func (s *Service) startJoin(ctx context.Context, shard model.ShardID) {
+	if s.host.GetGroup(shard) == nil {
+		s.startOperation(ctx, shard, plan.Step{Action: "join", Node: s.self}, func(context.Context) error {
+			return s.joinReplica(shard)
+		})
 	}
 }
 

@@ -25,6 +25,8 @@ type DataShards interface {
 	GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
 	// IsComplete reports whether the local replica has every published blob.
 	IsComplete(shard model.ShardID) bool
+	// ListStoredShards returns the shards that occupy disk space, with or without a replica.
+	ListStoredShards() []model.ShardID
 }
 
 // Config holds the dependencies and settings of a Service.
@@ -57,6 +59,8 @@ type Service struct {
 	peerLiveness sync.Map
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
 	lockedShards sync.Map
+	// orphanCheckTime belongs to the node loop.
+	orphanCheckTime time.Time
 
 	nodeTrigger, leaderTrigger     trigger
 	hasSynced, isReady, isStopping atomic.Bool

@@ -34,6 +34,7 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	s.joinReplicas(ctx, view)
 	if err == nil && !s.isStopping.Load() {
 		s.reconcileGroups(ctx, view)
+		s.openOrphanedShards(ctx, view)
 	}
 	s.hasSynced.Store(true)
 	if err := s.Directory.saveMap(); err != nil {
