@@ -25,7 +25,7 @@ func startService(t *testing.T, name string) *Service {
 		Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: directory.ResolveAddress,
 	})
 	require.NoError(t, err)
-	s := NewService(Config{
+	s := NewService(Config{Shards: noDataShards{},
 		Identity:  plan.Identity{Name: name, Address: network.Address(), StartedAt: time.Now().UnixNano()},
 		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1,
 	})
@@ -86,3 +86,8 @@ func TestService_AdmitNode_RefusesAnotherCluster(t *testing.T) {
 	_, isKnown := s.Directory.ResolveAddress(model.NewNodeID("other"))
 	require.False(t, isKnown)
 }
+
+// noDataShards serves a cluster that has only the system shard.
+type noDataShards struct{ DataShards }
+
+func (noDataShards) ListStoredShards() []model.ShardID { return nil }
