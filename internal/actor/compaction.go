@@ -120,9 +120,10 @@ func (h *Host) mergeToBlobs(ctx context.Context, stage model.Stage, merge mergeF
 // addCompaction adds a finished merge to an empty draft, unless its input has been replaced.
 func (d *draft) addCompaction(ctx context.Context, input *compaction, merged *layer.Pack) (err error) {
 	inherited := d.inherited
+	var replaced []*odb.Pack
 	switch input.AncestorCount {
 	case 0:
-		d.replacePacks(input, merged)
+		replaced = d.replacePacks(input, merged)
 	case len(inherited.layers): // A lineage only ever becomes shorter.
 		d.replaceAncestors(input.KeptAncestorCount, merged)
 		inherited, err = d.host.loadInheritance(ctx, inherited.format, *d.change.Lineage)
@@ -135,18 +136,24 @@ func (d *draft) addCompaction(ctx context.Context, input *compaction, merged *la
 		return err
 	}
 	compacted, err := d.host.buildVersion(ctx, inherited, own)
-	if err == nil {
-		d.inherited, d.store, d.refs = inherited, compacted.store, compacted.refs
+	if err != nil {
+		return err
 	}
-	return err
+	d.inherited, d.store, d.refs = inherited, compacted.store, compacted.refs
+	if replaced != nil {
+		d.host.objects.MoveObjects(replaced, d.store.ListPacks()[len(inherited.packs)+own.SearchPack(merged.Ordinal)].Index)
+		runtime.KeepAlive(replaced)
+	}
+	return nil
 }
 
-func (d *draft) replacePacks(input *compaction, merged *layer.Pack) {
+// replacePacks returns the input of the merge, or nil if that is no longer in the repository.
+func (d *draft) replacePacks(input *compaction, merged *layer.Pack) []*odb.Pack {
 	first := d.base.SearchPack(input.FirstOrdinal)
 	end := first + input.PackCount
 	ownPacks := d.store.ListPacks()[len(d.inherited.packs):]
 	if end > len(ownPacks) || computeKeyDigest(ownPacks[first:end]) != input.KeyDigest {
-		return
+		return nil
 	}
 	d.effect.RetiredPacks = layer.OrdinalRange{Start: input.FirstOrdinal, End: d.base.Packs[end-1].Ordinal + 1}
 	for _, retired := range d.base.Packs[first:end] {
@@ -155,6 +162,7 @@ func (d *draft) replacePacks(input *compaction, merged *layer.Pack) {
 		}
 	}
 	d.addPack(merged, input.FirstOrdinal)
+	return ownPacks[first:end]
 }
 
 // replaceAncestors moves the objects and refs of all but keptCount ancestors into the own layer.

@@ -9,12 +9,14 @@ package worker
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/cgroup"
 	"gitfleet/internal/model"
@@ -23,6 +25,7 @@ import (
 
 const (
 	defaultDedicatedWorkerCount = 128
+	maxDefaultSharedWorkerCount = 32
 	// maxSharedCallCount bounds the calls in progress in one shared worker.
 	maxSharedCallCount = 2048
 )
@@ -65,6 +68,10 @@ func NewPool(config Config) (*Pool, error) {
 	if err := cmp.Or(os.RemoveAll(base.SpillDirectory), os.MkdirAll(base.SpillDirectory, 0o700)); err != nil {
 		return nil, err
 	}
+	if config.Cgroups != nil && isInMemory(config.DataDirectory) {
+		slog.Warn("the data directory is on tmpfs: files count against the memory limit of the worker that wrote them, which may be killed; use a disk or --cgroup=off",
+			"data_dir", config.DataDirectory)
+	}
 	coreCount := runtime.GOMAXPROCS(0)
 	heavyCallCount := min(max(coreCount/2, 2), 8)
 	p := &Pool{
@@ -82,7 +89,7 @@ func NewPool(config Config) (*Pool, error) {
 	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base}
 	p.exclusive.settings.Exclusive, p.exclusive.settings.MaxActors = true, 1
 
-	sharedCount := cmp.Or(config.WorkerCount, min(max(coreCount/2, 2), 16))
+	sharedCount := cmp.Or(config.WorkerCount, min(max(coreCount, 2), maxDefaultSharedWorkerCount))
 	if config.ActorsPerWorker == 1 {
 		p.dedicated = newDedicatedWorkers(p.supervisor, base, cmp.Or(config.WorkerCount, defaultDedicatedWorkerCount))
 		sharedCount = heavyCallCount
@@ -93,6 +100,11 @@ func NewPool(config Config) (*Pool, error) {
 	}
 	p.exclusive.startSpare()
 	return p, nil
+}
+
+func isInMemory(directory string) bool {
+	var fileSystem unix.Statfs_t
+	return unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
 }
 
 func (p *Pool) startSharedWorkers(config settings, count int) error {

@@ -78,14 +78,36 @@ func (c *Cache) evictExcess() {
 	}
 }
 
-// removeObject drops an object that is unlikely to be read again.
-func (c *Cache) removeObject(packKey pack.Key, position uint32) {
+func (c *Cache) removeObject(packKey pack.Key, position uint32) (content []byte, found bool) {
 	key := cacheKey{packKey, position}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if content, found := c.objects.Peek(key); found {
+	if content, found = c.objects.Peek(key); found {
 		c.objects.Remove(key)
 		c.usedBytes -= int64(cap(content)) + cacheEntryOverhead
+	}
+	return content, found
+}
+
+// MoveObjects makes the cached objects of the replaced packs those of merged, their
+// replacement. Otherwise each compaction would empty the cache of a busy repository.
+func (c *Cache) MoveObjects(replaced []*Pack, merged *pack.Index) {
+	sources := make(map[pack.Key]*pack.Index, len(replaced))
+	for _, source := range replaced {
+		sources[source.Index.GetKey()] = source.Index
+	}
+	c.mutex.Lock()
+	keys := c.objects.Keys()
+	c.mutex.Unlock()
+	for _, key := range keys {
+		source := sources[key.pack]
+		if source == nil {
+			continue
+		}
+		content, wasCached := c.removeObject(key.pack, key.position)
+		if position, found := merged.FindHash(source.GetHash(key.position)); found && wasCached {
+			c.Add(merged.GetKey(), position, content)
+		}
 	}
 }
 
