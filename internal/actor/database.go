@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// connectionBytes is SQLite's default page cache, which is outside the Go heap.
-	connectionBytes = 2 << 20
+	// connectionBytes approximates the memory of a SQLite connection, which is outside the Go heap.
+	connectionBytes = 512 << 10
 	// maxEventUpdates ends a response of ReadEvents, unless it has no event yet.
 	maxEventUpdates = 10_000
 )
@@ -24,7 +24,7 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	lock := &h.checkpoints[request.Repo[len(request.Repo)-1]]
 	lock.Lock()
 	defer lock.Unlock()
-	size := int64(connectionBytes / 8)
+	size := int64(connectionBytes)
 	for _, effect := range request.Effects {
 		size += int64(len(effect))
 	}

@@ -21,10 +21,10 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 
 	"github.com/mattn/go-sqlite3"
 	"github.com/tinylib/msgp/msgp"
+	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
@@ -59,11 +59,21 @@ func GetPath(dataDirectory string, repo model.RepoID) string {
 func Remove(dataDirectory string, repo model.RepoID) error {
 	path := GetPath(dataDirectory, repo)
 	for _, name := range [...]string{path + temporarySuffix, path} {
-		if err := syscall.Unlink(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := unix.Unlink(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return &os.PathError{Op: "unlink", Path: name, Err: err}
 		}
 	}
 	return nil
+}
+
+// Prefetch starts reading a database into the page cache, if it exists. The node calls it
+// before a worker reads the file: a page counts against the cgroup that read it first, and
+// a worker's cgroup has room for very few.
+func Prefetch(dataDirectory string, repo model.RepoID) {
+	if descriptor, err := unix.Open(GetPath(dataDirectory, repo), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_WILLNEED)
+		_ = unix.Close(descriptor)
+	}
 }
 
 // database is a connection to the database of one repository. It is not safe for concurrent use.
@@ -73,10 +83,11 @@ type database struct {
 	statements map[string]*sqlite3.SQLiteStmt
 }
 
-// Connection parameters. A writer owns a private copy, which it discards on failure.
+// Connection parameters. Cache sizes are in pages of 4 KB, few of which are used twice.
+// A writer owns a private copy, which it discards on failure.
 const (
-	readParameters  = "mode=ro&immutable=1&_mutex=no"
-	writeParameters = "nolock=1&_mutex=no&_journal=OFF&_sync=OFF&_locking=EXCLUSIVE"
+	readParameters  = "mode=ro&immutable=1&_mutex=no&_cache_size=16"
+	writeParameters = "nolock=1&_mutex=no&_journal=OFF&_sync=OFF&_locking=EXCLUSIVE&_cache_size=64"
 )
 
 // withDatabase runs use on a connection to path and classifies the resulting error.
@@ -106,7 +117,7 @@ func isDamage(err error) bool {
 	case sqlite3.ErrFull, sqlite3.ErrNomem:
 		return false
 	case sqlite3.ErrCantOpen:
-		return failure.SystemErrno == syscall.ENOENT
+		return failure.SystemErrno == unix.ENOENT
 	case sqlite3.ErrIoErr:
 		return failure.ExtendedCode == sqlite3.ErrIoErrRead || failure.ExtendedCode == sqlite3.ErrIoErrShortRead
 	default: // The statements are constant, so even a syntax or constraint error comes from the file.

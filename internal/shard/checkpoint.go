@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft"
+	"gitfleet/internal/repodb"
 	"gitfleet/internal/status"
 	"gitfleet/internal/worker"
 )
@@ -129,6 +130,9 @@ func (s *Service) readEffects(_ context.Context, request *actorapi.EffectsReques
 	logged, err := r.getLoggedEffects(request.Repo)
 	if err != nil {
 		return nil, err
+	}
+	if logged.FirstSeq > request.AfterSeq+1 {
+		repodb.Prefetch(s.config.DataDirectory, request.Repo)
 	}
 	logged = logged.Skip(logged.CountThrough(request.AfterSeq))
 	effects, err := r.readLoggedEffects(logged.Indexes[:logged.CountThrough(request.UntilSeq)])

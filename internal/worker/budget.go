@@ -22,14 +22,17 @@ func getBudget(exclusive bool) budget {
 	if exclusive {
 		return budget{residentBytes: 4 << 20, runtimeBytes: 80 << 20, gcPercent: 100, threadCount: 4}
 	}
-	return budget{residentBytes: 32 << 20, runtimeBytes: 96 << 20, gcPercent: 800, threadCount: 1}
+	return budget{residentBytes: 32 << 20, runtimeBytes: 88 << 20, gcPercent: 800, threadCount: 1}
 }
 
-// listVariables returns the environment that configures the Go runtime from its start.
+// listVariables returns the environment that configures the runtime from its start.
 func (b budget) listVariables() []string {
 	return []string{
 		fmt.Sprint("GOMEMLIMIT=", b.runtimeBytes),
 		fmt.Sprint("GOGC=", b.gcPercent),
 		fmt.Sprint("GOMAXPROCS=", min(b.threadCount, runtime.NumCPU())),
+		// Otherwise glibc keeps SQLite's freed memory once for every thread that has run it.
+		"MALLOC_ARENA_MAX=1",
+		"MALLOC_TRIM_THRESHOLD_=2097152",
 	}
 }
