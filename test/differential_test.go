@@ -112,6 +112,11 @@ func (r *differentialRun) fork() {
 	request := api.ForkRequest{Name: r.name, Ref: chooseElement(r.random, "", "", "refs/heads/main")}
 	r.t.Logf("fork %+v", request)
 	r.chooseNode().Call(http.MethodPost, "/v1/repos/"+parent+"/forks", request, nil)
+	if request.Ref != "" {
+		deletions := r.reference.RunGit("for-each-ref", "--format=delete %(refname)") + "\n"
+		r.reference.RunGitWithInput([]byte(strings.Replace(deletions, "delete "+request.Ref+"\n", "", 1)), "update-ref", "--stdin")
+		r.reference.RunGit("-c", "repack.writeBitmaps=false", "-c", "gc.writeCommitGraph=false", "gc", "--prune=now")
+	}
 	if r.random.IntN(2) == 0 {
 		r.chooseNode().DeleteRepository(parent)
 	}
@@ -145,6 +150,11 @@ func (r *differentialRun) fetch() {
 	options := []string{
 		chooseElement(r.random, "", r.chooseShallowOption(), r.chooseShallowOption(), fmt.Sprint("--deepen=", 1+r.random.IntN(3)), "--unshallow"),
 		chooseElement(r.random, "", "", "--tags", "+refs/*:refs/all/*", "+refs/heads/"+r.history.chooseBranch()+":refs/one/branch"),
+	}
+	// gitfleet deepens from each shallow commit, as git 2.39 does. Git 2.56 puts the new
+	// boundary elsewhere in some histories.
+	if strings.HasPrefix(options[0], "--deepen") && !strings.Contains(r.reference.RunGit("version"), " 2.39.") {
+		options[0] = ""
 	}
 	if !r.runOnBoth(pair, "fetch --force --prune origin "+strings.Join(options, " ")) {
 		return

@@ -1,0 +1,36 @@
+# Pack plans and derived clones
+
+## Problem
+
+Ten thousand forks of one baseline are cloned within a minute, some after pushes, while the parent keeps moving. Planning a depth-1 clone of 5,000 files from cached trees takes 0.6 to 0.8 ms. At an old commit of a deep history it took 758 ms, because most objects were deltas on versions that the clone omits.
+
+## Reusing stored entries
+
+Git rejects shifted offset deltas, delta cycles, and deltas whose base a shallow clone omits. So:
+
+- An offset delta is sent verbatim only if every entry from its base up to it is. Otherwise its zlib stream gets a `REF_DELTA` header.
+- A base in the same response must be the stored base itself or a copy in an older pack. Those relations cannot form a cycle.
+- Any other delta is rebuilt as a whole object, unless the client is known to have the base.
+
+One omitted tree forces new headers on the tree deltas that span it. Beyond a segment limit, short ranges are therefore copied to a spool and only long ranges stay references. A clone of `main~100` of a 1.7 GB pack became 64 segments with a 65 MB spool.
+
+## What names a derived result
+
+| Option | Outcome |
+| --- | --- |
+| Ancestor snapshots, tips, depth and filter | The starting design. Each push to the parent gives later forks a new snapshot and a new tip, so they share nothing. |
+| The leading packs up to the last large one, and the commits at which the history enters them | Chosen. Small pushes to the parent and to the fork are both a suffix. A repository that is not a fork shares the results of its forks. |
+
+## Shallow clones after pushes
+
+Sending the baseline's derived pack plus the new objects is valid, but leaves dangling objects in the client. Instead, the tree comparison runs in both directions and yields the objects to add and to remove. Removal is wrong only for an object that another path still names. The derived result lists the repeated objects, and removing one of them falls back to a walk of the whole tree. A spooled depth-1 result has no offset deltas and records its entry lengths, so entries can be left out.
+
+`BenchmarkServe` (5,000 files, trees cached, no RPC), in µs, three alternating runs at a load average near 100:
+
+| Clone | no derived result | no cache of rebuilt entries | both |
+| --- | --- | --- | --- |
+| depth 1, untouched | 849, 613, 719 | 3.8, 2.7, 2.9 | 11.1, 4.8, 2.9 |
+| depth 1, after 1 push | 984, 641, 716 | 251, 227, 237 | 369, 294, 142 |
+| depth 1, after 54 pushes | 2583, 1264, 941 | 5687, 5499, 5502 | 3948, 1181, 580 |
+
+The wrong guess was that the walk dominates after pushes. After 54 pushes, rebuilding the pushed deltas does. Each worker now keeps 4 MiB of rebuilt entries. They help the forks of a moving parent, but not the first clone of a fork's own pushes. What remains after one push is a scan of the index entries, which reads no tree.
