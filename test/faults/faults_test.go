@@ -48,6 +48,8 @@ var faults = map[string]func(*harness){
 	"corrupt-cache":       corruptFiles("cache"),
 	"corrupt-log":         corruptFiles("log"),
 	"corrupt-catalog":     corruptFiles("catalog"),
+	"corrupt-placement":   corruptFiles("placement"),
+	"combined":            (*harness).combineFaults,
 }
 
 var shortSchedule = []string{

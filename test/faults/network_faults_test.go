@@ -56,14 +56,34 @@ func (h *harness) cutOneLink() {
 // cutRandomLinks cuts a changing third of the directed links.
 func (h *harness) cutRandomLinks() {
 	for range 4 {
-		cut := map[[2]int]bool{}
-		for _, from := range h.members {
-			for _, to := range h.members {
-				cut[[2]int{from.Index, to.Index}] = h.random.IntN(3) == 0
-			}
-		}
-		h.network.setPartition(func(from, to int) bool { return cut[[2]int{from, to}] })
+		h.network.setPartition(h.drawPartition())
 		h.runLoadFor(300*time.Millisecond, 2*time.Second)
 	}
+	h.network.setPartition(nil)
+}
+
+func (h *harness) drawPartition() partition {
+	cut := map[[2]int]bool{}
+	for _, from := range h.members {
+		for _, to := range h.members {
+			cut[[2]int{from.Index, to.Index}] = h.random.IntN(3) == 0
+		}
+	}
+	return func(from, to int) bool { return cut[[2]int{from, to}] }
+}
+
+// combineFaults kills and pauses nodes across changing partitions while an empty one catches up.
+// It outlasts the time for which a gateway holds a request, so clients receive 503 and 504.
+func (h *harness) combineFaults() {
+	h.emptyDisk()
+	paused := h.pickNode()
+	h.runLoadFor(0, 500*time.Millisecond)
+	paused.Pause()
+	for range 6 {
+		h.network.setPartition(h.drawPartition())
+		h.restartAbruptly(h.pickNode(paused))
+		h.runLoadFor(time.Second, 3*time.Second)
+	}
+	paused.Resume()
 	h.network.setPartition(nil)
 }

@@ -16,7 +16,11 @@ import (
 	"gitfleet/test/faults/history"
 )
 
-const auditConcurrency = 32
+const (
+	auditConcurrency = 32
+	// Beyond retainedEventCount pushes, a feed can no longer be read from its start.
+	retainedEventCount = 10_000
+)
 
 // Audit adds the final state to the history. It must follow Run and the end of all faults. It
 // returns an error if the listing fails or is wrong; everything else is left to the checker.
@@ -58,7 +62,7 @@ func (s *session) auditRepository(target *repository) error {
 	if push.Outcome != history.OK {
 		return fmt.Errorf("the final push failed: %s", push)
 	}
-	if !s.readFeed(target, retryTimeout, push.Updates[0].New) {
+	if !s.readFeed(target, retryTimeout, push.Updates[0].New) && len(target.sent.copyItems()) < retainedEventCount {
 		return fmt.Errorf("the feed does not report the final push %s", push)
 	}
 	endpoint := s.pickEndpoint()

@@ -18,6 +18,10 @@ const (
 	fileCount = 4
 	// A file of smallFileBytes is kept in memory and pushed as a delta on its previous version.
 	smallFileBytes = 120
+
+	authorName    = "Client"
+	authorEmail   = "client@example.com"
+	commitMessage = "Change a file"
 )
 
 // commit is a generated commit, which replaces one file of its parent with unique content.
@@ -27,6 +31,8 @@ type commit struct {
 	files          [fileCount]object.ID
 	generation     int
 }
+
+func (c *commit) getUnixTime() int64 { return 1_700_000_000 + int64(c.generation) }
 
 // getAncestor returns the ancestor at the given distance, or the root commit.
 func (c *commit) getAncestor(distance int) *commit {
@@ -82,8 +88,8 @@ func (s *commitStore) appendCommit(entries []byte, random *rand.Rand, parent *co
 		}
 	}
 	created.tree = s.addObject(created, object.TypeTree, tree)
-	signature := fmt.Sprintf("Client <client@example.com> %d +0000", 1_700_000_000+created.generation)
-	content := fmt.Appendf(nil, "tree %s\n%sauthor %s\ncommitter %[3]s\n\nChange a file\n", created.tree, parentLine, signature)
+	signature := fmt.Sprintf("%s <%s> %d +0000", authorName, authorEmail, created.getUnixTime())
+	content := fmt.Appendf(nil, "tree %s\n%sauthor %s\ncommitter %[3]s\n\n%s\n", created.tree, parentLine, signature, commitMessage)
 	created.id = s.addObject(created, object.TypeCommit, content)
 	return pack.AppendObject(pack.AppendObject(entries, object.TypeTree, tree), object.TypeCommit, content), created
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 
 	"gitfleet/bench/gitclient"
@@ -99,6 +100,8 @@ func (s *session) sendPush(target *repository, endpoint *gitclient.Endpoint, opt
 	})
 	if rejection, ok := errors.AsType[*gitclient.RejectedError](err); ok {
 		classifyRejection(&operation, rejection.Reasons)
+	} else if errors.Is(err, gitclient.ErrRemote) && strings.Contains(err.Error(), "was not applied") {
+		operation.Outcome = history.Failed
 	}
 	return s.recordOperation(operation, err)
 }

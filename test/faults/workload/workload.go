@@ -73,7 +73,8 @@ type action struct {
 }
 
 var actions = []action{
-	{330, 400, (*session).pushSmall},
+	{310, 400, (*session).pushSmall},
+	{20, 30, (*session).commitOverREST},
 	{40, 50, (*session).pushAtomic},
 	{30, 50, (*session).pushSeveralRefs},
 	{30, 50, (*session).pushForced},

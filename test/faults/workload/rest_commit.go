@@ -1,0 +1,67 @@
+package workload
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"gitfleet/api"
+	"gitfleet/bench/gitclient"
+	"gitfleet/test/faults/history"
+)
+
+// commitOverREST creates a commit from a file change, and repeats the request under one
+// Idempotency-Key until it is answered. All attempts together are recorded as one push.
+func (s *session) commitOverREST() {
+	target := s.pickRepository()
+	refs, _ := s.readRefs(history.Read, target, s.pickEndpoint())
+	if s.commits.findCommit(refs.Find(history.RefNames[mainRef])) == nil {
+		return
+	}
+	body, updates := s.buildPush(target, refs, pushOptions{refs: []int{mainRef}})
+	input, key := s.describeCommit(s.commits.findCommit(body.Updates[0].New)), s.generateName("key")
+	send := func(current *session) (defect string, err error) {
+		caller := gitclient.API{Endpoint: current.pickEndpoint(), Token: target.token, IdempotencyKey: key}
+		response, err := caller.Call(http.MethodPost, "/v1/repos/"+target.name+"/commits", input)
+		var created api.Commit
+		if err == nil && (json.Unmarshal(response, &created) != nil || created.ID != updates[0].New) {
+			defect = fmt.Sprintf("the response %.300q does not describe commit %s", response, updates[0].New)
+		}
+		return defect, err
+	}
+
+	push := history.Operation{Kind: history.Push, Name: target.name, Repo: target.id, Updates: updates, Start: s.getTime()}
+	var err error
+	wasUnanswered := false
+	push.Outcome = s.repeatUntilAnswered(func() *history.Operation {
+		push.Defect, err = send(s)
+		wasUnanswered = wasUnanswered || classifyError(err) == history.Unknown
+		return &history.Operation{Outcome: classifyError(err)}
+	}).Outcome
+	switch {
+	case err == nil:
+		s.replays.addItem(func(later *session) {
+			if defect, err := send(later); defect != "" || gitclient.GetStatus(err) == http.StatusConflict {
+				defect = fmt.Sprintf("a replay does not return commit %s; %s", updates[0].New, defect)
+				later.recordOperation(history.Operation{Kind: history.Push, Outcome: history.Failed, Name: target.name, Defect: defect}, err)
+			}
+		})
+	case gitclient.GetStatus(err) == http.StatusConflict:
+		push.Outcome, updates[0].IsRejected = history.Stale, true
+	case wasUnanswered:
+		push.Outcome = history.Unknown
+	}
+	s.recordOperation(push, err)
+}
+
+// describeCommit returns the request from which the server derives expected.
+func (s *session) describeCommit(expected *commit) api.CommitRequest {
+	file, _ := s.commits.findObject(expected.blob)
+	return api.CommitRequest{
+		ExpectedParent: expected.parent.id.String(), Message: commitMessage,
+		Author:  api.Signature{Name: authorName, Email: authorEmail, Time: time.Unix(expected.getUnixTime(), 0).UTC()},
+		Changes: []api.FileChange{{Path: fmt.Sprint("file-", slices.Index(expected.files[:], expected.blob)), ContentBase64: file.Content}},
+	}
+}
