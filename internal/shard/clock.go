@@ -15,7 +15,7 @@ import (
 const (
 	clockSampleLifetime = 30 * time.Second
 	clockSampleTimeout  = 250 * time.Millisecond
-	maxClockStep        = 100 * time.Millisecond
+	maxClockStep        = 20 * time.Millisecond
 )
 
 // timeRange bounds the current time in Unix milliseconds, provided that a majority of the
@@ -61,25 +61,28 @@ func (c *quorumClock) readTime(term uint64, sampleClocks func() (timeRange, bool
 			return timeRange{latest: local.UnixMilli()}
 		}
 		c.term = term
-		c.setSample(sample)
+		c.setSample(sample, local)
 	}
-	elapsed := time.Since(c.sampledAt)
+	local := time.Now()
+	elapsed := local.Sub(c.sampledAt)
 	now := timeRange{earliest: c.sample.earliest + elapsed.Milliseconds(), latest: c.sample.latest + elapsed.Milliseconds()}
 	if elapsed > clockSampleLifetime {
-		c.setSample(now)
+		c.setSample(now, local)
 		go func() {
 			if sample, ok := sampleClocks(); ok {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
-				c.setSample(sample)
+				c.setSample(sample, local)
 			}
 		}()
 	}
 	return now
 }
 
-func (c *quorumClock) setSample(sample timeRange) {
+// setSample stores a sample that was taken at some moment after start.
+func (c *quorumClock) setSample(sample timeRange, start time.Time) {
 	now := time.Now()
+	sample.latest += now.Sub(start).Milliseconds()
 	c.sample, c.sampledAt, c.sampledAtWall = sample, now, now.Round(0)
 }
 
@@ -87,14 +90,14 @@ func (c *quorumClock) setSample(sample timeRange) {
 func (l leader) sampleClocks(ctx context.Context) (timeRange, bool) {
 	ctx, cancel := context.WithTimeout(ctx, clockSampleTimeout)
 	defer cancel()
-	start, voters := time.Now(), l.group.GetStatus().Voters
+	voters := l.group.GetStatus().Voters
 	times := callNodes(ctx, l.config.Network, voters, clockMethod, &actorapi.Empty{})
 	quorum := len(voters)/2 + 1
 	if len(times) < quorum {
 		return timeRange{}, false
 	}
 	slices.Sort(times)
-	return timeRange{earliest: int64(times[len(times)-quorum]), latest: int64(times[quorum-1]) + time.Since(start).Milliseconds()}, true
+	return timeRange{earliest: int64(times[len(times)-quorum]), latest: int64(times[quorum-1])}, true
 }
 
 // callNodes calls method on all nodes at once and returns the successful responses.
