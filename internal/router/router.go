@@ -81,6 +81,7 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		node = r.getNextReplica(shard, 0)
 	}
 	var firstFailure time.Time
+	var cause error
 	for retryCount := 0; ; retryCount++ {
 		err := try(shard, node)
 		failure := getRetryableFailure(err)
@@ -91,8 +92,11 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		if retryCount == 0 {
 			firstFailure = time.Now()
 		}
+		if cause == nil || failure.Code != status.NotLeader { // A follower's redirect would hide the leader's reason.
+			cause = err
+		}
 		if time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, retryCount) {
-			return status.Errorf(status.Unavailable, "shard %d is unavailable: %v", shard, err)
+			return status.Errorf(status.Unavailable, "shard %d is unavailable: %v", shard, cause)
 		}
 		retryCounter.WithLabelValues(string(failure.Code)).Inc()
 		switch {
