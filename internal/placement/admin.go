@@ -33,11 +33,15 @@ func (s *Service) callNodeMethod(ctx context.Context, method transport.Method[no
 	})
 }
 
-// retryDuringElection repeats an idempotent operation while it finds no leader. After
-// electionTimeout it returns status.OutcomeUnknown if any attempt may have been applied.
 func retryDuringElection(ctx context.Context, operation func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
+	return retryTransientErrors(ctx, operation)
+}
+
+// retryTransientErrors repeats an idempotent operation while it gets no answer or no leader.
+// When ctx ends it returns status.OutcomeUnknown if any attempt may have been applied.
+func retryTransientErrors(ctx context.Context, operation func(context.Context) error) error {
 	code := status.Unavailable
 	for {
 		err := operation(ctx)
@@ -50,7 +54,7 @@ func retryDuringElection(ctx context.Context, operation func(context.Context) er
 		}
 		select {
 		case <-ctx.Done():
-			return status.Errorf(code, "timed out after %s: %v", electionTimeout, err)
+			return status.Errorf(code, "stopped retrying: %v", err)
 		case <-time.After(minActiveInterval):
 		}
 	}

@@ -159,12 +159,17 @@ func retryUntilSuccess[T any](ctx context.Context, operation func() (T, error)) 
 	}
 }
 
+// callAll calls an idempotent method on every node. It repeats unanswered calls, because
+// stopping halfway through activation would leave shards without a bootstrapped replica.
 func callAll[Q any](ctx context.Context, c *Client, method transport.Method[Q, empty], request *Q) error {
 	var calls errgroup.Group
 	calls.SetLimit(initializeConcurrency)
 	for _, address := range c.addresses {
 		calls.Go(func() error {
-			if _, err := method.Call(ctx, c.network.Seed(address), request); err != nil {
+			if err := retryTransientErrors(ctx, func(ctx context.Context) error {
+				_, err := method.Call(ctx, c.network.Seed(address), request)
+				return err
+			}); err != nil {
 				return fmt.Errorf("initialize the node at %s: %w", address, err)
 			}
 			return nil
