@@ -17,11 +17,15 @@ import (
 const environmentHelp = "Every flag can be set by a variable: --data-dir by GITFLEET_DATA_DIR, and so on."
 
 // applyEnvironment sets each flag that the command line omits from its GITFLEET_ variable.
-func applyEnvironment(command *cobra.Command, _ []string) (err error) {
-	command.Flags().VisitAll(func(flag *pflag.Flag) {
+func applyEnvironment(command *cobra.Command, _ []string) error {
+	return applyVariables(command.Flags())
+}
+
+func applyVariables(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "GITFLEET_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
-			if setErr := command.Flags().Set(flag.Name, value); setErr != nil {
+			if setErr := flags.Set(flag.Name, value); setErr != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
 			}
 		}

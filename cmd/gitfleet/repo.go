@@ -19,7 +19,7 @@ import (
 const (
 	ttlHelp           = "delete the repository after this time, such as 90m or 24h"
 	readOnlyHelp      = "reject every push"
-	denyForcePushHelp = "reject pushes that discard history"
+	denyForcePushHelp = "reject pushes that rewind or delete a branch"
 )
 
 func newRepoCommand() *cobra.Command {

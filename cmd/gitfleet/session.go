@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"gitfleet/client"
 	"gitfleet/internal/localcluster"
@@ -36,11 +37,13 @@ type session struct {
 // its arguments, with optional ones in brackets.
 func newClientCommand(usage, summary string, run func(s *session, arguments []string) error) *cobra.Command {
 	s := &session{}
+	// Only these flags have variables. A stray GITFLEET_NAMESPACE must not select what is deleted.
+	flags := pflag.NewFlagSet("connection", pflag.ContinueOnError)
 	command := &cobra.Command{
 		Use:     usage,
 		Short:   summary,
 		Args:    checkArguments,
-		PreRunE: applyEnvironment,
+		PreRunE: func(*cobra.Command, []string) error { return applyVariables(flags) },
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			s.ctx = cancelOnSignal(command.Context())
 			s.input, s.output, s.diagnostics = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
@@ -53,12 +56,12 @@ func newClientCommand(usage, summary string, run func(s *session, arguments []st
 			return run(s, arguments)
 		},
 	}
-	flags := command.Flags()
 	flags.StringSliceVar(&s.config.URLs, "url", nil, "URLs of nodes, separated by commas (or GITFLEET_URL)")
 	flags.StringVar(&s.config.Token, "token", "", "token (or GITFLEET_TOKEN, which other users cannot see in the process list)")
 	flags.StringVar(&s.dataDirectory, "data-dir", "gitfleet-data", "directory whose cluster.json supplies a missing URL and token (or GITFLEET_DATA_DIR)")
-	flags.DurationVar(&s.config.RetryTimeout, "retry-timeout", 10*time.Second, "how long to retry a request after transient failures")
-	flags.BoolVar(&s.printsJSON, "json", false, "print the result as JSON")
+	flags.DurationVar(&s.config.RetryTimeout, "retry-timeout", 10*time.Second, "how long to retry a request after transient failures (or GITFLEET_RETRY_TIMEOUT)")
+	command.Flags().AddFlagSet(flags)
+	command.Flags().BoolVar(&s.printsJSON, "json", false, "print the result as JSON")
 	return command
 }
 

@@ -73,6 +73,8 @@ func TestCommandLineManagesRepositoriesAndTokens(t *testing.T) {
 	cli.requireFailure("expected namespace/name", "repo", "show", "app")
 	cli.requireFailure("usage: gitfleet repo fork PARENT NAMESPACE/NAME", "repo", "fork", "team/app")
 	cli.requireFailure(`unknown command "craete"`, "repo", "craete")
+	cli.environment = append(cli.environment, "GITFLEET_NAMESPACE=team")
+	cli.requireFailure("expected either a repository name or --namespace", "repo", "delete")
 	cli.runCommand("repo", "delete", "team/app")
 	require.Equal(t, 1, runJSON[api.NamespaceDeletion](cli, "repo", "delete", "--namespace=team").DeletedCount)
 	require.Equal(t, "[]\n", cli.runCommand("repo", "list", "--json"))
