@@ -158,6 +158,7 @@ func (h *Host) loadOwnLayer(ctx context.Context, snapshot model.Snapshot, loaded
 			return nil, err
 		}
 		if checkpointSeq > loaded.Seq {
+			h.waitForOutput()
 			if loaded, err = repodb.Load(h.dataDirectory, snapshot, checkpointSeq); err != nil {
 				return nil, err
 			}

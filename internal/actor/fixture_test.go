@@ -74,7 +74,7 @@ func newTestNode(t testing.TB) *testNode {
 }
 
 func (n *testNode) restartHosts() {
-	config := Config{DataDirectory: n.directory, SpillDirectory: n.directory, Node: n.mux, MaxResidentBytes: 32 << 20}
+	config := Config{DataDirectory: n.directory, SpillDirectory: n.directory, Node: n.mux, WaitForOutput: func() {}, MaxResidentBytes: 32 << 20}
 	n.host = NewHost(config)
 	config.Exclusive = true
 	n.exclusiveHost = NewHost(config)

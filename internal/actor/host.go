@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 )
@@ -23,7 +24,7 @@ const (
 	maxTransientBytes = 24 << 20
 	// maxConcurrentLoads bounds the reads of a repository's own state, and separately the
 	// requests for inherited layers, so that a burst of activations cannot exhaust memory.
-	maxConcurrentLoads = 16
+	maxConcurrentLoads = 8
 )
 
 // Config configures a Host.
@@ -33,6 +34,8 @@ type Config struct {
 	SpillDirectory string
 	// Node serves the worker-to-node methods of actorapi and chunkcache.
 	Node transport.Endpoint
+	// WaitForOutput blocks while earlier responses occupy too much memory.
+	WaitForOutput func()
 	// Exclusive is set in a worker that runs one call at a time.
 	Exclusive bool
 	// MaxResidentBytes bounds the actors and inherited layers that stay in memory.
@@ -46,10 +49,12 @@ type Host struct {
 	dataDirectory string
 	exclusive     bool
 	node          transport.Endpoint
+	waitForOutput func()
 	blobs         *chunkcache.Client
 	objects       *odb.Cache
 	derived       *derivedCache
 	resident      *residentSet
+	inUse         inUseSet
 	blobPacks     blobPackCache
 
 	transientBytes *semaphore.Weighted
@@ -68,10 +73,12 @@ func NewHost(config Config) *Host {
 		dataDirectory:  config.DataDirectory,
 		exclusive:      config.Exclusive,
 		node:           config.Node,
+		waitForOutput:  config.WaitForOutput,
 		blobs:          chunkcache.NewClient(config.Node),
 		objects:        objects,
 		derived:        newDerivedCache(),
 		resident:       newResidentSet(config.MaxResidentBytes, config.MaxActors, objects),
+		inUse:          inUseSet{layers: make(map[model.Snapshot]inUseLayer)},
 		transientBytes: semaphore.NewWeighted(maxTransientBytes),
 		ownLoads:       semaphore.NewWeighted(maxConcurrentLoads),
 		layerLoads:     semaphore.NewWeighted(maxConcurrentLoads),
@@ -95,5 +102,6 @@ func (h *Host) reserveBytes(ctx context.Context, size int64) (release func(), er
 	if err := h.transientBytes.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
+	h.waitForOutput()
 	return func() { h.transientBytes.Release(size) }, nil
 }

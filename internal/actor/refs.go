@@ -17,10 +17,11 @@ const (
 
 // ListRefs implements actorapi.ListRefs.
 func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) (*model.RefList, error) {
-	_, committed, err := h.getVersion(ctx, &request.Repo)
+	committed, releaseVersion, err := h.acquireVersion(ctx, &request.Repo)
 	if err != nil {
 		return nil, err
 	}
+	defer releaseVersion()
 	totals := committed.refs.GetTotals()
 	if request.Limit > 0 && totals.RefCount > request.Limit {
 		return &model.RefList{Omitted: true}, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
@@ -31,7 +32,17 @@ func Load(dataDirectory string, snapshot model.Snapshot, requiredSeq uint64) (lo
 	return loaded, err
 }
 
+// Layers of at least largeRowCount rows are read one at a time, which bounds the memory
+// of the partly read ones.
+const largeRowCount = 4096
+
+var largeReadMutex sync.Mutex
+
 func (db *database) readLayer(chosen version) (*layer.Layer, error) {
+	if chosen.RowCount >= largeRowCount {
+		largeReadMutex.Lock()
+		defer largeReadMutex.Unlock()
+	}
 	contents := layer.Contents{Summary: chosen.Summary}
 	seq := int64(chosen.Summary.Seq)
 	err := db.query(`SELECT record, ordinal FROM packs WHERE added_seq <= ?1 AND ?1 < retired_seq`, 2, func(row []driver.Value) error {

@@ -196,6 +196,16 @@ func (c *Conn) enqueueResponse(callID uint64, response message, err error) {
 	}
 }
 
+// WaitForQueue blocks while more than maxBytes are waiting to be sent. A process with
+// little memory calls it before it builds a response.
+func (c *Conn) WaitForQueue(maxBytes int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.queue != nil && len(c.queue.data) > maxBytes {
+		c.queueEmptied.Wait()
+	}
+}
+
 // enqueueControl queues a small frame even if the queue is full. The number of such
 // frames is bounded by the number of calls and by the ping interval.
 func (c *Conn) enqueueControl(header frameHeader, body msgp.Marshaler) {

@@ -8,6 +8,16 @@ import (
 // MemoryLimitBytes is the limit of each worker's cgroup.
 const MemoryLimitBytes = 128 << 20
 
+const (
+	// maxUnsentBytes of responses make a worker delay further calls.
+	maxUnsentBytes = 512 << 10
+	// maxSharedRequestBytes bounds the requests in one shared worker, separately for those
+	// with and without an actor. Others wait in the node; a larger one needs an exclusive worker.
+	maxSharedRequestBytes = 6 << 20
+	// Requests below minCountedRequestBytes are bounded by their number instead.
+	minCountedRequestBytes = 4 << 10
+)
+
 // budget divides a worker's memory. What the Go runtime does not use is left for SQLite,
 // kernel structures and the page cache of packs and indexes. See journal/worker-pool.md.
 type budget struct {

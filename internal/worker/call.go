@@ -15,9 +15,6 @@ const (
 	isolationDeathCount = 2
 	maxDeathCount       = 4
 
-	// Larger requests go straight to an exclusive worker, because decoding them takes
-	// too much of a shared worker's memory.
-	maxSharedRequestBytes = 12 << 20
 	// refUpdateBytes approximates the memory that deciding one ref update takes.
 	refUpdateBytes = 1 << 10
 )
@@ -28,22 +25,25 @@ type route struct {
 	// usesActor is false for the methods that only read or write the database and the log.
 	usesActor bool
 	// queue admits the call to an exclusive worker.
-	queue       *callQueue
-	isExclusive bool
+	queue        *callQueue
+	isExclusive  bool
+	requestBytes int
 }
 
 // lease is the right to run one call in a worker.
 type lease struct {
 	process *process
-	// Either shared or release is set. isFinished is false if the call may still be running.
-	shared  *slot
+	// shared is the slot that counts the call, or nil.
+	shared *slot
+	// release may be nil. isFinished is false if the call may still be running.
 	release func(isFinished bool)
 }
 
 func (l lease) end(isFinished bool) {
 	if l.shared != nil {
 		l.shared.callCount.Add(-1)
-	} else {
+	}
+	if l.release != nil {
 		l.release(isFinished)
 	}
 }
@@ -114,6 +114,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 	case *model.Snapshot, *actorapi.EventsRequest:
 		chosen.queue, chosen.usesActor = p.queues.database, false
 	}
+	chosen.requestBytes = requestBytes
 	chosen.isExclusive = chosen.isExclusive || requestBytes > maxSharedRequestBytes
 	return chosen
 }
@@ -155,19 +156,5 @@ func (p *Pool) acquireLease(ctx context.Context, chosen route) (lease, error) {
 	if chosen.usesActor && p.dedicated != nil {
 		return p.dedicated.acquireLease(ctx, chosen.repo)
 	}
-	shared := p.getSharedSlot(chosen.repo)
-	// The calls that fill a worker may all be waiting for an export, so those have a reserve.
-	limit := int32(maxSharedCallCount)
-	if !chosen.usesActor {
-		limit *= 2
-	}
-	if shared.callCount.Add(1) > limit {
-		shared.callCount.Add(-1)
-		return lease{}, refuseCall("the worker of repository %s has %d calls in progress", chosen.repo, limit)
-	}
-	current, err := shared.getProcess()
-	if err != nil {
-		shared.callCount.Add(-1)
-	}
-	return lease{process: current, shared: shared}, err
+	return p.getSharedWorker(chosen.repo).acquireLease(ctx, chosen)
 }

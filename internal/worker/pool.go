@@ -47,7 +47,7 @@ type Config struct {
 // Pool is the set of a node's workers. It is safe for concurrent use.
 type Pool struct {
 	supervisor *supervisor
-	shared     []*slot
+	shared     []*sharedWorker
 	// dedicated is nil unless ActorsPerWorker is 1. The shared workers then only serve
 	// the methods that use no actor.
 	dedicated *dedicatedWorkers
@@ -110,7 +110,7 @@ func isInMemory(directory string) bool {
 func (p *Pool) startSharedWorkers(config settings, count int) error {
 	var starts errgroup.Group
 	for range count {
-		shared := &slot{supervisor: p.supervisor, settings: config, isPermanent: true}
+		shared := newSharedWorker(p.supervisor, config)
 		p.shared = append(p.shared, shared)
 		starts.Go(func() error {
 			_, err := shared.getProcess()
@@ -123,7 +123,7 @@ func (p *Pool) startSharedWorkers(config settings, count int) error {
 // Close stops the workers and removes their cgroups. Calls fail with status.Unavailable.
 func (p *Pool) Close() { p.supervisor.close() }
 
-func (p *Pool) getSharedSlot(repo model.RepoID) *slot {
+func (p *Pool) getSharedWorker(repo model.RepoID) *sharedWorker {
 	return p.shared[xxhash.Sum64(repo[:])%uint64(len(p.shared))]
 }
 
@@ -131,7 +131,7 @@ func (p *Pool) getSharedSlot(repo model.RepoID) *slot {
 func (p *Pool) Evict(repos ...model.RepoID) {
 	reposBySlot := make(map[*slot][]model.RepoID)
 	for _, repo := range repos {
-		owner := p.getSharedSlot(repo)
+		owner := &p.getSharedWorker(repo).slot
 		if p.dedicated != nil {
 			owner = p.dedicated.markUnused(repo)
 		}

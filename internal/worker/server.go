@@ -53,6 +53,7 @@ func Run() error {
 		DataDirectory:    config.DataDirectory,
 		SpillDirectory:   config.SpillDirectory,
 		Node:             node,
+		WaitForOutput:    func() { node.WaitForQueue(maxUnsentBytes) },
 		Exclusive:        config.Exclusive,
 		MaxResidentBytes: getBudget(config.Exclusive).residentBytes,
 		MaxActors:        config.MaxActors,

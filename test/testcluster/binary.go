@@ -36,7 +36,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	}
 	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	path, flags := filepath.Join(root, "bin", "test", "gitfleet"), []string{"build", "-buildvcs=false"}
-	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if HasRaceDetector() {
 		path, flags = path+"-race", append(flags, "-race")
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
@@ -55,3 +55,9 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+// HasRaceDetector reports whether the test was built with -race.
+func HasRaceDetector() bool {
+	info, found := debug.ReadBuildInfo()
+	return found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
