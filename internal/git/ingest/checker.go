@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"fmt"
-	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -80,10 +79,13 @@ func (c *checker) verifyLinks(index *pack.Index) error {
 		if err != nil {
 			return err
 		}
-		for record := range slices.Chunk(records, 1+c.store.GetFormat().Size()) {
-			if err := c.verifyLink(index, object.Type(record[0]), record[1:]); err != nil {
-				return err
-			}
+		size := 1 + c.store.GetFormat().Size()
+		queries := pack.Queries{Count: len(records) / size, GetHash: func(query int) []byte { return records[query*size:][1:size] }}
+		queries.AcceptResult = func(query int, position uint32, isInPack bool) error {
+			return c.verifyLink(index, records[query*size:][:size], position, isInPack)
+		}
+		if err := index.FindAll(queries); err != nil {
+			return err
 		}
 		buffer.Release()
 	}
@@ -108,11 +110,12 @@ func (c *checker) hasUnlinkedObject(index *pack.Index) bool {
 	return false
 }
 
-func (c *checker) verifyLink(index *pack.Index, expectedType object.Type, hash []byte) error {
+func (c *checker) verifyLink(index *pack.Index, record []byte, position uint32, isInPack bool) error {
+	expectedType, hash := object.Type(record[0]), record[1:]
 	isFromTag := expectedType&fromTag != 0
 	expectedType &^= fromTag
 	var actualType object.Type
-	if position, found := index.FindHash(hash); found {
+	if isInPack {
 		actualType = index.GetType(position)
 		if !isFromTag {
 			c.linked[position/64] |= 1 << (position % 64)

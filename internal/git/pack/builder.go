@@ -24,13 +24,15 @@ type IndexBuilder struct {
 	mutex          sync.Mutex
 	externals      *spill.Buffer
 	pendingCommits *spill.Buffer
+	pendingLinks   *spill.Buffer
 }
 
 // NewIndexBuilder starts the index of a pack with objectCount entries.
 func NewIndexBuilder(format object.Format, objectCount uint32, space *spill.Space) *IndexBuilder {
 	b := &IndexBuilder{index: Index{format: format, count: objectCount}, space: space, buffers: make([]*spill.Buffer, 0, 16)}
 	_, _ = rand.Read(b.index.key[:]) // crypto/rand.Read never fails.
-	b.ids, b.entries, b.externals, b.pendingCommits = b.newBuffer(), b.newBuffer(), b.newBuffer(), b.newBuffer()
+	b.ids, b.entries, b.externals = b.newBuffer(), b.newBuffer(), b.newBuffer()
+	b.pendingCommits, b.pendingLinks = b.newBuffer(), b.newBuffer()
 	return b
 }
 
@@ -100,6 +102,8 @@ func (b *IndexBuilder) buildLookup() error {
 		rows[position] = uint64(binary.BigEndian.Uint32(x.GetHash(position)))<<32 | uint64(position)
 	}
 	slices.Sort(rows)
+	b.ids.SetRandomAccess(true)
+	defer b.ids.SetRandomAccess(false)
 	if err := x.sortEqualPrefixes(rows); err != nil {
 		return err
 	}

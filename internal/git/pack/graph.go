@@ -2,6 +2,7 @@ package pack
 
 import (
 	"fmt"
+	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/spill"
@@ -17,20 +18,21 @@ type History interface {
 	FindGeneration(hash []byte) (generation uint32, found bool)
 }
 
-// A pending commit is: position u32, time u64, link count u32, the links as binary ids.
-const pendingCommitHeaderSize = 16
+// A pending commit is: position u32, time u64, link count u32. Its links are binary
+// ids in a second buffer.
+const pendingCommitSize = 16
 
 // AddCommit records the graph node of the commit at position. linkHashes is the
 // concatenation of the binary ids of its tree and its parents. Every commit needs one call.
 func (b *IndexBuilder) AddCommit(position uint32, time int64, linkHashes []byte) {
-	var header [pendingCommitHeaderSize]byte
+	var header [pendingCommitSize]byte
 	byteOrder.PutUint32(header[:], position)
 	byteOrder.PutUint64(header[4:], uint64(time))
 	byteOrder.PutUint32(header[12:], uint32(len(linkHashes)/b.index.format.Size()))
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.pendingCommits.Append(header[:])
-	b.pendingCommits.Append(linkHashes)
+	b.pendingLinks.Append(linkHashes)
 }
 
 func (b *IndexBuilder) buildGraph(older History) error {
@@ -39,10 +41,15 @@ func (b *IndexBuilder) buildGraph(older History) error {
 		return err
 	}
 	defer b.pendingCommits.Release()
-	commits, commitCount := b.newBuffer(), 0
-	for ; len(pending) > 0; commitCount++ {
-		pending = b.encodeCommit(commits, pending)
+	links, linksBuffer, err := b.resolveLinks()
+	if err != nil {
+		return err
 	}
+	commits, commitCount := b.newBuffer(), len(pending)/pendingCommitSize
+	for commit := range slices.Chunk(pending, pendingCommitSize) {
+		links = b.encodeCommit(commits, commit, links)
+	}
+	linksBuffer.Release()
 	if b.index.commits, err = commits.Map(); err != nil {
 		return err
 	}
@@ -63,28 +70,40 @@ func (b *IndexBuilder) buildGraph(older History) error {
 	return err
 }
 
-// encodeCommit converts the first pending commit to a commit record and returns the rest.
-func (b *IndexBuilder) encodeCommit(commits *spill.Buffer, pending []byte) []byte {
-	position, time, linkCount := byteOrder.Uint32(pending), pending[4:12], byteOrder.Uint32(pending[12:])
-	pending = pending[pendingCommitHeaderSize:]
-	readLink := func() uint32 {
-		hash := pending[:b.index.format.Size()]
-		pending = pending[len(hash):]
-		if link, found := b.index.FindHash(hash); found {
-			return link
-		}
-		return b.AddExternal(hash)
+// resolveLinks converts the ids of the pending commits' trees and parents to links.
+func (b *IndexBuilder) resolveLinks() ([]uint32, *spill.Buffer, error) {
+	hashes, err := b.pendingLinks.Map()
+	if err != nil {
+		return nil, nil, err
 	}
+	defer b.pendingLinks.Release()
+	size := b.index.format.Size()
+	links, buffer, err := spill.NewArray[uint32](b.space, len(hashes)/size)
+	if err != nil {
+		return nil, nil, err
+	}
+	getHash := func(query int) []byte { return hashes[query*size:][:size] }
+	return links, buffer, b.index.FindAll(Queries{Count: len(links), GetHash: getHash, AcceptResult: func(query int, position uint32, found bool) error {
+		if links[query] = position; !found {
+			links[query] = b.AddExternal(getHash(query))
+		}
+		return nil
+	}})
+}
+
+// encodeCommit converts a pending commit to a commit record and returns the unused links.
+func (b *IndexBuilder) encodeCommit(commits *spill.Buffer, pending []byte, links []uint32) []uint32 {
+	position, time, linkCount := byteOrder.Uint32(pending), pending[4:12], byteOrder.Uint32(pending[12:])
 	byteOrder.PutUint32(b.index.getRecord(position)[commitField:], uint32(commits.Len()/wordSize))
 	var record [commitRecordSize]byte
-	byteOrder.PutUint32(record[:], readLink())
+	byteOrder.PutUint32(record[:], links[0])
 	copy(record[8:], time)
 	byteOrder.PutUint32(record[16:], linkCount-1)
 	commits.Append(record[:])
-	for range linkCount - 1 {
-		commits.Append(byteOrder.AppendUint32(record[:0], readLink()))
+	for _, parent := range links[1:linkCount] {
+		commits.Append(byteOrder.AppendUint32(record[:0], parent))
 	}
-	return pending
+	return links[linkCount:]
 }
 
 // assignGenerations sets the generation of the commit at start and of its ancestors in

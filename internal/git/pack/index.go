@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"gitfleet/internal/git/object"
 )
@@ -188,52 +187,6 @@ func (x *Index) GetHash(link uint32) []byte {
 		link, table = link-x.count, x.externals
 	}
 	return table[int(link)*size:][:size]
-}
-
-// Find returns the position of id.
-func (x *Index) Find(id object.ID) (position uint32, found bool) {
-	return x.FindHash(id[:x.format.Size()])
-}
-
-// FindHash is Find for a binary id.
-func (x *Index) FindHash(hash []byte) (position uint32, found bool) {
-	prefix := binary.BigEndian.Uint32(hash)
-	bucket := x.fanout[prefix>>(32-getFanoutBits(x.count))*wordSize:]
-	low, high := int(byteOrder.Uint32(bucket)), int(byteOrder.Uint32(bucket[wordSize:]))
-	for low < high {
-		middle := (low + high) / 2
-		row := byteOrder.Uint64(x.lookup[middle*lookupRowSize:])
-		order := int(row>>32) - int(prefix)
-		if order == 0 {
-			if order = bytes.Compare(x.GetHash(uint32(row)), hash); order == 0 {
-				return uint32(row), true
-			}
-		}
-		if order < 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return 0, false
-}
-
-// GetSortedPosition returns the position of the id with the given rank in id order.
-func (x *Index) GetSortedPosition(rank uint32) uint32 {
-	return byteOrder.Uint32(x.lookup[int(rank)*lookupRowSize:])
-}
-
-// findOffset returns the position of the entry that starts at offset, which is below
-// that of position limit. It gallops backwards because bases are usually near.
-func (x *Index) findOffset(offset int64, limit uint32) (position uint32, found bool) {
-	low := limit
-	for step := uint32(1); low > 0 && x.GetOffset(low) > offset; step *= 2 {
-		low -= min(step, low)
-	}
-	position = low + uint32(sort.Search(int(limit-low), func(index int) bool {
-		return x.GetOffset(low+uint32(index)) >= offset
-	}))
-	return position, position < limit && x.GetOffset(position) == offset
 }
 
 // The byte offsets of the fields of an entry record. The first six bytes never change

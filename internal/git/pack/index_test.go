@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,10 +15,13 @@ import (
 func TestIndex_RoundTripsInMemoryAndSpilled(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
-	// Half of the ids share the prefix that the lookup rows hold.
+	// The prefixes that the lookup rows hold are unique, shared by a few ids, or shared by many.
 	generateID := func() object.ID {
 		hash := make([]byte, 20)
 		_, _ = source.Read(hash[4*random.IntN(2):])
+		if random.IntN(2) == 0 {
+			hash[0], hash[1], hash[2] = 0, 0, 0
+		}
 		return object.NewID(hash)
 	}
 	for _, count := range []uint32{0, 1, 15, 16, 3000} {
@@ -54,10 +58,29 @@ func TestIndex_RoundTripsInMemoryAndSpilled(t *testing.T) {
 			_, found = index.Find(generateID())
 			require.False(t, found)
 		}
+		requireSweepMatchesFind(t, index, append(ids, externalID, generateID(), generateID()))
 		_, err = ParseIndex(encoded.Bytes()[:encoded.Len()-1])
 		require.ErrorContains(t, err, "expected")
 		encoded.Bytes()[4]++
 		_, err = ParseIndex(encoded.Bytes())
 		require.ErrorContains(t, err, "version 2")
 	}
+}
+
+func requireSweepMatchesFind(t *testing.T, index *Index, ids []object.ID) {
+	if index.Len() == 0 {
+		return // FindAll never sweeps an empty index.
+	}
+	resultCounts := make([]int, len(ids))
+	queries := Queries{GetHash: func(query int) []byte { return ids[query].Bytes() }}
+	queries.AcceptResult = func(query int, position uint32, found bool) error {
+		expectedPosition, expectedFound := index.Find(ids[query])
+		require.Equal(t, expectedFound, found)
+		require.Equal(t, expectedPosition, position)
+		resultCounts[query]++
+		return nil
+	}
+	require.NoError(t, index.sweepIndex(queries, 0, make([]uint64, 2)))
+	require.NoError(t, index.sweepIndex(queries, 2, make([]uint64, len(ids)-2)))
+	require.Equal(t, slices.Repeat([]int{1}, len(ids)), resultCounts)
 }

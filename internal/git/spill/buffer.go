@@ -157,6 +157,18 @@ func (b *Buffer) Map() ([]byte, error) {
 	return b.mapping, b.err
 }
 
+// SetRandomAccess turns read-ahead off or on for a mapped buffer. With read-ahead, a miss
+// reads up to several megabytes; without it, sequential access waits for every page.
+func (b *Buffer) SetRandomAccess(isRandom bool) {
+	advice := unix.MADV_NORMAL
+	if isRandom {
+		advice = unix.MADV_RANDOM
+	}
+	if b.mapping != nil {
+		_ = unix.Madvise(b.mapping, advice) // The advice affects only speed.
+	}
+}
+
 // Release frees the buffer. It may be called repeatedly and on a nil buffer.
 func (b *Buffer) Release() {
 	if b == nil {
