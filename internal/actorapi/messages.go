@@ -80,9 +80,8 @@ type PrepareResponse struct {
 // StageRequest starts Ingest or Compact. For Ingest, the pack is arriving as the
 // stage's blob 0. The worker writes further blobs with ordinals from 1.
 type StageRequest struct {
-	Repo    model.RepoState
-	Stage   model.Stage
-	Updates []model.RefUpdate
+	Repo  model.RepoState
+	Stage model.Stage
 }
 
 // StageResponse describes blobs that are durable on this node and not yet published.

@@ -1426,9 +1426,9 @@ func (z *PrepareResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 2
 	// string "Repo"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x82, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -1440,16 +1440,6 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Stage")
 		return
-	}
-	// string "Updates"
-	o = append(o, 0xa7, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
-	for za0001 := range z.Updates {
-		o, err = z.Updates[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001)
-			return
-		}
 	}
 	return
 }
@@ -1484,25 +1474,6 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stage")
 				return
 			}
-		case "Updates":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Updates")
-				return
-			}
-			if cap(z.Updates) >= int(zb0002) {
-				z.Updates = (z.Updates)[:zb0002]
-			} else {
-				z.Updates = make([]model.RefUpdate, zb0002)
-			}
-			for za0001 := range z.Updates {
-				bts, err = z.Updates[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0001)
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1517,10 +1488,7 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 8 + msgp.ArrayHeaderSize
-	for za0001 := range z.Updates {
-		s += z.Updates[za0001].Msgsize()
-	}
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize()
 	return
 }
 

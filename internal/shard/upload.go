@@ -29,7 +29,7 @@ func (l leader) upload(ctx context.Context, call *shardapi.PushCall) (*shardapi.
 		return nil, err
 	}
 	response, err := s.buildAndReplicate(ctx, request.Spool, func() (*actorapi.StageResponse, error) {
-		return l.ingestSpool(ctx, *request.Spool, &actorapi.StageRequest{Repo: repository.State, Stage: s.id, Updates: request.Updates})
+		return l.ingestSpool(ctx, *request.Spool, &actorapi.StageRequest{Repo: repository.State, Stage: s.id})
 	})
 	if err != nil {
 		s.release()
