@@ -5,12 +5,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
 )
 
 const broadcastConcurrency = 64
@@ -65,16 +67,30 @@ func (r *Router) List(ctx context.Context, token model.TokenID, prefix, afterNam
 	return page, nil
 }
 
-// RevokeToken implements shardapi.Backend.
+// RevokeToken implements shardapi.Backend. A failure is a refusal only if no shard can have
+// applied the revocation.
 func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error {
+	var mayBeApplied atomic.Bool
 	revoke := func(ctx context.Context, shard model.ShardID) error {
-		_, err := Call(ctx, r, shardapi.RevokeToken, &shardapi.RevokeCall{Shard: shard, Token: token, ExpiresAt: expiresAt})
-		return err
+		call := &shardapi.RevokeCall{Shard: shard, Token: token, ExpiresAt: expiresAt}
+		return r.tryLeader(ctx, call.FindShard, func(_ model.ShardID, node model.NodeID) error {
+			_, err := shardapi.RevokeToken.Call(ctx, r.network.Peer(node), call)
+			if err == nil || status.GetCode(err) == status.OutcomeUnknown {
+				mayBeApplied.Store(true)
+			}
+			return err
+		})
 	}
+	var err error
 	if token.Shard() == model.SystemShard {
-		return r.callEachShard(ctx, revoke)
+		err = r.callEachShard(ctx, revoke)
+	} else {
+		err = revoke(ctx, token.Shard())
 	}
-	return revoke(ctx, token.Shard())
+	if err != nil && mayBeApplied.Load() {
+		return status.Errorf(status.OutcomeUnknown, "token %s may be revoked for some repositories only; repeat the request: %v", token, err)
+	}
+	return err
 }
 
 // ListHotRepositories implements shardapi.Backend. Nodes that do not answer are left out.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
@@ -85,4 +86,31 @@ func TestList_ReturnsFullPageFromSkewedShards(t *testing.T) {
 	page, err := router.List(t.Context(), model.TokenID{}, "a/", "a/009", 40)
 	require.NoError(t, err)
 	require.Equal(t, all[10:50], page)
+}
+
+func TestRevokeToken_RefusesOnlyIfNothingWasApplied(t *testing.T) {
+	for _, code := range []status.Code{status.Unavailable, status.OutcomeUnknown} {
+		router, mux := startRouter(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		shardapi.RevokeToken.Handle(mux, func(context.Context, *shardapi.RevokeCall) (*actorapi.Empty, error) {
+			cancel()
+			return nil, status.Errorf(code, "the owner failed")
+		})
+		require.Equal(t, code, status.GetCode(router.RevokeToken(ctx, model.NewTokenID(1), 1)))
+	}
+
+	router, mux := startRouter(t)
+	router.directory = shardedDirectory{router.directory}
+	applied := make(chan struct{})
+	shardapi.RevokeToken.Handle(mux, func(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
+		switch call.Shard {
+		case 1:
+			close(applied)
+		case 8:
+			<-applied
+			return nil, status.Errorf(status.Overloaded, "one shard refuses")
+		}
+		return nil, nil
+	})
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1)))
 }
