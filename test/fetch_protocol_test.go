@@ -92,6 +92,12 @@ func checkLazyFetch(f *protocolFixture) {
 		require.Equal(f, 2, strings.Count(client.RunGit("rev-list", "--objects", "--missing=print", "HEAD"), "?"), filter)
 		require.Equal(f, "4000", client.RunGit("cat-file", "-s", "HEAD~2:directory/file"))
 	}
+	client := testcluster.CloneWorkTree(f, f.remote, "--filter=blob:limit=1m")
+	for index := range 2 {
+		f.CommitFile("directory/file", testcluster.GenerateBytes(1, 4100+index))
+		f.RunGit("push")
+	}
+	require.NotContains(f, client.TraceGit("fetch"), "want "+f.RunGit("rev-parse", "HEAD~1:directory/file"))
 	requireGitFailure(f, testcluster.NewEmptyDirectory(f), `filter "tree:2" is not supported`, "clone", "--filter=tree:2", f.remote)
 }
 

@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -122,6 +123,11 @@ func checkPushNegotiation(f *protocolFixture) {
 	f.RunGit("branch", "old", "main~1")
 	stale := testcluster.CloneWorkTree(f, "file://"+f.Directory, "--single-branch", "--branch=old")
 	stale.CommitFile("stale", []byte("stale"))
+	// Git 2.56 does not pass the credentials in a URL to the process that negotiates.
+	remote, err := url.Parse(f.remote)
+	require.NoError(f, err)
+	token, _ := remote.User.Password()
+	stale.RunGit("config", "http.extraHeader", "Authorization: Bearer "+token)
 	require.Contains(f, stale.TraceGit("-c", "push.negotiate=true", "push", "--progress", f.remote, "old"), "Total 3 ")
 }
 

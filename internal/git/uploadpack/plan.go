@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
 )
@@ -22,7 +23,7 @@ func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 		store:              e.Store,
 		selection:          &e.selection,
 		rebuiltEntries:     e.RebuiltEntries,
-		allowsThin:         e.request.ThinPack && len(e.commits.Exclude) > 0,
+		allowsThin:         e.allowsThinPack(),
 		allowsOffsetDeltas: e.request.OffsetDelta,
 	}
 	defer writer.discard()
@@ -46,6 +47,12 @@ func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 		return nil, err
 	}
 	return e.resolveSources(writer.segments, spool, derived), nil
+}
+
+// allowsThinPack is false for a partial clone. Given a thin pack, such a client fetches by id
+// every REF_DELTA base that it lacks, even one in that pack, with everything that the base reaches.
+func (e *exchange) allowsThinPack() bool {
+	return e.request.ThinPack && len(e.commits.Exclude) > 0 && e.request.Filter.Kind == protocol.NoFilter
 }
 
 // resolveSources replaces the sources of segments with indexes into the plan's blobs.
