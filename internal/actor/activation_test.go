@@ -81,6 +81,33 @@ func TestHost_evictsActorsBeforeTheirLayers(t *testing.T) {
 	require.Zero(t, host.GetStatistics().ResidentBytes)
 }
 
+func TestHost_OpenView_needsExclusiveWhileLargeLayersAreInUse(t *testing.T) {
+	node := newTestNode(t)
+	var parents [2]*testRepository
+	for index := range parents {
+		parents[index] = node.createRepository()
+		commit := parents[index].pushCommit(mainBranch)
+		updates := make([]model.RefUpdate, maxInUseBytes/2000)
+		for number := range updates {
+			updates[number] = newUpdate(fmt.Sprintf("tags/%01000d", number), object.ID{}, commit)
+		}
+		parents[index].push(newMutation(nil, updates...))
+	}
+	var views []*View
+	for range 3 {
+		view, err := node.host.OpenView(t.Context(), &parents[0].fork().state)
+		require.NoError(t, err)
+		views = append(views, view)
+	}
+	for _, view := range views {
+		_, err := node.host.OpenView(t.Context(), &parents[1].state)
+		require.Equal(t, status.NeedsExclusive, status.GetCode(err))
+		view.Release()
+	}
+	_, err := node.host.OpenView(t.Context(), &parents[1].state)
+	require.NoError(t, err)
+}
+
 func TestHost_ReadEvents_spansDatabaseAndLog(t *testing.T) {
 	r := newTestNode(t).createRepository()
 	var expected, received []object.ID

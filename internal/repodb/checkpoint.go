@@ -62,6 +62,9 @@ func writeUpdatedCopy(path, copyPath string, request *actorapi.CheckpointRequest
 	}
 	kept := retention{pinnedSeqs: request.PinnedSeqs, lastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1}
 	err = withDatabase(copyPath, writeParameters, request.Repo, func(db *database) error {
+		if err := db.verifySchema(); err != nil {
+			return err
+		}
 		if _, err := db.execute(`BEGIN`); err != nil {
 			return err
 		}

@@ -141,7 +141,7 @@ func Verify(dataDirectory string, snapshot model.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		for _, verify := range []func() error{db.verifyStructure, db.verifyRows} {
+		for _, verify := range []func() error{db.verifySchema, db.verifyStructure, db.verifyRows} {
 			if err := verify(); err != nil {
 				return err
 			}

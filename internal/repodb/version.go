@@ -36,3 +36,13 @@ func (db *database) getLatestVersion(requiredSeq uint64) (version, error) {
 	}
 	return latest, err
 }
+
+// verifySchema keeps a database of another schema from being extended or sent to a peer.
+func (db *database) verifySchema() error {
+	return db.query(`PRAGMA user_version`, 1, func(row []driver.Value) error {
+		if row[0] != int64(SchemaVersion) {
+			return status.Errorf(status.Corrupt, "schema version is %v, expected %d", row[0], SchemaVersion)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,61 @@
+# Repository databases
+
+## Problem
+
+Each written repository has one SQLite file on each replica. A checkpoint must make it durable
+before the log is truncated, an activation must read it in about 200 µs, a fork needs any pinned
+version of it, and a peer must be able to copy it at any time.
+
+All timings here come from a 32-vCPU virtual machine that other work kept at a load average of 30
+to 170. They are upper bounds.
+
+## Replace the file instead of modifying it
+
+| Option | Syncs | Consequence |
+| --- | --- | --- |
+| WAL, opened and closed per checkpoint | 4 | Measured earlier at 1.4 ms of CPU. Two more files, and readers need locks. |
+| Rollback journal | 4 | The commit is the journal's unlink, so the directory needs a sync too. A copy for a peer must first roll back a hot journal. Not built. |
+| **Copy, apply without a journal, sync, rename** | 2 | Chosen. Files are immutable: readers open them with `immutable=1`, and nothing needs recovery. |
+
+The cost is one copy of the file per checkpoint. Compaction keeps the inline packs of a repository
+near 2 MB, and a session's file is about 100 KB. In a profile of 3,000 sessions under uniform traffic,
+the copy was 0.41 s of the 1.39 s that checkpoints took. A parent with thousands of pins at different
+versions has a larger file and pays in proportion.
+
+Lazy application is what makes this affordable: a repository is written once per log cycle, not once
+per push. Traffic that touches each repository only once per cycle pays a full checkpoint on three
+replicas per push. Storing small databases as images in the node's catalog store would remove the
+syncs; it was not tried.
+
+## Versions
+
+Rows carry `added_seq` and `retired_seq`. The database serves pinned versions and the last 64. The
+first plan was to keep everything since the previous checkpoint, for requests routed before it. That
+would have written every push of a busy repository, although compaction has already replaced most,
+and kept them for ever once the repository became idle. With a fixed window, the effects between two
+kept versions are merged in memory and never reach the file. A request for an older version is
+retried with the current one.
+
+## Damage
+
+SQLite has no checksums. Each record has a CRC-32C seeded with the repository id, each version
+stores its row count, and reads compare each key with its record. The key check matters because a
+checkpoint would fail to retire a row whose key is damaged, and the count would still agree. A test
+flips one bit in every non-zero byte of a file: each read returns the right layer or `corrupt`.
+
+## Activation
+
+| Repository | Time (`go test -bench Activation ./internal/actor`) |
+| --- | --- |
+| Untouched fork, parent's layer in memory | 4 µs |
+| 30 pushes, from the database | 246 to 274 µs; opening and closing SQLite is 45% |
+| 100,030 pushes, from the database | 1.2 to 2.1 ms |
+
+Under load, activation was far slower than in that benchmark. A full worker left 12 MB of its cgroup
+for the page cache, so files were read from disk although the machine had free memory. The node now
+calls `fadvise(WILLNEED)` first, which charges the pages to the node. Together with the smaller heap
+and SQLite cache in the same commit, `repodb.Load` fell from 38% to 21% of a worker's CPU. The
+changes were not measured separately.
+
+Effects that no checkpoint has reached are replayed from the log. For one very busy repository that
+can be most of the log, so its activation is bounded by `--checkpoint-bytes` rather than constant.
