@@ -218,6 +218,26 @@ func TestStaleDisk_ElectsNobodyUntilEveryVoterReports(t *testing.T) {
 	s.waitUntil(func() bool { return s.getStatus(s.first).Applied > applied })
 }
 
+// Only the emptied disk knew that the removal was committed, and the destroyed replica had the
+// longest log.
+func TestStaleDisk_IgnoresLogOfDestroyedVoter(t *testing.T) {
+	s := startScenario(t, 1)
+	s.addSpareVoter()
+	leader, endOffset := s.leader.getReplica(scenarioShard), s.spare.disk.endOffset
+	leader.runTask(func() {
+		leader.raft.ChangeMembership(core.RemoveReplica, s.spare.id, callback[any](func(any, error) {}))
+	})
+	s.network.droppedUntil = map[link]time.Duration{{s.leader, s.first}: unlimited, {s.leader, s.second}: unlimited}
+	leader.runTask(func() { leader.proposeCommand(&catalog.Command{}, func(catalog.Outcome) {}) })
+	s.waitUntil(func() bool { return len(s.getStatus(s.leader).Voters) == 3 && s.spare.disk.endOffset > endOffset })
+	s.spare.process.core.StopReplica(s.spare.getReplica(scenarioShard).raft)
+
+	s.restartNode(s.leader, newDisk())
+	s.leader.process.openReplica(scenarioShard, nil)
+	clear(s.network.droppedUntil)
+	s.commitEntry()
+}
+
 // A voter that does not know that its removal is committed campaigns. One vote that it receives
 // is then lost with a disk, and its other request is delayed until that disk is back in use.
 func TestStaleDisk_FencesElectionOfRemovedVoter(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // node leads and a support for every group in which it follows that peer. A claim or support that
 // changes nothing does not reach Raft, so an idle group sleeps without a protocol for it.
 func (n *Node) sendHeartbeats() {
-	n.isHeartbeatDue = false
+	n.nextHeartbeatTick = n.now + HeartbeatTicks
 	for _, r := range n.replicas {
 		for _, members := range [][]model.NodeID{r.dispatched.Voters, r.dispatched.Learners} {
 			for _, member := range members {

@@ -45,7 +45,8 @@ func (r *Replica) beginLeadership() {
 // endLeadership fails the pending requests. The application learns first that it stopped leading.
 func (r *Replica) endLeadership() {
 	ended := r.leadership
-	r.leadership, r.node.isHeartbeatDue = nil, true
+	r.leadership = nil
+	r.node.RequestHeartbeat()
 	r.application.SetLeader(ended.transferee, 0)
 	for _, pending := range ended.proposals {
 		pending.proposal.Complete(nil, status.Errorf(status.OutcomeUnknown,

@@ -31,9 +31,9 @@ type Node struct {
 
 	compaction compactionState
 	// lastSyncTick is the last tick at which the log was durable or a sync completed.
-	lastSyncTick   uint64
-	isHeartbeatDue bool
-	isHandingOver  bool
+	lastSyncTick      uint64
+	nextHeartbeatTick uint64
+	isHandingOver     bool
 }
 
 // NewNode returns a node without replicas. The driver must call OpenReplica for every shard of
@@ -76,7 +76,9 @@ func (n *Node) OpenReplica(shard model.ShardID, application Application, checkpo
 // is opened again.
 func (n *Node) StopReplica(r *Replica) {
 	r.close()
-	n.tombstones[r.shard] = n.buildReport(r.shard)
+	tombstone := n.buildReport(r.shard)
+	tombstone.isTombstone = true
+	n.tombstones[r.shard] = tombstone
 	n.writeTombstone(r.shard)
 	delete(n.replicasByShard, r.shard)
 	n.replicas = slices.DeleteFunc(n.replicas, func(other *Replica) bool { return other == r })
@@ -109,13 +111,16 @@ func (n *Node) Tick() {
 		r.tickLeadership()
 	}
 	n.advanceReplicas()
-	if n.now%HeartbeatTicks == 0 || n.isHeartbeatDue {
+	if n.now >= n.nextHeartbeatTick {
 		n.sendHeartbeats()
 	}
 	n.reportLiveness()
 	n.scheduleCheckpoints()
 	n.truncateLog()
 }
+
+// RequestHeartbeat makes the next Tick send heartbeats and start a new heartbeat interval.
+func (n *Node) RequestHeartbeat() { n.nextHeartbeatTick = 0 }
 
 // Flush processes the effects of the preceding calls and sends one batch to each addressed peer.
 func (n *Node) Flush() {
@@ -136,6 +141,16 @@ func (n *Node) advanceReplicas() {
 		r.isChanged = false
 	}
 	n.changedReplicas = n.changedReplicas[:0]
+}
+
+// CountActiveGroups returns the number of groups with a new entry or read since the last Tick.
+func (n *Node) CountActiveGroups() (count int) {
+	for _, r := range n.replicas {
+		if r.lastActiveTick == n.now {
+			count++
+		}
+	}
+	return count
 }
 
 // HasUnsyncedRecords reports whether the driver has to sync the log.

@@ -119,23 +119,31 @@ func (r *Replica) handleReport(from model.NodeID, received report) {
 	}
 }
 
-// evaluateReports admits the replica if every required voter has reported. A node whose
-// promotion nobody knows as committed does not raise the floor: it cannot campaign, and it holds
-// no committed entry alone (see isQuorumChanging).
+// computeFloor returns the best reported log of the committed voters. A log whose holder cannot
+// campaign would block every election, so two kinds are left out where they cannot hold a
+// committed entry alone: that of a learner with a pending promotion (see isQuorumChanging), and
+// destroyed ones, unless they and this replica are a majority.
+func (r *Replica) computeFloor(voters []model.NodeID) (floor entryID) {
+	isDestroyed := func(node model.NodeID) bool { return r.recovery.reports[node].isTombstone }
+	holders := slices.DeleteFunc(slices.Clone(voters), isDestroyed)
+	if destroyedCount := len(voters) - len(holders); destroyedCount+1 > len(voters)/2 {
+		holders = voters
+	}
+	for _, node := range holders {
+		if last := r.recovery.reports[node].last; floor.isBefore(last) {
+			floor = last
+		}
+	}
+	return floor
+}
+
+// evaluateReports admits the replica if every required voter has reported.
 func (r *Replica) evaluateReports() {
 	newest, required := r.findVoters()
 	if r.recovery.request.committed = newest.committed; !slices.Equal(newest.voters, r.recovery.request.voters) {
 		r.renewRequest()
 	}
-	var floor entryID
-	var missing []model.NodeID
-	for _, node := range required {
-		if received := r.recovery.reports[node]; !r.hasReported(node) {
-			missing = append(missing, node)
-		} else if floor.isBefore(received.last) && slices.Contains(newest.voters, node) {
-			floor = received.last
-		}
-	}
+	floor, missing := r.computeFloor(newest.voters), slices.DeleteFunc(slices.Clone(required), r.hasReported)
 	switch {
 	case len(required) == 0:
 	case len(missing) == 0:

@@ -37,18 +37,20 @@ type report struct {
 	// isConfirmed means that a quorum confirmed the leadership after the request arrived, and
 	// that the requester is not a voter.
 	isConfirmed bool
+	// isTombstone means that the described log has been destroyed.
+	isTombstone bool
 }
 
 func appendReport(buffer []byte, r report) []byte {
 	buffer = appendIntegers(buffer, r.nonce, r.term, r.last.index, r.last.term, r.committed.index, r.committed.term, r.latestIndex)
 	buffer = appendNodes(appendNodes(buffer, r.voters), r.latestVoters)
-	return appendIntegers(buffer, encodeBool(r.isLeader), r.match.index, r.match.term, encodeBool(r.isConfirmed))
+	return appendIntegers(buffer, encodeBool(r.isLeader), r.match.index, r.match.term, encodeBool(r.isConfirmed), encodeBool(r.isTombstone))
 }
 
 func (d *decoder) readReport() report {
 	return report{nonce: d.readInteger(), term: d.readInteger(), last: d.readEntryID(),
 		committed: d.readEntryID(), latestIndex: d.readInteger(), voters: d.readNodes(), latestVoters: d.readNodes(),
-		isLeader: d.readBool(), match: d.readEntryID(), isConfirmed: d.readBool()}
+		isLeader: d.readBool(), match: d.readEntryID(), isConfirmed: d.readBool(), isTombstone: d.readBool()}
 }
 
 func (r report) hasVoter(node model.NodeID) bool {
