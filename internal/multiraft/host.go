@@ -63,6 +63,7 @@ type Host struct {
 	environment  *environment
 	syncRequests chan struct{}
 
+	pacer    *pacer
 	executor executor
 	// node and isActive belong to the executor. isActive is set between Start and Close.
 	node     *core.Node
@@ -99,7 +100,7 @@ func Open(config Config) (*Host, error) {
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes})
-	h.executor.flush = h.flushNode
+	h.executor.flush, h.pacer = h.flushNode, newPacer(&h.executor)
 	h.groups.Store(&map[model.ShardID]*Group{})
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	config.Network.OnMessage(h.receiveBatch)
