@@ -43,7 +43,7 @@ func (g *Group) Propose(term uint64, data []byte) (any, error) {
 		return nil, status.Errorf(status.LimitExceeded, "log entry of %d bytes exceeds the limit of %d bytes", len(data), MaxEntryBytes)
 	}
 	done := proposalFutures.Get().(future[any])
-	g.host.pacer.submitRequest(func() { g.replica.Propose(term, data, done) })
+	g.host.executor.submit(func() { g.replica.Propose(term, data, done) })
 	result := <-done
 	proposalFutures.Put(done)
 	return result.value, result.err
@@ -62,7 +62,7 @@ func (g *Group) GetLeaderTerm() (uint64, error) {
 // term, and the state machine has applied every entry that was committed before the call.
 func (g *Group) ConfirmLeadership(ctx context.Context) (term uint64, err error) {
 	done := readFutures.Get().(future[uint64])
-	g.host.pacer.submitRequest(func() { g.replica.ConfirmLeadership(done) })
+	g.host.executor.submit(func() { g.replica.ConfirmLeadership(done) })
 	select {
 	case result := <-done:
 		readFutures.Put(done)

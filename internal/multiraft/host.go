@@ -57,13 +57,13 @@ type Config struct {
 
 // Host runs the Raft groups of one node. It is safe for concurrent use.
 type Host struct {
-	config       Config
-	log          *wal.Log
-	storedShards []model.ShardID
-	environment  *environment
-	syncRequests chan struct{}
+	config        Config
+	log           *wal.Log
+	storedShards  []model.ShardID
+	environment   *environment
+	syncRequests  chan struct{}
+	isPacingSyncs atomic.Bool
 
-	pacer    *pacer
 	executor executor
 	// node and isActive belong to the executor. isActive is set between Start and Close.
 	node     *core.Node
@@ -100,7 +100,7 @@ func Open(config Config) (*Host, error) {
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
 		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes})
-	h.executor.flush, h.pacer = h.flushNode, newPacer(&h.executor)
+	h.executor.flush = h.flushNode
 	h.groups.Store(&map[model.ShardID]*Group{})
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	config.Network.OnMessage(h.receiveBatch)

@@ -12,6 +12,12 @@ import (
 const (
 	syncRetryInterval = 250 * time.Millisecond
 	releaseInterval   = time.Second
+
+	// Syncs start at least pacedSyncInterval apart while minPacedGroupCount groups are active within
+	// a tick. That implies many independent callers, who share the CPU cost of each fdatasync. Few
+	// callers, or many on one group, are limited by latency instead. See journal/raft-batching.md.
+	pacedSyncInterval  = 4 * time.Millisecond
+	minPacedGroupCount = 12
 )
 
 // notifyChannel leaves a signal in a channel of capacity 1.
@@ -71,7 +77,7 @@ func (h *Host) runTickLoop() {
 				h.node.RequestHeartbeat()
 			}
 			if h.isActive {
-				h.pacer.activeGroupCount.Store(int64(h.node.CountActiveGroups()))
+				h.isPacingSyncs.Store(h.node.CountActiveGroups() >= minPacedGroupCount)
 				h.node.Tick()
 			}
 		})
@@ -99,9 +105,10 @@ func (h *Host) runSyncLoop() {
 		} else {
 			syncSeconds.Observe(time.Since(startTime).Seconds())
 			h.executor.submitAndWait(func() { h.node.ReportSynced(offset) })
-			time.Sleep(h.pacer.getSyncInterval() - time.Since(startTime))
 		}
-		isFailing = err != nil
+		if isFailing = err != nil; h.isPacingSyncs.Load() {
+			time.Sleep(pacedSyncInterval - time.Since(startTime))
+		}
 	}
 }
 
