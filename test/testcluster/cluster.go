@@ -61,6 +61,9 @@ func Start(t testing.TB, options Options) *Cluster {
 		Executable: GetExecutable(t), Directory: t.TempDir(), ShardCount: cmp.Or(options.ShardCount, 8),
 		NodeFlags: append([]string{"--cpus=2", "--checkpoint-bytes=16MiB", "--shutdown-delay=0s", "--log-format=text"}, options.NodeFlags...),
 	}
+	if HasRaceDetector() { // Its shadow memory would count against the workers' limit.
+		config.NodeFlags = append(config.NodeFlags, "--cgroup=off")
+	}
 	for range cmp.Or(options.NodeCount, 3) {
 		config.Ports = append(config.Ports, reserveNodePorts(t))
 	}
