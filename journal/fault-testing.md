@@ -1,0 +1,69 @@
+# Fault testing on real processes
+
+## Problem
+
+The simulation runs the replication and catalog code, but no socket, worker, SQLite or Pebble
+file, and no gateway. The promises are made to clients, so they have to be checked on what clients
+see. The harness was written apart from the product, and its checker imports no server code.
+
+## Design
+
+**Open loop.** With a fixed number of clients and random nodes, every client soon waits on the
+paused node and the load stops exactly when it matters. Actions therefore start at a fixed rate.
+This also exposes stale reads: a paused owner accumulates requests that started after its
+successor's first writes. A build without ReadIndex gave 12 non-linearizable names in one such fault.
+
+**One model per name.** Its state is the repository id and four refs, so a push races with a
+deletion or a reuse of the name in one search. A fork is a creation under its own name and a read
+under its parent's, in the same interval.
+
+**Keeping the search small.** A failover leaves about a hundred requests on one repository in
+flight, and Porcupine is exponential in those. The workload never returns a repository to an
+earlier state, which allows three reductions that lose nothing:
+
+- Of all reads with one result, only the first to end and the last to start constrain the order.
+- A lost race, or a 404 for a repository id, stays true, so it is placed at its end.
+- An unanswered write either takes effect or is placed after a final step. It is never a no-op in between.
+
+The price is that a ref which returns to an earlier commit is not tested.
+
+**Partitions** use one TCP proxy in front of each node, which needs no privileges. The proxy must
+know who dialed. The first version searched `/proc/net/tcp`, which took 0.44 s a read with 81,000
+sockets on the machine, and failovers under a partition measured up to 3.8 s. It now asks `sock_diag`.
+
+## Bugs found in the product
+
+| Bug | How it showed | Fix and regression test |
+| --- | --- | --- |
+| **A repository expired early.** A leader extrapolated the voters' time with its monotonic clock for up to 30 s. That clock stops while a machine is suspended, so new TTLs were short by the suspension. | The test machine happened to be suspended for 17 s. A fork made afterwards with a TTL of 4 s was gone after 0.4 s. | Sample again in each term and after a step of the wall clock; refuse a TTL without a majority's clocks. `TestQuorumClock_samplesAgainAfterSuspension` |
+| **A damaged catalog lost rows silently.** Pebble takes a damaged end of its manifest for a torn write, drops the table recorded there, and replays later writes. The replica then had a current Raft position on top of missing rows, so the stale-disk rule saw nothing. | Suspected while reading how the catalog opens, after the next bug. Truncating each file at six sizes reproduced it at four sizes of the manifest. No random run had shown it. | Each checkpoint replaces its predecessor's link key, and a gap sets the catalog aside. `TestOpen_NeverLoadsCheckpointWithMissingRows` |
+| **A truncated catalog table kept the node from starting.** Pebble does not mark that error as corruption. | `corrupt-catalog` | It counts as damage. Same test. |
+| **A refused revocation was applied.** A namespace token is revoked in every shard; if one was unavailable, the answer was 503. An unanswered single-shard attempt had the same flaw. | Two seeds: a token failed although every revocation so far had been refused. | 504 once any shard may have applied it. `TestRevokeToken_RefusesOnlyIfNothingWasApplied` |
+| **Files outlived their replica.** A read of a destroyed replica's blob looked like damage and started a repair, which copied the blob back. Nothing collects a shard without a group. | Two files remained after everything was deleted. | Every 15 s such shards are opened, and then destroyed with the usual checks. `TestFilesOfUnassignedShardsAreRemoved` |
+
+A 503 also often said only "not the serving leader", because the last retry had reached a
+follower. The router now reports the last error that is not a redirect.
+
+## Wrong guesses
+
+- **The first violations were the checker's.** It did not know the origin or the refs of a fork
+  whose creation was unanswered or had no Idempotency-Key, and took commits inherited through one
+  for leaks. Such a fork's refs are now fixed by their first read, and its commits must come from
+  a parent that was named in a request.
+- **One expiry came 104 ms early without a suspension.** I blamed a delayed goroutine, and closed
+  that gap too. The logs then showed the wall clock gaining 5 ms a second on the monotonic one.
+  The step threshold went from 100 ms to 20 ms.
+- **Single faults hardly test refusals.** The gateway hides them: 75 faults gave one 503 and no
+  504. `combined` outlasts the gateway's 10 s, and the first runs with it found the revocation bug.
+- **`expected_seq` is a second line of defense.** By my reading, the term fence and one batch at a
+  time keep every stale effect out of the log, so the planted bug bypasses the write queue as well.
+- **Lost data looks like an outage.** With a pin released early, a fork answers 503 forever, which
+  is legal at any one moment. Only the final audit, with its deadline, turns that into a violation.
+- **One failover took 42.65 s.** The machine was suspended in the middle of it and was slow for
+  half a minute afterwards. Two other test clusters acknowledged no push in the same period.
+
+## Not covered
+
+Power loss and the other faults that need separate machines have not been run. Also missing:
+overload at several times the capacity, SHA-256 repositories, `PATCH`, `force-recover`, and
+corruption while a node is running.
