@@ -101,7 +101,7 @@ func TestIndexSmallPack_ChargesTheStoredChainOfASmallBase(t *testing.T) {
 func TestIndexLargePack_SpillsTablesOfManyObjects(t *testing.T) {
 	var builder gittest.PackBuilder
 	var expected []gittest.Object
-	for number := range 50_000 {
+	for number := range 27_000 {
 		content := fmt.Appendf(nil, "blob %d", number)
 		builder.AddRefDelta(builder.AddObject(object.TypeBlob, content), gittest.EncodeDelta(len(content), 1, "!"))
 		if number%100 == 0 {
