@@ -57,12 +57,11 @@ type Config struct {
 
 // Host runs the Raft groups of one node. It is safe for concurrent use.
 type Host struct {
-	config        Config
-	log           *wal.Log
-	storedShards  []model.ShardID
-	environment   *environment
-	syncRequests  chan struct{}
-	isPacingSyncs atomic.Bool
+	config       Config
+	log          *wal.Log
+	storedShards []model.ShardID
+	environment  *environment
+	syncRequests chan struct{}
 
 	executor executor
 	// node and isActive belong to the executor. isActive is set between Start and Close.

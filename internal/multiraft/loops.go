@@ -13,11 +13,11 @@ const (
 	syncRetryInterval = 250 * time.Millisecond
 	releaseInterval   = time.Second
 
-	// Syncs start at least pacedSyncInterval apart while minPacedGroupCount groups are active within
-	// a tick. That implies many independent callers, who share the CPU cost of each fdatasync. Few
-	// callers, or many on one group, are limited by latency instead. See journal/raft-batching.md.
+	// A sync that minPacedGroupCount groups waited for is followed by the next no sooner than
+	// pacedSyncInterval after its start, so that independent callers share its CPU cost. One caller,
+	// or many on one group, are limited by latency instead. See journal/raft-batching.md.
 	pacedSyncInterval  = 4 * time.Millisecond
-	minPacedGroupCount = 12
+	minPacedGroupCount = 3
 )
 
 // notifyChannel leaves a signal in a channel of capacity 1.
@@ -66,7 +66,7 @@ func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
 
 // runTickLoop waits for each tick to run, so a node that is starved or paused skips ticks.
 // Heartbeats are aligned to the wall clock: those of peers with similar clocks then arrive
-// together and share one wake-up, which halves the CPU of an idle node.
+// together and share one wake-up, which lowers the CPU of an idle node.
 func (h *Host) runTickLoop() {
 	var lastHeartbeatTime time.Time
 	for sleepContext(h.ctx, getTickDelay(time.Now())) {
@@ -77,7 +77,6 @@ func (h *Host) runTickLoop() {
 				h.node.RequestHeartbeat()
 			}
 			if h.isActive {
-				h.isPacingSyncs.Store(h.node.CountActiveGroups() >= minPacedGroupCount)
 				h.node.Tick()
 			}
 		})
@@ -94,7 +93,7 @@ func getTickDelay(now time.Time) time.Duration {
 func (h *Host) runSyncLoop() {
 	isFailing := false
 	for waitForSignal(h.ctx, h.syncRequests) {
-		startTime := time.Now()
+		startTime, groupCount := time.Now(), 0
 		offset, err := h.log.Sync()
 		if err != nil {
 			if syncErrorsTotal.Inc(); !isFailing {
@@ -104,9 +103,12 @@ func (h *Host) runSyncLoop() {
 			notifyChannel(h.syncRequests)
 		} else {
 			syncSeconds.Observe(time.Since(startTime).Seconds())
-			h.executor.submitAndWait(func() { h.node.ReportSynced(offset) })
+			h.executor.submitAndWait(func() {
+				groupCount = h.node.CountSyncingGroups()
+				h.node.ReportSynced(offset)
+			})
 		}
-		if isFailing = err != nil; h.isPacingSyncs.Load() {
+		if isFailing = err != nil; groupCount >= minPacedGroupCount {
 			time.Sleep(pacedSyncInterval - time.Since(startTime))
 		}
 	}

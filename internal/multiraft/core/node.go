@@ -143,15 +143,8 @@ func (n *Node) advanceReplicas() {
 	n.changedReplicas = n.changedReplicas[:0]
 }
 
-// CountActiveGroups returns the number of groups with a new entry or read since the last Tick.
-func (n *Node) CountActiveGroups() (count int) {
-	for _, r := range n.replicas {
-		if r.lastActiveTick == n.now {
-			count++
-		}
-	}
-	return count
-}
+// CountSyncingGroups returns the number of groups that wait for ReportSynced.
+func (n *Node) CountSyncingGroups() int { return len(n.syncingReplicas) }
 
 // HasUnsyncedRecords reports whether the driver has to sync the log.
 func (n *Node) HasUnsyncedRecords() bool { return n.log.syncedOffset < n.log.endOffset }

@@ -35,7 +35,6 @@ func (r *Replica) ConfirmLeadership(read Read) {
 		read.Complete(0, status.Errorf(status.Overloaded, "shard %d has %d unconfirmed reads", r.shard, len(l.reads)))
 	default:
 		l.reads = append(l.reads, pendingRead{l.readRound + 1, max(r.log.commit, l.firstIndex), read})
-		r.lastActiveTick = r.node.now
 		r.markChanged()
 	}
 }

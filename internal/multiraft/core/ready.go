@@ -60,7 +60,7 @@ func (r *Replica) writeLog(entries []*raftpb.Entry, state *raftpb.HardState) {
 	}
 	for _, entry := range entries {
 		r.log.writeEntry(entry, commit)
-		r.lastActiveTick, r.node.compaction.lastEntryTick = r.node.now, r.node.now
+		r.node.compaction.lastEntryTick = r.node.now
 	}
 	r.log.commit = commit
 }

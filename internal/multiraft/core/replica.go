@@ -22,8 +22,6 @@ type Replica struct {
 	// isChanged means membership in node.changedReplicas; isStepped that raft may have output.
 	isChanged, isStepped bool
 	isClosed             bool
-	// lastActiveTick is the tick of the last new entry or read.
-	lastActiveTick uint64
 	// needsEmptyAppends lets the next output include appends without entries.
 	needsEmptyAppends bool
 	heldResponses     []heldResponse
