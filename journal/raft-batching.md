@@ -1,0 +1,39 @@
+# Batching syncs and Raft messages
+
+## Problem
+
+The budget for three nodes together is 60 µs of CPU per proposal and 15 µs per read confirmation. With 32
+callers, a proposal took 174 µs. The profile gave 22% to log writes and syncs and 16% to socket writes,
+against 14% for processing Raft's output. A sync finishes too quickly for large batches to form.
+
+## Options
+
+Clusters of three nodes ran the session benchmark at 2,000 operations/s on a shared 32-vCPU guest.
+Alternating runs were useless, because the load average moved between 50 and 190. The variants therefore
+ran at the same time, on the same CPUs and disk. Cells are server CPU per operation in µs.
+
+| Load average 70 to 96 | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| No pacing | 1,118 | 1,090 | 1,664 |
+| Syncs 4 ms apart while 12 groups were active in the last 100 ms | 1,043 | 1,052 | 1,605 |
+| Also collecting requests for 1 ms | 1,032 | 1,036 | 1,594 |
+
+Pacing syncs saved 3 to 7%. Collecting requests saved 1% more, and raised the median of an empty fetch
+from 2.8 to 4.2 ms in the one run without a backlog. It was added in 145358a and removed in 6e75bbd.
+
+Counting active groups was a wrong guess: one caller that moves between groups also triggered it, and its
+proposals took 4.7 ms instead of 0.8. Pacing now follows only a sync that three groups waited for, and
+that caller takes 0.7 to 1.7 ms.
+
+| Load average 5 to 12 | Run 1 | Run 2 | Run 3 | Median push |
+| --- | --- | --- | --- | --- |
+| No pacing | 2,129 | 2,132 | 2,129 | 9.2 to 11.0 ms |
+| 4 ms after a sync of three groups (kept) | 2,108 | 2,106 | 2,089 | 10.6 to 11.5 ms |
+
+That saves a third of the syncs and 1 to 2% of CPU, for about a millisecond per push. It was not
+measured at saturation.
+
+## What remains
+
+A proposal still costs twice its budget with 256 callers, and makes 130 to 200 allocations. Everything
+costs more CPU when the guest is quiet, presumably because threads then wake idle virtual CPUs.
