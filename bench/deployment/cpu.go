@@ -25,7 +25,7 @@ const (
 // again only if it is remote. A CPUMeter is not safe for concurrent use.
 type CPUMeter struct {
 	deployment *Deployment
-	// readings are the last cumulative times, in node order.
+	// readings are the last cumulative times, in node order, or 0 until a node has been read.
 	readings []time.Duration
 	used     map[string]time.Duration
 }
@@ -38,6 +38,10 @@ func (d *Deployment) NewCPUMeter() *CPUMeter {
 // Update returns the CPU time of each node since NewCPUMeter.
 func (m *CPUMeter) Update() map[string]time.Duration {
 	for index, reading := range m.deployment.readCPU() {
+		// Without an earlier reading, the time was spent before the measurement started.
+		if m.readings[index] == 0 {
+			m.readings[index] = reading
+		}
 		// A small decrease means that a child was reaped during the reading, and the next
 		// reading corrects it. A large one is a restart.
 		if reading > 0 && reading < m.readings[index]/2 {

@@ -31,19 +31,20 @@ func TestCPUMeter_Update_countsExitedChildren(t *testing.T) {
 	require.InDelta(t, 1, used.Seconds(), 0.5)
 }
 
-func TestCPUMeter_Update_survivesRemoteRestart(t *testing.T) {
+func TestCPUMeter_Update_survivesFailedScrapesAndRemoteRestart(t *testing.T) {
 	const format = "# comment\nprocess_cpu_seconds_total %v\ngitfleet_worker_cpu_seconds_total %v\nother_total 99\n"
 	responses := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, <-responses) }))
 	defer server.Close()
 	d := NewRemote([]string{server.URL}, "token")
 	require.NoError(t, d.Resolve(time.Minute, nil))
-	responses <- fmt.Sprintf(format, 100, 50)
+	responses <- ""
 	meter := d.NewCPUMeter()
 	for _, step := range []struct {
 		response string
 		expected time.Duration
 	}{
+		{fmt.Sprintf(format, 100, 50), 0},
 		{fmt.Sprintf(format, 102, 51), 3 * time.Second},
 		{"", 3 * time.Second},
 		{fmt.Sprintf(format, 103, 51), 4 * time.Second},

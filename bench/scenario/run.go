@@ -21,6 +21,8 @@ const (
 	mainRef = "refs/heads/main"
 	// cpuSamplePeriod bounds the CPU time that is missed when a node dies.
 	cpuSamplePeriod = 2 * time.Second
+	// cpuSamplePeriodPerNode lengthens the period on a large cluster, whose many generators each scrape every node.
+	cpuSamplePeriodPerNode = 200 * time.Millisecond
 )
 
 // Scenario is a benchmark with its parameters.
@@ -79,7 +81,7 @@ func (r *Run) measureWindow(load func() error) error {
 	go func() { result <- load() }()
 	for {
 		select {
-		case <-time.After(cpuSamplePeriod):
+		case <-time.After(max(cpuSamplePeriod, time.Duration(len(r.Deployment.Nodes))*cpuSamplePeriodPerNode)):
 			meter.Update()
 		case err := <-result:
 			r.Recorder.EndWindow(time.Now(), meter.Update(), deployment.ReadProcessCPU(os.Getpid())-generatorCPU)
