@@ -9,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"gitfleet/internal/propertytest"
 )
 
 func TestHistogram_GetQuantile_boundsTheExactValue(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		samples := rapid.SliceOfN(rapid.Int64Range(1, 1e9), 1, 200).Draw(t, "microseconds")
 		fraction, histogram := rapid.Float64Range(0.01, 1).Draw(t, "fraction"), Histogram{}
 		for _, sample := range samples {

@@ -12,6 +12,7 @@ import (
 	"gitfleet/bench/workload"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/propertytest"
 )
 
 var baseline = workload.NewBaseline(1, workload.Shape{FileCount: 48, CommitCount: 3})
@@ -81,7 +82,7 @@ func TestCheckFetch(t *testing.T) {
 func TestCheckFetch_detectsChangedContentUnderValidChecksums(t *testing.T) {
 	branch := baseline.NewBranch(2)
 	change := addChange(branch, 2)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		entries := slices.Clone(change.Entries)
 		index := rapid.IntRange(0, len(entries)-1).Draw(t, "index")
 		decoded, err := decodeEntries(entries[index], 1)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/bench/stockgit"
+	"gitfleet/internal/propertytest"
 )
 
 var smallShape = Shape{FileCount: 100, CommitCount: 10}
@@ -42,7 +43,7 @@ func TestNewBaseline_dependsOnlyOnSeed(t *testing.T) {
 
 func TestBranch_ListObjects_regeneratesDistinctObjects(t *testing.T) {
 	baseline := NewBaseline(1, smallShape)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		branch, entryCount := baseline.NewBranch(rapid.Uint64().Draw(t, "seed")), 0
 		all := maps.Clone(baseline.TipObjects)
 		for _, commitCount := range rapid.SliceOfN(rapid.IntRange(1, 20), 1, 4).Draw(t, "commitCounts") {

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 	"gitfleet/internal/status"
 )
 
@@ -30,7 +31,7 @@ func drawClaims(t *rapid.T) Claims {
 }
 
 func TestAuthority_Verify_returnsSignedClaimsUntilExpiry(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		expected := drawClaims(t)
 		token := NewAuthority(testSecret).Sign(expected)
 		require.Equal(t, token, url.QueryEscape(token))
@@ -48,7 +49,7 @@ func TestAuthority_Verify_returnsSignedClaimsUntilExpiry(t *testing.T) {
 
 func TestAuthority_Verify_rejectsEditedToken(t *testing.T) {
 	authority := NewAuthority(testSecret)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		token := rapid.SampledFrom([]string{authority.Sign(drawClaims(t)), DeriveAdminToken(testSecret)}).Draw(t, "token")
 		start := rapid.IntRange(0, len(token)).Draw(t, "start")
 		end := rapid.IntRange(start, len(token)).Draw(t, "end")

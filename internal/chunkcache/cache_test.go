@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/blobstore/blobtest"
 	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 	"gitfleet/internal/transport/transporttest"
@@ -136,7 +137,7 @@ func TestFile_ReadAt_survivesLossOfCacheFile(t *testing.T) {
 			}
 		},
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		chunkIndex := rapid.IntRange(0, 7).Draw(t, "chunk")
 		start := (chunkIndex+1)*chunkfile.ChunkBytes - rapid.IntRange(0, chunkfile.ChunkBytes).Draw(t, "distance")
 		actual := make([]byte, rapid.IntRange(1, len(testContent)-start).Draw(t, "length"))

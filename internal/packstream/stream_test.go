@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport/transporttest"
 )
@@ -120,7 +121,7 @@ func TestStream_Send_matchesReferenceEncoding(t *testing.T) {
 	f := newFixture(t)
 	contents := [][]byte{blobtest.GenerateContent(2<<20 + 1), blobtest.GenerateContent(2 << 20)}
 	blobs := append(f.writePlan(t, contents[0], true).Blobs, f.writePlan(t, contents[1], true).Blobs...)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		plan := &model.Plan{Blobs: blobs, Segments: rapid.SliceOfN(rapid.Custom(drawSegment), 1, 12).Draw(t, "segments")}
 		// Plans that differ in one field must not share a cached checksum.
 		for range 3 {

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 	"gitfleet/internal/status"
 )
 
@@ -33,7 +34,7 @@ func TestConn_closesOnMalformedInput(t *testing.T) {
 func TestConn_staysOpenAfterArbitraryPayloads(t *testing.T) {
 	mux := NewMux()
 	testMethod.Handle(mux, func(_ context.Context, blob *model.Blob) (*model.Blob, error) { return blob, nil })
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		input := []byte(preamble)
 		for _, payload := range rapid.SliceOf(rapid.SliceOf(rapid.Byte())).Draw(t, "payloads") {
 			header := frameHeader{

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"gitfleet/internal/propertytest"
 )
 
 const testSegmentBytes = 8 << 10
@@ -60,7 +62,7 @@ func (l *openedLog) requireReplay(t *testing.T, expected string, expectedCorrupt
 
 func TestLog_ReplaysSyncedRecordsAcrossRecycling(t *testing.T) {
 	parent := t.TempDir()
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		directory, err := os.MkdirTemp(parent, "")
 		require.NoError(t, err)
 		log := openLog(t, directory)

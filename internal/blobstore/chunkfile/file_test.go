@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
+
+	"gitfleet/internal/propertytest"
 )
 
 func TestReadTrailer_detectsAnyFlippedBitOrTruncation(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		size := rapid.Int64Range(0, 2).Draw(t, "full chunks")*ChunkBytes + rapid.Int64Range(0, 100).Draw(t, "remainder")
 		checksums := rapid.SliceOfN(rapid.Uint32(), CountChunks(size), CountChunks(size)).Draw(t, "checksums")
 		file := append(make([]byte, size), encodeTrailer(size, checksums)...)

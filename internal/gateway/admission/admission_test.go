@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gitfleet/internal/propertytest"
 	"gitfleet/internal/status"
 )
 
@@ -110,7 +111,7 @@ func TestTicket_Reserve_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
 
 func TestTicket_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
 	source := bytes.Repeat([]byte("0123456789abcdefg"), 1<<16)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		body := source[:rapid.IntRange(0, len(source)).Draw(t, "size")]
 		limit := rapid.IntRange(0, len(source)).Draw(t, "limit")
 		sizeHint := rapid.SampledFrom([]int{-1, 0, len(body), len(source)}).Draw(t, "size hint")

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 )
 
 // recordingEnvironment keeps the last batch that was sent.
@@ -31,7 +32,7 @@ func takeBatch(from *Node, to model.NodeID) []byte {
 }
 
 func TestRaftMessage_RoundTripsAndRejectsTruncation(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		drawInteger := func() uint64 { return rapid.Uint64().Draw(t, "integer") }
 		sent := newRaftMessage(raftpb.MsgApp, 1, 2, drawInteger())
 		*sent.Index, *sent.LogTerm, *sent.Commit, *sent.RejectHint = drawInteger(), drawInteger(), drawInteger(), drawInteger()

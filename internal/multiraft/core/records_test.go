@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
+	"gitfleet/internal/propertytest"
 	"gitfleet/internal/wal"
 )
 
@@ -23,7 +24,7 @@ func (l *memoryLog) Append(header, data []byte) wal.Location {
 }
 
 func TestReplay_YieldsPartOfOneHistoryDespiteGaps(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		stored := &memoryLog{}
 		written := &replicaLog{shard: 1, shared: &sharedLog{Log: stored}, term: 1}
 		// histories holds the terms by index after each write.

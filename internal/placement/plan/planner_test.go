@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 )
 
 const testMaxMoves = 8
@@ -96,7 +97,7 @@ func (s summary) String() string {
 }
 
 func TestPlanMoves_RandomMembershipChangesConverge(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		zoneCount := rapid.IntRange(0, 4).Draw(t, "zoneCount")
 		nodes := createNodes(0, rapid.IntRange(1, 12).Draw(t, "nodeCount"), zoneCount)
 		m := NewMap("test", nodes, rapid.IntRange(1, 100).Draw(t, "shardCount"))

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 )
 
 func drawNodes(t *rapid.T, minCount, maxCount int, label string) []model.NodeID {
@@ -40,7 +41,7 @@ func countFullCopies(group Group) int {
 }
 
 func TestFindNextStep_ReachesTargetWithoutLosingCopies(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		target, voters := drawNodes(t, 1, 3, "target"), drawNodes(t, 1, 5, "voters")
 		group := Group{Leader: voters[0], Voters: voters, Learners: subtractNodes(drawNodes(t, 0, 2, "learners"), voters...)}
 		// At first arbitrary nodes are caught up, and then the target nodes are too.
