@@ -43,9 +43,8 @@ type checker struct {
 	// creations and snapshots are indexed by repository id.
 	creations map[string]*history.Operation
 	snapshots map[string]history.Refs
-	// unansweredForks holds the parent's and the fork's name. Such a fork is reachable only under
-	// a shared name, and then its parent is not a fork.
-	unansweredForks map[[2]string]bool
+	// unansweredForks holds inferred creations by repository id. Each ends when a fork of it does.
+	unansweredForks map[string]*history.Operation
 	violations      []Violation
 }
 
@@ -54,9 +53,10 @@ func CheckHistory(operations []*history.Operation) []Violation {
 	c := &checker{
 		operations: slices.SortedFunc(slices.Values(operations), func(a, b *history.Operation) int { return cmp.Compare(a.Start, b.Start) }),
 		origins:    map[string]origin{}, results: map[string]*history.Operation{},
-		creations: map[string]*history.Operation{}, snapshots: map[string]history.Refs{}, unansweredForks: map[[2]string]bool{},
+		creations: map[string]*history.Operation{}, snapshots: map[string]history.Refs{}, unansweredForks: map[string]*history.Operation{},
 	}
 	c.buildIndexes()
+	c.inferForks()
 	c.checkContent()
 	c.checkSingleWinner()
 	c.checkVisibility()
@@ -81,9 +81,6 @@ func (c *checker) buildIndexes() {
 		}
 		if operation.Kind == history.Snapshot && operation.Outcome == history.OK {
 			c.snapshots[operation.Repo] = operation.Refs
-		}
-		if operation.Kind == history.Fork && operation.Outcome == history.Unknown {
-			c.unansweredForks[[2]string{operation.ParentName, operation.Name}] = true
 		}
 		isCreation := operation.Outcome == history.OK && (operation.Kind == history.Create || operation.Kind == history.Fork)
 		if isCreation && operation.Key == "" {

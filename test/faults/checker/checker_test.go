@@ -55,6 +55,9 @@ func listFailedChecks(operations []operation) (checks []string) {
 var (
 	fork           = operation{Kind: history.Fork, Outcome: history.OK, Name: "fork", Repo: "fork", Key: "fork", ParentName: "base", ParentRepo: "base"}
 	restrictedFork = operation{Kind: history.Fork, Outcome: history.OK, Name: "fork", Repo: "fork", Key: "fork", ParentName: "base", ParentRepo: "base", Ref: new(0), Commit: "a"}
+	keylessFork    = operation{Kind: history.Fork, Outcome: history.OK, Name: "shared", Repo: "shared", ParentName: "base", ParentRepo: "base"}
+	unansweredFork = operation{Kind: history.Fork, Outcome: history.Unknown, Name: "shared", ParentName: "base"}
+	forkOfShared   = operation{Kind: history.Fork, Outcome: history.OK, Name: "fork", Repo: "fork", Key: "fork", ParentName: "shared", ParentRepo: "shared"}
 	pushB          = newPush("base", history.OK, "a", "b")
 	unansweredPush = newPush("base", history.Unknown, "a", "b")
 	deletion       = operation{Kind: history.Delete, Outcome: history.OK, Name: "base", Key: "delete"}
@@ -66,12 +69,15 @@ var (
 
 func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 	for name, operations := range map[string][]operation{
-		"unanswered push is lost":         {unansweredPush, newPush("base", history.OK, "a", "c")},
-		"unanswered push is applied late": {unansweredPush, newRead("base", "a"), newPush("base", history.Stale, "a", "c"), newRead("base", "b")},
-		"fork outlives its parent":        {fork, newSnapshot("a"), pushB, deletion, newRead("fork", "a"), newProbe("fork", "a")},
-		"repository expires":              {deletion, recreation, deletion, deletion, failedLookup},
-		"complete feed":                   {pushB, newFeed(history.Update{New: "a"}, history.Update{Old: "a", New: "b"})},
-		"token is used before revocation": {tokenUse, revocation},
+		"unanswered push is lost":          {unansweredPush, newPush("base", history.OK, "a", "c")},
+		"unanswered push is applied late":  {unansweredPush, newRead("base", "a"), newPush("base", history.Stale, "a", "c"), newRead("base", "b")},
+		"fork outlives its parent":         {fork, newSnapshot("a"), pushB, deletion, newRead("fork", "a"), newProbe("fork", "a")},
+		"fork without a key":               {keylessFork, pushB, forkOfShared, newSnapshot("a")},
+		"unanswered fork is applied early": {unansweredFork, pushB, forkOfShared, newSnapshot("a")},
+		"unanswered fork is applied late":  {unansweredFork, pushB, forkOfShared, newSnapshot("b"), newProbe("fork", "a")},
+		"repository expires":               {deletion, recreation, deletion, deletion, failedLookup},
+		"complete feed":                    {pushB, newFeed(history.Update{New: "a"}, history.Update{Old: "a", New: "b"})},
+		"token is used before revocation":  {tokenUse, revocation},
 	} {
 		require.Empty(t, listFailedChecks(operations), name)
 	}
@@ -89,6 +95,10 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"race without a winner", Linearizability, []operation{newPush("base", history.Stale, "a", "b")}},
 		{"partial atomic push", Linearizability, []operation{atomicPush, newRead("base", "a", "c")}},
 		{"stale fork", Linearizability, []operation{pushB, fork, newSnapshot("a")}},
+		{"stale fork without a key", Linearizability, []operation{pushB, keylessFork, forkOfShared, newSnapshot("a")}},
+		{"empty fork without a key", Linearizability, []operation{keylessFork, forkOfShared, newSnapshot("")}},
+		{"stale unanswered fork", Linearizability, []operation{pushB, unansweredFork, forkOfShared, newSnapshot("a")}},
+		{"empty unanswered fork", Linearizability, []operation{unansweredFork, forkOfShared, newSnapshot("")}},
 		{"lost repository", Linearizability, []operation{failedLookup}},
 		{"deleted repository returns", Linearizability, []operation{deletion, newRead("base", "a")}},
 		{"early expiry", Linearizability, []operation{deletion, recreation, failedLookup}},
@@ -97,6 +107,8 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"refused push is applied", NeverApplied, []operation{newPush("base", history.Failed, "a", "b"), newRead("base", "b")}},
 		{"rejected push leaves objects", NeverApplied, []operation{pushB, newPush("base", history.Stale, "a", "c"), newProbe("base", "c")}},
 		{"parent leaks into fork", ForkIsolation, []operation{fork, newSnapshot("a"), pushB, newProbe("fork", "b")}},
+		{"parent leaks into a fork without a key", ForkIsolation, []operation{keylessFork, pushB, forkOfShared, newSnapshot("a"), newProbe("fork", "b")}},
+		{"parent leaks into an unanswered fork", ForkIsolation, []operation{unansweredFork, pushB, forkOfShared, newSnapshot("a"), newProbe("fork", "b")}},
 		{"fork leaks into parent", ForkIsolation, []operation{fork, newSnapshot("a"), newPush("fork", history.OK, "a", "b"), newProbe("base", "b")}},
 		{"restricted fork has later history", ForkIsolation, []operation{pushB, newPush("base", history.OK, "b", "c"), restrictedFork, newSnapshot("a"), newProbe("fork", "c")}},
 		{"missing commit", Content, []operation{{Kind: history.Probe, Outcome: history.MissingObject, Repo: "base", Commit: "a", Refs: history.Refs{"a"}}}},
@@ -105,6 +117,6 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"feed has a gap", EventFeed, []operation{pushB, newFeed(history.Update{Old: "a", New: "b"})}},
 		{"feed repeats an event", EventFeed, []operation{newFeed(history.Update{New: "a"}, history.Update{New: "a"})}},
 	} {
-		require.Contains(t, listFailedChecks(test.operations), test.expectedCheck, test.name)
+		t.Run(test.name, func(t *testing.T) { require.Contains(t, listFailedChecks(test.operations), test.expectedCheck) })
 	}
 }

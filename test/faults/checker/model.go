@@ -130,6 +130,10 @@ func (c *checker) buildPartitions() partitions {
 			c.addOperation(names, operation)
 		}
 	}
+	for repo, fork := range c.unansweredForks {
+		refs := c.snapshots[repo]
+		names.getPartition(fork.ParentName).addStep(fork, requireState(func(s state) bool { return !isFree(s) && s.refs == refs }))
+	}
 	return names
 }
 

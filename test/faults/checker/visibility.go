@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (c *checker) checkCommit(observation *history.Operation, commit string) {
 // mayContain reports whether repo may hold the commit of source at the time limit.
 func (c *checker) mayContain(repo string, source origin, limit time.Duration) bool {
 	for repo != source.push.Repo {
-		fork := c.creations[repo]
+		fork := cmp.Or(c.creations[repo], c.unansweredForks[repo])
 		if fork == nil || fork.Kind != history.Fork {
 			return false
 		}
@@ -74,9 +75,7 @@ func (c *checker) mayContain(repo string, source origin, limit time.Duration) bo
 				return false
 			}
 		}
-		if repo, limit = fork.ParentRepo, min(limit, fork.End); c.creations[repo] == nil {
-			return c.unansweredForks[[2]string{source.push.Name, fork.ParentName}] && source.push.Start < limit
-		}
+		repo, limit = fork.ParentRepo, min(limit, fork.End)
 	}
 	return source.push.Start < limit
 }
