@@ -124,6 +124,11 @@ func (l *Log) startSegment(offset uint64) (*segment, error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// A segment whose first batch failed has the same path, so releasing it would delete created.
+	if last := len(l.segments) - 1; last >= 0 && l.segments[last].start == offset {
+		l.segments[last].file.Close()
+		l.segments = l.segments[:last]
+	}
 	l.segments, l.active = append(l.segments, created), created
 	return created, nil
 }

@@ -192,3 +192,23 @@ func TestLog_Shrink_LeavesOneSmallFile(t *testing.T) {
 	require.EqualValues(t, pageSize, information.Size())
 	log.requireReplay(t, "a", 0)
 }
+
+// A node that starts on a full disk creates a segment, fails to write to it, and calls Shrink.
+func TestLog_Shrink_KeepsRecordsAfterFailedFirstBatch(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	failing, err := log.startSegment(0)
+	require.NoError(t, err)
+	require.NoError(t, failing.file.Close())
+	failing.file, err = os.Open(failing.path)
+	require.NoError(t, err)
+	log.Append(nil, []byte("a"))
+	_, err = log.Sync()
+	require.Error(t, err)
+
+	log.Shrink()
+	log.writeBatch(t)
+	log.Truncate(0)
+	require.NoError(t, log.ReleaseSegments())
+	log.writeBatch(t, "b")
+	log.requireReplay(t, "ab", 0)
+}
