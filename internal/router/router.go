@@ -82,6 +82,7 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 	}
 	var firstFailure time.Time
 	var cause error
+	var previousCode status.Code
 	for retryCount := 0; ; retryCount++ {
 		err := try(shard, node)
 		failure := getRetryableFailure(err)
@@ -95,7 +96,10 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		if cause == nil || failure.Code != status.NotLeader { // A follower's redirect would hide the leader's reason.
 			cause = err
 		}
-		if time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, retryCount) {
+		// An attempt can expire during an upload of any duration, so it is always renewed once.
+		isRenewal := failure.Code == status.AttemptExpired && previousCode != status.AttemptExpired
+		previousCode = failure.Code
+		if !isRenewal && time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, retryCount) {
 			return status.Errorf(status.Unavailable, "shard %d is unavailable: %v", shard, cause)
 		}
 		retryCounter.WithLabelValues(string(failure.Code)).Inc()

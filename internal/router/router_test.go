@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,4 +115,25 @@ func TestRevokeToken_RefusesOnlyIfNothingWasApplied(t *testing.T) {
 		return nil, nil
 	})
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1)))
+}
+
+func TestTryLeader_RenewsAttemptThatExpiredDuringLongUpload(t *testing.T) {
+	for lastCode, expectedCode := range map[status.Code]status.Code{"": "", status.AttemptExpired: status.Unavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			router := New(nil, &transporttest.Cluster{Replicas: []model.NodeID{1, 2}})
+			codes := []status.Code{status.NotLeader, status.AttemptExpired, lastCode}
+			err := router.tryLeader(t.Context(), new(shardapi.Target).FindShard, func(model.ShardID, model.NodeID) error {
+				code := codes[0]
+				if codes = codes[1:]; code == "" {
+					return nil
+				}
+				if code == status.AttemptExpired {
+					time.Sleep(2 * failoverTimeout) // The upload, in virtual time.
+				}
+				return status.Errorf(code, "refused")
+			})
+			require.Equal(t, expectedCode, status.GetCode(err))
+			require.Empty(t, codes)
+		})
+	}
 }
