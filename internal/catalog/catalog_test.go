@@ -137,3 +137,10 @@ func TestDecodeCommand_RejectsUnknownVersion(t *testing.T) {
 	_, err := DecodeCommand([]byte{FormatVersion + 1, 0x80})
 	require.ErrorContains(t, err, "format version")
 }
+
+func TestCheckCommit_RequiresUnchangedSettings(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	require.NoError(t, c.CheckCommit(&Commit{Repo: id}))
+	applyNext(t, c, Command{Update: &Update{Repo: id, Settings: shardapi.Settings{DenyForcePush: new(true)}}})
+	require.ErrorIs(t, c.CheckCommit(&Commit{Repo: id}), ErrStale)
+}

@@ -60,6 +60,15 @@ func (c *Catalog) commit(command *Command) error {
 	return nil
 }
 
+// CheckCommit returns the error with which commit would fail if it were applied now.
+func (c *Catalog) CheckCommit(commit *Commit) error {
+	current, err := c.GetLiveRepository(commit.Repo)
+	if err == nil && !c.isCommitCurrent(commit, current) {
+		return ErrStale
+	}
+	return err
+}
+
 // isCommitCurrent reports whether everything that the owner's decision relied on still holds.
 func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) bool {
 	state := &repository.State

@@ -90,7 +90,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	}
 	var index uint64
 	if len(prepared.Effect) == 0 {
-		index, err = l.confirmRejections(&request.Repo)
+		index, err = l.confirmRejections(command.Commit)
 	} else {
 		index, err = l.commitEffect(command, batch, prepared)
 	}
@@ -141,13 +141,10 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 }
 
 // confirmRejections verifies that the state on which a whole batch was rejected is current.
-func (l leader) confirmRejections(state *model.RepoState) (index uint64, err error) {
+func (l leader) confirmRejections(commit *catalog.Commit) (index uint64, err error) {
 	err = l.viewConfirmedCatalog(l.ctx, func(c *catalog.Catalog) error {
 		index = c.GetAppliedIndex()
-		if current, err := c.GetLiveRepository(state.ID); err != nil || current.State.Seq == state.Seq {
-			return err
-		}
-		return catalog.ErrStale
+		return c.CheckCommit(commit)
 	})
 	return index, err
 }
