@@ -150,7 +150,7 @@ func TestHost_ResolveForkPoint_rejectsWhatParentCannotSee(t *testing.T) {
 	require.Equal(t, "task", parent.state.DefaultBranch)
 	require.Equal(t, map[string]object.ID{"refs/heads/task": task}, collectRefs(parent.openView()))
 	for _, request := range []actorapi.ForkPointRequest{
-		{Ref: "main"}, {Commit: solution.String()}, {Commit: "abc"}, {Ref: "a..b", Commit: task.String()},
+		{Ref: "main"}, {Commit: solution.String()}, {Commit: "abc"}, {Ref: "a..b", Commit: task.String()}, {Ref: "HEAD", Commit: task.String()},
 	} {
 		request.Repo = parent.fork().state
 		_, err := root.node.host.ResolveForkPoint(t.Context(), &request)

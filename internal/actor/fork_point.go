@@ -62,6 +62,9 @@ func (v *version) findStartRef(request *actorapi.ForkPointRequest) (model.Ref, e
 	if !strings.HasPrefix(name, "refs/") {
 		name = protocol.BranchPrefix + name
 	}
+	if name == protocol.BranchPrefix+"HEAD" {
+		return model.Ref{}, status.Errorf(status.Invalid, "ref %q is not a branch name: omit ref to use the default branch", request.Ref)
+	}
 	id, err := request.Repo.Format.ParseID([]byte(request.Commit))
 	if err = cmp.Or(err, protocol.ValidateRefName(name)); err != nil {
 		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)

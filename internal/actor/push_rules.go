@@ -30,6 +30,7 @@ const (
 	reasonDeletion       = "deletion prohibited"
 	reasonNonFastForward = "non-fast-forward"
 	reasonMissingObject  = "missing necessary objects"
+	reasonObjectFormat   = "object id is not in the repository's object format"
 	reasonNotCommit      = "a branch must point to a commit"
 )
 
@@ -59,6 +60,9 @@ func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
 	branch, isBranch := strings.CutPrefix(update.Name, protocol.BranchPrefix)
 	deletesBranch := isBranch && exists && update.New.IsZero()
 	switch {
+	case !update.New.IsZero() && len(update.New.Bytes()) != p.draft.state.Format.Size():
+		// A lookup compares only the bytes of the repository's format, so it could find a longer id.
+		return reasonObjectFormat
 	case current.ID != update.Old:
 		return reasonStale
 	case deletesBranch && branch == p.draft.state.DefaultBranch:

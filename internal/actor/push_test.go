@@ -3,6 +3,7 @@ package actor
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,7 @@ func TestHost_Prepare_appliesRefRules(t *testing.T) {
 	first, second, other := parent.pushCommit(mainBranch), parent.pushCommit(mainBranch), parent.pushCommit("refs/heads/a/b")
 	blob := gittest.ComputeID(object.TypeBlob, []byte("content 1"))
 	absent, _ := parent.node.newCommit()
+	padded := object.NewID(append(slices.Clone(first.Bytes()), "123456789012"...))
 	var zero object.ID
 	type updates = []model.RefUpdate
 	create := func(name string) model.RefUpdate { return newUpdate(name, zero, first) }
@@ -40,6 +42,7 @@ func TestHost_Prepare_appliesRefRules(t *testing.T) {
 		"invalid name":          {updates: updates{create("heads/a..b")}, expected: []string{`".."`}},
 		"duplicate name":        {updates: updates{create("heads/x"), create("heads/x")}, expected: []string{reasonDuplicate, reasonDuplicate}},
 		"missing object":        {updates: updates{newUpdate("heads/x", zero, absent)}, expected: []string{reasonMissingObject}},
+		"other object format":   {updates: updates{newUpdate("heads/x", zero, padded)}, expected: []string{reasonObjectFormat}},
 		"blob":                  {updates: updates{newUpdate("heads/x", zero, blob), newUpdate("tags/x", zero, blob)}, expected: []string{reasonNotCommit, ""}},
 		"default branch":        {updates: updates{newUpdate("heads/main", second, zero)}, expected: []string{reasonDefaultBranch}},
 		"inherited conflict":    {updates: updates{create("heads/a"), create("heads/a/b/c"), create("heads/a/c")}, expected: []string{"exists", "exists", ""}},
