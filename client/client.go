@@ -92,6 +92,10 @@ type request struct {
 
 // sendOnce makes one attempt. A status of 400 or above is returned as an *Error.
 func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*http.Response, error) {
+	// The server removes an empty segment, which would turn the path into another endpoint's.
+	if strings.Contains(r.path+"/", "//") {
+		return nil, &Error{Code: CodeInvalid, Message: fmt.Sprintf("a name in %q is empty; a repository name has the form namespace/name", r.path)}
+	}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err

@@ -77,6 +77,33 @@ func TestClient_reportsUnknownOutcomeOnlyAfterUnansweredAttempt(t *testing.T) {
 	}
 }
 
+func TestClient_rejectedTokenDoesNotHideUnansweredAttempt(t *testing.T) {
+	expired := reply{http.StatusUnauthorized, `{"error": {"code": "unauthenticated"}}`}
+	for expectedCode, replies := range map[string][]reply{
+		"unauthenticated":  {refusal, expired},
+		CodeOutcomeUnknown: {{}, expired},
+		CodeNameExists:     {{}, {http.StatusConflict, `{"error": {"code": "name_exists"}}`}},
+	} {
+		runScript(t, replies, func(t *testing.T, c *Client, transport *scriptedTransport) {
+			_, err := c.CreateRepository(t.Context(), api.CreateRequest{Name: "a/b"})
+			require.Equal(t, expectedCode, GetCode(err))
+			require.Len(t, transport.requests, 2)
+		})
+	}
+}
+
+func TestClient_incompleteNameReachesNoOtherEndpoint(t *testing.T) {
+	runScript(t, []reply{{http.StatusOK, `{}`}}, func(t *testing.T, c *Client, transport *scriptedTransport) {
+		for _, name := range []string{"", "team", "team/", "/app"} {
+			_, err := c.GetRepository(t.Context(), name)
+			require.Equal(t, CodeInvalid, GetCode(err), name)
+			_, err = Collect(c.ListRefs(t.Context(), name, ""))
+			require.Equal(t, CodeInvalid, GetCode(err), name)
+		}
+		require.Empty(t, transport.requests)
+	})
+}
+
 func TestClient_WatchRefs_resumesAfterLastCompleteEvent(t *testing.T) {
 	replies := []reply{
 		{http.StatusOK, "event: ready\ndata: {\"cursor\": \"r-4\"}\n\nevent: ref_update\ndata: {\"curs"},

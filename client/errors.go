@@ -13,6 +13,7 @@ import (
 
 // Error codes that callers commonly handle.
 const (
+	CodeInvalid    = "invalid"
 	CodeNotFound   = "not_found"
 	CodeNameExists = "name_exists"
 	CodeConflict   = "conflict"

@@ -21,6 +21,9 @@ type failureKind int
 const (
 	// rejected is a final answer.
 	rejected failureKind = iota
+	// unauthenticated is final, but precedes the lookup of the idempotency key, so it says
+	// nothing about earlier attempts.
+	unauthenticated
 	// refused is transient, and nothing was applied.
 	refused
 	// unanswered is transient, and a mutation may have been applied.
@@ -30,6 +33,8 @@ const (
 func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 	if failure, ok := errors.AsType[*Error](err); ok {
 		switch failure.StatusCode {
+		case http.StatusUnauthorized:
+			return unauthenticated, 0
 		case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout:
 			if !failure.Retryable {
 				return unanswered, failure.retryAfter
@@ -41,7 +46,7 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 		return rejected, 0
 	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok || errors.Is(err, http.ErrSchemeMismatch) {
-		return rejected, 0
+		return unauthenticated, 0
 	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return refused, 0
@@ -66,17 +71,25 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 			return err
 		}
 		mayBeApplied = mayBeApplied || isMutation && kind == unanswered
+		if kind == unauthenticated {
+			return describeOutcome(err, mayBeApplied)
+		}
 		c.urlIndex.CompareAndSwap(index, index+1)
 		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay {
 			if err = sleepFor(ctx, delay); err == nil {
 				continue
 			}
 		}
-		if mayBeApplied {
-			return &Error{Code: CodeOutcomeUnknown, Message: "the request may or may not have been applied: " + err.Error(), cause: err}
-		}
+		return describeOutcome(err, mayBeApplied)
+	}
+}
+
+// describeOutcome returns the error of a call whose last attempt failed with err.
+func describeOutcome(err error, mayBeApplied bool) error {
+	if !mayBeApplied {
 		return err
 	}
+	return &Error{Code: CodeOutcomeUnknown, Message: "the request may or may not have been applied: " + err.Error(), cause: err}
 }
 
 func sleepFor(ctx context.Context, delay time.Duration) error {
