@@ -31,6 +31,8 @@ type request struct {
 	writer http.ResponseWriter
 	// hasOutput is set by the first Write.
 	hasOutput bool
+	// treeCount counts the calls of openTree.
+	treeCount int
 }
 
 var handlers = map[string]func(*request) error{

@@ -18,6 +18,9 @@ const (
 	MaxPathBytes = 4096
 	// maxSharedObjectBytes is the largest object that a shared worker inflates.
 	maxSharedObjectBytes = 2 << 20
+	// maxSharedTreeCount bounds the trees that one request opens in a shared worker: a few
+	// objects can describe exponentially many directories. Both walks of a small archive fit.
+	maxSharedTreeCount = 4 * maxSharedArchiveBytes / tarBlockBytes
 )
 
 // node is the object that a tree entry names. The zero value means that there is no entry.
@@ -55,6 +58,11 @@ func (r *request) readMetadata(location odb.Location) ([]byte, error) {
 
 // openTree returns an iterator over the tree id. The zero id is an empty tree.
 func (r *request) openTree(id object.ID) (object.TreeIterator, error) {
+	if r.treeCount++; r.treeCount > maxSharedTreeCount {
+		if err := r.view.RequireExclusive("reading many trees"); err != nil {
+			return object.TreeIterator{}, err
+		}
+	}
 	if id.IsZero() {
 		return r.format.IterateTree(nil), nil
 	}

@@ -216,3 +216,19 @@ func TestForkAtCommitHidesLaterContent(t *testing.T) {
 	input.CreateBranch = true
 	f.requireStatus(400, f.AdminToken, "POST", "/v1/repos/team/app/commits", input)
 }
+
+func TestContent_comparisonOfManyTreesUsesExclusiveWorker(t *testing.T) {
+	f := startFixture(t)
+	_, base := f.createWithReadme("team/app")
+	input := newCommitRequest("main", base, "file", "content")
+	for index := range 10 {
+		path := fmt.Sprint(index, strings.Repeat("/d", 2000))
+		input.Changes = append(input.Changes, api.FileChange{Path: path, Content: new("content")})
+	}
+	f.createCommit("team/app", input)
+
+	const metric = "gitfleet_worker_exclusive_calls_total"
+	previousCount := f.SumMetric(metric)
+	require.Len(t, decodeJSON[contentPage](t, f.getContent("/compare?base="+base)).Files, len(input.Changes))
+	require.Greater(t, f.SumMetric(metric), previousCount)
+}
