@@ -38,12 +38,12 @@ func (a *agent) runTask(ctx context.Context, forkRemote string) (err error) {
 			return err
 		}
 	}
-	return a.landCommit(ctx)
+	return a.pushUpstream(ctx)
 }
 
-// landCommit repeats rebase and push. A push is a compare-and-swap, so of the agents that
+// pushUpstream repeats rebase and push. A push is a compare-and-swap, so of the agents that
 // rebased onto the same commit exactly one succeeds.
-func (a *agent) landCommit(ctx context.Context) error {
+func (a *agent) pushUpstream(ctx context.Context) error {
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		if err := a.runGit(ctx, "pull", "--rebase", a.upstream, "main"); err != nil {
 			return err

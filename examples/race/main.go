@@ -1,5 +1,5 @@
 // Command race starts agents that each fork a baseline, commit to their fork, and then race
-// to land that commit on the baseline's main branch. It checks that every commit landed once.
+// to push that commit to the baseline's main branch. It checks that each commit is there once.
 //
 //	GITFLEET_URL=http://127.0.0.1:8400 GITFLEET_TOKEN=... go run ./examples/race
 package main
@@ -103,23 +103,23 @@ func (r *race) runAgents(ctx context.Context) error {
 	for i := range agents {
 		rejectionCount += agents[i].rejectionCount
 	}
-	fmt.Printf("All landed in %.1f s, after %d rejected pushes.\n", time.Since(start).Seconds(), rejectionCount)
+	fmt.Printf("All commits pushed in %.1f s, after %d rejected pushes.\n", time.Since(start).Seconds(), rejectionCount)
 	return r.verifyBaseline(ctx)
 }
 
 // reportProgress follows the ref feed instead of polling. The first update is the README commit.
 func (r *race) reportProgress(ctx context.Context) error {
-	landedCount := -1
+	pushedCount := -1
 	for event, err := range r.platform.WatchRefs(ctx, r.baseline.Name, api.FirstEventCursor) {
 		if err != nil {
 			return err
 		}
 		for _, update := range event.Updates {
-			if landedCount++; landedCount > 0 && landedCount%10 == 0 {
-				fmt.Printf("  %d landed, main is at %.10s\n", landedCount, update.New)
+			if pushedCount++; pushedCount > 0 && pushedCount%10 == 0 {
+				fmt.Printf("  %d pushed, main is at %.10s\n", pushedCount, update.New)
 			}
 		}
-		if landedCount >= r.agentCount {
+		if pushedCount >= r.agentCount {
 			break
 		}
 	}

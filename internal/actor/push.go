@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-// push is the decision on one mutation. It changes the draft only in accept.
+// push is the decision on one mutation. It changes the draft only in acceptChanges.
 type push struct {
 	draft    *draft
 	mutation *actorapi.Mutation
@@ -52,7 +52,7 @@ func (d *draft) addPush(ctx context.Context, mutation *actorapi.Mutation, work *
 		return model.PushResult{}, err
 	}
 	if p.checkCreations(changes); !p.isRejected() {
-		p.accept(changes, work.Pack)
+		p.acceptChanges(changes, work.Pack)
 	}
 	return p.getResult(), nil
 }
@@ -77,14 +77,14 @@ func (p *push) rejectPack(work *staged) model.PushResult {
 		return model.PushResult{UnpackError: work.UnpackError}
 	}
 	for index := range p.iterateRemaining {
-		p.reject(index, reasonShallow)
+		p.rejectUpdate(index, reasonShallow)
 	}
 	return p.getResult()
 }
 
-// accept adds the remaining changes to the draft. It keeps the pack only if one of them
+// acceptChanges adds the remaining changes to the draft. It keeps the pack only if one of them
 // needs it, so a rejected push stores no object.
-func (p *push) accept(changes []layer.RefChange, pushed *layer.Pack) {
+func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
 	d := p.draft
 	accepted := changes[:0]
 	for index, update := range p.iterateRemaining {
@@ -113,8 +113,8 @@ func (p *push) iterateRemaining(yield func(int, *model.RefUpdate) bool) {
 	}
 }
 
-// reject rejects a remaining update, unless reason is empty.
-func (p *push) reject(index int, reason string) {
+// rejectUpdate rejects a remaining update, unless reason is empty.
+func (p *push) rejectUpdate(index int, reason string) {
 	if reason == "" {
 		return
 	}
@@ -133,7 +133,7 @@ func (p *push) isRejected() bool {
 func (p *push) getResult() model.PushResult {
 	if p.isRejected() {
 		for index := range p.iterateRemaining {
-			p.reject(index, reasonAtomic)
+			p.rejectUpdate(index, reasonAtomic)
 		}
 	}
 	return model.PushResult{Rejections: p.rejections}

@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 )
@@ -20,9 +18,9 @@ const (
 	MaxTotalRefNameBytes = 8 << 20
 )
 
-// Reasons for rejecting an update. Git recognizes reasonStale and advises the user to pull.
+// Reasons for rejecting an update.
 const (
-	reasonStale          = "fetch first"
+	reasonStale          = protocol.StaleReason
 	reasonAtomic         = "atomic push failure"
 	reasonShallow        = "shallow update not allowed"
 	reasonDuplicate      = "multiple updates for one ref not allowed"
@@ -45,9 +43,9 @@ func (p *push) checkCommands() {
 	}
 	for index, update := range p.iterateRemaining {
 		if nameCounts[update.Name] > 1 {
-			p.reject(index, reasonDuplicate)
+			p.rejectUpdate(index, reasonDuplicate)
 		} else {
-			p.reject(index, p.checkCommand(update))
+			p.rejectUpdate(index, p.checkCommand(update))
 		}
 	}
 }
@@ -84,7 +82,7 @@ func (p *push) checkTargets(ctx context.Context) ([]layer.RefChange, error) {
 			if err != nil {
 				return nil, err
 			}
-			p.reject(index, reason)
+			p.rejectUpdate(index, reason)
 		}
 		changes[index] = p.draft.refs.NewChange(ref, update.Old)
 	}
@@ -102,59 +100,24 @@ func (p *push) checkTarget(ctx context.Context, ref *model.Ref, old object.ID) (
 	case isBranch && objectType != object.TypeCommit:
 		return reasonNotCommit, nil
 	case isBranch && p.draft.state.DenyForcePush && !old.IsZero():
-		if isFastForward, err := hasAncestor(ctx, p.store, location, old); !isFastForward {
+		ancestor, err := p.store.Locate(old)
+		if err != nil {
+			return "", err
+		}
+		if isFastForward, err := p.newWalker(ctx).HasAncestor(location, ancestor); !isFastForward {
 			return reasonNonFastForward, err
 		}
 	case objectType == object.TypeTag:
-		ref.Peeled, err = peelTag(p.store, location)
+		if location, err = p.newWalker(ctx).Peel(location, new(revwalk.Set)); err != nil {
+			return "", err
+		}
+		ref.Peeled = p.store.GetID(location)
 	}
-	return "", err
+	return "", nil
 }
 
-func peelTag(store *odb.Store, location odb.Location) (object.ID, error) {
-	for store.GetType(location) == object.TypeTag {
-		content, err := store.Read(location)
-		if err != nil {
-			return object.ID{}, err
-		}
-		tag, err := store.GetFormat().ParseTag(content)
-		if err == nil {
-			location, err = store.Locate(tag.Target)
-		}
-		if err != nil {
-			return object.ID{}, err
-		}
-	}
-	return store.GetID(location), nil
-}
-
-// hasAncestor reports whether the commit at tip is or descends from ancestorID. It visits
-// only commits of a later generation than the ancestor.
-func hasAncestor(ctx context.Context, store *odb.Store, tip odb.Location, ancestorID object.ID) (bool, error) {
-	ancestor, err := store.Locate(ancestorID)
-	if err != nil {
-		return false, err
-	}
-	ancestorGeneration := store.GetCommit(ancestor).Generation
-	visited := roaring64.New()
-	for stack := []odb.Location{tip}; len(stack) > 0 && ctx.Err() == nil; {
-		location := stack[len(stack)-1]
-		if stack = stack[:len(stack)-1]; location == ancestor {
-			return true, nil
-		}
-		commit := store.GetCommit(location)
-		if commit.Generation <= ancestorGeneration || !visited.CheckedAdd(uint64(location.Pack)<<32|uint64(location.Position)) {
-			continue
-		}
-		for index := range commit.CountParents() {
-			parent, err := store.Locate(store.ListPacks()[location.Pack].Index.GetID(commit.GetParent(index)))
-			if err != nil {
-				return false, err
-			}
-			stack = append(stack, parent)
-		}
-	}
-	return false, ctx.Err()
+func (p *push) newWalker(ctx context.Context) *revwalk.Walker {
+	return revwalk.NewWalker(p.store, revwalk.NewContextMonitor(ctx))
 }
 
 // checkCreations rejects new refs that exceed a limit or cause a directory/file conflict.
@@ -177,9 +140,9 @@ func (p *push) checkCreations(changes []layer.RefChange) {
 		}
 		increased := totals.Add(&changes[index])
 		if increased.RefCount > MaxRefCount || increased.RefNameBytes > MaxTotalRefNameBytes {
-			p.reject(index, reasonRefLimit)
+			p.rejectUpdate(index, reasonRefLimit)
 		} else if conflict := names.findConflict(update.Name); conflict != "" {
-			p.reject(index, fmt.Sprintf("'%s' exists; cannot create '%s'", conflict, update.Name))
+			p.rejectUpdate(index, fmt.Sprintf("'%s' exists; cannot create '%s'", conflict, update.Name))
 		} else if totals = increased; index+1 < len(changes) {
 			names.add(update.Name)
 		}

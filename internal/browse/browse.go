@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/actor"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 )
@@ -27,6 +28,7 @@ type request struct {
 	limit  int
 	view   *actor.View
 	store  *odb.Store
+	walker *revwalk.Walker
 	format object.Format
 	writer http.ResponseWriter
 	// hasOutput is set by the first Write.
@@ -52,7 +54,8 @@ func Serve(writer http.ResponseWriter, httpRequest *http.Request, view *actor.Vi
 		ctx: httpRequest.Context(), http: httpRequest, query: httpRequest.URL.Query(),
 		view: view, store: view.Store, format: view.State.Format, writer: writer,
 	}
-	if err := r.dispatch(); err != nil {
+	r.walker = revwalk.NewWalker(r.store, revwalk.NewContextMonitor(r.ctx))
+	if err := r.runHandler(); err != nil {
 		if r.hasOutput {
 			panic(http.ErrAbortHandler)
 		}
@@ -61,7 +64,7 @@ func Serve(writer http.ResponseWriter, httpRequest *http.Request, view *actor.Vi
 	}
 }
 
-func (r *request) dispatch() (err error) {
+func (r *request) runHandler() (err error) {
 	handler := handlers[r.http.URL.Path]
 	if handler == nil {
 		return status.Errorf(status.NotFound, "there is no content handler %q", r.http.URL.Path)

@@ -94,11 +94,11 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 
 // encodeCommit uses the author as the committer, so a request with author.time has a reproducible id.
 func encodeCommit(treeID, parentID object.ID, input *api.CommitRequest) []byte {
-	moment := input.Author.Time
-	if moment.IsZero() {
-		moment = time.Now().UTC()
+	timestamp := input.Author.Time
+	if timestamp.IsZero() {
+		timestamp = time.Now().UTC()
 	}
-	signature := fmt.Sprintf("%s <%s> %d %s", strings.TrimSpace(input.Author.Name), input.Author.Email, moment.Unix(), moment.Format("-0700"))
+	signature := fmt.Sprintf("%s <%s> %d %s", strings.TrimSpace(input.Author.Name), input.Author.Email, timestamp.Unix(), timestamp.Format("-0700"))
 	content := fmt.Appendf(nil, "tree %s\n", treeID)
 	if !parentID.IsZero() {
 		content = fmt.Appendf(content, "parent %s\n", parentID)

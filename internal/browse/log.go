@@ -6,11 +6,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2/roaring64"
-
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/status"
 )
 
@@ -72,8 +71,9 @@ func (r *request) sendLog() error {
 // logWalk visits the ancestors of a commit, newest committer time first.
 type logWalk struct {
 	store       *odb.Store
+	walker      *revwalk.Walker
 	firstParent bool
-	seen        roaring64.Bitmap
+	seen        revwalk.Set
 	// queue is sorted so that the next commit is last. Equal times keep their insertion order.
 	queue []queuedCommit
 }
@@ -91,7 +91,7 @@ func (r *request) startWalk(tip odb.Location, skip int) (*logWalk, error) {
 	if skip > maxSharedSkip {
 		err = r.view.RequireExclusive("a deep page of the commit log")
 	}
-	walk := &logWalk{store: r.store, firstParent: firstParent}
+	walk := &logWalk{store: r.store, walker: r.walker, firstParent: firstParent}
 	walk.pushCommit(tip)
 	for ; err == nil && skip > 0 && len(walk.queue) > 0; skip-- {
 		_, err = walk.popCommit()
@@ -100,7 +100,7 @@ func (r *request) startWalk(tip odb.Location, skip int) (*logWalk, error) {
 }
 
 func (w *logWalk) pushCommit(location odb.Location) {
-	if !w.seen.CheckedAdd(uint64(location.Pack)<<32 | uint64(location.Position)) {
+	if !w.seen.Add(location) {
 		return
 	}
 	commit := queuedCommit{location: location, time: w.store.GetCommit(location).Time}
@@ -111,15 +111,14 @@ func (w *logWalk) pushCommit(location odb.Location) {
 func (w *logWalk) popCommit() (odb.Location, error) {
 	location := w.queue[len(w.queue)-1].location
 	w.queue = w.queue[:len(w.queue)-1]
-	commit, index := w.store.GetCommit(location), w.store.ListPacks()[location.Pack].Index
-	for i := 0; i < commit.CountParents() && (i == 0 || !w.firstParent); i++ {
-		parent, err := w.store.Locate(index.GetID(commit.GetParent(i)))
-		if err != nil {
-			return location, err
-		}
+	parents, err := w.walker.AppendParents(make([]odb.Location, 0, 2), location)
+	if w.firstParent {
+		parents = parents[:min(len(parents), 1)]
+	}
+	for _, parent := range parents {
 		w.pushCommit(parent)
 	}
-	return location, nil
+	return location, err
 }
 
 func (r *request) readCommit(location odb.Location) (api.Commit, error) {
@@ -151,11 +150,11 @@ func (r *request) describeCommit(id object.ID, content []byte) (api.Commit, erro
 
 // describeSignature reports a malformed time zone as UTC.
 func describeSignature(signature object.Signature) api.Signature {
-	moment := time.Unix(min(max(signature.GetTime(), 0), maxJSONTime), 0).UTC()
+	timestamp := time.Unix(min(max(signature.GetTime(), 0), maxJSONTime), 0).UTC()
 	if zone, err := time.Parse("-0700", string(signature.GetZone())); err == nil {
 		if _, offset := zone.Zone(); max(offset, -offset) < 24*60*60 {
-			moment = moment.In(time.FixedZone("", offset))
+			timestamp = timestamp.In(time.FixedZone("", offset))
 		}
 	}
-	return api.Signature{Name: string(signature.GetName()), Email: string(signature.GetEmail()), Time: moment}
+	return api.Signature{Name: string(signature.GetName()), Email: string(signature.GetEmail()), Time: timestamp}
 }

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/status"
 )
 
@@ -17,30 +18,20 @@ var abbreviatedIDPattern = regexp.MustCompile(`^[0-9a-fA-F]{7,64}$`)
 // resolveCommit returns the commit that revision names, through any annotated tags.
 func (r *request) resolveCommit(revision string) (odb.Location, error) {
 	id, err := r.resolveRevision(revision)
-	for err == nil {
-		location, found := r.store.Find(id)
-		if !found {
-			return location, newUnknownRevisionError(revision)
-		}
-		switch objectType := r.store.GetType(location); objectType {
-		case object.TypeCommit:
-			return location, nil
-		case object.TypeTag:
-			id, err = r.readTagTarget(location)
-		default:
-			err = status.Errorf(status.Invalid, "revision %.100q names a %s: expected a commit", revision, objectType)
-		}
-	}
-	return odb.Location{}, err
-}
-
-func (r *request) readTagTarget(location odb.Location) (object.ID, error) {
-	content, err := r.store.Read(location)
 	if err != nil {
-		return object.ID{}, err
+		return odb.Location{}, err
 	}
-	tag, err := r.format.ParseTag(content)
-	return tag.Target, err
+	location, found := r.store.Find(id)
+	if !found {
+		return location, newUnknownRevisionError(revision)
+	}
+	if location, err = r.walker.Peel(location, new(revwalk.Set)); err != nil {
+		return location, err
+	}
+	if objectType := r.store.GetType(location); objectType != object.TypeCommit {
+		return location, status.Errorf(status.Invalid, "revision %.100q names a %s: expected a commit", revision, objectType)
+	}
+	return location, nil
 }
 
 // resolveRevision applies Git's precedence: a full id, a ref, a tag, a branch, an abbreviated id.

@@ -3,8 +3,6 @@ package browse
 import (
 	"cmp"
 	"fmt"
-	"io"
-	"strconv"
 	"strings"
 
 	"gitfleet/api"
@@ -158,33 +156,6 @@ func (r *request) describeEntry(entry *object.TreeEntry) api.TreeEntry {
 		described.Size = new(r.store.GetEntry(location).Size)
 	}
 	return described
-}
-
-func (r *request) sendRawFile() error {
-	_, id, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeBlob)
-	if err != nil {
-		return err
-	}
-	location, err := r.store.Locate(id)
-	if err != nil {
-		return err
-	}
-	if err := r.checkObjectSize(location); err != nil {
-		return err
-	}
-	r.writer.Header().Set("Content-Length", strconv.FormatInt(r.store.GetEntry(location).Size, 10))
-	return r.copyBlob(r, location, nil)
-}
-
-// copyBlob streams a blob of any size through buffer, which may be nil.
-func (r *request) copyBlob(output io.Writer, location odb.Location, buffer []byte) error {
-	content, err := r.store.Open(location)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	_, err = io.CopyBuffer(output, content, buffer)
-	return err
 }
 
 func checkPathLength(path string) error {

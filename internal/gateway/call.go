@@ -46,7 +46,7 @@ func serveCall(writer http.ResponseWriter, request *http.Request, metrics *opera
 	if err != nil && !c.hasBegun {
 		c.statusCode = writeJSONError(writer, err)
 	}
-	c.finish(err)
+	c.recordOutcome(err)
 	if err != nil && c.hasBegun {
 		panic(http.ErrAbortHandler)
 	}

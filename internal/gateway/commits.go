@@ -113,7 +113,7 @@ func convertPushResult(update model.RefUpdate, result *model.PushResult) error {
 		return status.Errorf(status.Invalid, "the commit was rejected: %s", result.UnpackError)
 	case reason == "":
 		return nil
-	case reason != "fetch first":
+	case reason != protocol.StaleReason:
 		return status.Errorf(status.Conflict, "%s was not updated: %s", update.Name, reason)
 	case update.Old.IsZero():
 		return status.Errorf(status.Conflict, "%s already exists: set expected_parent to its commit id, without create_branch", update.Name)

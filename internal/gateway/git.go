@@ -13,8 +13,6 @@ import (
 	"gitfleet/internal/status"
 )
 
-const longPauseTimeout = 15 * time.Minute
-
 // Header values that all responses share. net/http does not modify them.
 var (
 	noCacheValue   = []string{"no-cache"}
@@ -54,18 +52,18 @@ func (s *Server) serveGit(writer http.ResponseWriter, request *http.Request, ope
 	record := requestRecord{request: request, metrics: gitMetrics[operation], start: start, statusCode: http.StatusOK}
 	switch {
 	case err == nil:
-		record.finish(nil)
+		record.recordOutcome(nil)
 	case errors.Is(err, smarthttp.ErrNoCredentials):
 		challengeCounter.Inc()
 		writeGitError(writer, status.Unauthenticated, err.Error()+"\n")
 	case response.hasBegun:
-		record.finish(err)
+		record.recordOutcome(err)
 		panic(http.ErrAbortHandler)
 	default:
 		record.id = getRequestID(request)
 		writer.Header().Set(api.RequestIDHeader, record.id)
 		record.statusCode = writeGitError(writer, status.GetCode(err), err.Error()+" (request "+record.id+")\n")
-		record.finish(err)
+		record.recordOutcome(err)
 	}
 }
 
@@ -107,37 +105,3 @@ func (r *gitResponse) Begin(content smarthttp.Header) {
 }
 
 func (r *gitResponse) Flush() error { return http.NewResponseController(r.ResponseWriter).Flush() }
-
-// openBody returns the request body. A small body must arrive within the server's read timeout;
-// a large one may take any time as long as it does not stall.
-func openBody(writer http.ResponseWriter, request *http.Request) io.Reader {
-	if 0 <= request.ContentLength && request.ContentLength <= model.MaxInlinePackBytes {
-		return request.Body
-	}
-	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout}
-}
-
-type streamedBody struct {
-	body       io.Reader
-	controller *http.ResponseController
-	timeout    time.Duration
-	// err is sticky: a deadline set after EOF would cancel the request's context when it expires.
-	err error
-}
-
-// AllowLongPause implements smarthttp.PausableBody.
-func (b *streamedBody) AllowLongPause(isAllowed bool) {
-	if b.timeout = stallTimeout; isAllowed {
-		b.timeout = longPauseTimeout
-	}
-}
-
-func (b *streamedBody) Read(buffer []byte) (count int, _ error) {
-	if b.err == nil {
-		b.err = b.controller.SetReadDeadline(time.Now().Add(b.timeout))
-	}
-	if b.err == nil {
-		count, b.err = b.body.Read(buffer)
-	}
-	return count, b.err
-}

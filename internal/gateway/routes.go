@@ -3,7 +3,6 @@ package gateway
 import (
 	"io"
 	"net/http"
-	"net/http/pprof"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -102,28 +101,4 @@ func newErrorHandler(getError func(*call) error) http.HandlerFunc {
 func serveOpenAPI(writer http.ResponseWriter, _ *http.Request) {
 	writer.Header().Set("Content-Type", "application/yaml")
 	_, _ = io.WriteString(writer, api.OpenAPI)
-}
-
-func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
-
-func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if !s.config.Cluster.IsReady() {
-		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is starting or stopping"))
-		return
-	}
-	serveHealth(writer, request)
-}
-
-func (s *Server) serveProfile(c *call) error {
-	switch profile := c.request.PathValue("profile"); {
-	case c.query.Has("worker") && s.config.WorkerProfiles != nil:
-		s.config.WorkerProfiles(c.writer, c.request)
-	case profile == "profile":
-		pprof.Profile(c.writer, c.request)
-	case profile == "trace":
-		pprof.Trace(c.writer, c.request)
-	default:
-		pprof.Index(c.writer, c.request)
-	}
-	return nil
 }

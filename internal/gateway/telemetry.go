@@ -83,8 +83,8 @@ type requestRecord struct {
 	statusCode int
 }
 
-// finish records the request. A success is logged only at the debug level.
-func (r *requestRecord) finish(err error) {
+// recordOutcome records the request. A success is logged only at the debug level.
+func (r *requestRecord) recordOutcome(err error) {
 	duration := time.Since(r.start)
 	r.metrics.latency.Observe(duration.Seconds())
 	ctx, level := r.request.Context(), slog.LevelDebug

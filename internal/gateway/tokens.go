@@ -12,8 +12,8 @@ import (
 	"gitfleet/internal/status"
 )
 
-// revocationSlack keeps a revocation beyond the token's expiry, for nodes whose clock is behind.
-const revocationSlack = 24 * time.Hour
+// maxClockSkew keeps a revocation beyond the token's expiry, for nodes whose clock is behind.
+const maxClockSkew = 24 * time.Hour
 
 var accessLevels = map[string]auth.Access{api.AccessRead: auth.ReadAccess, api.AccessWrite: auth.WriteAccess}
 
@@ -87,5 +87,5 @@ func (s *Server) revokeToken(c *call) error {
 	if id == (model.TokenID{}) {
 		return status.Errorf(status.Invalid, "the admin token is derived from the cluster secret and cannot be revoked")
 	}
-	return c.sendEmpty(http.StatusNoContent, s.backend.RevokeToken(c.ctx, id, expiresAt+revocationSlack.Milliseconds()))
+	return c.sendEmpty(http.StatusNoContent, s.backend.RevokeToken(c.ctx, id, expiresAt+maxClockSkew.Milliseconds()))
 }

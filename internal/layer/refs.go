@@ -88,15 +88,15 @@ func (r Refs) Find(name string) (model.Ref, bool) {
 
 // Iterate yields, in byte order, the refs whose name starts with prefix.
 func (r Refs) Iterate(prefix string) iter.Seq[model.Ref] {
-	return func(yield func(model.Ref) bool) { r.scan(prefix, prefix, yield) }
+	return func(yield func(model.Ref) bool) { r.scanRefs(prefix, prefix, yield) }
 }
 
 // IterateFrom yields, in byte order, the refs whose name is at least start.
 func (r Refs) IterateFrom(start string) iter.Seq[model.Ref] {
-	return func(yield func(model.Ref) bool) { r.scan(start, "", yield) }
+	return func(yield func(model.Ref) bool) { r.scanRefs(start, "", yield) }
 }
 
-func (r Refs) scan(start, prefix string, yield func(model.Ref) bool) {
+func (r Refs) scanRefs(start, prefix string, yield func(model.Ref) bool) {
 	cursors := make([][]RefEntry, 0, 8)
 	for _, runs := range [...][]run{r.inherited, r.own} {
 		for _, run := range runs {

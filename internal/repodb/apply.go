@@ -44,7 +44,7 @@ func (db *database) applyEffects(firstSeq uint64, encoded [][]byte, kept retenti
 			return err
 		}
 		event := effect.GetEvent(seq)
-		if _, err := db.execute(`INSERT INTO events VALUES (?, ?)`, int64(seq), db.encodeRecord(&event)); err != nil {
+		if _, err := db.executeStatement(`INSERT INTO events VALUES (?, ?)`, int64(seq), db.encodeRecord(&event)); err != nil {
 			return err
 		}
 		pending.addEffect(&effect)
@@ -67,14 +67,14 @@ func (db *database) writeVersion(current *version, pending *difference) error {
 	if err := db.writePacks(current, pending); err != nil {
 		return err
 	}
-	_, err := db.execute(`INSERT INTO versions VALUES (?, ?)`, int64(current.Summary.Seq), db.encodeRecord(current))
+	_, err := db.executeStatement(`INSERT INTO versions VALUES (?, ?)`, int64(current.Summary.Seq), db.encodeRecord(current))
 	return err
 }
 
 func (db *database) writeRefs(current *version, pending *difference) error {
 	seq := int64(current.Summary.Seq)
 	for _, name := range slices.Sorted(maps.Keys(pending.refs)) {
-		retiredCount, err := db.execute(`UPDATE refs SET retired_seq = ?1 WHERE name = ?2 AND retired_seq > ?1`, seq, []byte(name))
+		retiredCount, err := db.executeStatement(`UPDATE refs SET retired_seq = ?1 WHERE name = ?2 AND retired_seq > ?1`, seq, []byte(name))
 		if err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func (db *database) writeRefs(current *version, pending *difference) error {
 		}
 		current.RowCount -= retiredCount
 		if entry := pending.refs[name]; entry.IsStored() {
-			if _, err := db.execute(`INSERT INTO refs VALUES (?, ?, ?, ?)`, []byte(name), seq, int64(maxSeq), db.encodeRecord(entry)); err != nil {
+			if _, err := db.executeStatement(`INSERT INTO refs VALUES (?, ?, ?, ?)`, []byte(name), seq, int64(maxSeq), db.encodeRecord(entry)); err != nil {
 				return err
 			}
 			current.RowCount++
@@ -95,7 +95,7 @@ func (db *database) writeRefs(current *version, pending *difference) error {
 func (db *database) writePacks(current *version, pending *difference) error {
 	seq := int64(current.Summary.Seq)
 	for _, retired := range pending.retiredPacks {
-		retiredCount, err := db.execute(`UPDATE packs SET retired_seq = ?1 WHERE ordinal >= ?2 AND ordinal < ?3 AND retired_seq > ?1`,
+		retiredCount, err := db.executeStatement(`UPDATE packs SET retired_seq = ?1 WHERE ordinal >= ?2 AND ordinal < ?3 AND retired_seq > ?1`,
 			seq, retired.Start, retired.End)
 		if err != nil {
 			return err
@@ -103,7 +103,7 @@ func (db *database) writePacks(current *version, pending *difference) error {
 		current.RowCount -= retiredCount
 	}
 	for _, pack := range pending.addedPacks {
-		if _, err := db.execute(`INSERT INTO packs VALUES (?, ?, ?, ?)`, pack.Ordinal, seq, int64(maxSeq), db.encodeRecord(pack)); err != nil {
+		if _, err := db.executeStatement(`INSERT INTO packs VALUES (?, ?, ?, ?)`, pack.Ordinal, seq, int64(maxSeq), db.encodeRecord(pack)); err != nil {
 			return err
 		}
 		current.RowCount++

@@ -65,16 +65,16 @@ func writeUpdatedCopy(path, copyPath string, request *actorapi.CheckpointRequest
 		if err := db.verifySchema(); err != nil {
 			return err
 		}
-		if _, err := db.execute(`BEGIN`); err != nil {
+		if _, err := db.executeStatement(`BEGIN`); err != nil {
 			return err
 		}
 		if err := db.applyEffects(request.FirstSeq, request.Effects, kept); err != nil {
 			return err
 		}
-		if err := db.prune(kept); err != nil {
+		if err := db.pruneVersions(kept); err != nil {
 			return err
 		}
-		_, err := db.execute(`COMMIT`)
+		_, err := db.executeStatement(`COMMIT`)
 		return err
 	})
 	if err != nil {

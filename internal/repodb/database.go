@@ -132,8 +132,8 @@ func (db *database) close() error {
 	return db.connection.Close()
 }
 
-// execute runs one statement and returns the number of changed rows.
-func (db *database) execute(text string, arguments ...driver.Value) (int64, error) {
+// executeStatement runs one statement and returns the number of changed rows.
+func (db *database) executeStatement(text string, arguments ...driver.Value) (int64, error) {
 	statement := db.statements[text]
 	if statement == nil {
 		prepared, err := db.connection.Prepare(text)
@@ -153,8 +153,8 @@ func (db *database) execute(text string, arguments ...driver.Value) (int64, erro
 	return result.RowsAffected()
 }
 
-// query calls visit for each result row until visit returns an error; io.EOF stops without one.
-func (db *database) query(text string, columnCount int, visit func(row []driver.Value) error, arguments ...driver.Value) error {
+// queryRows calls visit for each result row until visit returns an error; io.EOF stops without one.
+func (db *database) queryRows(text string, columnCount int, visit func(row []driver.Value) error, arguments ...driver.Value) error {
 	rows, err := db.connection.Query(text, arguments)
 	if err != nil {
 		return err

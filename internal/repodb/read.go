@@ -45,7 +45,7 @@ func (db *database) readLayer(chosen version) (*layer.Layer, error) {
 	}
 	contents := layer.Contents{Summary: chosen.Summary}
 	seq := int64(chosen.Summary.Seq)
-	err := db.query(`SELECT record, ordinal FROM packs WHERE added_seq <= ?1 AND ?1 < retired_seq`, 2, func(row []driver.Value) error {
+	err := db.queryRows(`SELECT record, ordinal FROM packs WHERE added_seq <= ?1 AND ?1 < retired_seq`, 2, func(row []driver.Value) error {
 		pack := new(layer.Pack)
 		contents.Packs = append(contents.Packs, pack)
 		return db.decodePack(row, pack)
@@ -57,7 +57,7 @@ func (db *database) readLayer(chosen version) (*layer.Layer, error) {
 
 	contents.Refs = make([]layer.RefEntry, 0, max(0, int(chosen.RowCount)-len(contents.Packs)))
 	var entry layer.RefEntry
-	err = db.query(`SELECT record, name FROM refs WHERE added_seq <= ?1 AND ?1 < retired_seq ORDER BY name`, 2, func(row []driver.Value) error {
+	err = db.queryRows(`SELECT record, name FROM refs WHERE added_seq <= ?1 AND ?1 < retired_seq ORDER BY name`, 2, func(row []driver.Value) error {
 		previousName := entry.Ref.Name
 		if err := db.decodeRef(row, &entry); err != nil {
 			return err
@@ -113,7 +113,7 @@ func ReadEvents(dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint
 }
 
 func (db *database) readEvents(afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
-	err := db.query(`SELECT record FROM events WHERE seq > ? AND seq <= ? ORDER BY seq`, 1, func(row []driver.Value) error {
+	err := db.queryRows(`SELECT record FROM events WHERE seq > ? AND seq <= ? ORDER BY seq`, 1, func(row []driver.Value) error {
 		var event model.RefEvent
 		if err := db.decodeRecord(row[0], &event); err != nil {
 			return err
@@ -151,7 +151,7 @@ func Verify(dataDirectory string, snapshot model.Snapshot) error {
 }
 
 func (db *database) verifyStructure() error {
-	return db.query(`PRAGMA integrity_check(1)`, 1, func(row []driver.Value) error {
+	return db.queryRows(`PRAGMA integrity_check(1)`, 1, func(row []driver.Value) error {
 		if report := fmt.Sprintf("%s", row[0]); report != "ok" {
 			return status.Errorf(status.Corrupt, "integrity check: %s", report)
 		}
@@ -169,11 +169,11 @@ func (db *database) verifyRows() error {
 			addedSeqs, retiredSeqs = append(addedSeqs, addedSeq), append(retiredSeqs, retiredSeq)
 		}
 	}
-	packsErr := db.query(`SELECT record, ordinal, added_seq, retired_seq FROM packs`, 4, func(row []driver.Value) error {
+	packsErr := db.queryRows(`SELECT record, ordinal, added_seq, retired_seq FROM packs`, 4, func(row []driver.Value) error {
 		addLifetime(row)
 		return db.decodePack(row, new(layer.Pack))
 	})
-	refsErr := db.query(`SELECT record, name, added_seq, retired_seq FROM refs`, 4, func(row []driver.Value) error {
+	refsErr := db.queryRows(`SELECT record, name, added_seq, retired_seq FROM refs`, 4, func(row []driver.Value) error {
 		addLifetime(row)
 		return db.decodeRef(row, new(layer.RefEntry))
 	})
@@ -182,7 +182,7 @@ func (db *database) verifyRows() error {
 	}
 	slices.Sort(addedSeqs)
 	slices.Sort(retiredSeqs)
-	return db.query(`SELECT record, seq FROM versions`, 2, func(row []driver.Value) error {
+	return db.queryRows(`SELECT record, seq FROM versions`, 2, func(row []driver.Value) error {
 		var stored version
 		if err := db.decodeRecord(row[0], &stored); err != nil {
 			return err

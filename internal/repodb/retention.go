@@ -31,9 +31,9 @@ func (r retention) contains(seq uint64) bool {
 	return isPinned || seq >= r.getFirstRecentSeq()
 }
 
-// prune deletes the versions that kept does not contain and the rows that only they
+// pruneVersions deletes the versions that kept does not contain and the rows that only they
 // could see. The commit then truncates the file, because of auto_vacuum.
-func (db *database) prune(kept retention) error {
+func (db *database) pruneVersions(kept retention) error {
 	firstRecentSeq := kept.getFirstRecentSeq()
 	if firstRecentSeq <= 1 {
 		return nil
@@ -42,7 +42,7 @@ func (db *database) prune(kept retention) error {
 	previousSeq := uint64(0)
 	for _, seq := range append(kept.pinnedSeqs[:pinCount:pinCount], firstRecentSeq) {
 		if seq > previousSeq+1 {
-			if _, err := db.execute(`DELETE FROM versions WHERE seq > ? AND seq < ?`, int64(previousSeq), int64(seq)); err != nil {
+			if _, err := db.executeStatement(`DELETE FROM versions WHERE seq > ? AND seq < ?`, int64(previousSeq), int64(seq)); err != nil {
 				return err
 			}
 		}
@@ -50,10 +50,10 @@ func (db *database) prune(kept retention) error {
 	}
 	const isUnused = ` WHERE retired_seq <= ? AND NOT EXISTS (SELECT 1 FROM versions WHERE seq >= added_seq AND seq < retired_seq)`
 	for _, text := range [...]string{`DELETE FROM refs` + isUnused, `DELETE FROM packs` + isUnused} {
-		if _, err := db.execute(text, int64(firstRecentSeq)); err != nil {
+		if _, err := db.executeStatement(text, int64(firstRecentSeq)); err != nil {
 			return err
 		}
 	}
-	_, err := db.execute(`DELETE FROM events WHERE seq <= ?`, int64(getOldestCursor(kept.lastSeq)))
+	_, err := db.executeStatement(`DELETE FROM events WHERE seq <= ?`, int64(getOldestCursor(kept.lastSeq)))
 	return err
 }

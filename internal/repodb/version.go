@@ -23,7 +23,7 @@ type version struct {
 
 // findVersion returns the newest version at or before seq, or the empty version.
 func (db *database) findVersion(seq uint64) (found version, err error) {
-	err = db.query(`SELECT record FROM versions WHERE seq <= ? ORDER BY seq DESC LIMIT 1`, 1,
+	err = db.queryRows(`SELECT record FROM versions WHERE seq <= ? ORDER BY seq DESC LIMIT 1`, 1,
 		func(row []driver.Value) error { return db.decodeRecord(row[0], &found) }, int64(seq))
 	return found, err
 }
@@ -39,7 +39,7 @@ func (db *database) getLatestVersion(requiredSeq uint64) (version, error) {
 
 // verifySchema keeps a database of another schema from being extended or sent to a peer.
 func (db *database) verifySchema() error {
-	return db.query(`PRAGMA user_version`, 1, func(row []driver.Value) error {
+	return db.queryRows(`PRAGMA user_version`, 1, func(row []driver.Value) error {
 		if row[0] != int64(SchemaVersion) {
 			return status.Errorf(status.Corrupt, "schema version is %v, expected %d", row[0], SchemaVersion)
 		}

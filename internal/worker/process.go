@@ -76,8 +76,8 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 	}, nil
 }
 
-// confine moves the process into a cgroup of its own, unless hierarchy is nil.
-func (p *process) confine(hierarchy *cgroup.Hierarchy) (err error) {
+// attachCgroup moves the process into a cgroup of its own, unless hierarchy is nil.
+func (p *process) attachCgroup(hierarchy *cgroup.Hierarchy) (err error) {
 	if hierarchy == nil {
 		return nil
 	}

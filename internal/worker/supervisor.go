@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/cgroup"
@@ -32,7 +31,7 @@ type supervisor struct {
 func (s *supervisor) startProcess(config settings) (*process, error) {
 	started, err := s.addProcess(config)
 	if err == nil {
-		if err = started.confine(s.cgroups); err == nil {
+		if err = started.attachCgroup(s.cgroups); err == nil {
 			err = started.waitUntilReady()
 		}
 		started.reportStart()
@@ -95,44 +94,4 @@ func (s *supervisor) close() {
 		p.stop()
 	}
 	s.unreaped.Wait()
-}
-
-// slot is a worker that is replaced when it dies.
-type slot struct {
-	supervisor *supervisor
-	settings   settings
-	// isPermanent starts the replacement at once rather than for the next call.
-	isPermanent bool
-
-	current    atomic.Pointer[process]
-	startMutex sync.Mutex
-	callCount  atomic.Int32
-}
-
-// getProcess returns the slot's worker, which it starts if necessary. A replacement starts
-// only after its predecessor has exited, so the two never write the same file.
-func (s *slot) getProcess() (*process, error) {
-	if current := s.current.Load(); current.isConnected() {
-		return current, nil
-	}
-	s.startMutex.Lock()
-	defer s.startMutex.Unlock()
-	if current := s.current.Load(); current.isConnected() {
-		return current, nil
-	} else if current != nil {
-		<-current.exited
-	}
-	started, err := s.supervisor.startProcess(s.settings)
-	if err != nil {
-		return nil, err
-	}
-	s.current.Store(started)
-	if s.isPermanent {
-		go func() {
-			<-started.exited
-			time.Sleep(restartDelay)
-			_, _ = s.getProcess() // After a failure, the next call tries again and reports it.
-		}()
-	}
-	return started, nil
 }

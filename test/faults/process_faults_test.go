@@ -84,8 +84,8 @@ func (h *harness) interruptHugePush() {
 	}()
 	<-started
 	h.runLoadFor(0, 400*time.Millisecond)
-	if victim := pickElement(h, []*testcluster.Node{gateway, replicas[0], replicas[0], replicas[1], nil}); victim != nil {
-		h.restartAbruptly(victim)
+	if target := pickElement(h, []*testcluster.Node{gateway, replicas[0], replicas[0], replicas[1], nil}); target != nil {
+		h.restartAbruptly(target)
 	} else {
 		killWorkersOf(replicas[0])
 	}

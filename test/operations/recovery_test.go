@@ -125,24 +125,24 @@ func TestDataShards_ServeWithoutPlacementLeader(t *testing.T) {
 func TestForceRecover_RestoresShardsFromOneSurvivor(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
-	survivor, lost := c.Nodes[0], c.Nodes[1:]
-	data := createDataset(t, survivor.Client)
+	remainingNode, lost := c.Nodes[0], c.Nodes[1:]
+	data := createDataset(t, remainingNode.Client)
 	c.WaitUntilHealthy()
 	for _, node := range lost {
 		node.Kill()
 	}
-	status := survivor.GetStatus()
+	status := remainingNode.GetStatus()
 	require.Equal(t, 3, status.LeaderlessShards)
 	for _, shard := range status.UnhealthyShards {
-		survivor.Call(http.MethodPost, getRecoveryPath(shard.Shard), nil, nil)
+		remainingNode.Call(http.MethodPost, getRecoveryPath(shard.Shard), nil, nil)
 	}
-	data.verifyClones(survivor.Client)
+	data.verifyClones(remainingNode.Client)
 	for _, node := range lost {
-		testcluster.WaitUntil(t, func() error { return survivor.TryCall(http.MethodDelete, getNodePath(node), nil, nil) })
+		testcluster.WaitUntil(t, func() error { return remainingNode.TryCall(http.MethodDelete, getNodePath(node), nil, nil) })
 		c.AddNode()
 	}
 	require.Len(t, c.WaitUntilBalanced().Nodes, 3)
-	survivor.Kill()
+	remainingNode.Kill()
 	data.verifyClones(c.Nodes[3].Client)
 	data.pushCommits(c.Nodes[4].Client)
 }

@@ -18,7 +18,7 @@ type fallbackListener struct {
 	closeOnce sync.Once
 }
 
-func (l *fallbackListener) deliver(result acceptResult) (delivered bool) {
+func (l *fallbackListener) deliverResult(result acceptResult) (delivered bool) {
 	select {
 	case l.results <- result:
 		return true

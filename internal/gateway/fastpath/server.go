@@ -54,7 +54,7 @@ func (s *Server) Intercept(listener net.Listener) net.Listener {
 			conn, err := listener.Accept()
 			if err == nil {
 				s.assignWorker(conn, fallback)
-			} else if errors.Is(err, net.ErrClosed) || !fallback.deliver(acceptResult{err: err}) {
+			} else if errors.Is(err, net.ErrClosed) || !fallback.deliverResult(acceptResult{err: err}) {
 				return
 			}
 		}

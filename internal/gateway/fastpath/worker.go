@@ -3,6 +3,7 @@ package fastpath
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -37,7 +38,7 @@ type requestBody struct{ io.LimitedReader }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
 	count, err := b.LimitedReader.Read(buffer)
-	if err == io.EOF && b.N > 0 {
+	if b.N > 0 && errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
 	return count, err
@@ -86,7 +87,7 @@ func (w *worker) serveConnection(conn net.Conn) (isHandedOver bool) {
 		received, _ := w.reader.Peek(w.reader.Buffered())
 		headSize := w.head.parse(received)
 		if headSize == 0 || !w.server.selects(request) {
-			return w.fallback.deliver(acceptResult{conn: &replayConn{Conn: conn, unread: bytes.Clone(received)}})
+			return w.fallback.deliverResult(acceptResult{conn: &replayConn{Conn: conn, unread: bytes.Clone(received)}})
 		}
 		_, _ = w.reader.Discard(headSize)
 		w.body.LimitedReader = io.LimitedReader{R: w.reader, N: request.ContentLength}

@@ -31,8 +31,8 @@ const (
 	// exclusiveMemoryBytes leaves most of a 128 MB cgroup to the page cache of the spill files.
 	exclusiveMemoryBytes = 24 << 20
 	maxWorkerCount       = 4
-	// maxPrimedBytes limits what one push adds to the object cache.
-	maxPrimedBytes = 256 << 10
+	// maxCachedBytes limits what one push adds to the object cache.
+	maxCachedBytes = 256 << 10
 )
 
 // ErrNeedsExclusive reports a small pack that exceeds the budget of a shared worker.
@@ -49,17 +49,17 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusiv
 	}
 	checker := newChecker(store, &config)
 	defer checker.release()
-	var primer cachePrimer
+	var candidates cacheCandidates
 	config.VisitObject = func(worker int, visited pack.Object) error {
-		primer.collectObject(&visited)
+		candidates.collectObject(&visited)
 		return checker.visitObject(worker, visited)
 	}
 	err = pack.BuildIndex(ctx, config, func(index *pack.Index) error {
 		if err := checker.verifyLinks(index); err != nil {
 			return err
 		}
-		for _, primed := range primer.objects {
-			store.GetCache().Add(index.GetKey(), primed.position, primed.content)
+		for _, candidate := range candidates.objects {
+			store.GetCache().Add(index.GetKey(), candidate.position, candidate.content)
 		}
 		encodedIndex = index.Encode()
 		if revwalk.IsCommitDiff(store.WithPack(odb.NewPack(index, pack.Bytes(data)))) {
@@ -109,21 +109,21 @@ func classifyError(err error) error {
 	return err
 }
 
-// cachePrimer holds copies of objects until their pack has been accepted.
-type cachePrimer struct {
-	objects   []primedObject
+// cacheCandidates holds copies of objects until their pack has been accepted.
+type cacheCandidates struct {
+	objects   []cacheCandidate
 	byteCount int
 }
 
-type primedObject struct {
+type cacheCandidate struct {
 	position uint32
 	content  []byte
 }
 
-func (p *cachePrimer) collectObject(visited *pack.Object) {
+func (c *cacheCandidates) collectObject(visited *pack.Object) {
 	isLikelyBase := visited.Type == object.TypeTree || visited.Type == object.TypeBlob
-	if isLikelyBase && p.byteCount+len(visited.Content) <= maxPrimedBytes {
-		p.byteCount += len(visited.Content)
-		p.objects = append(p.objects, primedObject{visited.Position, bytes.Clone(visited.Content)})
+	if isLikelyBase && c.byteCount+len(visited.Content) <= maxCachedBytes {
+		c.byteCount += len(visited.Content)
+		c.objects = append(c.objects, cacheCandidate{visited.Position, bytes.Clone(visited.Content)})
 	}
 }

@@ -100,9 +100,9 @@ func (f *deltaForest) isClaimed(number uint32) bool {
 	return atomic.LoadUint32(&f.claimed[number/32])&(1<<(number%32)) != 0
 }
 
-// claim reports whether the caller is the first to resolve a RefDelta, whose base may
+// claimDelta reports whether the caller is the first to resolve a RefDelta, whose base may
 // be found twice: in the pack and in the repository.
-func (f *deltaForest) claim(number uint32) bool {
+func (f *deltaForest) claimDelta(number uint32) bool {
 	bit := uint32(1) << (number % 32)
 	return atomic.OrUint32(&f.claimed[number/32], bit)&bit == 0
 }
@@ -135,7 +135,7 @@ func (f *deltaForest) takeChild(cursor *childCursor) (position uint32, found boo
 	for cursor.refNumber != 0 {
 		number := cursor.refNumber
 		cursor.refNumber = f.next[number]
-		if position, base := f.getRecord(number); bytes.Equal(base, cursor.baseHash) && f.claim(number) {
+		if position, base := f.getRecord(number); bytes.Equal(base, cursor.baseHash) && f.claimDelta(number) {
 			return position, true
 		}
 	}

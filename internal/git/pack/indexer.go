@@ -61,7 +61,7 @@ type IndexerConfig struct {
 // MaxVisitedBlobBytes is the size above which a blob is hashed as a stream.
 const MaxVisitedBlobBytes = 64 << 10
 
-// indexer indexes a pack in two passes: scan reads the stream and hashes whole objects,
+// indexer indexes a pack in two passes: scanEntries reads the stream and hashes whole objects,
 // and resolveDeltas walks each tree of deltas from its base.
 type indexer struct {
 	IndexerConfig
@@ -85,7 +85,7 @@ func BuildIndex(ctx context.Context, config IndexerConfig, useIndex func(*Index)
 	x.deltas.initialize(&x.builder.index, config.Space)
 	defer x.deltas.release()
 
-	endOffset, err := x.scan(ctx, source)
+	endOffset, err := x.scanEntries(ctx, source)
 	if err != nil {
 		return err
 	}

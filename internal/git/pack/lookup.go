@@ -58,7 +58,7 @@ func (x *Index) GetSortedPosition(rank uint32) uint32 {
 }
 
 // findOffset returns the position of the entry that starts at offset, which is below
-// that of position limit. It gallops backwards because bases are usually near.
+// that of position limit. It searches backwards with doubling steps because bases are usually near.
 func (x *Index) findOffset(offset int64, limit uint32) (position uint32, found bool) {
 	low := limit
 	for step := uint32(1); low > 0 && x.GetOffset(low) > offset; step *= 2 {

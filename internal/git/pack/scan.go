@@ -100,9 +100,9 @@ func (w *prefixWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// scan is the first pass. It returns the offset of the checksum. It learns the size of
+// scanEntries is the first pass. It returns the offset of the checksum. It learns the size of
 // every object, so a pack that inflates beyond the limits is refused before any delta is applied.
-func (x *indexer) scan(ctx context.Context, source *scanner) (endOffset int64, err error) {
+func (x *indexer) scanEntries(ctx context.Context, source *scanner) (endOffset int64, err error) {
 	for position := range x.builder.index.count {
 		if err := ctx.Err(); err != nil {
 			return 0, err

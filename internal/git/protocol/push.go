@@ -18,6 +18,10 @@ const (
 	MaxPushHeadBytes = 24 << 20
 )
 
+// StaleReason rejects an update whose old id is not the ref's value. Git recognizes it and
+// advises the user to pull.
+const StaleReason = "fetch first"
+
 const maxMessageBytes = 1000
 
 // PushRequest is the part of a git-receive-pack request that precedes the pack.

@@ -116,7 +116,7 @@ func (w *Walker) AllReach(sources, targets []odb.Location) (bool, error) {
 			return err == nil, err
 		}
 	}
-	search := reachSearch{walker: w, minGeneration: math.MaxUint32}
+	search := reachSearch{walker: w, minGeneration: math.MaxUint32, remainingSteps: maxReachSteps}
 	for _, target := range targets {
 		search.targets.Add(target)
 		search.minGeneration = min(search.minGeneration, w.store.GetCommit(target).Generation)
@@ -130,17 +130,25 @@ func (w *Walker) AllReach(sources, targets []odb.Location) (bool, error) {
 	return true, nil
 }
 
+// HasAncestor reports whether the commit tip is or descends from ancestor. It visits only
+// commits of a later generation than ancestor.
+func (w *Walker) HasAncestor(tip, ancestor odb.Location) (bool, error) {
+	search := reachSearch{walker: w, minGeneration: w.store.GetCommit(ancestor).Generation, remainingSteps: math.MaxInt}
+	search.targets.Add(ancestor)
+	return search.findTarget(tip)
+}
+
 type reachSearch struct {
 	walker           *Walker
 	targets, visited Set
 	minGeneration    uint32
-	stepCount        int
+	remainingSteps   int
 }
 
 func (s *reachSearch) findTarget(source odb.Location) (found bool, err error) {
 	s.visited.Clear()
 	stack := append(make([]odb.Location, 0, 4), source)
-	for len(stack) > 0 && s.stepCount < maxReachSteps {
+	for len(stack) > 0 && s.remainingSteps > 0 {
 		commit := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
 		if s.targets.Contains(commit) {
@@ -149,7 +157,7 @@ func (s *reachSearch) findTarget(source odb.Location) (found bool, err error) {
 		if s.walker.store.GetCommit(commit).Generation <= s.minGeneration || !s.visited.Add(commit) {
 			continue
 		}
-		s.stepCount++
+		s.remainingSteps--
 		if stack, err = s.walker.AppendParents(stack, commit); err != nil {
 			return false, err
 		}

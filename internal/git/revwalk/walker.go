@@ -6,6 +6,7 @@
 package revwalk
 
 import (
+	"context"
 	"fmt"
 
 	"gitfleet/internal/git/object"
@@ -25,6 +26,11 @@ const (
 // Monitor is called with the total cost after about every 2 ms of work, and before any
 // larger step. An error ends the traversal.
 type Monitor func(spent Cost) error
+
+// NewContextMonitor returns a Monitor that ends a traversal only when ctx ends.
+func NewContextMonitor(ctx context.Context) Monitor {
+	return func(Cost) error { return ctx.Err() }
+}
 
 // Walker runs the traversals of one request. It is not safe for concurrent use.
 type Walker struct {

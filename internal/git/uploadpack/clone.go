@@ -51,7 +51,7 @@ func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
 			grafts.Add(commit)
 		}
 	}
-	derived, err := e.derive(&tips, &grafts)
+	derived, err := e.deriveEntries(&tips, &grafts)
 	if derived != nil {
 		derived.isWhollySelected = true
 		e.selection.Objects.AddAll(&derived.objects)
@@ -95,7 +95,7 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 	}
 	var tips, repeated revwalk.Set
 	tips.Add(ancestors[0])
-	derived, err := e.derive(&tips, &tips)
+	derived, err := e.deriveEntries(&tips, &tips)
 	if derived == nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 	return derived, err
 }
 
-func (e *exchange) derive(tips, grafts *revwalk.Set) (_ *derivedEntries, err error) {
+func (e *exchange) deriveEntries(tips, grafts *revwalk.Set) (_ *derivedEntries, err error) {
 	derivation := &Derivation{
 		FilterKind:         e.request.Filter.Kind,
 		BlobLimit:          e.request.Filter.BlobLimit,

@@ -11,9 +11,9 @@ import (
 	"gitfleet/internal/model"
 )
 
-// deepen writes the shallow and unshallow lines and extends e.commits to match.
+// deepenHistory writes the shallow and unshallow lines and extends e.commits to match.
 // The lines have no final newline, which libgit2 would reject.
-func (e *exchange) deepen() error {
+func (e *exchange) deepenHistory() error {
 	cut, err := e.computeCut()
 	if err != nil {
 		return err

@@ -85,7 +85,7 @@ func (d *Derivation) Build(store *odb.Store, environment Environment) (*DerivedP
 }
 
 func (p *DerivedPack) writeEntries(writer *entryWriter) (err error) {
-	defer writer.discard()
+	defer writer.discardSpool()
 	lengths := writer.store.GetCache().NewSpace(entryLengthsMemoryBytes).NewBuffer(0)
 	defer lengths.Release()
 	var varint [binary.MaxVarintLen64]byte
@@ -98,7 +98,7 @@ func (p *DerivedPack) writeEntries(writer *entryWriter) (err error) {
 			lengths.Append(binary.AppendUvarint(varint[:0], uint64(writer.size-offset)))
 		}
 	}
-	if err := writer.flush(); err != nil {
+	if err := writer.flushRange(); err != nil {
 		return err
 	}
 	if p.HasEntryLengths {
@@ -112,7 +112,7 @@ func (p *DerivedPack) writeEntries(writer *entryWriter) (err error) {
 		}
 	}
 	p.Segments, p.Size = writer.segments, writer.size
-	p.Spool, err = writer.finish()
+	p.Spool, err = writer.finishSegments()
 	return err
 }
 

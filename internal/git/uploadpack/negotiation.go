@@ -11,7 +11,7 @@ import (
 func (e *exchange) negotiateV0() (sendsPack bool, err error) {
 	wants, common := e.commits.Include, e.commits.Exclude
 	if e.request.Deepen.IsRequested() {
-		if err := e.deepen(); err != nil {
+		if err := e.deepenHistory(); err != nil {
 			return false, err
 		}
 		e.response.Prefix = pktline.AppendFlush(e.response.Prefix)
@@ -64,7 +64,7 @@ func (e *exchange) negotiateV2() (sendsPack bool, err error) {
 	}
 	if e.request.Deepen.IsRequested() {
 		e.appendLine("shallow-info")
-		if err := e.deepen(); err != nil {
+		if err := e.deepenHistory(); err != nil {
 			return false, err
 		}
 		e.response.Prefix = pktline.AppendDelimiter(e.response.Prefix)

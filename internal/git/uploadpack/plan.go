@@ -26,7 +26,7 @@ func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 		allowsThin:         e.allowsThinPack(),
 		allowsOffsetDeltas: e.request.OffsetDelta,
 	}
-	defer writer.discard()
+	defer writer.discardSpool()
 	remaining := &e.selection.Objects
 	if derived != nil {
 		written, err := e.addDerivedEntries(writer, derived)
@@ -42,7 +42,7 @@ func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 			return nil, err
 		}
 	}
-	spool, err := writer.finish()
+	spool, err := writer.finishSegments()
 	if err != nil {
 		return nil, err
 	}

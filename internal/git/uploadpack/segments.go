@@ -57,22 +57,22 @@ func (w *segmentWriter) addRange(source int, offset, length int64) error {
 		w.pending.Length += length
 		return nil
 	}
-	err := w.flush()
+	err := w.flushRange()
 	w.pending = model.Segment{BlobIndex: source, Offset: offset, Length: length}
 	return err
 }
 
 // Write adds literal bytes.
 func (w *segmentWriter) Write(data []byte) (int, error) {
-	if err := w.flush(); err != nil {
+	if err := w.flushRange(); err != nil {
 		return 0, err
 	}
 	w.size += int64(len(data))
 	return len(data), w.addLiteral(data)
 }
 
-// flush turns the pending range into a segment or copies it.
-func (w *segmentWriter) flush() error {
+// flushRange turns the pending range into a segment or copies it.
+func (w *segmentWriter) flushRange() error {
 	pending := w.pending
 	w.pending = model.Segment{}
 	if pending.Length == 0 {
@@ -153,9 +153,9 @@ func (w *segmentWriter) appendToSpool(data []byte) (err error) {
 	return err
 }
 
-// finish completes the segments and returns the spool, which is zero if none was needed.
-func (w *segmentWriter) finish() (model.Blob, error) {
-	if err := w.flush(); err != nil || w.spool == nil {
+// finishSegments completes the segments and returns the spool, which is zero if none was needed.
+func (w *segmentWriter) finishSegments() (model.Blob, error) {
+	if err := w.flushRange(); err != nil || w.spool == nil {
 		return model.Blob{}, err
 	}
 	spool := w.spool
@@ -163,8 +163,8 @@ func (w *segmentWriter) finish() (model.Blob, error) {
 	return spool.Commit()
 }
 
-// discard removes the spool unless finish has committed it.
-func (w *segmentWriter) discard() {
+// discardSpool removes the spool unless finish has committed it.
+func (w *segmentWriter) discardSpool() {
 	if w.spool != nil {
 		w.spool.Abort()
 	}

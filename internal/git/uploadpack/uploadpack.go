@@ -112,14 +112,14 @@ func Serve(repository Repository, environment Environment, body []byte, protocol
 	e.Repository, e.environment = repository, environment
 	e.walker = revwalk.NewWalker(repository.Store, environment.CheckCost)
 	e.response.Prefix = make([]byte, 0, 256)
-	err := e.serve(body, protocolV2)
+	err := e.serveRequest(body, protocolV2)
 	if _, isRequestError := errors.AsType[requestError](err); isRequestError {
 		return Response{Prefix: protocol.AppendFetchError(nil, err.Error())}, nil
 	}
 	return e.response, err
 }
 
-func (e *exchange) serve(body []byte, protocolV2 bool) error {
+func (e *exchange) serveRequest(body []byte, protocolV2 bool) error {
 	if err := e.walker.Spend(requestByteCost * revwalk.Cost(len(body))); err != nil {
 		return err
 	}

@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"net/http/pprof"
+
+	"gitfleet/internal/status"
+)
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if !s.config.Cluster.IsReady() {
+		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is starting or stopping"))
+		return
+	}
+	serveHealth(writer, request)
+}
+
+func (s *Server) serveProfile(c *call) error {
+	switch profile := c.request.PathValue("profile"); {
+	case c.query.Has("worker") && s.config.WorkerProfiles != nil:
+		s.config.WorkerProfiles(c.writer, c.request)
+	case profile == "profile":
+		pprof.Profile(c.writer, c.request)
+	case profile == "trace":
+		pprof.Trace(c.writer, c.request)
+	default:
+		pprof.Index(c.writer, c.request)
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+package worker
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// slot is a worker that is replaced when it dies.
+type slot struct {
+	supervisor *supervisor
+	settings   settings
+	// isPermanent starts the replacement at once rather than for the next call.
+	isPermanent bool
+
+	current    atomic.Pointer[process]
+	startMutex sync.Mutex
+	callCount  atomic.Int32
+}
+
+// getProcess returns the slot's worker, which it starts if necessary. A replacement starts
+// only after its predecessor has exited, so the two never write the same file.
+func (s *slot) getProcess() (*process, error) {
+	if current := s.current.Load(); current.isConnected() {
+		return current, nil
+	}
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	if current := s.current.Load(); current.isConnected() {
+		return current, nil
+	} else if current != nil {
+		<-current.exited
+	}
+	started, err := s.supervisor.startProcess(s.settings)
+	if err != nil {
+		return nil, err
+	}
+	s.current.Store(started)
+	if s.isPermanent {
+		go func() {
+			<-started.exited
+			time.Sleep(restartDelay)
+			_, _ = s.getProcess() // After a failure, the next call tries again and reports it.
+		}()
+	}
+	return started, nil
+}
