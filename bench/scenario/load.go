@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/bench/report"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -101,10 +102,7 @@ func (r *Run) runOpenLoop(ctx context.Context, arrivals *schedule, end time.Time
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
 	if duration := time.Until(deadline); duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
+		wait.Sleep(ctx, duration)
 	}
 	return ctx.Err()
 }

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -188,9 +189,7 @@ func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.BlobID, so
 		if writeErr != nil || failedRounds == maxFailedRounds {
 			return cmp.Or(writeErr, firstErr, errNoSource)
 		}
-		select {
-		case <-time.After(roundInterval):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, roundInterval) {
 			return ctx.Err()
 		}
 	}

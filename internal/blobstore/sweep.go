@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/model"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -43,13 +44,8 @@ func (s *Store) cancelRetirement(id model.BlobID) {
 }
 
 func (s *Store) runSweeps() {
-	for ticks := time.Tick(sweepInterval); ; {
-		select {
-		case now := <-ticks:
-			s.sweep(now)
-		case <-s.lifetime.Done():
-			return
-		}
+	for wait.Sleep(s.lifetime, sweepInterval) {
+		s.sweep(time.Now())
 	}
 }
 

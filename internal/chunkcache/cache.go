@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/wait"
 )
 
 // DefaultMaxBytes applies if Config.MaxBytes is 0.
@@ -44,7 +45,7 @@ type Cache struct {
 	background  sync.WaitGroup
 	// estimatedBytes grows with every stored chunk and is corrected by every eviction pass.
 	estimatedBytes atomic.Int64
-	limitExceeded  chan struct{}
+	evictionSignal wait.Signal
 	prefetcher     prefetcher
 	// lastOriginRead is when a chunk of one of this node's own blobs was last sent.
 	lastOriginRead atomic.Pointer[time.Time]
@@ -63,10 +64,10 @@ func Open(config Config) (*Cache, error) {
 		config.MaxBytes = DefaultMaxBytes
 	}
 	c := &Cache{
-		config:        config,
-		limitExceeded: make(chan struct{}, 1),
-		prefetcher:    prefetcher{callCounts: map[model.Blob]int{}, queue: make(chan model.Blob, maxQueuedPrefetches)},
-		files:         map[model.Blob]*chunkfile.File{},
+		config:         config,
+		evictionSignal: wait.NewSignal(),
+		prefetcher:     prefetcher{callCounts: map[model.Blob]int{}, queue: make(chan model.Blob, maxQueuedPrefetches)},
+		files:          map[model.Blob]*chunkfile.File{},
 	}
 	for _, directory := range []string{c.getFileDirectory(), c.getTemporaryDirectory()} {
 		if err := os.RemoveAll(directory); err != nil {
@@ -153,7 +154,7 @@ func (c *Cache) addFile(blob model.Blob, created *chunkfile.File) *chunkfile.Fil
 	}
 	c.files[blob] = created
 	if len(c.files) > maxFileCount {
-		c.requestEviction()
+		c.evictionSignal.Notify()
 	}
 	return created.Retain()
 }

@@ -39,14 +39,7 @@ func (c *Cache) listEntries() []entry {
 
 func (c *Cache) addStoredBytes(count int64) {
 	if c.estimatedBytes.Add(count) > c.config.MaxBytes {
-		c.requestEviction()
-	}
-}
-
-func (c *Cache) requestEviction() {
-	select {
-	case c.limitExceeded <- struct{}{}:
-	default:
+		c.evictionSignal.Notify()
 	}
 }
 
@@ -57,7 +50,7 @@ func (c *Cache) runSweeps() {
 			c.touchSources()
 			c.evictFiles(now)
 			chunkfile.RemoveAbandoned(c.getTemporaryDirectory(), now)
-		case <-c.limitExceeded:
+		case <-c.evictionSignal:
 			c.evictFiles(time.Now())
 			time.Sleep(minEvictionInterval)
 		case <-c.lifetime.Done():

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/wait"
 )
 
 // A node-local blob disappears when its origin stops, which would abort the responses that
@@ -27,10 +28,8 @@ func (c *Cache) startCopy(file *chunkfile.File) {
 // WaitForCopies returns once no node is copying a node-local blob from this one, or ctx ends.
 func (c *Cache) WaitForCopies(ctx context.Context) {
 	for last := c.lastOriginRead.Load(); last != nil && time.Since(*last) < copyIdleInterval; last = c.lastOriginRead.Load() {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, copyIdleInterval-time.Since(*last)) {
 			return
-		case <-time.After(copyIdleInterval - time.Since(*last)):
 		}
 	}
 }

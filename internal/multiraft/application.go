@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft/core"
+	"gitfleet/internal/wait"
 	"gitfleet/internal/wal"
 )
 
@@ -23,7 +24,7 @@ type application struct {
 	mutex sync.Mutex
 	// tasks is bounded by the core's limit on unapplied bytes. A nil task ends runTasks.
 	tasks      []func()
-	taskSignal chan struct{}
+	taskSignal wait.Signal
 	// locations holds the applied entries from firstIndex on.
 	firstIndex uint64
 	locations  []wal.Location
@@ -40,7 +41,7 @@ type application struct {
 
 func newApplication(host *Host, stateMachine StateMachine, applied uint64) *application {
 	a := &application{host: host, stateMachine: stateMachine, firstIndex: applied + 1,
-		taskSignal: make(chan struct{}, 1), cancelCheckpoint: func() {}}
+		taskSignal: wait.NewSignal(), cancelCheckpoint: func() {}}
 	a.applied.Store(applied)
 	a.ctx, a.cancel = context.WithCancel(host.ctx)
 	return a
@@ -50,7 +51,7 @@ func (a *application) addTask(task func()) {
 	a.mutex.Lock()
 	a.tasks = append(a.tasks, task)
 	a.mutex.Unlock()
-	notifyChannel(a.taskSignal)
+	a.taskSignal.Notify()
 }
 
 func (a *application) runTasks() {

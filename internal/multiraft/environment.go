@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/wait"
 )
 
 // environment implements core.Environment.
@@ -14,11 +15,11 @@ type environment struct {
 	mutex sync.Mutex
 	// livenessChanges holds the latest undelivered change of each node.
 	livenessChanges map[model.NodeID]bool
-	livenessSignal  chan struct{}
+	livenessSignal  wait.Signal
 }
 
 func newEnvironment(config Config) *environment {
-	return &environment{config: config, livenessChanges: map[model.NodeID]bool{}, livenessSignal: make(chan struct{}, 1)}
+	return &environment{config: config, livenessChanges: map[model.NodeID]bool{}, livenessSignal: wait.NewSignal()}
 }
 
 func (e *environment) Send(to model.NodeID, batch []byte) { e.config.Network.Send(to, batch) }
@@ -31,12 +32,12 @@ func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.livenessChanges[node] = isLive
-	notifyChannel(e.livenessSignal)
+	e.livenessSignal.Notify()
 }
 
 // deliverLiveness calls Config.OnLiveness outside the executor until ctx ends.
 func (e *environment) deliverLiveness(ctx context.Context) {
-	for e.config.OnLiveness != nil && waitForSignal(ctx, e.livenessSignal) {
+	for e.config.OnLiveness != nil && e.livenessSignal.Wait(ctx) {
 		e.mutex.Lock()
 		changes := e.livenessChanges
 		e.livenessChanges = map[model.NodeID]bool{}

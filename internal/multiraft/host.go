@@ -23,6 +23,7 @@ import (
 	"gitfleet/internal/multiraft/core"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/wait"
 	"gitfleet/internal/wal"
 )
 
@@ -61,7 +62,7 @@ type Host struct {
 	log          *wal.Log
 	storedShards []model.ShardID
 	environment  *environment
-	syncRequests chan struct{}
+	syncSignal   wait.Signal
 
 	executor executor
 	// node and isActive belong to the executor. isActive is set between Start and Close.
@@ -94,7 +95,7 @@ func Open(config Config) (*Host, error) {
 		return nil, fmt.Errorf("open Raft log: %w", err)
 	}
 	h := &Host{config: config, log: log, storedShards: replay.ListShards(),
-		environment: newEnvironment(config), syncRequests: make(chan struct{}, 1)}
+		environment: newEnvironment(config), syncSignal: wait.NewSignal()}
 	_, endOffset := log.GetRange()
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
@@ -240,7 +241,7 @@ func (h *Host) waitUntil(ctx context.Context, condition func() bool) error {
 		if h.executor.submitAndWait(func() { isMet = condition() }); isMet {
 			return nil
 		}
-		if !sleepContext(ctx, pollInterval) {
+		if !wait.Sleep(ctx, pollInterval) {
 			return status.Errorf(status.OutcomeUnknown, "stopped waiting for Raft: %v", ctx.Err())
 		}
 	}

@@ -1,12 +1,12 @@
 package multiraft
 
 import (
-	"context"
 	"log/slog"
 	"time"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft/core"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -20,33 +20,10 @@ const (
 	minPacedGroupCount = 3
 )
 
-// notifyChannel leaves a signal in a channel of capacity 1.
-func notifyChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-// waitForSignal returns false if ctx ends first.
-func waitForSignal[T any](ctx context.Context, channel <-chan T) bool {
-	select {
-	case <-channel:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// sleepContext returns false if ctx ends first.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	return waitForSignal(ctx, time.After(duration))
-}
-
 func (h *Host) flushNode() {
 	h.node.Flush()
 	if h.node.HasUnsyncedRecords() {
-		notifyChannel(h.syncRequests)
+		h.syncSignal.Notify()
 	}
 }
 
@@ -69,7 +46,7 @@ func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
 // together and share one wake-up, which lowers the CPU of an idle node.
 func (h *Host) runTickLoop() {
 	var lastHeartbeatTime time.Time
-	for sleepContext(h.ctx, getTickDelay(time.Now())) {
+	for wait.Sleep(h.ctx, getTickDelay(time.Now())) {
 		heartbeatTime := time.Now().Round(core.TickInterval).Truncate(core.HeartbeatTicks * core.TickInterval)
 		h.executor.submitAndWait(func() {
 			if !heartbeatTime.Equal(lastHeartbeatTime) {
@@ -92,15 +69,15 @@ func getTickDelay(now time.Time) time.Duration {
 // meanwhile the core acknowledges nothing, bounds the backlog and gives up its leaderships.
 func (h *Host) runSyncLoop() {
 	isFailing := false
-	for waitForSignal(h.ctx, h.syncRequests) {
+	for h.syncSignal.Wait(h.ctx) {
 		startTime, groupCount := time.Now(), 0
 		offset, err := h.log.Sync()
 		if err != nil {
 			if syncErrorsTotal.Inc(); !isFailing {
 				slog.Error("cannot write the Raft log; retrying", "error", err)
 			}
-			sleepContext(h.ctx, syncRetryInterval)
-			notifyChannel(h.syncRequests)
+			wait.Sleep(h.ctx, syncRetryInterval)
+			h.syncSignal.Notify()
 		} else {
 			syncSeconds.Observe(time.Since(startTime).Seconds())
 			h.executor.submitAndWait(func() {
@@ -115,7 +92,7 @@ func (h *Host) runSyncLoop() {
 }
 
 func (h *Host) runReleaseLoop() {
-	for sleepContext(h.ctx, releaseInterval) {
+	for wait.Sleep(h.ctx, releaseInterval) {
 		if err := h.log.ReleaseSegments(); err != nil {
 			slog.Warn("cannot free truncated log segments", "error", err)
 		}

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/placement/plan"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/wait"
 )
 
 // An administrative request waits up to electionTimeout for a leader.
@@ -52,10 +53,8 @@ func retryTransientErrors(ctx context.Context, operation func(context.Context) e
 		default:
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, minActiveInterval) {
 			return status.Errorf(code, "stopped retrying: %v", err)
-		case <-time.After(minActiveInterval):
 		}
 	}
 }
@@ -89,7 +88,7 @@ func (s *Service) handleRemoveNode(_ context.Context, request *nodeRequest) (*em
 
 // updateNode commits the record of the named node after change has modified a copy of it.
 func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) error) (*empty, error) {
-	defer s.leaderTrigger.signal()
+	defer s.leaderSignal.Notify()
 	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
 		stored := current.GetNode(model.NewNodeID(name))
 		if stored == nil {

@@ -64,6 +64,6 @@ func (s *Service) activateStagedMap(clusterID string) error {
 			bootstraps.Go(func() error { return s.host.Bootstrap(shard.ID, shard.Replicas) })
 		}
 	}
-	defer s.nodeTrigger.signal()
+	defer s.nodeSignal.Notify()
 	return errors.Join(bootstraps.Wait(), s.Directory.saveMap())
 }

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/placement/plan"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -151,10 +152,8 @@ func retryUntilSuccess[T any](ctx context.Context, operation func() (T, error)) 
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, initializeRetryInterval) {
 			return result, lastErr
-		case <-time.After(initializeRetryInterval):
 		}
 	}
 }

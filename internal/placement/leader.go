@@ -72,7 +72,7 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 	previous := s.leader.storeReport(term, received)
 	if previous == nil || previous.Greeting.Identity != received.Greeting.Identity ||
 		len(previous.Unreachable) != len(received.Unreachable) || len(received.CompletedMoves) > 0 {
-		s.leaderTrigger.signal()
+		s.leaderSignal.Notify()
 	}
 	return &reportResponse{Update: s.getMap().GetChanges(received.Greeting.MapVersion)}, nil
 }
@@ -161,7 +161,7 @@ func (s *Service) planMoves(current *plan.Map, _ uint64) (*plan.Update, error) {
 	}
 	if shards := plan.PlanMoves(current, s.MaxMovesPerNode); len(shards) > 0 {
 		slog.Info("planned moves", "map_version", current.Version+1, "shard_count", len(shards))
-		s.leaderTrigger.signal()
+		s.leaderSignal.Notify()
 		return current.NewUpdate(nil, shards), nil
 	}
 	s.leader.plannedVersion = current.Version

@@ -3,6 +3,8 @@ package placement
 import (
 	"context"
 	"time"
+
+	"gitfleet/internal/wait"
 )
 
 // The intervals between rounds grow with the node count, which bounds the placement leader's
@@ -22,21 +24,9 @@ func getIdleInterval(nodeCount int) time.Duration {
 	return max(minIdleInterval, time.Duration(nodeCount)*idleIntervalPerNode)
 }
 
-// trigger coalesces requests for another round.
-type trigger chan struct{}
-
-func newTrigger() trigger { return make(trigger, 1) }
-
-func (t trigger) signal() {
-	select {
-	case t <- struct{}{}:
-	default:
-	}
-}
-
 // runLoop calls runRound until ctx ends. The interval backs off from the active interval,
 // which is also its minimum, to the idle interval. A signal resets it.
-func (s *Service) runLoop(ctx context.Context, signals trigger, runRound func(context.Context)) {
+func (s *Service) runLoop(ctx context.Context, signals wait.Signal, runRound func(context.Context)) {
 	var interval time.Duration
 	for ctx.Err() == nil {
 		runRound(ctx)

@@ -47,7 +47,7 @@ func (s *Service) startOperation(ctx context.Context, shard model.ShardID, step 
 		case "":
 			logger.Debug("placement step completed")
 			stepCounter.WithLabelValues(string(step.Action)).Inc()
-			s.nodeTrigger.signal()
+			s.nodeSignal.Notify()
 		case status.Internal:
 			logger.Warn("placement step failed", "error", err)
 		default:
@@ -181,7 +181,7 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 	case request.WillLead && !s.hasAllBlobs(request.Shard):
 		return nil, status.Errorf(status.Unavailable, "node %s lacks blobs of shard %d", s.Identity.Name, request.Shard)
 	}
-	s.nodeTrigger.signal()
+	s.nodeSignal.Notify()
 	return &empty{}, s.joinReplica(request.Shard)
 }
 

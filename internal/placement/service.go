@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/multiraft"
 	"gitfleet/internal/placement/plan"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/wait"
 )
 
 // DataShards is the part of the shard service that membership changes depend on.
@@ -62,7 +63,7 @@ type Service struct {
 	// orphanCheckTime belongs to the node loop.
 	orphanCheckTime time.Time
 
-	nodeTrigger, leaderTrigger     trigger
+	nodeSignal, leaderSignal       wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool
 	cancel                         context.CancelFunc
 	tasks                          sync.WaitGroup
@@ -70,7 +71,7 @@ type Service struct {
 
 // NewService returns a service that does nothing until Start.
 func NewService(config Config) *Service {
-	return &Service{Config: config, self: config.Network.Self(), nodeTrigger: newTrigger(), leaderTrigger: newTrigger()}
+	return &Service{Config: config, self: config.Network.Self(), nodeSignal: wait.NewSignal(), leaderSignal: wait.NewSignal()}
 }
 
 // Start registers the RPC handlers and starts the background loops. It is called after
@@ -95,14 +96,14 @@ func (s *Service) Start(host *multiraft.Host) {
 	s.Directory.recordAnnouncement(s.Identity)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel
-	s.tasks.Go(func() { s.runLoop(ctx, s.nodeTrigger, s.runNodeRound) })
-	s.tasks.Go(func() { s.runLoop(ctx, s.leaderTrigger, s.runLeaderRound) })
+	s.tasks.Go(func() { s.runLoop(ctx, s.nodeSignal, s.runNodeRound) })
+	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
 }
 
 // RecordLiveness receives multiraft's verdict on a replica peer.
 func (s *Service) RecordLiveness(node model.NodeID, isLive bool) {
 	s.peerLiveness.Store(node, isLive)
-	s.nodeTrigger.signal()
+	s.nodeSignal.Notify()
 }
 
 // BeginShutdown makes the node unready and stops it from accepting replicas and leadership.
@@ -124,7 +125,7 @@ func (s *Service) getGreeting() greeting {
 
 func (s *Service) applyUpdate(update *plan.Update) {
 	if s.Directory.applyUpdate(update) {
-		s.nodeTrigger.signal()
+		s.nodeSignal.Notify()
 	}
 }
 

@@ -131,7 +131,7 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 		return err
 	}
 	s.applyUpdate(response.Update)
-	s.nodeTrigger.signal()
+	s.nodeSignal.Notify()
 	return nil
 }
 

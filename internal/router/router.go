@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -139,10 +140,7 @@ func (r *Router) getNextReplica(shard model.ShardID, failed model.NodeID) model.
 
 func waitBeforeRetry(ctx context.Context, retryCount int) bool {
 	if retryCount >= immediateRetryCount {
-		select {
-		case <-time.After(min(time.Duration(retryCount)*retryDelayStep, maxRetryDelay)):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, min(time.Duration(retryCount)*retryDelayStep, maxRetryDelay))
 	}
 	return ctx.Err() == nil
 }

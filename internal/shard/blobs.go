@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -30,18 +31,18 @@ func (s *Service) pullBlob(ctx context.Context, call *pullBlobCall) (*actorapi.E
 	if err := s.disk.checkFreeBytes(minFreeBytesForBlobs + max(call.Source.Size, 0)); err != nil && !s.config.Blobs.Has(call.ID) {
 		return nil, err
 	}
-	defer r.blobSignal.notify() // The stage may have been discarded during the copy.
+	defer r.blobSignal.Notify() // The stage may have been discarded during the copy.
 	return nil, s.config.Blobs.Pull(ctx, call.ID, call.Source)
 }
 
 // runBlobSync keeps the stored blobs equal to the published and staged ones.
 func (r *replica) runBlobSync() {
-	for wait := blobSyncInterval; sleep(r.ctx, wait, r.blobSignal) && sleep(r.ctx, blobSyncDelay, nil); {
-		wait = blobSyncInterval
+	for interval := blobSyncInterval; r.blobSignal.WaitWithTimeout(r.ctx, interval) && wait.Sleep(r.ctx, blobSyncDelay); {
+		interval = blobSyncInterval
 		version := r.blobVersion.Load()
 		if err := r.syncBlobs(); err != nil {
 			slog.Debug("blob synchronization will be retried", "shard", r.id, "error", err)
-			wait, version = retryInterval, 0
+			interval, version = retryInterval, 0
 		}
 		r.syncedBlobVersion.Store(version)
 	}
@@ -129,7 +130,7 @@ func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resu
 		if !slices.ContainsFunc(reports, func(r replicaStatus) bool { return r.AppliedIndex < appliedIndex }) {
 			return change()
 		}
-		sleep(ctx, membershipCheckInterval, nil)
+		wait.Sleep(ctx, membershipCheckInterval)
 	}
 	return status.Errorf(status.Unavailable, "the resulting voters of shard %d do not hold every published pack yet", shard)
 }

@@ -20,6 +20,7 @@ import (
 	"gitfleet/internal/repodb"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/wait"
 	"gitfleet/internal/worker"
 )
 
@@ -169,7 +170,7 @@ func (r *replica) removeDatabase(id model.RepoID) error {
 // runScrub checks the databases in turn, so that damage is repaired while the other copies are intact.
 func (r *replica) runScrub() {
 	var snapshot model.Snapshot
-	for sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval), nil) {
+	for wait.Sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval)) {
 		snapshot, _ = queryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
 			for repository := range c.ListByID(snapshot.Repo) {
 				if catalog.IsReleased(repository) {

@@ -24,7 +24,7 @@ func (l leader) fork(ctx context.Context, call *shardapi.CreateCall, repository 
 	defer func() {
 		l.activeForks.Delete(id)
 		if err != nil {
-			l.maintenanceSignal.notify()
+			l.maintenanceSignal.Notify()
 		}
 	}()
 

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
 	"gitfleet/internal/router"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -21,31 +21,21 @@ const (
 	pinsPerReconcile    = 32
 )
 
-// sleep waits for duration or wake, which may be nil, and reports whether ctx is still active.
-func sleep(ctx context.Context, duration time.Duration, wake signal) bool {
-	select {
-	case <-time.After(duration):
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // runMaintenance does the leader's background work. Every step is a log command that is
 // safe to repeat, so a new leader continues where the last one stopped.
 func (r *replica) runMaintenance() {
 	var pinCursor catalog.PinKey
 	reconciledAt := time.Now()
-	for wait := maintenanceInterval; sleep(r.ctx, wait, r.maintenanceSignal) && sleep(r.ctx, maintenanceDelay, nil); {
-		wait = maintenanceInterval
+	for interval := maintenanceInterval; r.maintenanceSignal.WaitWithTimeout(r.ctx, interval) && wait.Sleep(r.ctx, maintenanceDelay); {
+		interval = maintenanceInterval
 		l, err := r.getLeader()
 		if err != nil {
 			r.maintenanceTime.Store(0)
 			continue
 		}
-		r.maintenanceTime.Store(time.Now().Add(wait).UnixMilli())
-		wait, err = l.expireRows()
-		r.maintenanceTime.Store(time.Now().Add(wait).UnixMilli())
+		r.maintenanceTime.Store(time.Now().Add(interval).UnixMilli())
+		interval, err = l.expireRows()
+		r.maintenanceTime.Store(time.Now().Add(interval).UnixMilli())
 		err = errors.Join(err, l.settleRepositories(), l.discardStages())
 		if time.Since(reconciledAt) >= maintenanceInterval {
 			reconciledAt = time.Now()
@@ -53,7 +43,7 @@ func (r *replica) runMaintenance() {
 		}
 		if err != nil {
 			slog.Debug("shard maintenance will be retried", "shard", r.id, "error", err)
-			wait = retryInterval
+			interval = retryInterval
 		}
 	}
 }
@@ -92,7 +82,7 @@ func (l leader) settleRepositories() error {
 		})
 	}
 	if err = group.Wait(); err == nil && len(unsettled) == settleBatchSize {
-		l.maintenanceSignal.notify()
+		l.maintenanceSignal.Notify()
 	}
 	return err
 }

@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft"
 	"gitfleet/internal/repodb"
+	"gitfleet/internal/wait"
 )
 
 // replica is this node's copy of one data shard, and its multiraft.StateMachine.
@@ -42,10 +43,10 @@ type replica struct {
 	// blobVersion counts changes of the catalog's blobs; syncedBlobVersion is the last
 	// version whose blobs are all stored here.
 	blobVersion, syncedBlobVersion atomic.Uint64
-	blobSignal                     signal
+	blobSignal                     wait.Signal
 
 	// The remaining fields are used while the replica leads.
-	maintenanceSignal signal
+	maintenanceSignal wait.Signal
 	// maintenanceTime is when maintenance runs next without a signal, in Unix milliseconds.
 	maintenanceTime atomic.Int64
 	clock           quorumClock
@@ -59,16 +60,6 @@ type replica struct {
 	membershipMutex sync.RWMutex
 }
 
-// signal wakes a background loop. Notifications are merged.
-type signal chan struct{}
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // OpenStateMachine loads the last checkpoint of shard, if there is one.
 func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine, error) {
 	if previous, err := s.getReplica(shard); err == nil {
@@ -77,7 +68,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
 		watchers:   map[model.RepoID]chan struct{}{},
-		blobSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
+		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, err
@@ -140,7 +131,7 @@ func (r *replica) GetCheckpoint() multiraft.Position {
 func (r *replica) Apply(index uint64, data []byte) any {
 	var command *catalog.Command
 	if len(data) == 0 {
-		r.maintenanceSignal.notify() // A new leader's first entry is empty.
+		r.maintenanceSignal.Notify() // A new leader's first entry is empty.
 	} else {
 		var err error
 		if command, err = catalog.DecodeCommand(data); err != nil {
@@ -161,20 +152,20 @@ func (r *replica) OnRepositoryChange(repository *model.Repository) {
 	}
 	if catalog.IsReleased(repository) {
 		r.refs.Invalidate(id)
-		r.maintenanceSignal.notify()
+		r.maintenanceSignal.Notify()
 	}
 }
 
 // OnBlobChange implements catalog.Observer.
 func (r *replica) OnBlobChange() {
 	r.blobVersion.Add(1)
-	r.blobSignal.notify()
+	r.blobSignal.Notify()
 }
 
 // OnExpiryChange implements catalog.Observer.
 func (r *replica) OnExpiryChange(expiresAt int64) {
 	if expiresAt < r.maintenanceTime.Load() {
-		r.maintenanceSignal.notify()
+		r.maintenanceSignal.Notify()
 	}
 }
 

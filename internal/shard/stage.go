@@ -49,7 +49,7 @@ func (l leader) openStage(repo model.RepoID) (*stage, error) {
 func (s *stage) release() {
 	close(s.released)
 	s.leader.activeStages.Delete(s.nonce)
-	s.leader.maintenanceSignal.notify()
+	s.leader.maintenanceSignal.Notify()
 }
 
 // buildAndReplicate runs build, which writes the stage's blobs on this node, and returns

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/packstream"
 	"gitfleet/internal/status"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -76,9 +77,7 @@ func (e *exchange) planFetch(ctx context.Context, body []byte) (*actorapi.FetchR
 		if backoff > maxPlanBackoff {
 			return nil, nil, status.Errorf(status.Unavailable, "open pack: %v", err)
 		}
-		select {
-		case <-time.After(backoff):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, backoff) {
 			return nil, nil, ctx.Err()
 		}
 	}

@@ -1,0 +1,47 @@
+// Package wait has the cancellable waits of background loops and retries.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep returns after duration or when ctx ends, and reports whether ctx is still active.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	return Signal(nil).WaitWithTimeout(ctx, duration)
+}
+
+// Signal wakes one goroutine. Notifications that it has not received yet are merged into one.
+type Signal chan struct{}
+
+// NewSignal returns a Signal without a pending notification.
+func NewSignal() Signal { return make(Signal, 1) }
+
+// Notify ends the current or the next wait. It does not block.
+func (s Signal) Notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Wait returns true after a notification, or false if ctx ends first.
+func (s Signal) Wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// WaitWithTimeout returns after a notification, after timeout or when ctx ends, and reports
+// whether ctx is still active.
+func (s Signal) WaitWithTimeout(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-s:
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
