@@ -88,12 +88,11 @@ func writeUpdatedCopy(path, copyPath string, request *actorapi.CheckpointRequest
 func createFile(path string) (*os.File, error) {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 	file, err := os.OpenFile(path, flags, 0o600)
-	switch directory := filepath.Dir(path); {
+	switch {
 	case errors.Is(err, fs.ErrExist):
 		err = os.Remove(path)
 	case errors.Is(err, fs.ErrNotExist):
-		parent := filepath.Dir(directory)
-		err = errors.Join(os.MkdirAll(directory, 0o700), durable.SyncDirectory(parent), durable.SyncDirectory(filepath.Dir(parent)))
+		err = CreateShardDirectory(filepath.Dir(path))
 	default:
 		return file, err
 	}
@@ -101,6 +100,12 @@ func createFile(path string) (*os.File, error) {
 		return nil, err
 	}
 	return os.OpenFile(path, flags, 0o600)
+}
+
+// CreateShardDirectory durably creates directory, a result of GetShardDirectory, and its parent.
+func CreateShardDirectory(directory string) error {
+	parent := filepath.Dir(directory)
+	return errors.Join(os.MkdirAll(directory, 0o700), durable.SyncDirectory(parent), durable.SyncDirectory(filepath.Dir(parent)))
 }
 
 // copyDatabase writes the database at path, or an empty one if there is none, to output.

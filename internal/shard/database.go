@@ -69,6 +69,10 @@ func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 	if snapshot.Seq == 0 {
 		return r.removeDatabase(snapshot.Repo) // The log still has every effect.
 	}
+	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	if err := repodb.CreateShardDirectory(directory); err != nil {
+		return status.Errorf(status.Unavailable, "create the directory for the database of repository %s: %v", snapshot.Repo, err)
+	}
 	var failures error
 	for _, node := range r.config.Directory.GetReplicas(r.id) {
 		if node == r.config.Network.Self() {
@@ -76,7 +80,7 @@ func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 		}
 		_, err := r.copyDatabase(ctx, node, snapshot)
 		if err == nil {
-			return durable.SyncDirectory(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
+			return durable.SyncDirectory(directory)
 		}
 		failures = errors.Join(failures, err)
 	}
@@ -84,7 +88,7 @@ func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 }
 
 // copyDatabase replaces the local file with that of node, which is at snapshot.Seq or
-// later, and returns its size. The caller syncs the directory.
+// later, and returns its size. The caller creates and syncs the directory.
 func (r *replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot) (int64, error) {
 	body, err := snapshot.MarshalMsg(nil)
 	if err != nil {
@@ -100,9 +104,6 @@ func (r *replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 	}
 	defer response.Body.Close()
 	path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return 0, err
-	}
 	file, err := os.CreateTemp(filepath.Dir(path), "copy-")
 	if err != nil {
 		return 0, err

@@ -92,7 +92,7 @@ func (r *replica) importCatalog(ctx context.Context, source model.NodeID, visit 
 // copyDatabases makes the shard's directory hold the given databases and nothing else.
 func (r *replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot) error {
 	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := repodb.CreateShardDirectory(directory); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(directory)
