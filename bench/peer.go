@@ -44,7 +44,7 @@ func servePeer(ctx context.Context, options peerOptions) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	listener, scheme, err := options.listen()
+	listener, scheme, err := options.openListener()
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func servePeer(ctx context.Context, options peerOptions) error {
 	return nil
 }
 
-func (o peerOptions) listen() (listener net.Listener, scheme string, err error) {
+func (o peerOptions) openListener() (listener net.Listener, scheme string, err error) {
 	address := "127.0.0.1:" + strconv.Itoa(o.port)
 	if o.certificateFile == "" {
 		listener, err = net.Listen("tcp", address)

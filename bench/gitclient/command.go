@@ -130,8 +130,8 @@ func (c *command) checkResponse(expectedType string) error {
 	return nil
 }
 
-// post sends body to the service and checks the response's header.
-func (c *command) post(body []byte) error {
+// postRequest sends body to the service and checks the response's header.
+func (c *command) postRequest(body []byte) error {
 	request := appendStrings(c.beginRequest(http.MethodPost, ""),
 		"Content-Type: application/x-", c.service.name, "-request\r\nAccept: ", c.service.resultType, "\r\n")
 	switch {

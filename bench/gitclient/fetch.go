@@ -55,11 +55,11 @@ type fetch struct {
 func (r Remote) Fetch(request FetchRequest) (FetchResult, error) {
 	f := fetch{command: beginCommand(r, uploadPack), FetchRequest: request}
 	defer f.close()
-	err := f.run()
+	err := f.runFetch()
 	return f.result, err
 }
 
-func (f *fetch) run() error {
+func (f *fetch) runFetch() error {
 	refs, err := f.readAdvertisement()
 	if err == nil && f.isVersion2 {
 		refs, err = f.listRefs(f.appendRefPrefixes(f.beginListRefs()))

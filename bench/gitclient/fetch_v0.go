@@ -53,7 +53,7 @@ func (f *fetch) appendWants(body []byte) []byte {
 }
 
 func (f *fetch) postVersion0() error {
-	if err := f.post(f.body); err != nil || f.Depth == 0 {
+	if err := f.postRequest(f.body); err != nil || f.Depth == 0 {
 		return err
 	}
 	return f.readShallows()

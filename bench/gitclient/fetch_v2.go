@@ -28,7 +28,7 @@ func (c *command) beginListRefs() []byte {
 // listRefs completes and sends the body that beginListRefs started.
 func (c *command) listRefs(body []byte) (refs Refs, err error) {
 	c.body = pktline.AppendFlush(body)
-	if err = c.post(c.body); err == nil {
+	if err = c.postRequest(c.body); err == nil {
 		err = c.readSection(refs.addLine)
 	}
 	return refs, err
@@ -95,5 +95,5 @@ func (f *fetch) postVersion2(haves []object.ID, isDone bool) error {
 		body = pktline.AppendLine(body, "done")
 	}
 	f.body = pktline.AppendFlush(body)
-	return f.post(f.body)
+	return f.postRequest(f.body)
 }

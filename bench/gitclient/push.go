@@ -71,7 +71,7 @@ func (r Remote) PushWith(build func(Refs) (PushRequest, error)) error {
 	}
 	c.body = append(c.appendUpdates(c.body[:0], &request), request.Pack...)
 	if len(c.body) > postBufferSize {
-		if err := c.post([]byte(pktline.FlushPacket)); err != nil {
+		if err := c.postRequest([]byte(pktline.FlushPacket)); err != nil {
 			return err
 		}
 	}
@@ -108,7 +108,7 @@ func (c *command) appendUpdates(body []byte, request *PushRequest) []byte {
 
 // postUpdates sends c.body and returns the reason for each rejected ref.
 func (c *command) postUpdates(updates []Update) (map[string]string, error) {
-	if err := c.post(c.body); err != nil {
+	if err := c.postRequest(c.body); err != nil {
 		return nil, err
 	}
 	report := bytes.NewBuffer(c.body[:0])

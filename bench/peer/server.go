@@ -47,8 +47,8 @@ func (s *server) computeToken(name string) string {
 	return hex.EncodeToString(signature.Sum(nil))
 }
 
-// authorize answers 401 unless the request has one of the accepted tokens.
-func authorize(w http.ResponseWriter, r *http.Request, accepted ...string) bool {
+// authorizeRequest answers 401 unless the request has one of the accepted tokens.
+func authorizeRequest(w http.ResponseWriter, r *http.Request, accepted ...string) bool {
 	_, token, isBasic := r.BasicAuth()
 	if !isBasic {
 		token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
@@ -65,7 +65,7 @@ func authorize(w http.ResponseWriter, r *http.Request, accepted ...string) bool 
 
 func (s *server) requireAdmin(handle http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if authorize(w, r, s.adminToken) {
+		if authorizeRequest(w, r, s.adminToken) {
 			handle(w, r)
 		}
 	}
@@ -75,7 +75,7 @@ func (s *server) requireAdmin(handle http.HandlerFunc) http.HandlerFunc {
 func (s *server) requireRepository(handle func(http.ResponseWriter, *http.Request, string)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		name := r.PathValue("namespace") + "/" + strings.TrimSuffix(r.PathValue("name"), ".git")
-		if !authorize(w, r, s.adminToken, s.computeToken(name)) {
+		if !authorizeRequest(w, r, s.adminToken, s.computeToken(name)) {
 			return
 		}
 		if !namePattern.MatchString(name) || !s.hasRepository(name) {

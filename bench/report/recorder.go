@@ -49,10 +49,10 @@ func (r *Recorder) AddRequest(request Request) {
 	if !r.isMeasuring {
 		return
 	}
-	getOrCreateSeries(report.Operations, request.Operation).add(&request)
+	getOrCreateSeries(report.Operations, request.Operation).addRequest(&request)
 	if !request.IsAuxiliary {
-		report.Total.add(&request)
-		getOrCreateSeries(report.Timeline, request.Start.Add(request.Latency).Unix()).add(&request)
+		report.Total.addRequest(&request)
+		getOrCreateSeries(report.Timeline, request.Start.Add(request.Latency).Unix()).addRequest(&request)
 		report.addSlowest(&request)
 	}
 }

@@ -63,7 +63,7 @@ func getOrCreateSeries[Key comparable](series map[Key]*Series, key Key) *Series 
 	return series[key]
 }
 
-func (s *Series) add(request *Request) {
+func (s *Series) addRequest(request *Request) {
 	s.Outcomes[request.Outcome]++
 	if request.Outcome == Completed {
 		s.Latency.Add(request.Latency)

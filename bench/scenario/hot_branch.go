@@ -21,8 +21,8 @@ type HotBranch struct {
 	Shape workload.Shape
 }
 
-// racer is one client of HotBranch.
-type racer struct {
+// branchWriter is one client of HotBranch.
+type branchWriter struct {
 	run     *Run
 	target  repository
 	history *refHistory
@@ -39,16 +39,16 @@ func (s *HotBranch) Execute(ctx context.Context, run *Run) error {
 	if err != nil {
 		return err
 	}
-	history, racers := newRefHistory(baseline.GetTip()), make([]racer, s.ClientCount)
-	for index := range racers {
+	history, writers := newRefHistory(baseline.GetTip()), make([]branchWriter, s.ClientCount)
+	for index := range writers {
 		branch := baseline.NewBranch(workload.DeriveSeed(run.Seed, uint64(index)))
-		racers[index] = racer{run: run, target: target, history: history, branch: branch, tips: []object.ID{baseline.GetTip()}}
+		writers[index] = branchWriter{run: run, target: target, history: history, branch: branch, tips: []object.ID{baseline.GetTip()}}
 	}
 	err = run.applyLoad(ctx, s.Load, func(index int, start time.Time) error {
-		if err := racers[index].fetchTip(start); err != nil {
+		if err := writers[index].fetchTip(start); err != nil {
 			return err
 		}
-		return racers[index].pushCommit()
+		return writers[index].pushCommit()
 	})
 	if err != nil {
 		return err
@@ -66,12 +66,12 @@ func (s *HotBranch) Execute(ctx context.Context, run *Run) error {
 	return run.cleanUpRepository(ctx, target.name)
 }
 
-func (r *racer) addTip(tip object.ID) {
+func (r *branchWriter) addTip(tip object.ID) {
 	r.tips = slices.Insert(r.tips[:min(len(r.tips), gitclient.MaxHaves-1)], 0, tip)
 }
 
-// fetchTip checks only the checksum of the pack: a racer cannot regenerate the others' commits.
-func (r *racer) fetchTip(start time.Time) error {
+// fetchTip checks only the checksum of the pack: a branchWriter cannot regenerate the others' commits.
+func (r *branchWriter) fetchTip(start time.Time) error {
 	a := r.run.beginAttempt("fetch", r.target.name, start)
 	a.IsAuxiliary = true
 	r.pack.Reset()
@@ -88,7 +88,7 @@ func (r *racer) fetchTip(start time.Time) error {
 	return a.recordResult(err)
 }
 
-func (r *racer) pushCommit() error {
+func (r *branchWriter) pushCommit() error {
 	change := r.branch.PrepareChangeOnto(r.tips[0], 1)
 	r.history.beginPush(change.Old, change.New)
 	a := r.run.beginAttempt("push won", r.target.name, time.Now())

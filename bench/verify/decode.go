@@ -27,8 +27,8 @@ type entry struct {
 
 var inflaterPool sync.Pool
 
-// inflate consumes one zlib stream, which must hold size bytes, from input.
-func inflate(input *bytes.Reader, size int64) (data []byte, err error) {
+// inflateEntry consumes one zlib stream, which must hold size bytes, from input.
+func inflateEntry(input *bytes.Reader, size int64) (data []byte, err error) {
 	inflater, isReused := inflaterPool.Get().(io.Reader)
 	if isReused {
 		err = inflater.(zlib.Resetter).Reset(input, nil)
@@ -69,7 +69,7 @@ func decodeEntries(encoded []byte, entryCount uint32) ([]*entry, error) {
 		}
 		decoded := &entry{EntryHeader: header, base: byOffset[offset-header.BaseDistance]}
 		input := bytes.NewReader(encoded[offset+int64(headerLength):])
-		if decoded.data, err = inflate(input, header.DataSize); err != nil {
+		if decoded.data, err = inflateEntry(input, header.DataSize); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", len(entries), err)
 		}
 		entries, byOffset[offset] = append(entries, decoded), decoded
@@ -92,7 +92,7 @@ func resolveEntries(entries []*entry, findLocal objectFinder) (workload.ObjectSe
 			base, found := current.findBase(objects, findLocal)
 			if !found {
 				deferred = append(deferred, current)
-			} else if err := current.resolve(base, objects); err != nil {
+			} else if err := current.resolveObject(base, objects); err != nil {
 				return nil, err
 			}
 		}
@@ -117,7 +117,7 @@ func (e *entry) findBase(objects workload.ObjectSet, findLocal objectFinder) (wo
 	return findLocal(e.BaseID)
 }
 
-func (e *entry) resolve(base workload.Object, objects workload.ObjectSet) error {
+func (e *entry) resolveObject(base workload.Object, objects workload.ObjectSet) error {
 	e.resolved = workload.Object{Type: base.Type, Content: e.data}
 	if e.Kind.IsDelta() {
 		var content bytes.Buffer

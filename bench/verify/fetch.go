@@ -100,7 +100,7 @@ func isPermutation(encoded []byte, expected []Fingerprint) bool {
 func checkObjects(entries []*entry, branch *workload.Branch, haveCount int) error {
 	expected, previous := branch.ListObjects(haveCount, branch.CountCommits())
 	local := localObjects{branch: branch, haveCount: haveCount, pushed: previous}
-	received, err := resolveEntries(entries, local.find)
+	received, err := resolveEntries(entries, local.findObject)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func checkObjects(entries []*entry, branch *workload.Branch, haveCount int) erro
 		delete(received, id)
 	}
 	for id, extra := range received {
-		if _, found := local.find(id); !found {
+		if _, found := local.findObject(id); !found {
 			return fmt.Errorf("%s %s does not belong to the fetched branch", extra.Type, id)
 		}
 	}
@@ -126,7 +126,7 @@ type localObjects struct {
 	isComplete bool
 }
 
-func (l *localObjects) find(id object.ID) (workload.Object, bool) {
+func (l *localObjects) findObject(id object.ID) (workload.Object, bool) {
 	if inherited, found := l.branch.GetBaseline().TipObjects[id]; found {
 		return inherited, true
 	}

@@ -48,9 +48,9 @@ func startFixture(t *testing.T) *fixture {
 	return f
 }
 
-// send sends a request to the next node and checks the response against the OpenAPI file.
+// sendRequest sends a request to the next node and checks the response against the OpenAPI file.
 // header contains alternating names and values.
-func (f *fixture) send(token, method, path string, body any, header ...string) *testcluster.Response {
+func (f *fixture) sendRequest(token, method, path string, body any, header ...string) *testcluster.Response {
 	f.t.Helper()
 	f.requestCount++
 	var encoded bytes.Buffer
@@ -102,7 +102,7 @@ func (f *fixture) validateExchange(request *http.Request, response *testcluster.
 
 func (f *fixture) requireStatus(expectedStatus int, token, method, path string, body any, header ...string) []byte {
 	f.t.Helper()
-	response := f.send(token, method, path, body, header...)
+	response := f.sendRequest(token, method, path, body, header...)
 	require.Equal(f.t, expectedStatus, response.StatusCode, "%s %s: %.500s", method, path, response.Body)
 	return response.Body
 }

@@ -102,7 +102,7 @@ func (f *fixture) obtainToken(kind, namespace string) string {
 		f.requireStatus(204, token.Token, "DELETE", "/v1/tokens/self", nil)
 	case "expired":
 		testcluster.WaitUntil(f.t, func() error {
-			if response := f.send(token.Token, "GET", "/v1/repos", nil); response.StatusCode == http.StatusOK {
+			if response := f.sendRequest(token.Token, "GET", "/v1/repos", nil); response.StatusCode == http.StatusOK {
 				return response
 			}
 			return nil
@@ -133,7 +133,7 @@ func TestEveryEndpointWithEveryKindOfToken(t *testing.T) {
 			if _, isGitBody := e.body.(string); isGitBody {
 				response = f.Nodes[1].WithToken(token).Send(e.method, e.path, e.body)
 			} else {
-				response = f.send(token, e.method, e.path, e.body)
+				response = f.sendRequest(token, e.method, e.path, e.body)
 			}
 			description := fmt.Sprintf("%s %s with %s token: %.200q", e.method, e.path, kind, response.Body)
 			if slices.Contains(e.allowed, kind) {

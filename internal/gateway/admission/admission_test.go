@@ -15,8 +15,8 @@ import (
 	"gitfleet/internal/status"
 )
 
-// enqueue returns once a new goroutine waits for a slot. That goroutine sends key when it is admitted.
-func enqueue(ctx context.Context, class *Class, key string, admitted chan<- string) {
+// enqueueWaiter returns once a new goroutine waits for a slot. That goroutine sends key when it is admitted.
+func enqueueWaiter(ctx context.Context, class *Class, key string, admitted chan<- string) {
 	go func() {
 		if class.Acquire(ctx, key) == nil {
 			admitted <- key
@@ -31,7 +31,7 @@ func TestClass_Release_servesKeysInRoundRobinOrder(t *testing.T) {
 		require.NoError(t, class.Acquire(t.Context(), "hot"))
 		admitted := make(chan string)
 		for _, key := range []string{"hot", "hot", "hot", "a", "b"} {
-			enqueue(t.Context(), class, key, admitted)
+			enqueueWaiter(t.Context(), class, key, admitted)
 		}
 		running := "hot"
 		for _, expected := range []string{"hot", "a", "b", "hot", "hot"} {
@@ -49,7 +49,7 @@ func TestClass_Acquire_hotKeyLeavesCapacityForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		class := NewClass("test", Limits{Slots: 2, SlotsPerKey: 1, QueueLength: 2, QueueTimeout: time.Second})
 		require.NoError(t, class.Acquire(t.Context(), "hot"))
-		enqueue(t.Context(), class, "hot", nil)
+		enqueueWaiter(t.Context(), class, "hot", nil)
 		start := time.Now()
 		require.Equal(t, status.Overloaded, status.GetCode(class.Acquire(t.Context(), "hot")))
 		require.False(t, class.isQueueFull())
@@ -70,7 +70,7 @@ func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
 		first, second := controller.NewTicket("a"), controller.NewTicket("b")
 		require.NoError(t, first.Enter(t.Context(), controller.Initial))
 		admitted := make(chan string)
-		enqueue(t.Context(), controller.Initial, "c", admitted)
+		enqueueWaiter(t.Context(), controller.Initial, "c", admitted)
 		require.NoError(t, second.Enter(t.Context(), controller.Continuation))
 		first.Release()
 		require.Equal(t, status.Overloaded, status.GetCode(controller.CheckCapacity()))
