@@ -104,6 +104,19 @@ func (s *Store) List(shard model.ShardID) ([]model.BlobID, error) {
 	return slices.DeleteFunc(ids, s.isHidden), err
 }
 
+// ListUnreliable returns the shard's blobs whose file is not yet durable or cannot be opened.
+// List omits them, but they occupy disk space until they are retired.
+func (s *Store) ListUnreliable(shard model.ShardID) (ids []model.BlobID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id := range s.unreliable {
+		if id.Stage().Shard == shard {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // Acquire returns a blob's file, also if it is retired. The caller releases it.
 func (s *Store) Acquire(id model.BlobID) (*chunkfile.File, error) {
 	known := s.retainFile(id, nil)

@@ -64,13 +64,15 @@ func (r *replica) syncBlobs() error {
 		missing[blob.ID] = blob
 	}
 	stored, err := r.config.Blobs.List(r.id)
-	for _, id := range stored {
+	for _, id := range slices.Concat(stored, r.config.Blobs.ListUnreliable(r.id)) {
 		_, isPublished := missing[id]
-		delete(missing, id)
 		// Only a stage that the applied log has closed can have left garbage.
 		if stage := id.Stage().Index; !isPublished && stage <= appliedIndex && openStages[stage] == 0 {
 			r.config.Blobs.Retire(id)
 		}
+	}
+	for _, id := range stored {
+		delete(missing, id)
 	}
 	for _, blob := range missing {
 		pullError := r.disk.checkFreeBytes(minFreeBytesForWrites + blob.Size)
@@ -96,7 +98,8 @@ func (s *Service) getReplicaStatus(_ context.Context, shard *model.ShardID) (*re
 	report := new(replicaStatus)
 	var unchecked []model.Blob
 	err = r.viewCatalog(func(c *catalog.Catalog) error {
-		if report.AppliedIndex = c.GetAppliedIndex(); r.syncedBlobVersion.Load() != r.blobVersion.Load() {
+		report.AppliedIndex = c.GetAppliedIndex()
+		if r.syncedBlobVersion.Load() != r.blobVersion.Load() || len(s.config.Blobs.ListUnreliable(r.id)) > 0 {
 			unchecked = c.ListBlobs()
 		}
 		return nil

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/catalog"
@@ -20,15 +18,10 @@ import (
 	"gitfleet/internal/repodb"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
-	"gitfleet/internal/wait"
 	"gitfleet/internal/worker"
 )
 
-const (
-	databasePath = "/database"
-	// scrubInterval is the mean time between two database checks of one replica.
-	scrubInterval = 10 * time.Second
-)
+const databasePath = "/database"
 
 // callActor runs method on the repository's actor.
 func callActor[Q, R any](ctx context.Context, r *replica, id model.RepoID, method transport.Method[Q, R], request *Q) (*R, error) {
@@ -87,6 +80,11 @@ func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 	return status.Errorf(status.Unavailable, "no replica supplied an intact database of repository %s: %v", snapshot.Repo, failures)
 }
 
+// getCopyDirectory returns the directory of unfinished database copies, which Open removes.
+func getCopyDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "repos", "tmp")
+}
+
 // copyDatabase replaces the local file with that of node, which is at snapshot.Seq or
 // later, and returns its size. The caller creates and syncs the directory.
 func (r *replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot) (int64, error) {
@@ -104,7 +102,11 @@ func (r *replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 	}
 	defer response.Body.Close()
 	path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo)
-	file, err := os.CreateTemp(filepath.Dir(path), "copy-")
+	copyDirectory := getCopyDirectory(r.config.DataDirectory)
+	if err := os.MkdirAll(copyDirectory, 0o700); err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp(copyDirectory, "")
 	if err != nil {
 		return 0, err
 	}
@@ -166,24 +168,4 @@ func (r *replica) lockDatabase(id model.RepoID) *sync.Mutex {
 func (r *replica) removeDatabase(id model.RepoID) error {
 	defer r.lockDatabase(id).Unlock()
 	return repodb.Remove(r.config.DataDirectory, id)
-}
-
-// runScrub checks the databases in turn, so that damage is repaired while the other copies are intact.
-func (r *replica) runScrub() {
-	var snapshot model.Snapshot
-	for wait.Sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval)) {
-		snapshot, _ = queryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
-			for repository := range c.ListByID(snapshot.Repo) {
-				if catalog.IsReleased(repository) {
-					continue
-				}
-				return model.Snapshot{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
-			}
-			return model.Snapshot{}
-		})
-		if snapshot.Seq > 0 {
-			// A failed repair is counted, and tried again on the next use or pass.
-			_, _ = runWithRepair(r.ctx, r, snapshot.Repo, func() (*actorapi.Empty, error) { return nil, r.verifyDatabase(r.ctx, snapshot) })
-		}
-	}
 }

@@ -8,6 +8,7 @@ package shard
 
 import (
 	"context"
+	"os"
 	"sync"
 
 	"github.com/maypok86/otter/v2"
@@ -61,8 +62,11 @@ type Service struct {
 	databaseWriteSlots *semaphore.Weighted
 }
 
-// Open opens the node's catalog store.
+// Open opens the node's catalog store and removes the unfinished copies of an earlier process.
 func Open(config Config) (*Service, error) {
+	if err := os.RemoveAll(getCopyDirectory(config.DataDirectory)); err != nil {
+		return nil, err
+	}
 	store, err := catalogdb.Open(config.DataDirectory)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/wait"
+)
+
+// scrubInterval is the mean time between two database checks of one replica.
+const scrubInterval = 10 * time.Second
+
+// runScrub checks the databases in turn, so that damage is repaired while the other copies are intact.
+func (r *replica) runScrub() {
+	var snapshot model.Snapshot
+	for wait.Sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval)) {
+		snapshot, _ = queryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
+			for repository := range c.ListByID(snapshot.Repo) {
+				if catalog.IsReleased(repository) {
+					continue
+				}
+				return model.Snapshot{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
+			}
+			return model.Snapshot{}
+		})
+		if snapshot.Seq > 0 {
+			// A failed repair is counted, and tried again on the next use or pass.
+			_, _ = runWithRepair(r.ctx, r, snapshot.Repo, func() (*actorapi.Empty, error) { return nil, r.verifyDatabase(r.ctx, snapshot) })
+		}
+	}
+}

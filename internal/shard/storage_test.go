@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/blobstore"
+	"gitfleet/internal/catalog"
+	"gitfleet/internal/model"
+	"gitfleet/internal/transport/transporttest"
+)
+
+func TestOpen_RemovesUnfinishedDatabaseCopies(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(getCopyDirectory(directory), "unfinished")
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	service, err := Open(Config{DataDirectory: directory})
+	require.NoError(t, err)
+	require.NoError(t, service.Close())
+	require.NoFileExists(t, path)
+}
+
+func TestIsComplete_IsFalseOnceBlobIsFoundDamaged(t *testing.T) {
+	cluster, directory := new(transporttest.Cluster), t.TempDir()
+	blobs, err := blobstore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
+	require.NoError(t, err)
+	defer blobs.Close()
+	blob, damagedPath := model.Blob{ID: model.Stage{Shard: 1, Index: 1}.NewBlobID(0)}, filepath.Join(directory, "damaged")
+	require.NoError(t, os.WriteFile(damagedPath, []byte("no trailer"), 0o600))
+	require.NoError(t, blobs.Install(blob.ID, damagedPath))
+
+	r := &replica{Service: &Service{config: Config{Blobs: blobs}}, id: 1, ctx: t.Context()}
+	r.replicas.Store(r.id, r)
+	r.catalog = catalog.New(catalog.MemoryStore{}, 0, r)
+	effect := catalog.Effect{Change: model.Change{AddedBlobs: []model.Blob{blob}}}
+	require.NoError(t, r.catalog.Apply(1, &catalog.Command{Create: &model.Repository{Name: "a/b"}}).Err)
+	require.NoError(t, r.catalog.Apply(2, &catalog.Command{Commit: &catalog.Commit{Effect: effect}}).Err)
+	require.NoError(t, r.syncBlobs())
+	r.syncedBlobVersion.Store(r.blobVersion.Load())
+	require.True(t, r.IsComplete(r.id))
+
+	_, err = blobs.Acquire(blob.ID)
+	require.Error(t, err)
+	require.Equal(t, []model.BlobID{blob.ID}, blobs.ListUnreliable(r.id))
+	require.False(t, r.IsComplete(r.id))
+}
