@@ -18,10 +18,13 @@ const (
 // FirstEventCursor is the position before the first event of any repository.
 const FirstEventCursor = "0"
 
+// CursorPrefix is the format version that starts every cursor. Clients treat cursors as opaque.
+const CursorPrefix = "1~"
+
 // FormatEventCursor returns the position after the repository's sequence number seq. It
 // contains the repository id so that it cannot continue in another repository of the same name.
 func FormatEventCursor(repositoryID string, seq uint64) string {
-	return repositoryID + "-" + strconv.FormatUint(seq, 10)
+	return CursorPrefix + repositoryID + "-" + strconv.FormatUint(seq, 10)
 }
 
 // RefUpdate is a change of one ref. Old is empty for a creation and New for a deletion.

@@ -3,12 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -90,13 +88,12 @@ func (s *session) completeConfig() error {
 		return nil
 	}
 	path := filepath.Join(s.dataDirectory, "cluster.json")
-	data, err := os.ReadFile(path)
+	manifest, err := localcluster.ReadManifest(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s does not exist: set GITFLEET_URL and GITFLEET_TOKEN, or --data-dir to the directory of a running `gitfleet cluster`", path)
 	}
-	var manifest localcluster.Cluster
-	if err = cmp.Or(err, json.Unmarshal(data, &manifest)); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
+	if err != nil {
+		return err
 	}
 	var nodeURLs []string
 	for _, node := range manifest.Nodes {

@@ -3,6 +3,7 @@ package browse
 import (
 	"encoding/base64"
 	"encoding/json"
+	"strings"
 
 	"gitfleet/api"
 	"gitfleet/internal/status"
@@ -20,7 +21,7 @@ type cursor struct {
 
 func (c cursor) encode() api.NullString {
 	encoded, _ := json.Marshal(c) // Strings, integers and bytes always encode.
-	return api.NullString(base64.RawURLEncoding.EncodeToString(encoded))
+	return api.NullString(api.CursorPrefix + base64.RawURLEncoding.EncodeToString(encoded))
 }
 
 // parseCursor returns the zero cursor for the first page.
@@ -29,8 +30,9 @@ func (r *request) parseCursor() (position cursor, err error) {
 	if text == "" {
 		return position, nil
 	}
-	decoded, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || json.Unmarshal(decoded, &position) != nil || position.Skip < 0 {
+	encoded, isKnownVersion := strings.CutPrefix(text, api.CursorPrefix)
+	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
+	if !isKnownVersion || err != nil || json.Unmarshal(decoded, &position) != nil || position.Skip < 0 {
 		return position, status.Errorf(status.Invalid, "cursor %.80q is not a next_cursor of this endpoint", text)
 	}
 	return position, nil

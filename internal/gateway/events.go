@@ -95,12 +95,13 @@ func parseEventCursor(cursor string, state *model.RepoState) (uint64, error) {
 	case api.FirstEventCursor:
 		return 0, nil
 	}
-	id, seqText, _ := strings.Cut(cursor, "-")
+	position, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)
+	id, seqText, _ := strings.Cut(position, "-")
 	seq, err := strconv.ParseUint(seqText, 10, 64)
-	if err == nil && id != state.ID.String() {
+	if isKnownVersion && err == nil && id != state.ID.String() {
 		return 0, status.Errorf(status.Conflict, "cursor %.80q belongs to another repository than %s, which has this name now", cursor, state.ID)
 	}
-	if err != nil || seq > state.Seq {
+	if !isKnownVersion || err != nil || seq > state.Seq {
 		return 0, status.Errorf(status.Invalid, "cursor %.80q is neither %q nor the cursor of an event", cursor, api.FirstEventCursor)
 	}
 	return seq, nil

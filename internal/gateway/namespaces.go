@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -29,17 +30,18 @@ func (s *Server) listRepositories(c *call) error {
 		prefix = namespace + "/"
 	}
 	cursor := c.query.Get("cursor")
-	if cursor != "" && api.ValidateName(cursor) != nil {
+	afterName, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)
+	if cursor != "" && (!isKnownVersion || api.ValidateName(afterName) != nil) {
 		return status.Errorf(status.Invalid, "cursor %.220q is not a next_cursor of this endpoint", cursor)
 	}
-	records, err := s.backend.List(c.ctx, c.claims.ID, prefix, cursor, limit+1)
+	records, err := s.backend.List(c.ctx, c.claims.ID, prefix, afterName, limit+1)
 	if err != nil {
 		return err
 	}
 	page := api.RepositoryList{Repos: []api.Repository{}}
 	if len(records) > limit {
 		records = records[:limit]
-		page.NextCursor = api.NullString(records[limit-1].Name)
+		page.NextCursor = api.NullString(api.CursorPrefix + records[limit-1].Name)
 	}
 	for i := range records {
 		page.Repos = append(page.Repos, s.describeRepository(c, &records[i]))

@@ -7,7 +7,6 @@ package localcluster
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +52,7 @@ type Config struct {
 
 // Cluster is a set of node processes. Its JSON form is cluster.json.
 type Cluster struct {
+	Version    int     `json:"version"`
 	AdminToken string  `json:"admin_token"`
 	Nodes      []*Node `json:"nodes"`
 	// CgroupError is the reason why the nodes default to --cgroup=off, or nil.
@@ -70,7 +70,7 @@ func Open(config Config) (_ *Cluster, err error) {
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: config}
+	c := &Cluster{Version: manifestVersion, config: config}
 	if c.lock, err = node.LockDirectory(config.Directory); err != nil {
 		return nil, err
 	}
@@ -109,9 +109,6 @@ func (c *Cluster) loadSecret() (err error) {
 
 // GetSecretPath returns the path of the cluster secret.
 func (c *Cluster) GetSecretPath() string { return filepath.Join(c.config.Directory, "secret") }
-
-// GetManifestPath returns the path of cluster.json.
-func (c *Cluster) GetManifestPath() string { return filepath.Join(c.config.Directory, "cluster.json") }
 
 // DefineNode appends a node that has not been started. The initial nodes divide the machine's
 // CPUs, because idle threads of oversubscribed Go schedulers spin in search of work.
@@ -173,15 +170,6 @@ func (c *Cluster) Start(ctx context.Context) error {
 		err = client.WaitUntilServing(ctx)
 	}
 	return errors.Join(err, context.Cause(ctx))
-}
-
-// WriteManifest atomically writes cluster.json.
-func (c *Cluster) WriteManifest() error {
-	data, err := json.MarshalIndent(c, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(c.GetManifestPath(), append(data, '\n'))
 }
 
 // Close stops the running nodes, also paused ones, and unlocks the directory.

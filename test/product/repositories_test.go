@@ -83,6 +83,9 @@ func TestInvalidRequestGetsClearErrorAndChangesNothing(t *testing.T) {
 		{"GET /v1/repos/team/app/raw?path=README/a", ``, 404, "does not exist"},
 		{"GET /v1/repos/team/app/commits?cursor=x", ``, 400, "cursor"},
 		{"GET /v1/repos/team/app/events?cursor=x", ``, 400, "cursor"},
+		{"GET /v1/repos/team/app/commits?cursor=2~e30", ``, 400, "cursor"},
+		{"GET /v1/repos/team/app/events?cursor=2~00-0", ``, 400, "cursor"},
+		{"GET /v1/repos?cursor=2~team/app", ``, 400, "cursor"},
 	} {
 		method, path, _ := strings.Cut(test.request, " ")
 		response := f.Nodes[0].Send(method, path, test.body)
