@@ -24,12 +24,12 @@ const (
 // transfer is the state that the Pulls of one blob share. It exists until the blob is
 // durable, or for transferRetention after the last Pull has failed.
 type transfer struct {
-	// turn is held by the Pull that is copying.
-	turn *semaphore.Weighted
+	// copyLock is held by the Pull that is copying.
+	copyLock *semaphore.Weighted
 	// unlimitedCount is the number of callers that lift the repair rate limit.
 	unlimitedCount atomic.Int32
 
-	// Store.mutex guards the fields below. Only the holder of turn changes the last two.
+	// Store.mutex guards the fields below. Only the holder of copyLock changes the last two.
 	callerCount int
 	lastUse     time.Time
 	file        *chunkfile.Growing
@@ -64,7 +64,7 @@ func (s *Store) runTransfer(ctx context.Context, id model.BlobID, source model.B
 		t.unlimitedCount.Add(1)
 		defer t.unlimitedCount.Add(-1)
 	}
-	err := t.turn.Acquire(ctx, 1)
+	err := t.copyLock.Acquire(ctx, 1)
 	if err == nil {
 		if !s.hasReadableCopy(id, source.Size) {
 			err = s.runAttempt(ctx, t, id, source)
@@ -72,7 +72,7 @@ func (s *Store) runTransfer(ctx context.Context, id model.BlobID, source model.B
 		if err == nil {
 			t.discardFile()
 		}
-		t.turn.Release(1)
+		t.copyLock.Release(1)
 	}
 	s.leaveTransfer(id, t, err == nil)
 	if err != nil {
@@ -89,7 +89,7 @@ func (s *Store) joinTransfer(id model.BlobID) *transfer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.transfers[id] == nil {
-		s.transfers[id] = &transfer{turn: semaphore.NewWeighted(1)}
+		s.transfers[id] = &transfer{copyLock: semaphore.NewWeighted(1)}
 	}
 	s.transfers[id].callerCount++
 	return s.transfers[id]

@@ -16,7 +16,7 @@ const (
 	receiptRetention = 24 * time.Hour
 )
 
-func (l *attemptLog) add(record attemptRecord, result []byte) {
+func (l *attemptLog) addRecord(record attemptRecord, result []byte) {
 	record.ResultSize = uint32(len(result))
 	l.Records = append(l.Records, record)
 	l.Results = append(l.Results, result...)
@@ -26,8 +26,8 @@ func (l *attemptLog) add(record attemptRecord, result []byte) {
 	}
 }
 
-// find returns the record of attempt and its result. Such a record follows attempt.BaseIndex.
-func (l *attemptLog) find(attempt shardapi.Attempt) (*attemptRecord, []byte) {
+// findRecord returns the record of attempt and its result. Such a record follows attempt.BaseIndex.
+func (l *attemptLog) findRecord(attempt shardapi.Attempt) (*attemptRecord, []byte) {
 	end := len(l.Results)
 	for i := len(l.Records) - 1; i >= 0 && l.Records[i].Index > attempt.BaseIndex; i-- {
 		record := &l.Records[i]
@@ -42,7 +42,7 @@ func (l *attemptLog) find(attempt shardapi.Attempt) (*attemptRecord, []byte) {
 
 // CheckAttempt returns an error if attempt can no longer be applied.
 func (c *Catalog) CheckAttempt(attempt shardapi.Attempt) error {
-	if record, _ := c.attempts.find(attempt); record != nil || attempt.BaseIndex < c.attempts.Floor {
+	if record, _ := c.attempts.findRecord(attempt); record != nil || attempt.BaseIndex < c.attempts.Floor {
 		return c.newAttemptExpiredError()
 	}
 	return nil
@@ -61,23 +61,23 @@ func (c *Catalog) newAttemptExpiredError() error {
 	return &status.Error{Code: status.AttemptExpired, Message: "the attempt was aborted or has expired", Index: c.applied}
 }
 
-// resolve returns the result of an applied attempt as Repeated. Otherwise it ensures that
+// resolveAttempt returns the result of an applied attempt as Repeated. Otherwise it ensures that
 // the attempt is never applied.
-func (c *Catalog) resolve(attempt shardapi.Attempt) Outcome {
-	if record, result := c.attempts.find(attempt); record != nil {
+func (c *Catalog) resolveAttempt(attempt shardapi.Attempt) Outcome {
+	if record, result := c.attempts.findRecord(attempt); record != nil {
 		return Outcome{Result: result, Repeated: !record.Aborted}
 	}
 	if attempt.BaseIndex < c.attempts.Floor {
 		return Outcome{Err: c.newAttemptExpiredError()}
 	}
-	c.attempts.add(attemptRecord{Nonce: attempt.Nonce, Index: c.applied, Aborted: true}, nil)
+	c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied, Aborted: true}, nil)
 	return Outcome{}
 }
 
 // recordResult stores the result of a successful command under its attempt and idempotency key.
 func (c *Catalog) recordResult(command *Command, result []byte) Outcome {
 	for _, attempt := range command.Attempts {
-		c.attempts.add(attemptRecord{Nonce: attempt.Nonce, Index: c.applied}, result)
+		c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied}, result)
 	}
 	c.putReceipt(command.Idempotency, result, command.Time)
 	return Outcome{Result: result}
@@ -88,7 +88,7 @@ func (c *Catalog) putReceipt(idempotency *shardapi.Idempotency, data []byte, now
 		return
 	}
 	if key := receiptTable + string(idempotency.Key[:]); getRow[receiptRow](&c.overlay, key) == nil {
-		c.insert(key, &receiptRow{Fingerprint: idempotency.Fingerprint, Data: data})
+		c.insertRow(key, &receiptRow{Fingerprint: idempotency.Fingerprint, Data: data})
 		c.scheduleExpiry(now+receiptRetention.Milliseconds(), key)
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func (c *Catalog) closeStage(index uint64) {
-	c.remove(appendNumber(stageTable, index))
+	c.removeRow(appendNumber(stageTable, index))
 	c.observer.OnBlobChange()
 }
 
@@ -15,12 +15,12 @@ func (c *Catalog) closeStage(index uint64) {
 func (c *Catalog) publishBlobs(repository *model.Repository, change *model.Change) {
 	id, seq := repository.State.ID, repository.State.Seq
 	for _, blob := range change.AddedBlobs {
-		c.insert(makeBlobKey(id, blob.ID), &blobRow{Blob: blob, AddedSeq: seq})
+		c.insertRow(makeBlobKey(id, blob.ID), &blobRow{Blob: blob, AddedSeq: seq})
 		c.observer.OnBlobChange()
 	}
 	for _, blob := range change.RetiredBlobs {
 		if row := getRow[blobRow](&c.overlay, makeBlobKey(id, blob)); row != nil {
-			c.put(makeBlobKey(id, blob), &blobRow{Blob: row.Blob, AddedSeq: row.AddedSeq, RetiredSeq: seq})
+			c.putRow(makeBlobKey(id, blob), &blobRow{Blob: row.Blob, AddedSeq: row.AddedSeq, RetiredSeq: seq})
 		}
 	}
 	if len(change.RetiredBlobs) > 0 {
@@ -40,7 +40,7 @@ func (c *Catalog) dropUnreadableBlobs(repository *model.Repository) {
 		}
 	}
 	for _, blob := range unreadable {
-		c.remove(makeBlobKey(id, blob))
+		c.removeRow(makeBlobKey(id, blob))
 		c.observer.OnBlobChange()
 	}
 }

@@ -94,35 +94,35 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	}
 	switch {
 	case command.Commit != nil:
-		return Outcome{Err: c.commit(command)}
+		return Outcome{Err: c.applyCommit(command)}
 	case command.Create != nil:
-		return c.create(command)
+		return c.createRepository(command)
 	case command.Pin != nil:
-		return c.pin(*command.Pin)
+		return c.addPin(*command.Pin)
 	case command.FinishFork != nil:
 		return c.finishFork(command)
 	case command.Update != nil:
-		return c.update(command)
+		return c.updateRepository(command)
 	case command.Delete != nil:
-		return c.delete(command)
+		return c.deleteRepository(command)
 	case command.Resolve != nil:
-		return c.resolve(*command.Resolve)
+		return c.resolveAttempt(*command.Resolve)
 	case command.PutReceipt != nil:
 		return c.recordResult(command, command.PutReceipt)
 	case command.AbortFork != nil:
 		c.abortFork(*command.AbortFork)
 	case command.Unpin != nil:
-		c.unpin(*command.Unpin)
+		c.removePin(*command.Unpin)
 	case command.Purge != nil:
-		c.purge(*command.Purge)
+		c.purgeRepository(*command.Purge)
 	case command.OpenStage != 0:
-		c.insert(appendNumber(stageTable, c.applied), new(numberRow(command.OpenStage)))
+		c.insertRow(appendNumber(stageTable, c.applied), new(numberRow(command.OpenStage)))
 	case command.DiscardStage != 0:
 		c.closeStage(command.DiscardStage)
 	case command.Revoke != nil:
-		c.revoke(command.Revoke)
+		c.revokeToken(command.Revoke)
 	case command.Expire:
-		c.expire(command.Time)
+		c.expireRows(command.Time)
 	}
 	return Outcome{}
 }
@@ -183,5 +183,5 @@ func IsReleased(repository *model.Repository) bool {
 }
 
 func (c *Catalog) putRepository(repository *model.Repository) {
-	c.put(makeRepoKey(repositoryTable, repository.State.ID), repository)
+	c.putRow(makeRepoKey(repositoryTable, repository.State.ID), repository)
 }

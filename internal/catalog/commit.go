@@ -36,7 +36,7 @@ func CheckWritable(repository *model.Repository) error {
 	return nil
 }
 
-func (c *Catalog) commit(command *Command) error {
+func (c *Catalog) applyCommit(command *Command) error {
 	commit := command.Commit
 	current, err := c.GetLiveRepository(commit.Repo)
 	if err != nil {
@@ -52,7 +52,7 @@ func (c *Catalog) commit(command *Command) error {
 	}
 	for i, push := range commit.Pushes {
 		repository.LastPushAt = command.Time
-		c.attempts.add(attemptRecord{Nonce: command.Attempts[i].Nonce, Index: c.applied}, push.Result)
+		c.attempts.addRecord(attemptRecord{Nonce: command.Attempts[i].Nonce, Index: c.applied}, push.Result)
 		c.putReceipt(push.Idempotency, push.Receipt, command.Time)
 	}
 	c.putRepository(&repository)

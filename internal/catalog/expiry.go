@@ -18,14 +18,14 @@ func ComputeExpiry(now, ttlSeconds int64) int64 {
 
 func (c *Catalog) scheduleExpiry(expiresAt int64, key string) {
 	if expiresAt != 0 {
-		c.put(makeExpiryKey(expiresAt, key), new(numberRow))
+		c.putRow(makeExpiryKey(expiresAt, key), new(numberRow))
 		c.observer.OnExpiryChange(expiresAt)
 	}
 }
 
 func (c *Catalog) cancelExpiry(expiresAt int64, key string) {
 	if expiresAt != 0 {
-		c.remove(makeExpiryKey(expiresAt, key))
+		c.removeRow(makeExpiryKey(expiresAt, key))
 	}
 }
 
@@ -37,7 +37,7 @@ func (c *Catalog) GetNextExpiry() int64 {
 	return 0
 }
 
-func (c *Catalog) expire(now int64) {
+func (c *Catalog) expireRows(now int64) {
 	var expired []string
 	for suffix := range scanRows[numberRow](&c.overlay, expiryTable, "") {
 		if int64(parseNumber(suffix)) > now || len(expired) == maxExpiriesPerCommand {
@@ -50,16 +50,16 @@ func (c *Catalog) expire(now int64) {
 		if id, isRepository := strings.CutPrefix(key, repositoryTable); isRepository {
 			c.markDeleted(*c.GetRepository(parseRepoID(id)))
 		} else {
-			c.remove(expiryTable + suffix)
-			c.remove(key)
+			c.removeRow(expiryTable + suffix)
+			c.removeRow(key)
 		}
 	}
 }
 
-func (c *Catalog) revoke(revocation *Revocation) {
+func (c *Catalog) revokeToken(revocation *Revocation) {
 	if !c.IsRevoked(revocation.Token) {
 		key := revocationTable + string(revocation.Token[:])
-		c.insert(key, new(numberRow))
+		c.insertRow(key, new(numberRow))
 		c.hasRevocations = true
 		c.scheduleExpiry(revocation.ExpiresAt, key)
 	}

@@ -11,7 +11,7 @@ import (
 // FinishFork in its own. The pending record exists before the pin, and ids are never reused,
 // so a pin whose fork is released or absent is garbage for good.
 
-func (c *Catalog) pin(key PinKey) Outcome {
+func (c *Catalog) addPin(key PinKey) Outcome {
 	if pin := getRow[Pin](&c.overlay, makePinKey(key)); pin != nil {
 		return Outcome{Pin: pin}
 	}
@@ -27,18 +27,18 @@ func (c *Catalog) pin(key PinKey) Outcome {
 	if state.Seq > 0 {
 		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), model.Snapshot{Repo: state.ID, Seq: state.Seq})
 	}
-	c.insert(makePinKey(key), pin)
+	c.insertRow(makePinKey(key), pin)
 	c.addPinCount(&parent, pin.Seq, 1)
 	return Outcome{Pin: pin}
 }
 
-func (c *Catalog) unpin(key PinKey) {
+func (c *Catalog) removePin(key PinKey) {
 	pin := getRow[Pin](&c.overlay, makePinKey(key))
 	if pin == nil {
 		return
 	}
 	parent := *c.GetRepository(key.Parent)
-	c.remove(makePinKey(key))
+	c.removeRow(makePinKey(key))
 	if remaining := c.addPinCount(&parent, pin.Seq, -1); remaining == 0 {
 		c.collectGarbage(&parent)
 		c.observer.OnRepositoryChange(&parent)
@@ -54,9 +54,9 @@ func (c *Catalog) addPinCount(parent *model.Repository, seq uint64, delta int) i
 		count += int(*row)
 	}
 	if count == 0 {
-		c.remove(key)
+		c.removeRow(key)
 	} else {
-		c.put(key, new(numberRow(count)))
+		c.putRow(key, new(numberRow(count)))
 	}
 	return count
 }
@@ -77,7 +77,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 		c.appendEffect(&fork, &finish.Effect.Change)
 	}
 	c.putRepository(&fork)
-	c.remove(makeRepoKey(unsettledTable, finish.Repo))
+	c.removeRow(makeRepoKey(unsettledTable, finish.Repo))
 	return c.recordResult(command, appendValue(nil, &fork))
 }
 

@@ -5,7 +5,7 @@ import (
 	"gitfleet/internal/status"
 )
 
-func (c *Catalog) create(command *Command) Outcome {
+func (c *Catalog) createRepository(command *Command) Outcome {
 	repository := command.Create
 	if holder := c.FindRepository(repository.Name); holder != nil {
 		if holder.Phase == model.PendingFork {
@@ -18,17 +18,17 @@ func (c *Catalog) create(command *Command) Outcome {
 	if c.GetRepository(id) != nil {
 		return Outcome{Err: status.Errorf(status.Unavailable, "repository id %s is in use", id)}
 	}
-	c.insert(nameTable+repository.Name, &id)
-	c.insert(makeRepoKey(repositoryTable, id), repository)
+	c.insertRow(nameTable+repository.Name, &id)
+	c.insertRow(makeRepoKey(repositoryTable, id), repository)
 	c.scheduleExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, id))
 	if repository.Phase == model.PendingFork {
-		c.insert(makeRepoKey(unsettledTable, id), new(numberRow))
+		c.insertRow(makeRepoKey(unsettledTable, id), new(numberRow))
 		return Outcome{}
 	}
 	return c.recordResult(command, appendValue(nil, repository))
 }
 
-func (c *Catalog) update(command *Command) Outcome {
+func (c *Catalog) updateRepository(command *Command) Outcome {
 	current, err := c.GetLiveRepository(command.Update.Repo)
 	if err != nil {
 		return Outcome{Err: err}
@@ -53,7 +53,7 @@ func assignIfSet[T any](field, value *T) {
 	}
 }
 
-func (c *Catalog) delete(command *Command) Outcome {
+func (c *Catalog) deleteRepository(command *Command) Outcome {
 	repository, err := c.GetLiveRepository(*command.Delete)
 	if err != nil {
 		return Outcome{Err: err}
@@ -64,7 +64,7 @@ func (c *Catalog) delete(command *Command) Outcome {
 
 // markDeleted frees the name of a live repository or pending fork. Its data stays while it is pinned.
 func (c *Catalog) markDeleted(repository model.Repository) {
-	c.remove(nameTable + repository.Name)
+	c.removeRow(nameTable + repository.Name)
 	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
 	repository.Phase = model.Deleted
 	c.putRepository(&repository)
@@ -81,14 +81,14 @@ func (c *Catalog) collectGarbage(repository *model.Repository) {
 	if IsReleased(repository) {
 		delete(c.effects, id)
 		c.released = append(c.released, id)
-		c.put(makeRepoKey(unsettledTable, id), new(numberRow))
+		c.putRow(makeRepoKey(unsettledTable, id), new(numberRow))
 	}
 }
 
-func (c *Catalog) purge(id model.RepoID) {
+func (c *Catalog) purgeRepository(id model.RepoID) {
 	if repository := c.GetRepository(id); repository != nil && IsReleased(repository) {
-		c.remove(makeRepoKey(unsettledTable, id))
-		c.remove(makeRepoKey(repositoryTable, id))
+		c.removeRow(makeRepoKey(unsettledTable, id))
+		c.removeRow(makeRepoKey(repositoryTable, id))
 	}
 }
 

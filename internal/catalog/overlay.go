@@ -46,15 +46,15 @@ func newDirtyRows() *btree.BTreeG[dirtyRow] {
 	return btree.NewG(16, func(a, b dirtyRow) bool { return a.key < b.key })
 }
 
-// insert writes a row whose key is known to be absent.
-func (o *overlay) insert(key string, value msgp.Marshaler) { o.write(key, value, o.applied) }
+// insertRow writes a row whose key is known to be absent.
+func (o *overlay) insertRow(key string, value msgp.Marshaler) { o.writeRow(key, value, o.applied) }
 
-// put writes a row whose key may exist.
-func (o *overlay) put(key string, value msgp.Marshaler) { o.write(key, value, 0) }
+// putRow writes a row whose key may exist.
+func (o *overlay) putRow(key string, value msgp.Marshaler) { o.writeRow(key, value, 0) }
 
-func (o *overlay) remove(key string) { o.write(key, nil, 0) }
+func (o *overlay) removeRow(key string) { o.writeRow(key, nil, 0) }
 
-func (o *overlay) write(key string, value msgp.Marshaler, insertedAt uint64) {
+func (o *overlay) writeRow(key string, value msgp.Marshaler, insertedAt uint64) {
 	row := dirtyRow{key: key, value: value, writtenAt: o.applied, insertedAt: insertedAt}
 	if previous, found := o.rows.Get(row); found {
 		row.insertedAt = previous.insertedAt

@@ -85,7 +85,7 @@ type Stage struct {
 }
 
 // BlobID names an immutable file. A replicated blob's id is its Stage and an ordinal;
-// a node-local blob's id is SystemShard followed by 16 random or content-derived bytes.
+// a node-local blob's id is SystemShard followed by 16 random bytes.
 type BlobID [20]byte
 
 // NewBlobID returns the id of the stage's blob with the given ordinal.

@@ -95,18 +95,6 @@ func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt
 
 // ListHotRepositories implements shardapi.Backend. Nodes that do not answer are left out.
 func (r *Router) ListHotRepositories(ctx context.Context) []shardapi.RepoRate {
-	nodes := r.directory.ListLiveNodes()
-	parts := make([]shardapi.RepoRates, len(nodes))
-	var group errgroup.Group
-	group.SetLimit(broadcastConcurrency)
-	for index, node := range nodes {
-		group.Go(func() error {
-			if part, err := shardapi.ListHotRepositories.Call(ctx, r.network.Peer(node), &actorapi.Empty{}); err == nil {
-				parts[index] = *part
-			}
-			return nil
-		})
-	}
-	_ = group.Wait()
+	parts := shardapi.ListHotRepositories.CallEach(ctx, r.network, r.directory.ListLiveNodes(), &actorapi.Empty{})
 	return slices.Concat(parts...).KeepHighest()
 }

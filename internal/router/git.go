@@ -33,7 +33,7 @@ func (r *Router) Fetch(ctx context.Context, target shardapi.Target, protocolV2 b
 // publishes it, and again if the leader has lost the upload.
 func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
 	var upload uint64
-	return decodeResult[model.PushResult](r.write(ctx, &request.Target,
+	return decodeResult[model.PushResult](r.sendWrite(ctx, &request.Target,
 		func(leader transport.Endpoint, attempt shardapi.Attempt) (*shardapi.WriteResponse, error) {
 			if request.Spool != nil && upload == 0 {
 				uploaded, err := uploadPack(ctx, leader, request)

@@ -23,7 +23,7 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		}
 		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
 	}
-	return decodeResult[model.Repository](r.write(ctx, &bound.Target,
+	return decodeResult[model.Repository](r.sendWrite(ctx, &bound.Target,
 		func(leader transport.Endpoint, attempt shardapi.Attempt) (*shardapi.WriteResponse, error) {
 			return shardapi.Create.Call(ctx, leader, &shardapi.CreateCall{Attempt: attempt, Request: bound})
 		}))
@@ -54,17 +54,17 @@ func (r *Router) GetPlacement(ctx context.Context, target shardapi.Target) (*sha
 
 // Update implements shardapi.Backend.
 func (r *Router) Update(ctx context.Context, target shardapi.Target, settings shardapi.Settings, idempotency *shardapi.Idempotency) (*model.Repository, error) {
-	return decodeResult[model.Repository](r.change(ctx, shardapi.Update, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Settings: settings}))
+	return decodeResult[model.Repository](r.changeRepository(ctx, shardapi.Update, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Settings: settings}))
 }
 
 // Delete implements shardapi.Backend.
 func (r *Router) Delete(ctx context.Context, target shardapi.Target, idempotency *shardapi.Idempotency) error {
-	_, err := r.change(ctx, shardapi.Delete, shardapi.ChangeCall{Target: target, Idempotency: idempotency})
+	_, err := r.changeRepository(ctx, shardapi.Delete, shardapi.ChangeCall{Target: target, Idempotency: idempotency})
 	return err
 }
 
-func (r *Router) change(ctx context.Context, method transport.Method[shardapi.ChangeCall, shardapi.WriteResponse], template shardapi.ChangeCall) ([]byte, error) {
-	return r.write(ctx, &template.Target, func(leader transport.Endpoint, attempt shardapi.Attempt) (*shardapi.WriteResponse, error) {
+func (r *Router) changeRepository(ctx context.Context, method transport.Method[shardapi.ChangeCall, shardapi.WriteResponse], template shardapi.ChangeCall) ([]byte, error) {
+	return r.sendWrite(ctx, &template.Target, func(leader transport.Endpoint, attempt shardapi.Attempt) (*shardapi.WriteResponse, error) {
 		call := template
 		call.Attempt = attempt
 		return method.Call(ctx, leader, &call)

@@ -148,9 +148,9 @@ func waitBeforeRetry(ctx context.Context, retryCount int) bool {
 // sendAttempt transmits one attempt of a write to the presumed leader.
 type sendAttempt func(leader transport.Endpoint, attempt shardapi.Attempt) (*shardapi.WriteResponse, error)
 
-// write applies a write at most once and returns its encoded result. An unanswered attempt
+// sendWrite applies a write at most once and returns its encoded result. An unanswered attempt
 // is resolved before the next one is sent.
-func (r *Router) write(ctx context.Context, target *shardapi.Target, send sendAttempt) ([]byte, error) {
+func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send sendAttempt) ([]byte, error) {
 	var result []byte
 	var unresolved error
 	err := r.tryLeader(ctx, target.FindShard, func(shard model.ShardID, node model.NodeID) error {

@@ -126,7 +126,7 @@ func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resu
 		return err
 	}
 	for range membershipCheckCount {
-		reports := callNodes(ctx, s.config.Network, resultingVoters, replicaStatusMethod, &shard)
+		reports := replicaStatusMethod.CallEach(ctx, s.config.Network, resultingVoters, &shard)
 		if len(reports) <= len(resultingVoters)/2 || slices.ContainsFunc(reports, func(r replicaStatus) bool { return !r.Complete }) {
 			break
 		}

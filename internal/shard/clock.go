@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"gitfleet/internal/actorapi"
-	"gitfleet/internal/model"
 	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
 )
 
 const (
@@ -91,32 +89,11 @@ func (l leader) sampleClocks(ctx context.Context) (timeRange, bool) {
 	ctx, cancel := context.WithTimeout(ctx, clockSampleTimeout)
 	defer cancel()
 	voters := l.group.GetStatus().Voters
-	times := callNodes(ctx, l.config.Network, voters, clockMethod, &actorapi.Empty{})
+	times := clockMethod.CallEach(ctx, l.config.Network, voters, &actorapi.Empty{})
 	quorum := len(voters)/2 + 1
 	if len(times) < quorum {
 		return timeRange{}, false
 	}
 	slices.Sort(times)
 	return timeRange{earliest: int64(times[len(times)-quorum]), latest: int64(times[quorum-1])}, true
-}
-
-// callNodes calls method on all nodes at once and returns the successful responses.
-func callNodes[Q, R any](ctx context.Context, network *transport.Network, nodes []model.NodeID, method transport.Method[Q, R], request *Q) []R {
-	results := make(chan *R, len(nodes))
-	for _, node := range nodes {
-		go func() {
-			response, err := method.Call(ctx, network.Peer(node), request)
-			if err != nil {
-				response = nil
-			}
-			results <- response
-		}()
-	}
-	var responses []R
-	for range nodes {
-		if response := <-results; response != nil {
-			responses = append(responses, *response)
-		}
-	}
-	return responses
 }

@@ -14,7 +14,7 @@ import (
 // The returned channel reports the end.
 func (l leader) startCompaction(id model.RepoID) <-chan singleflight.Result {
 	return l.compactions.DoChan(string(id[:]), func() (any, error) {
-		err := l.compact(id)
+		err := l.compactRepository(id)
 		compactionCounter.WithLabelValues(getResultLabel(err)).Inc()
 		if err != nil && status.GetCode(err) != status.NotFound {
 			slog.Warn("compaction failed", "repository_id", id, "error", err)
@@ -23,7 +23,7 @@ func (l leader) startCompaction(id model.RepoID) <-chan singleflight.Result {
 	})
 }
 
-func (l leader) compact(id model.RepoID) error {
+func (l leader) compactRepository(id model.RepoID) error {
 	if err := l.compactionSlots.Acquire(l.ctx, 1); err != nil {
 		return err
 	}

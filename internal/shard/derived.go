@@ -39,8 +39,8 @@ func newDerivedCaches() derivedCaches {
 	return derivedCaches{built: otter.Must(&options), located: otter.Must(&expiring)}
 }
 
-// derive returns a result to a worker. All nodes ask the same rendezvous-hashed builder.
-func (s *Service) derive(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+// locateDerived returns a result to a worker. All nodes ask the same rendezvous-hashed builder.
+func (s *Service) locateDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
 	locate := func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
 		ctx = context.WithoutCancel(ctx) // Other callers share this load.
 		nodes := slices.Clone(s.config.Directory.ListLiveNodes())

@@ -15,9 +15,9 @@ import (
 // maxPrefetchBlobBytes admits indexes and small packs. Of a larger pack, a fork reads few chunks.
 const maxPrefetchBlobBytes = 128 << 20
 
-// fork takes repository from pending to live. If it stops early, maintenance aborts the
+// createFork takes repository from pending to live. If it stops early, maintenance aborts the
 // fork and releases its pin.
-func (l leader) fork(ctx context.Context, call *shardapi.CreateCall, repository *model.Repository) (response *shardapi.WriteResponse, err error) {
+func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repository *model.Repository) (response *shardapi.WriteResponse, err error) {
 	request, id := &call.Request, repository.State.ID
 	repository.Phase, repository.ParentID, repository.ParentName = model.PendingFork, request.Parent.ID, request.Parent.Name
 	l.activeForks.Store(id, nil)
@@ -54,7 +54,7 @@ func (l leader) fork(ctx context.Context, call *shardapi.CreateCall, repository 
 	return l.proposeAttempt(&catalog.Command{Time: repository.CreatedAt, FinishFork: finish}, call.Attempt, request.Idempotency)
 }
 
-func (l leader) pin(ctx context.Context, call *pinCall) (*pinResponse, error) {
+func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error) {
 	var ancestorCount int
 	var blobs []model.Blob
 	err := l.viewCatalog(func(c *catalog.Catalog) error {
@@ -81,7 +81,7 @@ func (l leader) pin(ctx context.Context, call *pinCall) (*pinResponse, error) {
 	return &pinResponse{Pin: *outcome.Pin, Prefetch: slices.DeleteFunc(blobs, isLarge)}, nil
 }
 
-func (l leader) unpin(_ context.Context, call *pinCall) (*actorapi.Empty, error) {
+func (l leader) removePin(_ context.Context, call *pinCall) (*actorapi.Empty, error) {
 	_, err := l.propose(&catalog.Command{Unpin: &call.Key})
 	return nil, err
 }

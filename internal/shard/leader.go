@@ -66,7 +66,7 @@ func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (re
 		return err
 	})
 	if err == nil {
-		l.requests.record(repository.Name)
+		l.requests.recordRequest(repository.Name)
 	}
 	return repository, err
 }

@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/shardapi"
 )
 
-func (l leader) create(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
+func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
 	request := &call.Request
 	err := l.viewCatalog(func(c *catalog.Catalog) error {
 		if err := c.AdmitAttempt(call.Attempt); err != nil {
@@ -37,18 +37,18 @@ func (l leader) create(ctx context.Context, call *shardapi.CreateCall) (*shardap
 		CreatedAt: now, ExpiresAt: catalog.ComputeExpiry(now, request.TTLSeconds),
 	}
 	if request.Parent != nil {
-		return l.fork(ctx, call, repository)
+		return l.createFork(ctx, call, repository)
 	}
 	return l.proposeAttempt(&catalog.Command{Time: now, Create: repository}, call.Attempt, request.Idempotency)
 }
 
-func (l leader) update(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+func (l leader) updateRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
 	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command {
 		return &catalog.Command{Update: &catalog.Update{Repo: id, Settings: call.Settings}}
 	})
 }
 
-func (l leader) delete(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
 	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command { return &catalog.Command{Delete: &id} })
 }
 
@@ -82,7 +82,7 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
 }
 
-func (l leader) resolve(_ context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+func (l leader) resolveAttempt(_ context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
 	outcome, err := l.propose(&catalog.Command{Resolve: &call.Attempt})
 	if err != nil {
 		return nil, err

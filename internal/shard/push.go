@@ -11,7 +11,7 @@ import (
 	"gitfleet/internal/status"
 )
 
-func (l leader) push(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
+func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
 	request := &call.Request
 	// A push that commits proves leadership, so only a refusal needs a confirmed read.
 	var repository *model.Repository

@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -15,10 +14,7 @@ import (
 	"gitfleet/internal/shardapi"
 )
 
-const (
-	refCacheBytes    = 64 << 20
-	eventWaitTimeout = 5 * time.Second
-)
+const refCacheBytes = 64 << 20
 
 // cachedRefs is the ref list of a repository at seq or later.
 type cachedRefs struct {
@@ -33,7 +29,7 @@ func newRefCache() *otter.Cache[model.RepoID, cachedRefs] {
 	})
 }
 
-func (l leader) advertise(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
+func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 	repository, err := l.readRepository(ctx, &call.Target)
 	if err != nil {
 		return nil, err
@@ -70,7 +66,7 @@ func (l leader) listRefs(ctx context.Context, state *model.RepoState, limit int)
 	return refs, err
 }
 
-func (l leader) fetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
+func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
 	repository, err := l.readRepository(ctx, &call.Target)
 	if err != nil {
 		return nil, err
@@ -86,7 +82,7 @@ func (l leader) getPlacement(ctx context.Context, target *shardapi.Target) (*sha
 	return &shardapi.Placement{Owner: l.config.Network.Self(), Replicas: l.group.GetStatus().Voters}, nil
 }
 
-func (l leader) list(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+func (l leader) listRepositories(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
 	var page shardapi.Repositories
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		for repository := range c.ListByName(call.Prefix, call.AfterName) {
@@ -100,45 +96,6 @@ func (l leader) list(ctx context.Context, call *shardapi.ListCall) (*shardapi.Re
 		return nil, err
 	}
 	return &page, nil
-}
-
-func (l leader) readEvents(ctx context.Context, call *shardapi.EventsCall) (*actorapi.EventsResponse, error) {
-	const maxEventCount = 256
-	repository, err := l.readRepository(ctx, &call.Target)
-	if err == nil && repository.State.Seq <= call.AfterSeq {
-		select {
-		case <-l.watchRepository(&repository.State):
-		case <-time.After(eventWaitTimeout):
-		case <-ctx.Done():
-		}
-		repository, err = l.readRepository(ctx, &call.Target)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if repository.State.Seq <= call.AfterSeq {
-		return &actorapi.EventsResponse{LastSeq: call.AfterSeq}, nil
-	}
-	request := &actorapi.EventsRequest{Repo: repository.State, AfterSeq: call.AfterSeq, Limit: maxEventCount}
-	return callActor(ctx, l.replica, repository.State.ID, actorapi.ReadEvents, request)
-}
-
-// watchRepository returns a channel that is closed once a repository has left state.
-func (r *replica) watchRepository(state *model.RepoState) <-chan struct{} {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.ctx.Err() != nil {
-		return r.ctx.Done()
-	}
-	watcher := make(chan struct{})
-	if current, err := r.catalog.GetLiveRepository(state.ID); err != nil || current.State.Seq != state.Seq {
-		close(watcher)
-		return watcher
-	}
-	if _, found := r.watchers[state.ID]; !found {
-		r.watchers[state.ID] = watcher
-	}
-	return r.watchers[state.ID]
 }
 
 func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) error {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -36,7 +34,7 @@ type replica struct {
 	// watchers holds a channel for each awaited repository, closed at its next change.
 	watchers map[model.RepoID]chan struct{}
 
-	// databaseLocks serialize the replacement and removal of a database file.
+	// databaseLocks serialize the update, replacement and removal of a database file.
 	databaseLocks [64]sync.Mutex
 	repairs       singleflight.Group
 
@@ -104,20 +102,6 @@ func (r *replica) stop() {
 func (r *replica) Destroy() error {
 	r.stop()
 	return errors.Join(r.rows.Remove(), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Blobs.RemoveShard(r.id))
-}
-
-// ListStoredShards returns the shards that have rows or files on this node, with repetitions.
-func (s *Service) ListStoredShards() []model.ShardID {
-	shards := s.store.ListShards()
-	for _, sibling := range []string{repodb.GetShardDirectory(s.config.DataDirectory, 0), s.config.Blobs.GetTemporaryDirectory()} {
-		entries, _ := os.ReadDir(filepath.Dir(sibling)) // A directory is created with its first file.
-		for _, entry := range entries {
-			if shard, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
-				shards = append(shards, model.ShardID(shard))
-			}
-		}
-	}
-	return shards
 }
 
 // GetCheckpoint implements multiraft.StateMachine.

@@ -27,7 +27,7 @@ type requestSample struct {
 	names        []string
 }
 
-func (s *requestSampler) record(name string) {
+func (s *requestSampler) recordRequest(name string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if time.Since(s.current.start) > sampleWindow {

@@ -9,6 +9,8 @@ package shard
 import (
 	"context"
 	"os"
+	"path/filepath"
+	"strconv"
 	"sync"
 
 	"github.com/maypok86/otter/v2"
@@ -20,6 +22,7 @@ import (
 	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft"
+	"gitfleet/internal/repodb"
 	"gitfleet/internal/router"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
@@ -87,22 +90,22 @@ func Open(config Config) (*Service, error) {
 // Start serves requests on the groups of host. It precedes host.Start.
 func (s *Service) Start(host *multiraft.Host) {
 	s.host = host
-	handleOnLeader(s, shardapi.Create, leader.create)
+	handleOnLeader(s, shardapi.Create, leader.createRepository)
 	handleOnLeader(s, shardapi.Get, leader.readRepository)
 	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)
-	handleOnLeader(s, shardapi.Update, leader.update)
-	handleOnLeader(s, shardapi.Delete, leader.delete)
-	handleOnLeader(s, shardapi.List, leader.list)
-	handleOnLeader(s, shardapi.Advertise, leader.advertise)
-	handleOnLeader(s, shardapi.Fetch, leader.fetch)
-	handleOnLeader(s, shardapi.Upload, leader.upload)
-	handleOnLeader(s, shardapi.Push, leader.push)
-	handleOnLeader(s, shardapi.Resolve, leader.resolve)
+	handleOnLeader(s, shardapi.Update, leader.updateRepository)
+	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
+	handleOnLeader(s, shardapi.List, leader.listRepositories)
+	handleOnLeader(s, shardapi.Advertise, leader.advertiseRefs)
+	handleOnLeader(s, shardapi.Fetch, leader.planFetch)
+	handleOnLeader(s, shardapi.Upload, leader.uploadSpool)
+	handleOnLeader(s, shardapi.Push, leader.commitPush)
+	handleOnLeader(s, shardapi.Resolve, leader.resolveAttempt)
 	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.Receipt, leader.exchangeReceipt)
-	handleOnLeader(s, pinMethod, leader.pin)
-	handleOnLeader(s, unpinMethod, leader.unpin)
+	handleOnLeader(s, pinMethod, leader.addPin)
+	handleOnLeader(s, unpinMethod, leader.removePin)
 	handleOnLeader(s, checkForkMethod, leader.checkFork)
 
 	network := s.config.Network
@@ -118,7 +121,7 @@ func (s *Service) Start(host *multiraft.Host) {
 
 	actorapi.ReadEffects.Handle(s.config.WorkerMux, s.readEffects)
 	actorapi.GetLayer.Handle(s.config.WorkerMux, s.getLayer)
-	actorapi.Derive.Handle(s.config.WorkerMux, s.derive)
+	actorapi.Derive.Handle(s.config.WorkerMux, s.locateDerived)
 }
 
 // Close stops the replicas' background work. It follows the host's Close.
@@ -161,4 +164,18 @@ func (s *Service) getReplica(shard model.ShardID) (*replica, error) {
 
 func newNoReplicaError(shard model.ShardID) error {
 	return status.Errorf(status.NotLeader, "the node has no replica of shard %d", shard)
+}
+
+// ListStoredShards returns the shards that have rows or files on this node, with repetitions.
+func (s *Service) ListStoredShards() []model.ShardID {
+	shards := s.store.ListShards()
+	for _, sibling := range []string{repodb.GetShardDirectory(s.config.DataDirectory, 0), s.config.Blobs.GetTemporaryDirectory()} {
+		entries, _ := os.ReadDir(filepath.Dir(sibling)) // A directory is created with its first file.
+		for _, entry := range entries {
+			if shard, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+				shards = append(shards, model.ShardID(shard))
+			}
+		}
+	}
+	return shards
 }

@@ -14,8 +14,8 @@ import (
 // uploadClaimTimeout is how long a finished upload waits for the push that publishes it.
 const uploadClaimTimeout = 15 * time.Second
 
-// upload validates and replicates the pack that a gateway is spooling.
-func (l leader) upload(ctx context.Context, call *shardapi.PushCall) (*shardapi.UploadResponse, error) {
+// uploadSpool validates and replicates the pack that a gateway is spooling.
+func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shardapi.UploadResponse, error) {
 	request := &call.Request
 	repository, err := l.readRepository(ctx, &request.Target)
 	if err != nil {

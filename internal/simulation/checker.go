@@ -11,9 +11,9 @@ import (
 	"gitfleet/internal/shardapi"
 )
 
-// knowledge is what clients have been told about a repository. It only grows, so an answer is
-// linearizable if it agrees with the current knowledge and includes that at the request's start.
-type knowledge struct {
+// observedState is what clients have been told about a repository. It only grows, so an answer is
+// linearizable if it agrees with the current value and includes that at the request's start.
+type observedState struct {
 	effects                                   []uint64
 	isCreated, isDeletionRequested, isDeleted bool
 }
@@ -33,22 +33,22 @@ type shardHistory struct {
 
 type checker struct {
 	shards       [dataShardCount + 1]shardHistory
-	repositories map[model.RepoID]*knowledge
+	repositories map[model.RepoID]*observedState
 	// attempts tells, by nonce, whether an attempt was applied or refused.
 	attempts map[uint64]bool
 }
 
 func newChecker() checker {
-	c := checker{repositories: map[model.RepoID]*knowledge{}, attempts: map[uint64]bool{}}
+	c := checker{repositories: map[model.RepoID]*observedState{}, attempts: map[uint64]bool{}}
 	for shard := range c.shards {
 		c.shards[shard] = shardHistory{reference: catalog.New(catalog.MemoryStore{}, 0, ignoringObserver{}), leaders: map[uint64]*process{}}
 	}
 	return c
 }
 
-func (c *checker) getKnowledge(id model.RepoID) *knowledge {
+func (c *checker) getObservedState(id model.RepoID) *observedState {
 	if c.repositories[id] == nil {
-		c.repositories[id] = &knowledge{}
+		c.repositories[id] = &observedState{}
 	}
 	return c.repositories[id]
 }
@@ -89,7 +89,7 @@ func (c *checker) checkAttempt(attempt shardapi.Attempt, isApplied bool) {
 
 // checkPush records that effect was acknowledged as the successor of base.
 func (c *checker) checkPush(base model.RepoState, effect uint64) {
-	if known := c.getKnowledge(base.ID); uint64(len(known.effects)) == base.Seq {
+	if known := c.getObservedState(base.ID); uint64(len(known.effects)) == base.Seq {
 		known.effects = append(known.effects, effect)
 	} else if other := known.effects[base.Seq]; other != effect {
 		reportViolation("P2: effects %d and %d both won on seq %d of %v", other, effect, base.Seq, base.ID)
@@ -115,8 +115,8 @@ func (c *checker) checkAncestors() {
 
 // checkRepository reads a repository of which expected was known when the request started.
 // It returns nil if the repository is absent or the replica is damaged.
-func (r *replica) checkRepository(id model.RepoID, expected knowledge) *model.Repository {
-	known := r.checker.getKnowledge(id)
+func (r *replica) checkRepository(id model.RepoID, expected observedState) *model.Repository {
+	known := r.checker.getObservedState(id)
 	repository, err := r.catalog.GetLiveRepository(id)
 	if err != nil {
 		if expected.isCreated && !known.isDeletionRequested {

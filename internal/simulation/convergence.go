@@ -59,7 +59,7 @@ func (s *simulation) isUnhealthy(shard plan.Shard) bool {
 func (s *simulation) checkFinalState() {
 	for _, id := range slices.Clone(s.workload.repositories) {
 		for _, holder := range s.placement.Shards[id.Shard()].Replicas {
-			s.nodesByID[holder].getReplica(id.Shard()).checkRepository(id, *s.checker.getKnowledge(id))
+			s.nodesByID[holder].getReplica(id.Shard()).checkRepository(id, *s.checker.getObservedState(id))
 		}
 	}
 	s.runUntil("empty catalogs", func() bool {

@@ -99,7 +99,7 @@ func (s *simulation) submitCommand(shard model.ShardID, command *catalog.Command
 
 // fetchRepository reads a repository, checks the answer, and calls onFound if it is live.
 func (s *simulation) fetchRepository(id model.RepoID, onFound func(*replica, *model.Repository)) {
-	expected := *s.checker.getKnowledge(id)
+	expected := *s.checker.getObservedState(id)
 	readShard := s.readShard
 	if s.Bug == ReadWithoutReadIndex {
 		readShard = s.callLeader
@@ -156,13 +156,13 @@ func (s *simulation) changeRepositories() {
 }
 
 func (s *simulation) acknowledgeCreation(id model.RepoID) {
-	s.checker.getKnowledge(id).isCreated = true
+	s.checker.getObservedState(id).isCreated = true
 	s.workload.repositories = append(s.workload.repositories, id)
 }
 
 // forkRepository runs the three steps of a fork and abandons it at the first failure.
 func (s *simulation) forkRepository(parent model.RepoID, fork *model.Repository) {
-	id, expected := fork.State.ID, *s.checker.getKnowledge(parent)
+	id, expected := fork.State.ID, *s.checker.getObservedState(parent)
 	fork.Phase, fork.ParentID = model.PendingFork, parent
 	s.submitCommand(id.Shard(), &catalog.Command{Create: fork}, func(catalog.Outcome) {
 		s.submitCommand(parent.Shard(), &catalog.Command{Pin: &catalog.PinKey{Parent: parent, Fork: id}}, func(pinned catalog.Outcome) {
@@ -178,12 +178,12 @@ func (s *simulation) forkRepository(parent model.RepoID, fork *model.Repository)
 }
 
 func (s *simulation) deleteRepository(id model.RepoID) {
-	s.checker.getKnowledge(id).isDeletionRequested = true
+	s.checker.getObservedState(id).isDeletionRequested = true
 	s.submitCommand(id.Shard(), &catalog.Command{Delete: &id}, func(catalog.Outcome) { s.acknowledgeDeletion(id) })
 }
 
 func (s *simulation) acknowledgeDeletion(id model.RepoID) {
-	s.checker.getKnowledge(id).isDeleted = true
+	s.checker.getObservedState(id).isDeleted = true
 	s.workload.repositories = slices.DeleteFunc(s.workload.repositories, func(other model.RepoID) bool { return other == id })
 }
 

@@ -50,8 +50,8 @@ func (n *Node) scheduleCheckpoints() {
 		return
 	}
 	target := n.config.CheckpointBytes
-	isTurn := oldestAge >= target/2 && n.log.endOffset-n.compaction.lastCheckpointOffset >= target/activeCount
-	if isTurn || oldestAge >= target+target/2 || n.isIdle() && runningCount == 0 {
+	isDue := oldestAge >= target/2 && n.log.endOffset-n.compaction.lastCheckpointOffset >= target/activeCount
+	if isDue || oldestAge >= target+target/2 || n.isIdle() && runningCount == 0 {
 		n.compaction.lastCheckpointOffset = n.log.endOffset
 		oldest.startCheckpoint()
 	}
