@@ -1,6 +1,8 @@
 // Command race starts agents that each fork a baseline, commit to their fork, and then race
 // to push that commit to the baseline's main branch. It checks that each commit is there once.
 //
+// It uses the `gitfleet cluster` that runs in the current directory, or the given cluster:
+//
 //	GITFLEET_URL=http://127.0.0.1:8400 GITFLEET_TOKEN=... go run ./examples/race
 package main
 
@@ -37,14 +39,14 @@ func main() {
 }
 
 func runExample(ctx context.Context, agentCount int) error {
-	urls, token := os.Getenv("GITFLEET_URL"), os.Getenv("GITFLEET_TOKEN")
-	if urls == "" || token == "" {
-		return errors.New("export GITFLEET_URL and GITFLEET_TOKEN as `gitfleet cluster` prints them")
-	}
 	if agentCount < 1 {
 		return fmt.Errorf("-agents is %d: expected at least 1", agentCount)
 	}
-	platform, err := client.New(client.Config{URLs: strings.Split(urls, ","), Token: token})
+	config, err := loadConfig()
+	if err != nil {
+		return err
+	}
+	platform, err := client.New(config)
 	if err != nil {
 		return err
 	}
