@@ -17,7 +17,7 @@ const (
 )
 
 // variablePattern matches the ids, names and numbers in an error message, but not a status.
-var variablePattern = regexp.MustCompile(`(HTTP \d+)|[\w./-]*\d[\w./-]*`)
+var variablePattern = regexp.MustCompile(`(HTTP \d+)|\(request \w+\)|[\w./-]*\d[\w./-]*`)
 
 // SummarizeHistory returns the number of operations by kind and outcome, and the most frequent
 // transient errors.
