@@ -44,12 +44,30 @@ sockets on the machine, and failovers under a partition measured up to 3.8 s. It
 A 503 also often said only "not the serving leader", because the last retry had reached a
 follower. The router now reports the last error that is not a redirect.
 
+## Separate machines
+
+Power loss, partitions, clock jumps and full file systems on five virtual machines, alone and
+overlapping, caused no violation. A build without `fdatasync` in the log caused 424 in 45 s, so the
+power losses did drop data. [The figures](../docs/guarantees.md#separate-machines) are in the docs.
+
+- **A missing sync was found by reading, and has no test.** These machines save all directory
+  changes at any fsync, so I read the code that creates directories. A snapshot or repair created
+  `repos/SHARD` without syncing its parents; only a checkpoint did. They now share one function.
+- **A full disk does not move ownership.** The watermark refuses writes before they reach the log,
+  and the log recycles its segments, so the owner can stay leader while it answers 429. One busy
+  repository accepted almost no push for the 10 s of the fault although both other replicas had
+  space. Placement would have to know each node's free space. That is not built.
+
 ## Wrong guesses
 
 - **The first violations were the checker's.** It did not know the origin or the refs of a fork
   whose creation was unanswered or had no Idempotency-Key, and took commits inherited through one
-  for leaks. Such a fork's refs are now fixed by their first read, and its commits must come from
-  a parent that was named in a request.
+  for leaks.
+- **The first correction of that was too lenient.** It let the first read fix such a fork's refs. In
+  a separate review, five invalid histories passed: a stale and an empty fork of each kind, and a
+  later commit of the parent in an unanswered fork. Nothing is pushed to these forks, so the checker
+  now takes their refs from the snapshot of a fork of them and compares those with the parent's.
+  Five saved histories still passed. One that is never forked is never read, and stays unchecked.
 - **One expiry came 104 ms early without a suspension.** I blamed a delayed goroutine, and closed
   that gap too. The logs then showed the wall clock gaining 5 ms a second on the monotonic one.
   The step threshold went from 100 ms to 20 ms.
@@ -64,6 +82,5 @@ follower. The router now reports the last error that is not a redirect.
 
 ## Not covered
 
-Power loss and the other faults that need separate machines have not been run. Also missing:
-overload at several times the capacity, SHA-256 repositories, `PATCH`, `force-recover`, and
-corruption while a node is running.
+Torn blocks and lost directory entries in a power loss, overload at several times the capacity,
+SHA-256 repositories, `PATCH`, `force-recover`, and corruption while a node is running.
