@@ -11,7 +11,8 @@ import (
 )
 
 // scrubInterval is the mean time between two database checks of one replica.
-const scrubInterval = 10 * time.Second
+// A pass over a shard of 12,500 repositories takes 9 days.
+const scrubInterval = time.Minute
 
 // runScrub checks the databases in turn, so that damage is repaired while the other copies are intact.
 func (r *replica) runScrub() {
