@@ -2,7 +2,7 @@ package shard
 
 import (
 	"context"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"time"
 
@@ -16,31 +16,44 @@ import (
 
 const (
 	layerCacheBytes  = 64 << 20
+	exportCacheBytes = 64 << 20
 	layerLoadTimeout = 30 * time.Second
 )
 
-func newLayerCache() *otter.Cache[model.Snapshot, *actorapi.Payload] {
-	return otter.Must(&otter.Options[model.Snapshot, *actorapi.Payload]{
-		MaximumWeight: layerCacheBytes,
-		Weigher:       func(_ model.Snapshot, layer *actorapi.Payload) uint32 { return uint32(256 + len(layer.Data)) },
-	})
+// layerCache holds encoded layers. A snapshot is immutable, so nothing is invalidated.
+type layerCache struct {
+	layers *otter.Cache[model.Snapshot, *actorapi.Payload]
 }
 
-// getLayer returns an ancestor's layer to a worker. A snapshot is immutable, so any replica
-// that has reached it may answer, and the answer is cached without invalidation.
+type layerLoader = otter.LoaderFunc[model.Snapshot, *actorapi.Payload]
+
+func newLayerCache(maxBytes uint64) layerCache {
+	return layerCache{otter.Must(&otter.Options[model.Snapshot, *actorapi.Payload]{
+		MaximumWeight: maxBytes,
+		Weigher:       func(_ model.Snapshot, layer *actorapi.Payload) uint32 { return uint32(256 + len(layer.Data)) },
+	})}
+}
+
+// getOrLoad calls load on a miss. Concurrent callers share that call, so it outlives the first one.
+func (c layerCache) getOrLoad(ctx context.Context, snapshot model.Snapshot, load layerLoader) (*actorapi.Payload, error) {
+	return c.layers.Get(ctx, snapshot, layerLoader(func(ctx context.Context, snapshot model.Snapshot) (*actorapi.Payload, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), layerLoadTimeout)
+		defer cancel()
+		return load(ctx, snapshot)
+	}))
+}
+
+// getLayer returns an ancestor's layer to a worker. Any replica that has reached snapshot may answer.
 func (s *Service) getLayer(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
-	return s.layers.Get(ctx, *snapshot, otter.LoaderFunc[model.Snapshot, *actorapi.Payload](s.loadLayer))
+	return s.layers.getOrLoad(ctx, *snapshot, s.loadLayer)
 }
 
 func (s *Service) loadLayer(ctx context.Context, snapshot model.Snapshot) (layer *actorapi.Payload, err error) {
-	// Other callers share this load, so it outlives the first one.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), layerLoadTimeout)
-	defer cancel()
 	network := s.config.Network
 	replicas := s.config.Directory.GetReplicas(snapshot.Repo.Shard())
 	first := slices.Index(replicas, network.Self())
 	if first < 0 {
-		first = rand.N(len(replicas) + 1)
+		first = int(snapshot.Seq % math.MaxInt32) // Nodes choose the same replica, which exports the snapshot once.
 	}
 	for i := range replicas {
 		if layer, err = exportLayerMethod.Call(ctx, network.Peer(replicas[(first+i)%len(replicas)]), &snapshot); err == nil {
@@ -62,5 +75,9 @@ func (s *Service) exportLayer(ctx context.Context, snapshot *model.Snapshot) (*a
 	if seq < snapshot.Seq {
 		return nil, status.Errorf(status.Unavailable, "the replica has applied sequence number %d", seq)
 	}
-	return callActor(ctx, r, snapshot.Repo, actorapi.ExportLayer, snapshot)
+	// Every node that owns a fork requests the same snapshot. The cache is separate from s.layers,
+	// whose loads wait for this call.
+	return s.exports.getOrLoad(ctx, *snapshot, func(ctx context.Context, snapshot model.Snapshot) (*actorapi.Payload, error) {
+		return callActor(ctx, r, snapshot.Repo, actorapi.ExportLayer, &snapshot)
+	})
 }

@@ -56,7 +56,8 @@ type Service struct {
 	replicas sync.Map // model.ShardID -> *replica
 
 	refs     *otter.Cache[model.RepoID, cachedRefs]
-	layers   *otter.Cache[model.Snapshot, *actorapi.Payload]
+	layers   layerCache
+	exports  layerCache
 	derived  derivedCaches
 	disk     diskMonitor
 	requests requestSampler
@@ -79,7 +80,8 @@ func Open(config Config) (*Service, error) {
 		router:             router.New(config.Network, config.Directory),
 		store:              store,
 		refs:               newRefCache(),
-		layers:             newLayerCache(),
+		layers:             newLayerCache(layerCacheBytes),
+		exports:            newLayerCache(exportCacheBytes),
 		derived:            newDerivedCaches(),
 		disk:               diskMonitor{directory: config.DataDirectory},
 		compactionSlots:    semaphore.NewWeighted(maxConcurrentCompactions),
