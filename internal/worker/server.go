@@ -74,7 +74,7 @@ func registerActorMethods(mux *transport.Mux, host *actor.Host) {
 	registerMethod(mux, actorapi.Fetch, host.Fetch)
 	registerMethod(mux, actorapi.Prepare, host.Prepare)
 	registerMethod(mux, actorapi.Ingest, host.Ingest)
-	registerMethod(mux, actorapi.Compact, host.Compact)
+	registerMethod(mux, actorapi.Compact, addCompactionThread(host.Compact))
 	registerMethod(mux, actorapi.ResolveForkPoint, host.ResolveForkPoint)
 	registerMethod(mux, actorapi.ExportLayer, host.ExportLayer)
 	registerMethod(mux, actorapi.Checkpoint, host.Checkpoint)
