@@ -111,6 +111,9 @@ func (p *process) reportStart() {
 }
 
 func (p *process) reportUsage() {
+	// The timeout includes the wait for the mutex, so that concurrent scrapes time out together.
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
 	p.reported.mutex.Lock()
 	defer p.reported.mutex.Unlock()
 	if p.reported.isFinal {
@@ -124,8 +127,6 @@ func (p *process) reportUsage() {
 	if p.group != nil {
 		usage.recordPeak(p.group.ReadUsage().PeakBytes)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
-	defer cancel()
 	if current, err := statisticsMethod.Call(ctx, p.conn, &actorapi.Empty{}); err == nil {
 		p.reported.setActors(*current)
 	}
