@@ -93,7 +93,7 @@ func (e *fetchEnvironment) Derive(derivation *uploadpack.Derivation) (*uploadpac
 	state := e.view.State
 	spec := &deriveSpec{Format: state.Format, Lineage: state.Lineage, Clone: derivation}
 	if derivation.PackCount > e.view.InheritedPackCount {
-		spec.Lineage.Ancestors = append(slices.Clip(spec.Lineage.Ancestors), model.Snapshot{Repo: state.ID, Seq: state.Seq})
+		spec.Lineage.Ancestors = append(slices.Clip(spec.Lineage.Ancestors), state.GetSnapshot())
 	}
 	key, err := spec.computeKey(e.view.Store)
 	if err != nil {

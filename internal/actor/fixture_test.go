@@ -124,7 +124,7 @@ func (r *testRepository) fork() *testRepository {
 	fork.state.Format, fork.state.Lineage = r.state.Format, r.state.Lineage
 	if r.state.Seq > 0 {
 		r.pinnedSeqs = append(r.pinnedSeqs, r.state.Seq)
-		fork.state.Lineage.Ancestors = append(slices.Clip(r.state.Lineage.Ancestors), model.Snapshot{Repo: r.state.ID, Seq: r.state.Seq})
+		fork.state.Lineage.Ancestors = append(slices.Clip(r.state.Lineage.Ancestors), r.state.GetSnapshot())
 	}
 	return fork
 }

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/status"
 )
 
 // layerTimeout bounds the load of a layer, which no single caller may cancel.
@@ -156,6 +157,10 @@ func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*acto
 	own, err := h.loadOwnLayer(ctx, *snapshot, new(layer.Layer))
 	if err != nil {
 		return nil, err
+	}
+	if own.EffectID != snapshot.EffectID {
+		return nil, status.Errorf(status.NotFound, "repository %s has effect id %x at seq %d, expected %x: a forced recovery lost the snapshot",
+			snapshot.Repo, own.EffectID, snapshot.Seq, snapshot.EffectID)
 	}
 	return &actorapi.Payload{Data: layer.Encode(own.GetContents())}, nil
 }

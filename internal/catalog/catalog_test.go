@@ -144,3 +144,13 @@ func TestCheckCommit_RequiresUnchangedSettings(t *testing.T) {
 	applyNext(t, c, Command{Update: &Update{Repo: id, Settings: shardapi.Settings{DenyForcePush: new(true)}}})
 	require.ErrorIs(t, c.CheckCommit(&Commit{Repo: id}), ErrStale)
 }
+
+// A forced recovery can lose an effect and give its sequence number to another one.
+func TestPin_DistinguishesEffectsWithOneSeq(t *testing.T) {
+	pinAfterEffect := func(effectID uint64) model.Snapshot {
+		c, id := newCatalogWithRepository(t)
+		applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{EffectID: effectID}}}})
+		return applyNext(t, c, Command{Pin: &PinKey{Parent: id, Fork: model.RepoID{2}}}).Pin.Lineage.Ancestors[0]
+	}
+	require.NotEqual(t, pinAfterEffect(1), pinAfterEffect(2))
+}

@@ -25,7 +25,7 @@ func (c *Catalog) addPin(key PinKey) Outcome {
 		InheritedBytes: parent.InheritedBytes + parent.SizeBytes,
 	}
 	if state.Seq > 0 {
-		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), model.Snapshot{Repo: state.ID, Seq: state.Seq})
+		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), state.GetSnapshot())
 	}
 	c.insertRow(makePinKey(key), pin)
 	c.addPinCount(&parent, pin.Seq, 1)

@@ -339,13 +339,11 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Ancestors)))
 			for za0001 := range z.Ancestors {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o = msgp.AppendBytes(o, (z.Ancestors[za0001].Repo)[:])
-				// string "s"
-				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Ancestors[za0001].Seq)
+				o, err = z.Ancestors[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Ancestors", za0001)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
@@ -370,14 +368,12 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Flattened)))
-			for za0003 := range z.Flattened {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o = msgp.AppendBytes(o, (z.Flattened[za0003].Repo)[:])
-				// string "s"
-				o = append(o, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Flattened[za0003].Seq)
+			for za0002 := range z.Flattened {
+				o, err = z.Flattened[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Flattened", za0002)
+					return
+				}
 			}
 		}
 	}
@@ -415,39 +411,10 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Ancestors = make([]Snapshot, zb0002)
 			}
 			for za0001 := range z.Ancestors {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Ancestors[za0001].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Ancestors", za0001)
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Ancestors", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "r":
-						bts, err = msgp.ReadExactBytes(bts, (z.Ancestors[za0001].Repo)[:])
-						if err != nil {
-							err = msgp.WrapError(err, "Ancestors", za0001, "Repo")
-							return
-						}
-					case "s":
-						z.Ancestors[za0001].Seq, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Ancestors", za0001, "Seq")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Ancestors", za0001)
-							return
-						}
-					}
 				}
 			}
 		case "n":
@@ -474,51 +441,22 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "f":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Flattened")
 				return
 			}
-			if cap(z.Flattened) >= int(zb0004) {
-				z.Flattened = (z.Flattened)[:zb0004]
+			if cap(z.Flattened) >= int(zb0003) {
+				z.Flattened = (z.Flattened)[:zb0003]
 			} else {
-				z.Flattened = make([]Snapshot, zb0004)
+				z.Flattened = make([]Snapshot, zb0003)
 			}
-			for za0003 := range z.Flattened {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0002 := range z.Flattened {
+				bts, err = z.Flattened[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Flattened", za0003)
+					err = msgp.WrapError(err, "Flattened", za0002)
 					return
-				}
-				for zb0005 > 0 {
-					zb0005--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Flattened", za0003)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "r":
-						bts, err = msgp.ReadExactBytes(bts, (z.Flattened[za0003].Repo)[:])
-						if err != nil {
-							err = msgp.WrapError(err, "Flattened", za0003, "Repo")
-							return
-						}
-					case "s":
-						z.Flattened[za0003].Seq, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Flattened", za0003, "Seq")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Flattened", za0003)
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -535,13 +473,20 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lineage) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (5 + (16 * (msgp.ByteSize)) + msgp.Uint64Size)) + 2 + msgp.IntSize + 2
+	s = 1 + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Ancestors {
+		s += z.Ancestors[za0001].Msgsize()
+	}
+	s += 2 + msgp.IntSize + 2
 	if z.Root == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Root.Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Flattened) * (5 + (16 * (msgp.ByteSize)) + msgp.Uint64Size))
+	s += 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Flattened {
+		s += z.Flattened[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1677,13 +1622,31 @@ func (z ShardID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Snapshot) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "r"
-	o = append(o, 0x82, 0xa1, 0x72)
-	o = msgp.AppendBytes(o, (z.Repo)[:])
-	// string "s"
-	o = append(o, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.Seq)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.EffectID == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o = msgp.AppendBytes(o, (z.Repo)[:])
+		// string "s"
+		o = append(o, 0xa1, 0x73)
+		o = msgp.AppendUint64(o, z.Seq)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendUint64(o, z.EffectID)
+		}
+	}
 	return
 }
 
@@ -1717,6 +1680,12 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seq")
 				return
 			}
+		case "e":
+			z.EffectID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EffectID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1731,7 +1700,7 @@ func (z *Snapshot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Snapshot) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 

@@ -7,6 +7,9 @@ import "gitfleet/internal/git/object"
 type Snapshot struct {
 	Repo RepoID `msg:"r"`
 	Seq  uint64 `msg:"s"`
+	// EffectID is RepoState.EffectID at Seq. It is set in a Lineage, where it tells a layer
+	// from one that had the same Seq before a forced recovery lost it.
+	EffectID uint64 `msg:"e,omitempty"`
 }
 
 // Lineage is what a repository inherits. Later layers override the refs of earlier ones.
@@ -32,6 +35,11 @@ type RepoState struct {
 	DefaultBranch string        `msg:"b"`
 	DenyForcePush bool          `msg:"d,omitempty"`
 	Lineage       Lineage       `msg:"l"`
+}
+
+// GetSnapshot names the repository's own layer in this state.
+func (s *RepoState) GetSnapshot() Snapshot {
+	return Snapshot{Repo: s.ID, Seq: s.Seq, EffectID: s.EffectID}
 }
 
 // Phase is the life-cycle state of a repository.
