@@ -154,3 +154,10 @@ func TestPin_DistinguishesEffectsWithOneSeq(t *testing.T) {
 	}
 	require.NotEqual(t, pinAfterEffect(1), pinAfterEffect(2))
 }
+
+func TestDelete_RefusesRepositoryTokenOnceProtected(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	applyNext(t, c, Command{Update: &Update{Repo: id, Settings: shardapi.Settings{ReadOnly: new(true)}}})
+	require.Equal(t, status.Forbidden, status.GetCode(applyNext(t, c, Command{Delete: &id, ByRepositoryToken: true}).Err))
+	require.NoError(t, applyNext(t, c, Command{Delete: &id}).Err)
+}

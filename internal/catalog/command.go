@@ -20,6 +20,8 @@ type Command struct {
 	// Attempts lists the client requests that the command carries out.
 	Attempts    []shardapi.Attempt    `msg:"a,omitempty"`
 	Idempotency *shardapi.Idempotency `msg:"i,omitempty"`
+	// ByRepositoryToken keeps Delete from removing history that the token could not overwrite.
+	ByRepositoryToken bool `msg:"k,omitempty"`
 
 	// Create adds a live repository or a pending fork.
 	Create     *model.Repository `msg:"cr,omitempty"`

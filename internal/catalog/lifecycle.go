@@ -58,6 +58,10 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 	if err != nil {
 		return Outcome{Err: err}
 	}
+	if command.ByRepositoryToken && (repository.ReadOnly || repository.State.DenyForcePush) {
+		return Outcome{Err: status.Errorf(status.Forbidden,
+			"repository %q has read_only or deny_force_push set: deleting it requires a namespace write token or the admin token", repository.Name)}
+	}
 	c.markDeleted(*repository)
 	return c.recordResult(command, nil)
 }

@@ -109,25 +109,7 @@ func (s *Server) updateRepository(c *call) error {
 }
 
 func (s *Server) deleteRepository(c *call) error {
-	if c.claims.Scope == auth.RepositoryScope {
-		if err := s.checkUnprotected(c); err != nil {
-			return err
-		}
-	}
 	return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.ctx, c.getTarget(), c.getIdempotency()))
-}
-
-// checkUnprotected keeps a repository token from deleting history that it could not overwrite.
-func (s *Server) checkUnprotected(c *call) error {
-	record, err := s.backend.Get(c.ctx, c.getTarget())
-	if code := status.GetCode(err); code == status.NotFound || code == status.Forbidden {
-		// The token's repository is gone for good. Delete replays its result or fails the same way.
-		return nil
-	}
-	if err == nil && (record.ReadOnly || record.State.DenyForcePush) {
-		return status.Errorf(status.Forbidden, "repository %q has read_only or deny_force_push set: deleting it requires a namespace write token or the admin token", c.subject)
-	}
-	return err
 }
 
 func (s *Server) getPlacement(c *call) error {

@@ -49,7 +49,9 @@ func (l leader) updateRepository(ctx context.Context, call *shardapi.ChangeCall)
 }
 
 func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
-	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command { return &catalog.Command{Delete: &id} })
+	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command {
+		return &catalog.Command{Delete: &id, ByRepositoryToken: !call.Target.TokenRepo.IsZero()}
+	})
 }
 
 // changeRepository commits the command that newCommand returns for the target of call.
