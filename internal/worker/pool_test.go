@@ -55,7 +55,7 @@ func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context,
 
 // newForkState returns an untouched fork of a new repository.
 func newForkState() model.RepoState {
-	return model.RepoState{ID: model.NewRepoID(1), Lineage: model.Lineage{Ancestors: []model.Snapshot{{Repo: model.NewRepoID(1), Seq: 1}}}}
+	return model.RepoState{ID: model.NewRepoID(1), Lineage: model.Lineage{Ancestors: []model.Snapshot{{Repo: model.NewRepoID(1), Seq: 1, EffectID: 1}}}}
 }
 
 func checkRefs(ctx context.Context, pool *Pool, state model.RepoState) error {
