@@ -73,6 +73,10 @@ power losses did drop data. [The figures](../docs/guarantees.md#separate-machine
   The step threshold went from 100 ms to 20 ms.
 - **Single faults hardly test refusals.** The gateway hides them: 75 faults gave one 503 and no
   504. `combined` outlasts the gateway's 10 s, and the first runs with it found the revocation bug.
+- **Killing an owner hardly tests an applied but unanswered write.** `refuse-unresolved-write` was
+  caught at first, but survived 20 kills in a later run: the kill must fall between replication and
+  the response. `lost-response` cuts the link from the owner to a gateway just before a push, and
+  caught the bug with its first fault in three runs of three. The real server passed 20 of them.
 - **`expected_seq` is a second line of defense.** By my reading, the term fence and one batch at a
   time keep every stale effect out of the log, so the planted bug bypasses the write queue as well.
 - **Lost data looks like an outage.** With a pin released early, a fork answers 503 forever, which

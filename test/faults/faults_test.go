@@ -38,6 +38,7 @@ var faults = map[string]func(*harness){
 	"split":               (*harness).splitCluster,
 	"one-way":             (*harness).cutOneDirection,
 	"one-link":            (*harness).cutOneLink,
+	"lost-response":       (*harness).withholdResponses,
 	"random-links":        (*harness).cutRandomLinks,
 	"slow-disk":           (*harness).delaySyncs,
 	"full-disk":           (*harness).failWrites,

@@ -1,7 +1,10 @@
 package faults
 
 import (
+	"sync"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"gitfleet/test/testcluster"
 )
@@ -51,6 +54,23 @@ func (h *harness) cutOneLink() {
 	h.holdPartition(func(from, to int) bool {
 		return isolateNode(replicas[0].Index)(from, to) && isolateNode(replicas[1].Index)(from, to)
 	})
+}
+
+// withholdResponses lets an owner commit a push whose response does not reach the gateway. The
+// link stays cut for longer than the transport's timeout, so the gateway must resolve the attempt.
+func (h *harness) withholdResponses() {
+	name := pickElement(h, h.load.ListPermanentNames())
+	replicas := h.getReplicas(name)
+	gateway := h.pickNode(replicas...)
+	var healing sync.WaitGroup
+	defer healing.Wait()
+	require.NoError(h.t, h.load.SendPush(h.t.Context(), name, gateway.URL, func() {
+		h.network.setPartition(func(from, to int) bool { return from == replicas[0].Index && to == gateway.Index })
+		healing.Go(func() {
+			h.runLoadFor(2*time.Second, 4*time.Second)
+			h.network.setPartition(nil)
+		})
+	}))
 }
 
 // cutRandomLinks cuts a changing third of the directed links.

@@ -32,7 +32,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"no-expected-seq", "kill-workers", checker.SingleWinner},
 		{"trust-stale-disk", "old-disk", checker.Linearizability},
 		{"early-unpin", "kill-all", checker.Content},
-		{"refuse-unresolved-write", "kill-owner", checker.NeverApplied},
+		{"refuse-unresolved-write", "lost-response", checker.NeverApplied},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Setenv("GITFLEET_TEST_BINARY", buildWithPatch(t, filepath.Join("testdata", bug.name+".patch")))

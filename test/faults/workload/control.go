@@ -26,11 +26,26 @@ func (w *Workload) WaitForPush(ctx context.Context, name, url string) error {
 	if err != nil {
 		return err
 	}
-	target := w.permanent[slices.Index(w.ListPermanentNames(), name)]
+	target := w.getPermanent(name)
 	if push := w.newSession(ctx).pushUntilDecided(target, func() *gitclient.Endpoint { return endpoint }); push.Outcome != history.OK {
 		return fmt.Errorf("no push was acknowledged; the last attempt is %s", push)
 	}
 	return nil
+}
+
+// SendPush sends one push to the permanent repository name through the node at url. It calls
+// onSend between the advertisement and the upload.
+func (w *Workload) SendPush(ctx context.Context, name, url string, onSend func()) error {
+	endpoint, err := gitclient.NewEndpoint(url)
+	if err == nil {
+		s := w.newSession(ctx)
+		s.sendPush(w.getPermanent(name), endpoint, pushOptions{refs: s.pickBranch(), onSend: onSend})
+	}
+	return err
+}
+
+func (w *Workload) getPermanent(name string) *repository {
+	return w.permanent[slices.Index(w.ListPermanentNames(), name)]
 }
 
 // pushUntilDecided repeats a push that fails transiently or loses a race.
