@@ -46,3 +46,18 @@ Wrong guess: 44 MB of chunk buffers would keep a node's growth under 64 MB. With
 stores in one process, 192 concurrent pulls grew RSS by 131-145 MB, and with 18 MB of
 buffers by 97-107 MB. Eight uploads (24 pulls) grow it by 41-46 MB. Each stream also has
 TLS and socket buffers, so the bound depends on the admission limit for large pushes.
+
+## Many writers at once
+
+Writeback is paced per file, so eight 150 MiB pushes to three nodes on one disk still queue many ranges
+ahead of the log's fsync. Small pushes at 270 a second, one run each:
+
+| Pacing | Push p50 | Push p99 | Large pushes took |
+| --- | --- | --- | --- |
+| No large push | 4.9 ms | 10 ms | |
+| Two 2 MiB ranges per file | 15.9 ms | 217 ms | 4 to 5 s |
+| One range per process, under a mutex | 22.5 ms | 88 ms | 4 to 5 s |
+
+The mutex removed the fsyncs above 64 ms but raised the median and still missed 2x, so it was not kept.
+Fetches, which never sync, also went from 5 ms to about 70 ms at p99 in both runs, so the fsync is not
+the only cause. A rate limit on uploads is the next thing to try.
