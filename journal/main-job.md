@@ -20,7 +20,7 @@ Most have only one side built. Where the reason is a share of the profile, that 
 | Shared workers or one actor each | Both: 551 against 696 µs with 300 sessions, one run side by side; see also [worker-pool.md](worker-pool.md) | |
 | Answering v0 for small ref sets | Built; saves one request a fetch. Not measured by itself | |
 | Advertisements from the node's cached refs | Built; saves a worker call an operation. Not measured by itself | |
-| A stored push as the fetch response | Built for packs that are exactly a commit's diff; see [object-selection.md](object-selection.md) | For any push: it gives wrong answers |
+| A stored push as the fetch response | A pack that is exactly a commit's diff is selected without comparing trees; see [object-selection.md](object-selection.md) | For any push: it gives wrong answers |
 | Checking only changed tree entries | Not measured by itself. All checking of pushes is 13% of CPU | |
 | Batched frames or gRPC | Frames: 5.6 against 60 µs a call in a standalone experiment; see [transport.md](transport.md) | gRPC inside the product |
 | Follower reads for a hot repository | | In `hot-branch` the busiest node uses 1.8 cores, so its CPU is not the limit |
@@ -46,6 +46,9 @@ a fifth of the worker's CPU.
 
 ## Open
 
+- Uniform traffic is the largest gap: 2,620 µs per operation with 1 repository in 15 in memory. That run was not
+  profiled, and checkpoints left by its setup may be part of it. In a profile at 1 in 7, 58% of the operations
+  activated an actor, workers used 47% of the CPU instead of 24%, and Pebble lookups were 12% of a node's.
 - Skipping the second ReadIndex of a fetch was not tried.
 - One run on a busy guest stalled all writes for 19 s. It did not recur in five minutes of the main job on a quiet one.
 - Four of seven long runs had a slowest request of 1.02 to 1.05 s. That matches TCP's SYN retransmission timeout,
