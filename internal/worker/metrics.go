@@ -133,7 +133,7 @@ func (p *process) reportUsage() {
 }
 
 // reportExit runs after the process has been reaped and before its cgroup is removed.
-func (p *process) reportExit(isUnexpected bool) {
+func (p *process) reportExit() {
 	usage.processes.Delete(p)
 	processCount.Dec()
 	state, wasOOMKilled := p.command.ProcessState, false
@@ -144,7 +144,7 @@ func (p *process) reportExit(isUnexpected bool) {
 			oomKillCount.Inc()
 		}
 	}
-	if isUnexpected {
+	if !p.wasStopped.Load() {
 		crashCount.Inc()
 		slog.Warn("worker exited", "pid", p.getPID(), "state", state.String(), "oom_killed", wasOOMKilled)
 	}

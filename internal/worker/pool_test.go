@@ -86,6 +86,7 @@ func TestCall_hidesWorkerDeathsUpToLimit(t *testing.T) {
 			for _, p := range pool.supervisor.listProcesses() {
 				if statistics, err := statisticsMethod.Call(ctx, p.conn, &actorapi.Empty{}); err == nil && statistics.ActorCount > 0 {
 					_ = p.command.Process.Kill()
+					break // The retry may already have loaded the actor into another worker.
 				}
 			}
 			<-ctx.Done()

@@ -30,7 +30,9 @@ type process struct {
 	// group is nil without cgroups.
 	group *cgroup.Group
 	// exited is closed once the process has been reaped.
-	exited     chan struct{}
+	exited chan struct{}
+	// wasStopped is true if the node closed conn. It stays false for a worker that died first,
+	// whether or not the caller that noticed the death stops it before it is reaped.
 	wasStopped atomic.Bool
 	// reported is the part of the worker's counters that the metrics already contain.
 	reported reportedUsage
@@ -112,7 +114,9 @@ func (p *process) isConnected() bool {
 
 // stop ends the worker. That is safe at any time, since it holds no state of its own.
 func (p *process) stop() {
-	p.wasStopped.Store(true)
+	if p.isConnected() {
+		p.wasStopped.Store(true)
+	}
 	p.conn.Close()
 	_ = p.command.Process.Kill() // It may have exited.
 }

@@ -64,12 +64,11 @@ func (s *supervisor) reapProcess(p *process) {
 	defer s.unreaped.Done()
 	defer close(p.exited)
 	<-p.conn.Done()
-	isUnexpected := !p.wasStopped.Load()
 	p.stop()
 	_ = p.command.Wait() // The exit status is in ProcessState.
 	_ = p.acceptSocket.Close()
 	p.httpClient.CloseIdleConnections()
-	p.reportExit(isUnexpected)
+	p.reportExit()
 	if p.group != nil {
 		if err := p.group.Remove(); err != nil {
 			slog.Warn("cannot remove the cgroup of a worker", "pid", p.getPID(), "error", err)
