@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -39,7 +40,7 @@ func isSmallGitRequest(request *http.Request) bool {
 // serveGit adapts net/http to smarthttp.
 func (s *Server) serveGit(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
 	start := time.Now()
-	response := &gitResponse{ResponseWriter: writer, request: smarthttp.Request{
+	response := &gitResponse{ResponseWriter: writer, ctx: request.Context(), request: smarthttp.Request{
 		Operation:       operation,
 		Name:            name,
 		Authorization:   request.Header.Get("Authorization"),
@@ -83,6 +84,7 @@ func writeGitError(writer http.ResponseWriter, code status.Code, message string)
 // gitResponse implements smarthttp.ResponseWriter. It contains the request to save an allocation.
 type gitResponse struct {
 	http.ResponseWriter
+	ctx      context.Context
 	request  smarthttp.Request
 	hasBegun bool
 	values   [2]string

@@ -88,6 +88,7 @@ func New(config Config) (*Server, error) {
 	s.mux = s.newMux()
 	s.http = &http.Server{
 		Handler:        s,
+		ConnContext:    attachConnection,
 		ReadTimeout:    stallTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),

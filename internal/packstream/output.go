@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/bulk"
 	"gitfleet/internal/git/pktline"
 )
 
@@ -20,6 +21,8 @@ const (
 // With 64 KB frames, sendfile and mmap are no faster: see journal/pack-streaming.md.
 type output struct {
 	writer io.Writer
+	// slot is nil for a pack that fits in buffer.
+	slot   *bulk.Slot
 	buffer []byte
 	// frameRemaining pack bytes complete the current frame; unframedBytes follow it.
 	frameRemaining, unframedBytes int64
@@ -32,6 +35,9 @@ var outputPool = sync.Pool{New: func() any { return &output{buffer: make([]byte,
 func newOutput(writer io.Writer, packSize int64, sideBand bool) *output {
 	o := outputPool.Get().(*output)
 	o.writer, o.frameRemaining = writer, packSize
+	if packSize > bufferBytes {
+		o.slot = bulk.FindSlot(writer)
+	}
 	if sideBand {
 		o.frameRemaining, o.unframedBytes = 0, packSize
 	}
@@ -39,6 +45,7 @@ func newOutput(writer io.Writer, packSize int64, sideBand bool) *output {
 }
 
 func (o *output) release() {
+	o.slot.Release()
 	*o = output{buffer: o.buffer[:0]}
 	outputPool.Put(o)
 }
@@ -95,6 +102,7 @@ func (o *output) writeRange(file *chunkfile.File, offset int64, length int, chec
 		if err != nil {
 			return err
 		}
+		o.slot.Acquire()
 		data := o.extendBuffer(count)
 		if err := file.ReadLoaded(data, offset); err != nil {
 			return fmt.Errorf("read %d bytes of a blob at offset %d: %w", len(data), offset, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/bulk"
 )
 
 type chunkLocation struct {
@@ -50,8 +51,8 @@ func (s *loadSchedule) start(ctx context.Context) error {
 	return nil
 }
 
-// waitForChunk must be called in the order of the added ranges.
-func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation) error {
+// waitForChunk must be called in the order of the added ranges. It releases slot if it blocks.
+func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation, slot *bulk.Slot) error {
 	if chunk == s.current {
 		return nil
 	}
@@ -59,5 +60,9 @@ func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation) er
 		s.pending[chunkfile.ReadaheadChunks].startLoad()
 	}
 	s.current, s.pending = chunk, s.pending[1:]
+	if chunk.file.GetVerified().FindMissing(chunk.index, chunk.index+1) > chunk.index {
+		return nil
+	}
+	slot.Release()
 	return chunk.file.WaitForChunk(ctx, chunk.index)
 }

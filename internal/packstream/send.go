@@ -73,7 +73,7 @@ func (s *Stream) sendBlobSegment(out *output, segment *model.Segment, checksum h
 	file := s.files[segment.BlobIndex]
 	for offset, end := segment.Offset, segment.Offset+segment.Length; offset < end; {
 		index := offset / chunkfile.ChunkBytes
-		if err := s.schedule.waitForChunk(s.ctx, chunkLocation{file, int(index)}); err != nil {
+		if err := s.schedule.waitForChunk(s.ctx, chunkLocation{file, int(index)}, out.slot); err != nil {
 			return err
 		}
 		length := min(end, (index+1)*chunkfile.ChunkBytes) - offset

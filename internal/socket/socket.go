@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/bulk"
 )
 
 const readBufferBytes = 128 << 10
@@ -26,6 +28,7 @@ type Conn struct {
 	// StallTimeout, if positive, fails a Write that makes no progress for that long.
 	StallTimeout time.Duration
 	raw          syscall.RawConn
+	bulkSlot     bulk.Slot
 
 	input      *[readBufferBytes]byte
 	unread     []byte
@@ -100,6 +103,7 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 	for len(s.output) > 0 {
 		count, errno := transferBytes(unix.SYS_WRITE, descriptor, s.output[:min(len(s.output), maxWriteBytes)])
 		if errno == unix.EAGAIN {
+			s.bulkSlot.Release()
 			if s.StallTimeout > 0 {
 				s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.StallTimeout)) == nil
 			}
@@ -125,6 +129,9 @@ func transferBytes(trap, descriptor uintptr, data []byte) (int, syscall.Errno) {
 		}
 	}
 }
+
+// GetBulkSlot implements bulk.Writer.
+func (s *Conn) GetBulkSlot() *bulk.Slot { return &s.bulkSlot }
 
 // Control calls use with the descriptor, unless the connection is closed.
 func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }

@@ -50,6 +50,9 @@ type replayConn struct {
 	unread []byte
 }
 
+// NetConn returns the wrapped connection.
+func (c *replayConn) NetConn() net.Conn { return c.Conn }
+
 func (c *replayConn) Read(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {
 		return c.Conn.Read(buffer)

@@ -32,6 +32,9 @@ func (r *response) reset(conn net.Conn, isLast bool) {
 	}
 }
 
+// NetConn returns the connection that the response is written to.
+func (r *response) NetConn() net.Conn { return r.conn }
+
 func (r *response) Header() http.Header { return r.header }
 
 func (r *response) WriteHeader(statusCode int) { r.statusCode = statusCode }
