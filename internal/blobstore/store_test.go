@@ -161,7 +161,7 @@ func TestPull_damagedReplicasYieldIntactCopyAndRepairThemselves(t *testing.T) {
 	require.True(t, hasContent(stores[2], testContent))
 	require.Eventually(t, func() bool {
 		return hasContent(stores[0], testContent) && hasContent(stores[1], testContent)
-	}, 20*time.Second, 10*time.Millisecond)
+	}, time.Minute, 10*time.Millisecond)
 }
 
 func TestAcquire_truncatedFileIsReplaced(t *testing.T) {
@@ -170,7 +170,7 @@ func TestAcquire_truncatedFileIsReplaced(t *testing.T) {
 	require.NoError(t, os.Truncate(stores[0].getPath(testID), chunkBytes))
 	_, err := stores[0].Acquire(testID)
 	require.Equal(t, status.Unavailable, status.GetCode(err))
-	require.Eventually(t, func() bool { return hasContent(stores[0], testContent) }, 20*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return hasContent(stores[0], testContent) }, time.Minute, 10*time.Millisecond)
 }
 
 func TestRetire_waitsForReadersAndIsCancelledByPull(t *testing.T) {

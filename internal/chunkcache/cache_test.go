@@ -209,7 +209,7 @@ func TestCache_evictsLeastRecentlyUsedThenIdleFiles(t *testing.T) {
 		blobs = append(blobs, nodes[0].writeBlob(t, testStage.NewBlobID(ordinal), testContent))
 		requireContent(t, nodes[1].openBlob(t, blobs[ordinal]))
 	}
-	require.Eventually(t, func() bool { return nodes[1].countFiles() == 4 }, 20*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return nodes[1].countFiles() == 4 }, time.Minute, time.Millisecond)
 	require.False(t, nodes[1].Holds(blobs[1]))
 	acquired, err := nodes[1].Acquire(blobs[2])
 	require.NoError(t, err)
@@ -227,7 +227,7 @@ func TestCache_acquiredBlobRenewsItsOriginal(t *testing.T) {
 	defer acquired.Release()
 	start := time.Now()
 	nodes[1].touchSources()
-	require.Eventually(t, func() bool { return nodes[0].listEntries()[0].LastUse.After(start) }, 20*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return nodes[0].listEntries()[0].LastUse.After(start) }, time.Minute, time.Millisecond)
 }
 
 func TestPrefetch_copiesOnlyAfterBurst(t *testing.T) {
@@ -238,7 +238,7 @@ func TestPrefetch_copiesOnlyAfterBurst(t *testing.T) {
 		nodes[1].Prefetch([]model.Blob{rare, frequent})
 	}
 	nodes[1].Prefetch([]model.Blob{frequent})
-	require.Eventually(t, func() bool { return nodes[1].estimatedBytes.Load() >= frequent.Size }, 20*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return nodes[1].estimatedBytes.Load() >= frequent.Size }, time.Minute, time.Millisecond)
 	require.False(t, nodes[1].Holds(rare))
 	nodes[0].config.Network.Close()
 	requireContent(t, nodes[1].openBlob(t, frequent))

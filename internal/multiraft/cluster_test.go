@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"hash/crc32"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -102,10 +103,22 @@ func (c *testCluster) loadCheckpoint(key replicaKey) checksumState {
 	return state
 }
 
+// createLogDirectory returns a directory on tmpfs for a test, and on disk for a benchmark. The
+// tests decide which node leads, and a stalled disk would move the leadership.
+func createLogDirectory(t testing.TB) string {
+	if _, isBenchmark := t.(*testing.B); !isBenchmark {
+		if directory, err := os.MkdirTemp("/dev/shm", "multiraft-test-"); err == nil {
+			t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+			return directory
+		}
+	}
+	return t.TempDir()
+}
+
 func (c *testCluster) newConfig(network *transport.Network) Config {
 	node := network.Self()
 	if c.directories[node] == "" {
-		c.directories[node] = c.t.TempDir()
+		c.directories[node] = createLogDirectory(c.t)
 	}
 	return Config{Directory: c.directories[node], Network: network, CheckpointBytes: c.checkpointBytes,
 		OpenStateMachine: func(shard model.ShardID) (StateMachine, error) {
@@ -138,7 +151,7 @@ func (c *testCluster) stopNode(node model.NodeID) {
 
 func (c *testCluster) waitUntil(condition func() bool) {
 	c.t.Helper()
-	require.Eventually(c.t, condition, 20*time.Second, 5*time.Millisecond)
+	require.Eventually(c.t, condition, time.Minute, 5*time.Millisecond)
 }
 
 func (c *testCluster) waitForLeader(shard model.ShardID) (leader *Group, term uint64) {

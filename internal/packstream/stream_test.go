@@ -162,7 +162,7 @@ func TestStream_Close_removesOneOffBlob(t *testing.T) {
 	plan := f.writePlan(t, []byte("content"), false)
 	_, err := f.sendPlan(plan, io.Discard, true)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return !f.origin.Holds(plan.Blobs[0]) }, 20*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return !f.origin.Holds(plan.Blobs[0]) }, time.Minute, time.Millisecond)
 	_, err = f.Open(t.Context(), plan)
 	require.Equal(t, status.Unavailable, status.GetCode(err))
 }

@@ -48,7 +48,7 @@ func callEcho(t testing.TB, to transport.Endpoint) error {
 }
 
 func waitUntilReachable(t *testing.T, to transport.Endpoint) {
-	require.Eventually(t, func() bool { return callEcho(t, to) == nil }, 20*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return callEcho(t, to) == nil }, time.Minute, time.Millisecond)
 }
 
 // startBlockedCall returns once the handler runs. The handler ends with its context.

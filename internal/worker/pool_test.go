@@ -168,7 +168,8 @@ func TestPool_oneActorPerWorkerServesMoreRepositoriesThanWorkers(t *testing.T) {
 		calls.Go(func() error { return checkRefs(t.Context(), pool, newForkState()) })
 	}
 	require.NoError(t, calls.Wait())
-	require.Equal(t, float64(workerCount), readMetric(t, "gitfleet_active_actors"))
+	// A scrape omits the workers that do not answer within scrapeTimeout.
+	require.Eventually(t, func() bool { return readMetric(t, "gitfleet_active_actors") == workerCount }, time.Minute, time.Millisecond)
 }
 
 func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {

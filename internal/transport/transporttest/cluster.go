@@ -2,6 +2,7 @@
 package transporttest
 
 import (
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,7 @@ type Cluster struct {
 	Replicas []model.NodeID
 
 	mutex     sync.Mutex
+	secret    []byte
 	addresses map[model.NodeID]string
 }
 
@@ -28,13 +30,24 @@ type Cluster struct {
 // Starting a node again replaces its address.
 func (c *Cluster) StartNetwork(t testing.TB, node model.NodeID) *transport.Network {
 	network, err := transport.NewNetwork(transport.Config{
-		Self: node, Secret: []byte("test secret"), ListenAddress: "127.0.0.1:0", Resolve: c.Resolve,
+		Self: node, Secret: c.getSecret(), ListenAddress: "127.0.0.1:0", Resolve: c.Resolve,
 	})
 	require.NoError(t, err)
 	t.Cleanup(network.Close)
 	network.Serve()
 	c.SetAddress(node, network.Address())
 	return network
+}
+
+// getSecret returns a secret that no other Cluster has. The port of a closed network may go to
+// a node with the same id in a parallel test, which must not accept this cluster's dials.
+func (c *Cluster) getSecret() []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.secret == nil {
+		c.secret = []byte(rand.Text())
+	}
+	return c.secret
 }
 
 // SetAddress directs later dials of node to address, such as that of a proxy.
