@@ -54,7 +54,7 @@ func TestClients_cloneFetchAndPush(t *testing.T) {
 				runClient := func(operation string) {
 					arguments := buildClientCommand(installation, client, operation, cluster.Nodes[1].GetRemote(name), workTree.Directory)
 					command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-					command.Env = append(os.Environ(), "NODE_PATH="+installation+"/node_modules", "GIT_CONFIG_GLOBAL=/dev/null", "no_proxy=*")
+					command.Env = gittest.BuildEnvironment("NODE_PATH=" + installation + "/node_modules")
 					output, err := command.CombinedOutput()
 					require.NoError(t, err, "%s: %s", operation, output)
 				}

@@ -2,9 +2,7 @@ package test
 
 import (
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -167,22 +165,6 @@ func TestFork_flattenedChainSurvivesDeletedAncestorsAndCrash(t *testing.T) {
 	require.Len(t, strings.Fields(clone.RunGit("tag")), depth)
 }
 
-// measureRepositoryFiles returns the number and total size of the files in a subdirectory of every node.
-func measureRepositoryFiles(cluster *testcluster.Cluster, subdirectory string) (fileCount int, size int64) {
-	for _, node := range cluster.Nodes {
-		// Files and directories may disappear during the walk.
-		_ = fs.WalkDir(os.DirFS(node.DataDirectory), subdirectory, func(_ string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() {
-				if info, err := entry.Info(); err == nil {
-					fileCount, size = fileCount+1, size+info.Size()
-				}
-			}
-			return nil
-		})
-	}
-	return fileCount, size
-}
-
 func TestFork_deletionAndExpiryFreeDisk(t *testing.T) {
 	t.Parallel() // Most of its time is spent waiting for idle checkpoints and grace periods.
 	const fileBytes = 4 << 20
@@ -199,14 +181,16 @@ func TestFork_deletionAndExpiryFreeDisk(t *testing.T) {
 	node.DeleteRepository("team/fork")
 	waitForFileCount := func(subdirectory string, expectedCount int) {
 		testcluster.WaitUntil(t, func() error {
-			if fileCount, size := measureRepositoryFiles(cluster, subdirectory); fileCount != expectedCount {
-				return fmt.Errorf("%s has %d files of %d bytes, expected %d files", subdirectory, fileCount, size, expectedCount)
+			for _, node := range cluster.Nodes {
+				if files := node.ListFiles(subdirectory); len(files) != expectedCount {
+					return fmt.Errorf("%s of node %s has the files %v, expected %d", subdirectory, node.ID, files, expectedCount)
+				}
 			}
 			return nil
 		})
 	}
-	waitForFileCount("repos", 2*len(cluster.Nodes))
-	waitForFileCount("blobs", 4*len(cluster.Nodes))
+	waitForFileCount("repos", 2)
+	waitForFileCount("blobs", 4)
 	requireCompleteClone(t, node.GetRemote("team/untouched"), head)
 
 	node.Call(http.MethodPatch, "/v1/repos/team/untouched", `{"ttl_seconds": 1}`, nil)

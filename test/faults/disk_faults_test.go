@@ -2,11 +2,9 @@ package faults
 
 import (
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"syscall"
 	"time"
@@ -74,7 +72,7 @@ func corruptFiles(subdirectory string) func(*harness) {
 		// The number of files varies between runs, and must not shift the schedule of faults.
 		random := rand.New(rand.NewPCG(h.random.Uint64(), 0))
 		count := 0
-		for path, size := range listFiles(filepath.Join(h.damaged.DataDirectory, subdirectory)) {
+		for path, size := range h.damaged.ListFiles(subdirectory) {
 			if size > 0 && (count == 0 || random.IntN(2) == 0) {
 				require.NoError(h.t, corruptFile(random, path, size))
 				count++
@@ -102,18 +100,6 @@ func corruptFile(random *rand.Rand, path string, size int64) error {
 		content[random.IntN(len(content))] ^= 1 << random.IntN(8)
 	}
 	return os.WriteFile(path, content, 0o600)
-}
-
-// listFiles returns the sizes of the files below directory, which may change meanwhile.
-func listFiles(directory string) map[string]int64 {
-	sizes := map[string]int64{}
-	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() {
-			sizes[path] = info.Size()
-		}
-		return nil
-	})
-	return sizes
 }
 
 // failWrites makes every file write of a node fail, as on a full disk, through RLIMIT_FSIZE.
@@ -169,12 +155,12 @@ func (h *harness) waitForCollection() {
 		var residualBytes int64
 		testcluster.WaitUntil(h.t, func() error {
 			for _, subdirectory := range []string{"repos", "blobs"} {
-				if files := listFiles(filepath.Join(node.DataDirectory, subdirectory)); len(files) > 0 {
+				if files := node.ListFiles(subdirectory); len(files) > 0 {
 					return fmt.Errorf("%d files remain: %.2000s", len(files), fmt.Sprint(files))
 				}
 			}
-			cachedBytes := sumAllocatedBytes(filepath.Join(node.DataDirectory, "cache"))
-			if residualBytes = sumAllocatedBytes(node.DataDirectory) - cachedBytes; residualBytes > maxResidualBytes || cachedBytes > cacheBytes {
+			cachedBytes := sumAllocatedBytes(node.ListFiles("cache"))
+			if residualBytes = sumAllocatedBytes(node.ListFiles(".")) - cachedBytes; residualBytes > maxResidualBytes || cachedBytes > cacheBytes {
 				return fmt.Errorf("node %s has %d bytes in its cache and %d elsewhere", node.ID, cachedBytes, residualBytes)
 			}
 			return nil
@@ -183,8 +169,8 @@ func (h *harness) waitForCollection() {
 	}
 }
 
-func sumAllocatedBytes(directory string) (total int64) {
-	for path, size := range listFiles(directory) {
+func sumAllocatedBytes(sizes map[string]int64) (total int64) {
+	for path, size := range sizes {
 		var stat unix.Stat_t
 		if unix.Stat(path, &stat) == nil {
 			total += min(size, stat.Blocks*512)

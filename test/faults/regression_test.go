@@ -28,7 +28,7 @@ func TestFilesOfUnassignedShardsAreRemoved(t *testing.T) {
 	}
 	node.Start()
 	testcluster.WaitUntil(t, func() error {
-		if files := listFiles(directory); len(files) > replicaCount {
+		if files := node.ListFiles("blobs"); len(files) > replicaCount {
 			return fmt.Errorf("a node with at most %d replicas has the files %v", replicaCount, files)
 		}
 		return nil

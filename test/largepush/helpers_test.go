@@ -3,12 +3,9 @@ package largepush
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,9 +50,7 @@ func cloneAndListRefs(t *testing.T, node *testcluster.Node, name string) string 
 
 func requireNoWorkerCrash(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
-	for _, node := range cluster.Nodes {
-		require.Contains(t, string(node.Send("GET", "/metrics", nil).Body), "\ngitfleet_worker_crashes_total 0\n")
-	}
+	require.Zero(t, cluster.SumMetric("gitfleet_worker_crashes_total"))
 }
 
 // waitForStoredBytes waits until the packs, spools and spill files of every node add up
@@ -64,22 +59,14 @@ func waitForStoredBytes(t *testing.T, cluster *testcluster.Cluster, minBytes, ma
 	t.Helper()
 	for _, node := range cluster.Nodes {
 		testcluster.WaitUntil(t, func() error {
-			blobBytes, blobErr := sumFileSizes(filepath.Join(node.DataDirectory, "blobs"))
-			spillBytes, spillErr := sumFileSizes(filepath.Join(node.DataDirectory, "spill"))
-			if total := blobBytes + spillBytes; total < minBytes || total > maxBytes {
+			var total int64
+			for _, size := range node.ListFiles("blobs", "spill") {
+				total += size
+			}
+			if total < minBytes || total > maxBytes {
 				return fmt.Errorf("node %d stores %d bytes, expected %d to %d", node.Index, total, minBytes, maxBytes)
 			}
-			return errors.Join(blobErr, spillErr)
+			return nil
 		})
 	}
-}
-
-func sumFileSizes(directory string) (total int64, err error) {
-	err = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil && !info.IsDir() {
-			total += info.Size()
-		}
-		return err
-	})
-	return total, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/gittest"
 	"gitfleet/test/testcluster"
 )
 
@@ -28,7 +29,7 @@ func (f *fixture) newCommandLine() commandLine {
 func (c commandLine) tryProgram(input, program string, arguments ...string) (string, error) {
 	var diagnostics strings.Builder
 	command := exec.CommandContext(c.t.Context(), program, arguments...)
-	command.Env = append(append(os.Environ(), "GITFLEET_URL=", "GITFLEET_TOKEN=", "GIT_CONFIG_GLOBAL="+os.DevNull), c.environment...)
+	command.Env = gittest.BuildEnvironment(c.environment...)
 	command.Stdin, command.Stderr = strings.NewReader(input), &diagnostics
 	output, err := command.Output()
 	if err != nil {

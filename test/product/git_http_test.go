@@ -89,6 +89,7 @@ func TestBadPackGetsClearErrorAndChangesNothing(t *testing.T) {
 }
 
 func TestClientTLS(t *testing.T) {
+	t.Parallel()
 	// httptest supplies a certificate for 127.0.0.1 and a client that trusts it.
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
@@ -108,9 +109,9 @@ func TestClientTLS(t *testing.T) {
 	repository, err := admin.CreateRepository(t.Context(), api.CreateRequest{Name: "team/app"})
 	require.NoError(t, err)
 	require.True(t, strings.HasPrefix(repository.Remote, "https://"), repository.Remote)
-	t.Setenv("GIT_SSL_CAINFO", certificatePath)
 	workTree := testcluster.NewWorkTree(t)
+	workTree.RunGit("config", "http.sslCAInfo", certificatePath)
 	commit := workTree.CommitFile("large", testcluster.GenerateBytes(1, 3<<20))
 	workTree.RunGit("push", repository.GetAuthenticatedRemote(), "main")
-	require.Equal(t, commit, testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote()).RunGit("rev-parse", "HEAD"))
+	require.Equal(t, commit, testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote(), "--config=http.sslCAInfo="+certificatePath).RunGit("rev-parse", "HEAD"))
 }

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -98,4 +99,19 @@ func (n *Node) copyDirectory(source, destination string) {
 	n.t.Helper()
 	output, err := exec.Command("cp", "-a", source, destination).CombinedOutput()
 	require.NoError(n.t, err, "%s", output)
+}
+
+// ListFiles returns the size of each file below the subdirectories of the node's data directory,
+// by path. It omits the files that are removed meanwhile.
+func (n *Node) ListFiles(subdirectories ...string) map[string]int64 {
+	sizes := map[string]int64{}
+	for _, subdirectory := range subdirectories {
+		_ = filepath.Walk(filepath.Join(n.DataDirectory, subdirectory), func(path string, info fs.FileInfo, err error) error {
+			if err == nil && info.Mode().IsRegular() {
+				sizes[path] = info.Size()
+			}
+			return nil
+		})
+	}
+	return sizes
 }

@@ -9,20 +9,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"gitfleet/internal/git/gittest"
+
 	"github.com/stretchr/testify/require"
 )
-
-// gitEnvironment isolates git from the user's configuration, prompts and proxies.
-var gitEnvironment = []string{
-	"GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1", "GIT_TERMINAL_PROMPT=0", "LC_ALL=C", "no_proxy=*",
-	"GIT_AUTHOR_NAME=Test", "GIT_AUTHOR_EMAIL=test@example.com", "GIT_COMMITTER_NAME=Test", "GIT_COMMITTER_EMAIL=test@example.com",
-	"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=maintenance.auto", "GIT_CONFIG_VALUE_0=false",
-}
 
 // WorkTree is a client's repository in a temporary directory.
 type WorkTree struct {
@@ -67,7 +61,7 @@ func (w *WorkTree) executeGit(environment []string, diagnostics *strings.Builder
 	ctx, cancel := context.WithTimeout(w.t.Context(), Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "git", arguments...)
-	command.Dir, command.Env, command.Stderr = w.Directory, slices.Concat(os.Environ(), gitEnvironment, environment), diagnostics
+	command.Dir, command.Env, command.Stderr = w.Directory, gittest.BuildEnvironment(environment...), diagnostics
 	command.WaitDelay = 10 * time.Second // The remote helper of a killed git keeps the pipes open.
 	output, err := command.Output()
 	if err != nil {

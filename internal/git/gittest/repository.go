@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -45,10 +44,10 @@ func (r *Repository) RunGit(arguments ...string) string {
 func (r *Repository) RunGitWithInput(input []byte, arguments ...string) []byte {
 	r.t.Helper()
 	var diagnostics bytes.Buffer
-	command := exec.Command("git", arguments...)
+	// One thread and a fixed date make deltas and object ids the same in every run.
+	command := exec.Command("git", append([]string{"-c", "pack.threads=1"}, arguments...)...)
 	command.Dir, command.Stdin, command.Stderr = r.Directory, bytes.NewReader(input), &diagnostics
-	command.Env = append(os.Environ(), "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1",
-		"GIT_AUTHOR_NAME=Test", "GIT_AUTHOR_EMAIL=test@example.com", "GIT_COMMITTER_NAME=Test", "GIT_COMMITTER_EMAIL=test@example.com")
+	command.Env = BuildEnvironment("GIT_AUTHOR_DATE=1800000000 +0000", "GIT_COMMITTER_DATE=1800000000 +0000")
 	output, err := command.Output()
 	require.NoError(r.t, err, "git %v: %s", arguments, &diagnostics)
 	return output
@@ -95,7 +94,7 @@ func (r *Repository) editFile(path string) string {
 func (r *Repository) CreatePack(revisions string, options ...string) []byte {
 	r.t.Helper()
 	input := strings.ReplaceAll(revisions, " ", "\n") + "\n"
-	return r.RunGitWithInput([]byte(input), append([]string{"pack-objects", "--revs", "--stdout", "--no-reuse-delta", "--threads=1"}, options...)...)
+	return r.RunGitWithInput([]byte(input), append([]string{"pack-objects", "--revs", "--stdout", "--no-reuse-delta"}, options...)...)
 }
 
 // Object is an object as git reports it.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
@@ -24,6 +25,19 @@ func OpenPack(t testing.TB, encodedIndex, data []byte) *odb.Pack {
 	require.NoError(t, err)
 	require.EqualValues(t, len(data), index.GetPackSize())
 	return odb.NewPack(index, pack.Bytes(data))
+}
+
+// NewStore returns an empty store whose cache holds cacheBytes.
+func NewStore(t testing.TB, format object.Format, cacheBytes int64) *odb.Store {
+	return odb.NewStore(format, odb.NewCache(cacheBytes, t.TempDir()), nil)
+}
+
+// PushPack indexes the pack data as a small push, and returns store with that pack.
+func PushPack(t testing.TB, store *odb.Store, data []byte) *odb.Store {
+	t.Helper()
+	index, err := ingest.IndexSmallPack(t.Context(), store, data, true)
+	require.NoError(t, err)
+	return store.WithPack(OpenPack(t, index, data))
 }
 
 // RequireObjects checks that store returns the expected objects through each of its read methods.

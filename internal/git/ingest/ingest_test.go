@@ -19,14 +19,7 @@ import (
 )
 
 func newStore(t testing.TB, format object.Format) *odb.Store {
-	return odb.NewStore(format, odb.NewCache(16<<20, t.TempDir()), nil)
-}
-
-func pushSmallPack(t testing.TB, store *odb.Store, data []byte) *odb.Store {
-	t.Helper()
-	index, err := ingest.IndexSmallPack(t.Context(), store, data, true)
-	require.NoError(t, err)
-	return store.WithPack(gittest.OpenPack(t, index, data))
+	return gittest.NewStore(t, format, 16<<20)
 }
 
 func pushLargePack(t testing.TB, store *odb.Store, data []byte) *odb.Store {
@@ -38,7 +31,7 @@ func pushLargePack(t testing.TB, store *odb.Store, data []byte) *odb.Store {
 }
 
 func TestIndexPack_MatchesGit(t *testing.T) {
-	paths := map[string]func(testing.TB, *odb.Store, []byte) *odb.Store{"small": pushSmallPack, "large": pushLargePack}
+	paths := map[string]func(testing.TB, *odb.Store, []byte) *odb.Store{"small": gittest.PushPack, "large": pushLargePack}
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		repository := gittest.NewRepository(t, format)
 		repository.AddCommits(120, 4, 40)
@@ -65,7 +58,7 @@ func TestIndexPack_ResolvesDeltasThatPrecedeTheirBase(t *testing.T) {
 	builder.AddOffsetDelta(gittest.EncodeDelta(3, 1, "d"))
 	builder.AddRefDelta(gittest.ComputeID(object.TypeBlob, []byte("a")), gittest.EncodeDelta(1, 1, "b"))
 	builder.AddObject(object.TypeBlob, []byte("a"))
-	store := pushSmallPack(t, newStore(t, object.SHA1), builder.Encode())
+	store := gittest.PushPack(t, newStore(t, object.SHA1), builder.Encode())
 	gittest.RequireObjects(t, store, []gittest.Object{gittest.NewBlob([]byte("abcd"))})
 }
 
@@ -80,7 +73,7 @@ func TestIndexSmallPack_NeedsExclusiveForLargeResultsAndBases(t *testing.T) {
 	for _, data := range [][]byte{first.Encode(), second.Encode()} {
 		_, err := ingest.IndexSmallPack(t.Context(), store, data, false)
 		require.ErrorIs(t, err, ingest.ErrNeedsExclusive)
-		store = pushSmallPack(t, store, data)
+		store = gittest.PushPack(t, store, data)
 	}
 	gittest.RequireObjects(t, store, []gittest.Object{result, gittest.NewBlob([]byte("small"))})
 }
@@ -132,12 +125,12 @@ func BenchmarkIndexSmallPack(b *testing.B) {
 	const pushCount = 54
 	repository := gittest.NewRepository(b, object.SHA1)
 	repository.AddCommits(1, 15_000, 3000)
-	stores := []*odb.Store{pushSmallPack(b, newStore(b, object.SHA1), repository.CreatePack("main"))}
+	stores := []*odb.Store{gittest.PushPack(b, newStore(b, object.SHA1), repository.CreatePack("main"))}
 	var packs [][]byte
 	for number := range pushCount {
 		repository.AddCommits(1, 3, 3000)
 		packs = append(packs, repository.CreatePack("main ^main~1", "--thin", "--delta-base-offset"))
-		stores = append(stores, pushSmallPack(b, stores[number], packs[number]))
+		stores = append(stores, gittest.PushPack(b, stores[number], packs[number]))
 	}
 	b.ReportAllocs()
 	for number := 0; b.Loop(); number = (number + 1) % pushCount {

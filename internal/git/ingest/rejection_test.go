@@ -40,7 +40,7 @@ func TestIndexSmallPack_RejectsInvalidObjectsAndLinks(t *testing.T) {
 	blob := stored.AddObject(object.TypeBlob, []byte("stored"))
 	treeContent := encodeTree(object.ModeFile, "a", blob)
 	tree := stored.AddObject(object.TypeTree, treeContent)
-	store := pushSmallPack(t, newStore(t, object.SHA1), stored.Encode())
+	store := gittest.PushPack(t, newStore(t, object.SHA1), stored.Encode())
 	absent := gittest.ComputeID(object.TypeBlob, []byte("absent"))
 
 	type builder = gittest.PackBuilder
@@ -86,7 +86,7 @@ func TestIndexSmallPack_RejectsInvalidObjectsAndLinks(t *testing.T) {
 func TestIndexSmallPack_AcceptsAbsentSubmoduleCommit(t *testing.T) {
 	var builder gittest.PackBuilder
 	tree := builder.AddObject(object.TypeTree, encodeTree(object.ModeSubmodule, "module", gittest.ComputeID(object.TypeCommit, nil)))
-	_, found := pushSmallPack(t, newStore(t, object.SHA1), builder.Encode()).Find(tree)
+	_, found := gittest.PushPack(t, newStore(t, object.SHA1), builder.Encode()).Find(tree)
 	require.True(t, found)
 }
 
@@ -94,7 +94,7 @@ func TestIndexSmallPack_TreatsHiddenObjectsAsAbsent(t *testing.T) {
 	var stored, linking, thin, child gittest.PackBuilder
 	blob := stored.AddObject(object.TypeBlob, []byte("solution"))
 	commit := stored.AddObject(object.TypeCommit, encodeCommit(stored.AddObject(object.TypeTree, nil)))
-	store := pushSmallPack(t, newStore(t, object.SHA1), stored.Encode()).
+	store := gittest.PushPack(t, newStore(t, object.SHA1), stored.Encode()).
 		WithVisibility(func(location odb.Location) bool { return location.Pack > 0 })
 
 	linking.AddObject(object.TypeTree, encodeTree(object.ModeFile, "a", blob))
@@ -102,7 +102,7 @@ func TestIndexSmallPack_TreatsHiddenObjectsAsAbsent(t *testing.T) {
 	child.AddObject(object.TypeCommit, encodeCommit(child.AddObject(object.TypeTree, nil), commit))
 	for _, builder := range []gittest.PackBuilder{linking, thin, child} {
 		requireRejection(t, store, builder.Encode(), "missing necessary objects")
-		pushSmallPack(t, pushSmallPack(t, store, stored.Encode()), builder.Encode())
+		gittest.PushPack(t, gittest.PushPack(t, store, stored.Encode()), builder.Encode())
 	}
 }
 

@@ -8,17 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/gittest"
-	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 )
 
 func openStore(t *testing.T, data []byte) *odb.Store {
-	store := odb.NewStore(object.SHA1, odb.NewCache(0, t.TempDir()), nil)
-	index, err := ingest.IndexSmallPack(t.Context(), store, data, true)
-	require.NoError(t, err)
-	return store.WithPack(gittest.OpenPack(t, index, data))
+	return gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), data)
 }
 
 func TestStore_Open_StreamsDeltaChainAboveTheReadLimit(t *testing.T) {

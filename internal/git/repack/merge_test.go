@@ -10,19 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/gittest"
-	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/repack"
 )
-
-func pushPack(t *testing.T, store *odb.Store, data []byte) *odb.Store {
-	t.Helper()
-	index, err := ingest.IndexSmallPack(t.Context(), store, data, true)
-	require.NoError(t, err)
-	return store.WithPack(gittest.OpenPack(t, index, data))
-}
 
 func mergePacks(t *testing.T, store *odb.Store, first, end int) *odb.Store {
 	t.Helper()
@@ -32,19 +24,15 @@ func mergePacks(t *testing.T, store *odb.Store, first, end int) *odb.Store {
 	return odb.NewStore(store.GetFormat(), store.GetCache(), slices.Replace(slices.Clone(store.ListPacks()), first, end, merged))
 }
 
-func newStore(t *testing.T, format object.Format) *odb.Store {
-	return odb.NewStore(format, odb.NewCache(0, t.TempDir()), nil)
-}
-
 func TestMerge_RandomRangesOfOverlappingPacksStayValidForGit(t *testing.T) {
 	const commitCount = 60
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		random := rand.New(rand.NewPCG(1, uint64(format)))
-		repository, store := gittest.NewRepository(t, format), newStore(t, format)
+		repository, store := gittest.NewRepository(t, format), gittest.NewStore(t, format, 0)
 		repository.AddCommits(commitCount+4, 3, 20)
-		store = pushPack(t, store, repository.CreatePack(fmt.Sprint("main~", commitCount)))
+		store = gittest.PushPack(t, store, repository.CreatePack(fmt.Sprint("main~", commitCount)))
 		for age := commitCount - 1; age >= 0; age-- {
-			store = pushPack(t, store, repository.CreatePack(fmt.Sprintf("main~%d ^main~%d", age, age+1+random.IntN(3)), "--thin"))
+			store = gittest.PushPack(t, store, repository.CreatePack(fmt.Sprintf("main~%d ^main~%d", age, age+1+random.IntN(3)), "--thin"))
 			if packCount := len(store.ListPacks()); random.IntN(3) == 0 {
 				first := random.IntN(packCount)
 				store = mergePacks(t, store, first, first+1+random.IntN(packCount-first))
@@ -66,12 +54,12 @@ func TestMerge_BoundsDeltaDepthAcrossPacks(t *testing.T) {
 	versions := []gittest.Object{gittest.NewBlob([]byte("x"))}
 	var initial gittest.PackBuilder
 	initial.AddObject(object.TypeBlob, versions[0].Content)
-	store := pushPack(t, newStore(t, object.SHA1), initial.Encode())
+	store := gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), initial.Encode())
 	for size := 1; size <= 300; size++ {
 		var builder gittest.PackBuilder
 		builder.AddRefDelta(versions[size-1].ID, gittest.EncodeDelta(size, 1, "x"))
 		versions = append(versions, gittest.NewBlob(bytes.Repeat([]byte("x"), size+1)))
-		store = pushPack(t, store, builder.Encode())
+		store = gittest.PushPack(t, store, builder.Encode())
 		if size%30 == 0 {
 			store = mergePacks(t, store, size/30, len(store.ListPacks()))
 		}
@@ -95,12 +83,12 @@ func TestMerge_OmitsHiddenObjectsWithoutCreatingCycles(t *testing.T) {
 	inherited.AddObject(object.TypeBlob, base.Content)
 	inherited.AddOffsetDelta(gittest.EncodeDelta(4, 1, "+"))
 	hidden := inherited.AddObject(object.TypeBlob, []byte("hidden"))
-	store := pushPack(t, newStore(t, object.SHA1), inherited.Encode()).
+	store := gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), inherited.Encode()).
 		WithVisibility(func(location odb.Location) bool { return location.Pack > 0 || location.Position == 1 })
 	// The push supplies the hidden base again, as a delta on the object that depends on it.
 	pushed.AddRefDelta(visible.ID, gittest.EncodeDelta(5, 0, "base"))
 
-	store = mergePacks(t, pushPack(t, store, pushed.Encode()), 0, 2)
+	store = mergePacks(t, gittest.PushPack(t, store, pushed.Encode()), 0, 2)
 	gittest.RequireObjects(t, store, []gittest.Object{base, visible})
 	_, err := store.Locate(hidden)
 	require.ErrorIs(t, err, odb.ErrNotFound)
