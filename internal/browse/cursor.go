@@ -17,6 +17,9 @@ type cursor struct {
 	// Skip counts the items of earlier pages. After is the name of the last one, which may not be UTF-8.
 	Skip  int    `json:"s,omitempty"`
 	After []byte `json:"a,omitempty"`
+	// Queue and Listed are the state of a logWalk, as concatenated commit ids. Skip counts from there.
+	Queue  []byte `json:"q,omitempty"`
+	Listed []byte `json:"l,omitempty"`
 }
 
 func (c cursor) encode() api.NullString {

@@ -2,14 +2,12 @@ package browse
 
 import (
 	"cmp"
-	"slices"
 	"strconv"
 	"time"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/status"
 )
 
@@ -34,18 +32,9 @@ func (r *request) sendCommit() error {
 	return r.sendJSON(commit)
 }
 
-// sendLog lists commits in the order of `git log`. A later page repeats the walk on the
-// commit graph, which inflates no object.
+// sendLog lists commits in the order of `git log`.
 func (r *request) sendLog() error {
-	position, err := r.parseCursor()
-	if err != nil {
-		return err
-	}
-	tip, err := r.resolveCommit(cmp.Or(position.Commit, r.query.Get("ref")))
-	if err != nil {
-		return err
-	}
-	walk, err := r.startWalk(tip, position.Skip)
+	walk, err := r.startWalk()
 	if err != nil {
 		return err
 	}
@@ -63,62 +52,37 @@ func (r *request) sendLog() error {
 		pageBytes += r.store.GetEntry(location).Size
 	}
 	if len(walk.queue) > 0 {
-		page.NextCursor = cursor{Commit: r.store.GetID(tip).String(), Skip: position.Skip + len(page.Commits)}.encode()
+		position, err := walk.saveState()
+		if err != nil {
+			return err
+		}
+		page.NextCursor = position.encode()
 	}
 	return r.sendJSON(page)
 }
 
-// logWalk visits the ancestors of a commit, newest committer time first.
-type logWalk struct {
-	store       *odb.Store
-	walker      *revwalk.Walker
-	firstParent bool
-	seen        revwalk.Set
-	// queue is sorted so that the next commit is last. Equal times keep their insertion order.
-	queue []queuedCommit
-}
-
-type queuedCommit struct {
-	location odb.Location
-	time     int64
-}
-
-func (r *request) startWalk(tip odb.Location, skip int) (*logWalk, error) {
+// startWalk returns the walk whose next commit is the first of the requested page.
+func (r *request) startWalk() (*logWalk, error) {
 	firstParent, err := strconv.ParseBool(cmp.Or(r.query.Get("first_parent"), "false"))
 	if err != nil {
 		return nil, status.Errorf(status.Invalid, "first_parent is %.40q: expected true or false", r.query.Get("first_parent"))
 	}
-	if skip > maxSharedSkip {
+	position, err := r.parseCursor()
+	if err == nil && position.Skip > maxSharedSkip {
 		err = r.view.RequireExclusive("a deep page of the commit log")
 	}
+	if err != nil {
+		return nil, err
+	}
 	walk := &logWalk{store: r.store, walker: r.walker, firstParent: firstParent}
-	walk.pushCommit(tip)
-	for ; err == nil && skip > 0 && len(walk.queue) > 0; skip-- {
-		_, err = walk.popCommit()
+	if len(position.Queue) == 0 {
+		tip, err := r.resolveCommit(r.query.Get("ref"))
+		if err != nil {
+			return nil, err
+		}
+		position.Queue = walk.appendID(nil, tip)
 	}
-	return walk, err
-}
-
-func (w *logWalk) pushCommit(location odb.Location) {
-	if !w.seen.Add(location) {
-		return
-	}
-	commit := queuedCommit{location: location, time: w.store.GetCommit(location).Time}
-	index, _ := slices.BinarySearchFunc(w.queue, commit, func(a, b queuedCommit) int { return cmp.Compare(a.time, b.time) })
-	w.queue = slices.Insert(w.queue, index, commit)
-}
-
-func (w *logWalk) popCommit() (odb.Location, error) {
-	location := w.queue[len(w.queue)-1].location
-	w.queue = w.queue[:len(w.queue)-1]
-	parents, err := w.walker.AppendParents(make([]odb.Location, 0, 2), location)
-	if w.firstParent {
-		parents = parents[:min(len(parents), 1)]
-	}
-	for _, parent := range parents {
-		w.pushCommit(parent)
-	}
-	return location, err
+	return walk, walk.restoreState(position)
 }
 
 func (r *request) readCommit(location odb.Location) (api.Commit, error) {
