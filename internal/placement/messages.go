@@ -77,8 +77,9 @@ type replicaRequest struct {
 	// Caller has cached the map at MapVersion.
 	Caller     model.NodeID `msg:"c"`
 	MapVersion uint64       `msg:"v"`
-	// WillLead is set before a leadership transfer.
-	WillLead bool `msg:"l"`
+	// WillLead is set before a leadership transfer, which requires MinFreeBytes of disk space.
+	WillLead     bool  `msg:"l"`
+	MinFreeBytes int64 `msg:"f"`
 }
 
 type nodeRequest struct {

@@ -99,17 +99,29 @@ func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 	for id, group := range s.iterateGroups {
 		shard := &view.Shards[id]
 		if isServingLeader(group) {
-			state := getGroupState(group)
-			if step := plan.FindNextStep(shard.Replicas, state); step.Action != plan.Wait {
-				s.startOperation(ctx, shard.ID, step, func(ctx context.Context) error {
-					return s.runStep(ctx, id, group, state, step)
-				})
-			}
+			s.startNextStep(ctx, shard, group)
 		} else if !shard.HasHolder(s.self) {
 			s.startOperation(ctx, shard.ID, plan.Step{Action: "destroy", Node: s.self}, func(ctx context.Context) error {
 				return s.destroyReplica(ctx, shard.ID)
 			})
 		}
+	}
+}
+
+// startNextStep changes a group that this node leads. Leaving a nearly full disk comes first.
+func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *multiraft.Group) {
+	state, freeBytes := getGroupState(group), s.Shards.GetFreeBytes()
+	step, isDiskFull := plan.FindNextStep(shard.Replicas, state), freeBytes < minLeaderFreeBytes
+	leaveDisk := func(ctx context.Context) error { return s.transferToFreeDisk(ctx, shard, group, state, freeBytes) }
+	if step.Action != plan.Wait {
+		s.startOperation(ctx, shard.ID, step, func(ctx context.Context) error {
+			if isDiskFull && leaveDisk(ctx) == nil {
+				return status.Errorf(status.NotLeader, "node %s gave up shard %d for lack of disk space", s.Identity.Name, shard.ID)
+			}
+			return s.runStep(ctx, shard, group, state, step)
+		})
+	} else if isDiskFull {
+		s.startOperation(ctx, shard.ID, plan.Step{Action: "leave_full_disk", Node: s.self}, leaveDisk)
 	}
 }
 
@@ -131,14 +143,16 @@ func (s *Service) iterateGroups(yield func(model.ShardID, *multiraft.Group) bool
 	}
 }
 
-func (s *Service) runStep(ctx context.Context, shard model.ShardID, group *multiraft.Group, state plan.Group, step plan.Step) error {
+func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multiraft.Group, state plan.Group, step plan.Step) error {
+	shard := record.ID
 	if current := getGroupState(group); !slices.Equal(current.Voters, state.Voters) || !slices.Equal(current.Learners, state.Learners) {
 		return status.Errorf(status.Conflict, "the membership of shard %d changed before its lock was acquired", shard)
 	}
+	if step.Action == plan.TransferLeadership {
+		return s.transferLeadership(ctx, shard, group, step.Node, s.getRequiredFreeBytes(record))
+	}
 	if step.Action != plan.RemoveReplica {
-		request := s.newReplicaRequest(shard)
-		request.WillLead = step.Action == plan.TransferLeadership
-		if _, err := prepareReplicaMethod.Call(ctx, s.Network.Peer(step.Node), request); err != nil {
+		if _, err := prepareReplicaMethod.Call(ctx, s.Network.Peer(step.Node), s.newReplicaRequest(shard)); err != nil {
 			return err
 		}
 	}
@@ -146,8 +160,6 @@ func (s *Service) runStep(ctx context.Context, shard model.ShardID, group *multi
 	switch step.Action {
 	case plan.AddLearner:
 		return group.AddLearner(ctx, step.Node)
-	case plan.TransferLeadership:
-		return group.TransferLeadership(ctx, step.Node)
 	case plan.Promote:
 		changeVoters = group.Promote
 	}
@@ -180,6 +192,8 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 		return nil, status.Errorf(status.Conflict, "shard %d is not assigned to node %s", request.Shard, s.Identity.Name)
 	case request.WillLead && !s.hasAllBlobs(request.Shard):
 		return nil, status.Errorf(status.Unavailable, "node %s lacks blobs of shard %d", s.Identity.Name, request.Shard)
+	case s.Shards.GetFreeBytes() < request.MinFreeBytes:
+		return nil, status.Errorf(status.Unavailable, "node %s has less than %d free bytes", s.Identity.Name, request.MinFreeBytes)
 	}
 	s.nodeSignal.Notify()
 	return &empty{}, s.joinReplica(request.Shard)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,7 +26,7 @@ func startService(t *testing.T, name string) *Service {
 		Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: directory.ResolveAddress,
 	})
 	require.NoError(t, err)
-	s := NewService(Config{Shards: noDataShards{},
+	s := NewService(Config{Shards: new(noDataShards),
 		Identity:  plan.Identity{Name: name, Address: network.Address(), StartedAt: time.Now().UnixNano()},
 		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1,
 	})
@@ -88,6 +89,13 @@ func TestService_AdmitNode_RefusesAnotherCluster(t *testing.T) {
 }
 
 // noDataShards serves a cluster that has only the system shard.
-type noDataShards struct{ DataShards }
+type noDataShards struct {
+	DataShards
+	usedBytes atomic.Int64
+}
 
-func (noDataShards) ListStoredShards() []model.ShardID { return nil }
+const testDiskBytes = 10 << 30
+
+func (*noDataShards) ListStoredShards() []model.ShardID { return nil }
+
+func (s *noDataShards) GetFreeBytes() int64 { return testDiskBytes - s.usedBytes.Load() }

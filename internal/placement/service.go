@@ -28,6 +28,8 @@ type DataShards interface {
 	IsComplete(shard model.ShardID) bool
 	// ListStoredShards returns the shards that occupy disk space, with or without a replica.
 	ListStoredShards() []model.ShardID
+	// GetFreeBytes returns the free space of the data directory.
+	GetFreeBytes() int64
 }
 
 // Config holds the dependencies and settings of a Service.

@@ -29,13 +29,13 @@ type diskMonitor struct {
 	freeBytes int64
 }
 
-func (d *diskMonitor) checkFreeBytes(minimum int64) error {
+func (d *diskMonitor) getFreeBytes() (int64, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if time.Since(d.sampledAt) > diskSampleInterval {
 		var stat unix.Statfs_t
 		if err := unix.Statfs(d.directory, &stat); err != nil {
-			return status.Errorf(status.Unavailable, "read the free space of the data directory: %v", err)
+			return 0, status.Errorf(status.Unavailable, "read the free space of the data directory: %v", err)
 		}
 		d.sampledAt, d.freeBytes = time.Now(), int64(stat.Bavail)*stat.Bsize
 		if stat.Files > 0 && stat.Ffree < uint64(d.freeBytes/bytesPerInode) {
@@ -43,8 +43,19 @@ func (d *diskMonitor) checkFreeBytes(minimum int64) error {
 		}
 		freeBytesGauge.Set(float64(d.freeBytes))
 	}
-	if d.freeBytes < minimum {
-		return status.Errorf(status.Overloaded, "the disk of the repository's node is nearly full: space or inodes for %d MB are free and %d MB are required", d.freeBytes>>20, minimum>>20)
+	return d.freeBytes, nil
+}
+
+func (d *diskMonitor) checkFreeBytes(minimum int64) error {
+	freeBytes, err := d.getFreeBytes()
+	if err == nil && freeBytes < minimum {
+		return status.Errorf(status.Overloaded, "the disk of the repository's node is nearly full: space or inodes for %d MB are free and %d MB are required", freeBytes>>20, minimum>>20)
 	}
-	return nil
+	return err
+}
+
+// GetFreeBytes returns the free space of the data directory, or 0 if it cannot be read.
+func (s *Service) GetFreeBytes() int64 {
+	freeBytes, _ := s.disk.getFreeBytes()
+	return freeBytes
 }

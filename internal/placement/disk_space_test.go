@@ -1,0 +1,40 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+func setFreeBytes(s *Service, freeBytes int64) {
+	s.Shards.(*noDataShards).usedBytes.Store(testDiskBytes - freeBytes)
+	s.nodeSignal.Notify()
+}
+
+func waitUntilLeader(t *testing.T, s *Service) {
+	t.Helper()
+	require.Eventually(t, func() bool { return isServingLeader(s.host.GetGroup(model.SystemShard)) }, 2*time.Minute, 5*time.Millisecond)
+}
+
+func TestService_MovesLeadershipOffFullDiskAndBack(t *testing.T) {
+	services := startSystemShard(t)
+	preference := services[0].getMap().Shards[model.SystemShard].Replicas
+	slices.SortFunc(services, func(a, b *Service) int { return slices.Index(preference, a.self) - slices.Index(preference, b.self) })
+	preferred, second, last := services[0], services[1], services[2]
+	waitUntilLeader(t, preferred)
+
+	setFreeBytes(second, minLeaderFreeBytes-1)
+	setFreeBytes(preferred, minLeaderFreeBytes-1)
+	waitUntilLeader(t, last)
+
+	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis-1)
+	requiredBytes := last.getRequiredFreeBytes(&last.getMap().Shards[model.SystemShard])
+	require.Error(t, last.transferLeadership(t.Context(), model.SystemShard, last.host.GetGroup(model.SystemShard), preferred.self, requiredBytes))
+
+	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis)
+	waitUntilLeader(t, preferred)
+}
