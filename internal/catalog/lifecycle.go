@@ -96,12 +96,12 @@ func (c *Catalog) purgeRepository(id model.RepoID) {
 	}
 }
 
-// ListUnsettled returns up to limit repositories that need a step from the shard's leader.
+// ListUnsettled returns up to limit repositories after afterID that need a step from the shard's leader.
 // A pending fork that nobody is creating needs AbortFork. A released repository needs
 // Unpin in the shard of its parent, if it has one, and then Purge.
-func (c *Catalog) ListUnsettled(limit int) []*model.Repository {
+func (c *Catalog) ListUnsettled(afterID model.RepoID, limit int) []*model.Repository {
 	var repositories []*model.Repository
-	for id := range scanRows[numberRow](&c.overlay, unsettledTable, "") {
+	for id := range scanRows[numberRow](&c.overlay, unsettledTable, string(afterID[:])+"\x00") {
 		if repositories = append(repositories, c.GetRepository(parseRepoID(id))); len(repositories) == limit {
 			break
 		}

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,70 +23,68 @@ const (
 	pinsPerReconcile    = 32
 )
 
-// runMaintenance does the leader's background work. Every step is a log command that is
-// safe to repeat, so a new leader continues where the last one stopped.
-func (r *replica) runMaintenance() {
-	var pinCursor catalog.PinKey
-	reconciledAt := time.Now()
-	for interval := maintenanceInterval; r.maintenanceSignal.WaitWithTimeout(r.ctx, interval) && wait.Sleep(r.ctx, maintenanceDelay); {
-		interval = maintenanceInterval
+// runLeaderLoop calls runRound while the replica leads: after a signal, and after the interval
+// that the last round returned. Every step of a round is a log command that is safe to repeat,
+// so a new leader continues where the last one stopped.
+func (r *replica) runLeaderLoop(signal wait.Signal, runRound func(leader) (time.Duration, error)) {
+	for interval := maintenanceInterval; signal.WaitWithTimeout(r.ctx, interval) && wait.Sleep(r.ctx, maintenanceDelay); {
 		l, err := r.getLeader()
 		if err != nil {
-			r.maintenanceTime.Store(0)
-			continue
-		}
-		r.maintenanceTime.Store(time.Now().Add(interval).UnixMilli())
-		interval, err = l.expireRows()
-		r.maintenanceTime.Store(time.Now().Add(interval).UnixMilli())
-		err = errors.Join(err, l.settleRepositories(), l.discardStages())
-		if time.Since(reconciledAt) >= maintenanceInterval {
-			reconciledAt = time.Now()
-			err = errors.Join(err, l.reconcilePins(&pinCursor))
-		}
-		if err != nil {
+			interval = maintenanceInterval
+		} else if interval, err = runRound(l); err != nil {
 			slog.Debug("shard maintenance will be retried", "shard", r.id, "error", err)
 			interval = retryInterval
 		}
 	}
 }
 
-// expireRows commits one batch of due expiries and returns the time until the next.
-func (l leader) expireRows() (time.Duration, error) {
-	next, err := queryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)
-	if err != nil || next == 0 {
+// runMaintenance collects abandoned stages and forks, deleted repositories and their pins.
+func (r *replica) runMaintenance() {
+	var pinCursor catalog.PinKey
+	reconciledAt := time.Now()
+	r.runLeaderLoop(r.maintenanceSignal, func(l leader) (time.Duration, error) {
+		err := errors.Join(l.discardStages(), l.settleRepositories())
+		if time.Since(reconciledAt) >= maintenanceInterval {
+			reconciledAt = time.Now()
+			err = errors.Join(err, l.reconcilePins(&pinCursor))
+		}
 		return maintenanceInterval, err
-	}
-	now := l.readClock().earliest
-	if now == 0 {
-		return retryInterval, nil
-	}
-	if now < next {
-		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
-	}
-	_, err = l.propose(&catalog.Command{Time: now, Expire: true})
-	return 0, err
+	})
 }
 
-func (l leader) settleRepositories() error {
-	unsettled, err := queryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return c.ListUnsettled(settleBatchSize) })
-	if err != nil {
-		return err
+// settleRepositories visits every unsettled repository once. After a failure it skips the other
+// forks of the same parent shard, so an unavailable shard costs a round one timeout.
+func (l leader) settleRepositories() (failure error) {
+	var failedShards sync.Map // model.ShardID -> nil
+	for cursor := (model.RepoID{}); ; {
+		batch, err := queryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return c.ListUnsettled(cursor, settleBatchSize) })
+		if failure = cmp.Or(failure, err, l.settleBatch(batch, &failedShards)); len(batch) < settleBatchSize {
+			return failure
+		}
+		cursor = batch[len(batch)-1].State.ID
 	}
+}
+
+func (l leader) settleBatch(batch []*model.Repository, failedShards *sync.Map) error {
 	var group errgroup.Group
-	for _, repository := range unsettled {
-		if _, isActive := l.activeForks.Load(repository.State.ID); isActive && repository.Phase == model.PendingFork {
+	for _, repository := range batch {
+		_, isSkipped := failedShards.Load(repository.ParentID.Shard())
+		if repository.Phase == model.PendingFork {
+			_, isSkipped = l.activeForks.Load(repository.State.ID)
+		}
+		if isSkipped {
 			continue
 		}
 		group.Go(func() error {
 			err := l.settleRepository(repository)
+			if err != nil {
+				failedShards.Store(repository.ParentID.Shard(), nil)
+			}
 			settleCounter.WithLabelValues(getResultLabel(err)).Inc()
 			return err
 		})
 	}
-	if err = group.Wait(); err == nil && len(unsettled) == settleBatchSize {
-		l.maintenanceSignal.Notify()
-	}
-	return err
+	return group.Wait()
 }
 
 func (l leader) settleRepository(repository *model.Repository) error {

@@ -44,9 +44,9 @@ type replica struct {
 	blobSignal                     wait.Signal
 
 	// The remaining fields are used while the replica leads.
-	maintenanceSignal wait.Signal
-	// maintenanceTime is when maintenance runs next without a signal, in Unix milliseconds.
-	maintenanceTime atomic.Int64
+	maintenanceSignal, expirySignal wait.Signal
+	// expiryCheckTime is when runExpiry runs next without a signal, in Unix milliseconds.
+	expiryCheckTime atomic.Int64
 	clock           quorumClock
 	writes          writeQueues
 	compactions     singleflight.Group
@@ -66,7 +66,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
 		watchers:   map[model.RepoID]chan struct{}{},
-		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(),
+		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, err
@@ -74,6 +74,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.background.Go(r.runBlobSync)
 	r.background.Go(r.runMaintenance)
+	r.background.Go(r.runExpiry)
 	r.background.Go(r.runScrub)
 	s.replicas.Store(shard, r)
 	return r, nil
@@ -116,6 +117,7 @@ func (r *replica) Apply(index uint64, data []byte) any {
 	var command *catalog.Command
 	if len(data) == 0 {
 		r.maintenanceSignal.Notify() // A new leader's first entry is empty.
+		r.expirySignal.Notify()
 	} else {
 		var err error
 		if command, err = catalog.DecodeCommand(data); err != nil {
@@ -148,8 +150,8 @@ func (r *replica) OnBlobChange() {
 
 // OnExpiryChange implements catalog.Observer.
 func (r *replica) OnExpiryChange(expiresAt int64) {
-	if expiresAt < r.maintenanceTime.Load() {
-		r.maintenanceSignal.Notify()
+	if expiresAt < r.expiryCheckTime.Load() {
+		r.expirySignal.Notify()
 	}
 }
 

@@ -191,7 +191,7 @@ func (s *simulation) acknowledgeDeletion(id model.RepoID) {
 // purges released repositories, and releases the pins of forks that are gone.
 func (s *simulation) collectGarbage(shard model.ShardID) {
 	s.callLeader(shard, func(r *replica) {
-		for _, repository := range r.catalog.ListUnsettled(maxRepositoryCount) {
+		for _, repository := range r.catalog.ListUnsettled(model.RepoID{}, maxRepositoryCount) {
 			s.settleRepository(repository)
 		}
 		for _, key := range r.catalog.ListPins(catalog.PinKey{}, -1) {

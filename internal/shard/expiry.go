@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"time"
+
+	"gitfleet/internal/catalog"
+)
+
+// runExpiry deletes repositories and rows whose time has passed. Unlike runMaintenance it calls
+// no other shard, so an unavailable one cannot delay it.
+func (r *replica) runExpiry() {
+	r.runLeaderLoop(r.expirySignal, func(l leader) (time.Duration, error) {
+		// An expiry that is scheduled after expireRows has read the catalog must signal the loop.
+		r.expiryCheckTime.Store(time.Now().Add(maintenanceInterval).UnixMilli())
+		interval, err := l.expireRows()
+		r.expiryCheckTime.Store(time.Now().Add(interval).UnixMilli())
+		return interval, err
+	})
+}
+
+// expireRows commits one batch of due expiries and returns the time until the next.
+func (l leader) expireRows() (time.Duration, error) {
+	next, err := queryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)
+	if err != nil || next == 0 {
+		return maintenanceInterval, err
+	}
+	now := l.readClock().earliest
+	if now == 0 {
+		return retryInterval, nil
+	}
+	if now < next {
+		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
+	}
+	_, err = l.propose(&catalog.Command{Time: now, Expire: true})
+	return 0, err
+}
