@@ -2,9 +2,6 @@ package shard
 
 import (
 	"context"
-	"io"
-	"maps"
-	"net/http"
 
 	"github.com/maypok86/otter/v2"
 
@@ -96,32 +93,4 @@ func (l leader) listRepositories(ctx context.Context, call *shardapi.ListCall) (
 		return nil, err
 	}
 	return &page, nil
-}
-
-func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) error {
-	var call shardapi.BrowseCall
-	if err := decodeBody(request, &call); err != nil {
-		return err
-	}
-	l, err := s.findLeader(call.Target.FindShard)
-	if err != nil {
-		return err
-	}
-	ctx := request.Context()
-	repository, err := l.readRepository(ctx, &call.Target)
-	if err != nil {
-		return err
-	}
-	response, err := runWithRepair(ctx, l.replica, repository.State.ID, func() (*http.Response, error) {
-		return s.config.Workers.Browse(ctx, repository.State, call.RequestURI, call.Body)
-	})
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	maps.Copy(w.Header(), response.Header)
-	w.WriteHeader(response.StatusCode)
-	_, err = io.Copy(w, response.Body)
-	abortStreamOnError(err)
-	return nil
 }

@@ -61,6 +61,7 @@ type Service struct {
 	derived  derivedCaches
 	disk     diskMonitor
 	requests requestSampler
+	spooler  *responseSpooler
 
 	compactionSlots    *semaphore.Weighted
 	databaseWriteSlots *semaphore.Weighted
@@ -91,13 +92,12 @@ func Open(config Config) (*Service, error) {
 
 // Start serves requests on the groups of host. It precedes host.Start.
 func (s *Service) Start(host *multiraft.Host) {
-	s.host = host
+	s.host, s.spooler = host, s.newResponseSpooler()
 	handleOnLeader(s, shardapi.Create, leader.createRepository)
 	handleOnLeader(s, shardapi.Get, leader.readRepository)
 	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)
 	handleOnLeader(s, shardapi.Update, leader.updateRepository)
 	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
-	handleOnLeader(s, shardapi.List, leader.listRepositories)
 	handleOnLeader(s, shardapi.Advertise, leader.advertiseRefs)
 	handleOnLeader(s, shardapi.Fetch, leader.planFetch)
 	handleOnLeader(s, shardapi.Upload, leader.uploadSpool)
@@ -111,6 +111,7 @@ func (s *Service) Start(host *multiraft.Host) {
 	handleOnLeader(s, checkForkMethod, leader.checkFork)
 
 	network := s.config.Network
+	handleOnLeader(s, shardapi.List, leader.listRepositories)
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	replicaStatusMethod.Handle(network.Mux(), s.getReplicaStatus)
 	clockMethod.Handle(network.Mux(), readWallClock)

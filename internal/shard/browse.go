@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"maps"
+	"net/http"
+
+	"gitfleet/internal/shardapi"
+)
+
+func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) error {
+	var call shardapi.BrowseCall
+	if err := decodeBody(request, &call); err != nil {
+		return err
+	}
+	l, err := s.findLeader(call.Target.FindShard)
+	if err != nil {
+		return err
+	}
+	ctx := request.Context()
+	repository, err := l.readRepository(ctx, &call.Target)
+	if err != nil {
+		return err
+	}
+	response, err := runWithRepair(ctx, l.replica, repository.State.ID, func() (*http.Response, error) {
+		return s.config.Workers.Browse(ctx, repository.State, call.RequestURI, call.Body)
+	})
+	if err != nil {
+		return err
+	}
+	maps.Copy(w.Header(), response.Header)
+	w.WriteHeader(response.StatusCode)
+	abortStreamOnError(s.spooler.relayResponse(w, response.Body))
+	return nil
+}
