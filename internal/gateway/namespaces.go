@@ -43,8 +43,8 @@ func (s *Server) listRepositories(c *call) error {
 		records = records[:limit]
 		page.NextCursor = api.NullString(api.CursorPrefix + records[limit-1].Name)
 	}
-	for i := range records {
-		page.Repos = append(page.Repos, s.describeRepository(c, &records[i]))
+	for _, record := range records {
+		page.Repos = append(page.Repos, s.describeRepository(c, record))
 	}
 	return c.sendJSON(http.StatusOK, page)
 }
@@ -70,14 +70,14 @@ func (s *Server) deleteNamespace(c *call) error {
 }
 
 // deleteRecords returns the number of deletions and one of the errors, an unknown outcome first.
-func (s *Server) deleteRecords(c *call, records []model.Repository) (deletedCount int, failure error) {
+func (s *Server) deleteRecords(c *call, records []*model.Repository) (deletedCount int, failure error) {
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(bulkDeleteConcurrency)
-	for i := range records {
+	for _, record := range records {
 		group.Go(func() error {
-			target := c.claims.NewTarget(records[i].Name)
-			target.ID = records[i].State.ID
+			target := c.claims.NewTarget(record.Name)
+			target.ID = record.State.ID
 			err := s.backend.Delete(c.ctx, target, nil)
 			mutex.Lock()
 			defer mutex.Unlock()

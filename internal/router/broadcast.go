@@ -3,8 +3,6 @@ package router
 import (
 	"context"
 	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -29,42 +27,6 @@ func (r *Router) callEachShard(ctx context.Context, call func(context.Context, m
 		group.Go(func() error { return call(ctx, model.ShardID(index+1)) })
 	}
 	return group.Wait()
-}
-
-// List implements shardapi.Backend. Names are spread evenly, so each shard is asked for a
-// little more than its share, and again only while it may hold further names of the page.
-func (r *Router) List(ctx context.Context, token model.TokenID, prefix, afterName string, limit int) ([]model.Repository, error) {
-	var mutex sync.Mutex
-	var page []model.Repository
-	// merge adds a shard's part to page and reports whether its last name is in the page.
-	merge := func(part shardapi.Repositories) bool {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, repository := range part {
-			index, _ := slices.BinarySearchFunc(page, repository.Name, func(a model.Repository, name string) int {
-				return strings.Compare(a.Name, name)
-			})
-			if index >= limit {
-				return false
-			}
-			page = slices.Insert(page[:min(len(page), limit-1)], index, repository)
-		}
-		return true
-	}
-	err := r.callEachShard(ctx, func(ctx context.Context, shard model.ShardID) error {
-		share := 2*limit/r.directory.GetShardCount() + 2
-		for cursor := afterName; ; {
-			part, err := Call(ctx, r, shardapi.List, &shardapi.ListCall{Shard: shard, Token: token, Prefix: prefix, AfterName: cursor, Limit: share})
-			if err != nil || !merge(*part) || len(*part) < share {
-				return err
-			}
-			cursor = (*part)[share-1].Name
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return page, nil
 }
 
 // RevokeToken implements shardapi.Backend. A failure is a refusal only if no shard can have

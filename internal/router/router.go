@@ -59,6 +59,13 @@ func (r *Router) getRoute(shard model.ShardID) *route {
 	return value.(*route)
 }
 
+func (r *Router) getPresumedLeader(shard model.ShardID, route *route) model.NodeID {
+	if node := model.NodeID(route.leader.Load()); node != 0 {
+		return node
+	}
+	return r.getNextReplica(shard, 0)
+}
+
 // Call sends a request that is safe to repeat to the leader of its shard.
 func Call[Q, R any, P shardapi.Routable[Q]](ctx context.Context, r *Router, method transport.Method[Q, R], request P) (response *R, err error) {
 	err = r.tryLeader(ctx, request.FindShard, func(_ model.ShardID, node model.NodeID) (err error) {
@@ -77,10 +84,7 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 	}
 	shard := findShard(shardCount)
 	route := r.getRoute(shard)
-	node := model.NodeID(route.leader.Load())
-	if node == 0 {
-		node = r.getNextReplica(shard, 0)
-	}
+	node := r.getPresumedLeader(shard, route)
 	var firstFailure time.Time
 	var cause error
 	var previousCode status.Code

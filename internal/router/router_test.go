@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,32 +62,6 @@ func TestPush_ResolvesUnansweredAttempt(t *testing.T) {
 type shardedDirectory struct{ model.Directory }
 
 func (shardedDirectory) GetShardCount() int { return 8 }
-
-func TestList_ReturnsFullPageFromSkewedShards(t *testing.T) {
-	router, mux := startRouter(t)
-	router.directory = shardedDirectory{router.directory}
-	var all []model.Repository
-	shards := map[model.ShardID][]model.Repository{}
-	for index := range 100 {
-		repository, shard := model.Repository{Name: fmt.Sprintf("a/%03d", index)}, model.ShardID(1)
-		if index%7 == 0 {
-			shard += model.ShardID(index % 8)
-		}
-		all, shards[shard] = append(all, repository), append(shards[shard], repository)
-	}
-	shardapi.List.Handle(mux, func(_ context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
-		var part shardapi.Repositories
-		for _, repository := range shards[call.Shard] {
-			if repository.Name > call.AfterName && len(part) < call.Limit {
-				part = append(part, repository)
-			}
-		}
-		return &part, nil
-	})
-	page, err := router.List(t.Context(), model.TokenID{}, "a/", "a/009", 40)
-	require.NoError(t, err)
-	require.Equal(t, all[10:50], page)
-}
 
 func TestRevokeToken_RefusesOnlyIfNothingWasApplied(t *testing.T) {
 	for _, code := range []status.Code{status.Unavailable, status.OutcomeUnknown} {

@@ -78,19 +78,3 @@ func (l leader) getPlacement(ctx context.Context, target *shardapi.Target) (*sha
 	}
 	return &shardapi.Placement{Owner: l.config.Network.Self(), Replicas: l.group.GetStatus().Voters}, nil
 }
-
-func (l leader) listRepositories(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
-	var page shardapi.Repositories
-	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		for repository := range c.ListByName(call.Prefix, call.AfterName) {
-			if page = append(page, *repository); len(page) >= call.Limit {
-				break
-			}
-		}
-		return checkToken(c, call.Token)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &page, nil
-}

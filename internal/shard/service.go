@@ -111,7 +111,7 @@ func (s *Service) Start(host *multiraft.Host) {
 	handleOnLeader(s, checkForkMethod, leader.checkFork)
 
 	network := s.config.Network
-	handleOnLeader(s, shardapi.List, leader.listRepositories)
+	shardapi.List.Handle(network.Mux(), s.listRepositories)
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	replicaStatusMethod.Handle(network.Mux(), s.getReplicaStatus)
 	clockMethod.Handle(network.Mux(), readWallClock)

@@ -18,7 +18,7 @@ type Backend interface {
 	Delete(ctx context.Context, target Target, idempotency *Idempotency) error
 	// List returns, in name order, up to limit repositories whose name starts with prefix
 	// and sorts after afterName.
-	List(ctx context.Context, token model.TokenID, prefix, afterName string, limit int) ([]model.Repository, error)
+	List(ctx context.Context, token model.TokenID, prefix, afterName string, limit int) (Repositories, error)
 
 	// Advertise lists the refs. A refLimit of 0 means no limit. With forPush it refuses a
 	// read-only repository and a full disk.

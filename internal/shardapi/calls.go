@@ -83,9 +83,9 @@ type EventsCall struct {
 	AfterSeq uint64
 }
 
-// ListCall holds the arguments of Backend.List for one shard.
+// ListCall holds the arguments of Backend.List for shards that have the same leader.
 type ListCall struct {
-	Shard     model.ShardID
+	Shards    []model.ShardID
 	Token     model.TokenID
 	Prefix    string
 	AfterName string
@@ -93,7 +93,7 @@ type ListCall struct {
 }
 
 // Repositories is a list of records in name order.
-type Repositories []model.Repository
+type Repositories []*model.Repository
 
 // RepoRates is a list of request rates, highest first.
 type RepoRates []RepoRate

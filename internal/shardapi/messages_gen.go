@@ -997,12 +997,15 @@ func (z *Idempotency) Msgsize() (s int) {
 func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
-	// string "Shard"
-	o = append(o, 0x85, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
-	o, err = z.Shard.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
+	// string "Shards"
+	o = append(o, 0x85, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0001 := range z.Shards {
+		o, err = z.Shards[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0001)
+			return
+		}
 	}
 	// string "Token"
 	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
@@ -1041,11 +1044,24 @@ func (z *ListCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "Shard":
-			bts, err = z.Shard.UnmarshalMsg(bts)
+		case "Shards":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Shard")
+				err = msgp.WrapError(err, "Shards")
 				return
+			}
+			if cap(z.Shards) >= int(zb0002) {
+				z.Shards = (z.Shards)[:zb0002]
+			} else {
+				z.Shards = make([]model.ShardID, zb0002)
+			}
+			for za0001 := range z.Shards {
+				bts, err = z.Shards[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shards", za0001)
+					return
+				}
 			}
 		case "Token":
 			bts, err = z.Token.UnmarshalMsg(bts)
@@ -1085,7 +1101,11 @@ func (z *ListCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Shards {
+		s += z.Shards[za0001].Msgsize()
+	}
+	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize
 	return
 }
 
@@ -1752,10 +1772,14 @@ func (z Repositories) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendArrayHeader(o, uint32(len(z)))
 	for za0001 := range z {
-		o, err = z[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, za0001)
-			return
+		if z[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, za0001)
+				return
+			}
 		}
 	}
 	return
@@ -1775,10 +1799,21 @@ func (z *Repositories) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		(*z) = make(Repositories, zb0002)
 	}
 	for zb0001 := range *z {
-		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, zb0001)
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			(*z)[zb0001] = nil
+		} else {
+			if (*z)[zb0001] == nil {
+				(*z)[zb0001] = new(model.Repository)
+			}
+			bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1789,7 +1824,11 @@ func (z *Repositories) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z Repositories) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
 	for zb0003 := range z {
-		s += z[zb0003].Msgsize()
+		if z[zb0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z[zb0003].Msgsize()
+		}
 	}
 	return
 }

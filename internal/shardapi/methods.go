@@ -73,7 +73,7 @@ func (c *ReceiptCall) FindShard(shardCount int) model.ShardID {
 func (c *ResolveCall) FindShard(int) model.ShardID { return c.Shard }
 
 // FindShard implements Routable.
-func (c *ListCall) FindShard(int) model.ShardID { return c.Shard }
+func (c *ListCall) FindShard(int) model.ShardID { return c.Shards[0] }
 
 // FindShard implements Routable.
 func (c *RevokeCall) FindShard(int) model.ShardID { return c.Shard }

@@ -1,0 +1,50 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
+)
+
+func TestList_ReturnsFullPageFromSkewedShards(t *testing.T) {
+	router, mux := startRouter(t)
+	router.directory = shardedDirectory{router.directory}
+	var all shardapi.Repositories
+	var leadsAllShards bool
+	var callCount atomic.Int32
+	shardapi.List.Handle(mux, func(_ context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+		if callCount.Add(1); len(call.Shards) > 1 && !leadsAllShards {
+			return nil, status.Errorf(status.NotLeader, "a shard has another leader")
+		}
+		var part shardapi.Repositories
+		for _, repository := range all {
+			if slices.Contains(call.Shards, repository.State.ID.Shard()) && repository.Name > call.AfterName && len(part) < call.Limit {
+				part = append(part, repository)
+			}
+		}
+		return &part, nil
+	})
+	propertytest.Check(t, func(t *rapid.T) {
+		all, leadsAllShards = nil, rapid.Bool().Draw(t, "leadsAllShards")
+		for index, shard := range rapid.SliceOfN(rapid.IntRange(-20, 8), 20, 200).Draw(t, "shards") {
+			state := model.RepoState{ID: model.NewRepoID(model.ShardID(max(shard, 1)))}
+			all = append(all, &model.Repository{Name: fmt.Sprintf("a/%03d", index), State: state})
+		}
+		limit := rapid.IntRange(1, 100).Draw(t, "limit")
+		callCount.Store(0)
+		page, err := router.List(t.Context(), model.TokenID{}, "a/", "a/009", limit)
+		require.NoError(t, err)
+		require.Equal(t, all[10:min(10+limit, len(all))], page)
+		require.Equal(t, leadsAllShards, callCount.Load() == 1)
+	})
+}
