@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/odb"
@@ -53,6 +54,8 @@ type actor struct {
 	committed [3]*version
 	// prepared is the result of the last Prepare. It may never commit.
 	prepared *version
+	// verifiedSecond is the Unix time of the last verifyDueIndexes.
+	verifiedSecond atomic.Int64
 }
 
 func (a *actor) addCommitted(newest *version) {
@@ -75,6 +78,9 @@ func (h *Host) getVersion(ctx context.Context, state *model.RepoState) (*actor, 
 	found, err := h.advanceActor(ctx, active, state)
 	if found == nil && err == nil {
 		found, err = h.loadVersion(ctx, state, new(layer.Layer))
+	}
+	if err == nil {
+		active.verifyDueIndexes(found)
 	}
 	return active, found, err
 }

@@ -39,6 +39,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	}
 	work := &staged{Compaction: input}
 	if first < end {
+		defer verifyIndexes(committed.store.ListPacks()[first:end])
 		merge := func(packOutput, indexOutput io.Writer) error {
 			return repack.Merge(ctx, committed.store, first, end, packOutput, indexOutput)
 		}

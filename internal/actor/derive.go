@@ -150,7 +150,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 	if err != nil {
 		return nil, err
 	}
-	defer runtime.KeepAlive(store)
+	defer verifyIndexes(store.ListPacks())
 	if key, err := spec.computeKey(store); err != nil {
 		return nil, err
 	} else if key != request.Key {

@@ -52,6 +52,7 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 		return nil, err
 	}
 	defer view.Release()
+	defer verifyIndexes(view.Store.ListPacks())
 	packID := request.Stage.NewBlobID(pushedPackOrdinal)
 	file, err := h.blobs.Follow(ctx, packID)
 	if err != nil {

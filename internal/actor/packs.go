@@ -18,6 +18,8 @@ import (
 type blobReader struct {
 	*chunkcache.File
 	blob model.Blob
+	// indexFile is open for as long as the pack's index is reachable.
+	indexFile *chunkcache.File
 }
 
 // blobPackCache lets versions and layers share an open pack for as long as one of them
@@ -62,7 +64,7 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	if stored.IsInline() {
 		return openInlinePack(stored)
 	}
-	index, err := h.mapIndex(ctx, *stored.IndexBlob)
+	index, indexFile, err := h.mapIndex(ctx, *stored.IndexBlob)
 	if err != nil {
 		return nil, fmt.Errorf("map index %s: %w", stored.IndexBlob.ID, err)
 	}
@@ -70,17 +72,17 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	if err != nil {
 		return nil, fmt.Errorf("open pack %s: %w", stored.DataBlob.ID, err)
 	}
-	reader := &blobReader{File: file, blob: *stored.DataBlob}
+	reader := &blobReader{File: file, blob: *stored.DataBlob, indexFile: indexFile}
 	runtime.AddCleanup(reader, closeBlobFile, file)
 	opened := odb.NewPack(index, reader)
 	h.blobPacks.add(stored.IndexBlob.ID, opened)
 	return opened, nil
 }
 
-func (h *Host) mapIndex(ctx context.Context, blob model.Blob) (*pack.Index, error) {
+func (h *Host) mapIndex(ctx context.Context, blob model.Blob) (*pack.Index, *chunkcache.File, error) {
 	file, err := h.blobs.Open(ctx, blob)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var index *pack.Index
 	data, err := file.Map()
@@ -89,10 +91,10 @@ func (h *Host) mapIndex(ctx context.Context, blob model.Blob) (*pack.Index, erro
 	}
 	if err != nil {
 		closeBlobFile(file)
-		return nil, err
+		return nil, nil, err
 	}
 	runtime.AddCleanup(index, closeBlobFile, file)
-	return index, nil
+	return index, file, nil
 }
 
 func closeBlobFile(file *chunkcache.File) { _ = file.Close() }

@@ -82,6 +82,17 @@ func (s *Store) Install(id model.BlobID, temporaryPath string) error {
 	return nil
 }
 
+func (s *Store) listShards() ([]model.ShardID, error) {
+	entries, err := os.ReadDir(s.directory)
+	var shards []model.ShardID
+	for _, entry := range entries {
+		if shard, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			shards = append(shards, model.ShardID(shard))
+		}
+	}
+	return shards, err
+}
+
 func (s *Store) listFiles(shard model.ShardID) ([]model.BlobID, error) {
 	entries, err := os.ReadDir(s.getShardDirectory(shard))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -13,8 +13,8 @@ import (
 // damaged chunk would trigger each other's repair in a loop.
 const repairInterval = 5 * time.Second
 
-// startScrub verifies every chunk of a blob in the background and repairs the damaged ones.
-func (s *Store) startScrub(id model.BlobID) {
+// startVerification verifies every chunk of a blob in the background and repairs the damaged ones.
+func (s *Store) startVerification(id model.BlobID) {
 	s.startRepair(id, func() error {
 		_, err := s.verifyBlob(s.lifetime, id)
 		return err
@@ -28,7 +28,7 @@ func (s *Store) verifyBlob(ctx context.Context, id model.BlobID) (Progress, erro
 	}
 	defer file.Release()
 	progress := Progress{Paths: []string{file.Path()}, Inode: file.Inode(), Size: file.Size(), Complete: true}
-	return progress, file.Load(ctx, 0, chunkfile.CountChunks(file.Size()))
+	return progress, file.Repair(ctx, 0, chunkfile.CountChunks(file.Size()))
 }
 
 // startReplacement copies a blob whose file cannot be opened from another replica.

@@ -50,7 +50,7 @@ func (replicaSource) WaitForChunk(ctx context.Context, _ int) error { return ctx
 func (r replicaSource) ReadChunk(index int, buffer []byte) (chunkfile.Chunk, error) {
 	chunk, err := r.file.ReadChunk(index, buffer)
 	if err != nil {
-		r.store.startScrub(r.id)
+		r.store.startVerification(r.id)
 	}
 	return chunk, err
 }

@@ -33,7 +33,7 @@ type Store struct {
 	repairLimiter *rate.Limiter
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
-	sweeper       sync.WaitGroup
+	background    sync.WaitGroup
 
 	// namespace excludes the removal of blobs (write lock) from their installation and
 	// from the cancellation of a retirement (read lock). It is acquired before mutex.
@@ -70,14 +70,15 @@ func Open(directory string, network *transport.Network, nodes model.Directory) (
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	network.HandleHTTP("GET "+chunksPath, chunkfile.NewHandler(s.serveChunks))
-	s.sweeper.Go(s.runSweeps)
+	s.background.Go(s.runSweeps)
+	s.background.Go(s.runScrub)
 	return s, nil
 }
 
 // Close stops background work and closes the files that are not in use.
 func (s *Store) Close() {
 	s.endLifetime()
-	s.sweeper.Wait()
+	s.background.Wait()
 	s.closeFiles(func(model.BlobID, *chunkfile.File) bool { return true })
 	s.removeTransfers(time.Now().Add(transferRetention))
 }
@@ -127,14 +128,23 @@ func (s *Store) Acquire(id model.BlobID) (*chunkfile.File, error) {
 		s.closeFiles(func(_ model.BlobID, file *chunkfile.File) bool { return file == known })
 		known.Release()
 	}
+	file, err := s.openFile(id, known != nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.retainFile(id, file), nil
+}
+
+// openFile starts the replacement of a file that is invalid, or absent although it has existed.
+func (s *Store) openFile(id model.BlobID, hasExisted bool) (*chunkfile.File, error) {
 	file, err := chunkfile.Open(s.getPath(id), func(ctx context.Context, index int, store func(chunkfile.Chunk) error) error {
 		return s.FetchChunk(ctx, model.Blob{ID: id}, index, store)
 	})
 	if err == nil {
-		return s.retainFile(id, file), nil
+		return file, nil
 	}
 	// chunkfile reports an invalid trailer as Unavailable, unlike a failure to open the file.
-	if status.GetCode(err) == status.Unavailable || known != nil && errors.Is(err, fs.ErrNotExist) {
+	if status.GetCode(err) == status.Unavailable || hasExisted && errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("blob file is damaged", "blob", id, "error", err)
 		s.startReplacement(id)
 	}

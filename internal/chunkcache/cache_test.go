@@ -162,6 +162,31 @@ func TestFile_damagedOnlyCopyIsNeverReturned(t *testing.T) {
 	}
 }
 
+func TestFile_damageAfterFirstUseIsDetectedAndRepaired(t *testing.T) {
+	nodes := startNodes(t, 2)
+	blob := nodes[0].writeBlob(t, testStage.NewBlobID(0), testContent)
+	file := nodes[1].openBlob(t, blob)
+	requireContent(t, file)
+	path := nodes[1].listEntries()[0].file.Path()
+	blobtest.FlipBit(t, path, chunkfile.ChunkBytes)
+	requireContent(t, file)
+
+	// The next write changes an old modification time, whatever the resolution of the clock.
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	_, err := file.Map()
+	require.NoError(t, err)
+	require.NoError(t, file.VerifyMapping())
+	blobtest.FlipBit(t, path, blob.Size-1)
+	require.ErrorIs(t, file.VerifyMapping(), chunkfile.ErrDamaged)
+
+	repaired, err := nodes[1].openBlob(t, blob).Map()
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(testContent, repaired))
+	require.ErrorContains(t, file.VerifyMapping(), "modified while it was mapped")
+	require.NoError(t, os.Truncate(path, 0))
+	require.ErrorIs(t, file.VerifyMapping(), chunkfile.ErrDamaged)
+}
+
 func TestCreate_repeatedIDReplacesBlob(t *testing.T) {
 	node := startNodes(t, 1)[0]
 	for _, content := range []string{"first", "other", ""} {

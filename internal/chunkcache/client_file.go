@@ -90,19 +90,19 @@ type File struct {
 	blob model.Blob
 	// nextMiss is the chunk at which a sequential reader would miss next.
 	nextMiss atomic.Int64
+	mapping  atomic.Pointer[mapping]
 
-	mutex    sync.RWMutex
-	content  sharedFile
-	verified chunkfile.ChunkSet
-	mapping  []byte
-	closed   bool
-	expiry   *time.Timer // nil while no descriptor is open
+	mutex   sync.RWMutex
+	content sharedFile
+	loaded  chunkfile.ChunkSet
+	closed  bool
+	expiry  *time.Timer // nil while no descriptor is open
 }
 
 // Open returns a reader of blob, which may outlive ctx. It loads no chunk.
 func (c *Client) Open(ctx context.Context, blob model.Blob) (*File, error) {
 	f := &File{node: c.node, blob: blob}
-	if err := f.loadChunks(ctx, 0, 0, func() error { return nil }); err != nil {
+	if err := f.loadChunks(ctx, loadRequest{}, func() error { return nil }); err != nil {
 		return nil, err
 	}
 	return f, nil
@@ -111,17 +111,18 @@ func (c *Client) Open(ctx context.Context, blob model.Blob) (*File, error) {
 // Size returns the length of the blob.
 func (f *File) Size() int64 { return f.blob.Size }
 
-// loadChunks runs use, with the mutex held, on a file that has the chunks [first, end).
-func (f *File) loadChunks(ctx context.Context, first, end int, use func() error) error {
+// loadChunks runs use, with the mutex held, on a file that has the requested chunks.
+// If use finds them damaged, it runs again after a repair.
+func (f *File) loadChunks(ctx context.Context, request loadRequest, use func() error) error {
 	nextMiss := int(f.nextMiss.Load())
-	request := &loadRequest{Blob: f.blob, First: first, End: end, Readahead: max(first, 1) <= nextMiss && nextMiss < end}
+	request.Blob, request.Readahead = f.blob, max(request.First, 1) <= nextMiss && nextMiss < request.End
 	for attempt := 1; ; attempt++ {
-		response, err := loadMethod.Call(ctx, f.node, request)
+		response, err := loadMethod.Call(ctx, f.node, &request)
 		if err == nil {
-			err = f.applyResponse(response, end, use)
+			err = f.applyResponse(response, request.End, use)
 		}
-		retryable := errors.Is(err, errFileReplaced) || errors.Is(err, chunkfile.ErrTruncated)
-		if !retryable || attempt == maxOpenAttempts {
+		request.Repair = errors.Is(err, chunkfile.ErrDamaged)
+		if !request.Repair && !errors.Is(err, errFileReplaced) || attempt == maxOpenAttempts {
 			return err
 		}
 	}
@@ -139,8 +140,8 @@ func (f *File) applyResponse(response *loadResponse, end int, use func() error) 
 	if f.expiry == nil {
 		f.expiry = time.AfterFunc(descriptorLifetime, f.closeDescriptor)
 	}
-	f.verified = response.Verified
-	f.nextMiss.Store(int64(f.verified.FindMissing(end, chunkfile.CountChunks(f.blob.Size))))
+	f.loaded = response.Loaded
+	f.nextMiss.Store(int64(f.loaded.FindMissing(end, chunkfile.CountChunks(f.blob.Size))))
 	return use()
 }
 
@@ -160,36 +161,18 @@ func (f *File) ReadAt(output []byte, offset int64) (int, error) {
 }
 
 func (f *File) readRange(output []byte, offset int64) (int, error) {
-	read := func() error { return chunkfile.ReadLoaded(f.content.file, f.blob.Size, output, offset) }
+	read := func() error { return chunkfile.ReadVerified(f.content.file, f.blob.Size, output, offset) }
 	first, end := chunkfile.FindChunks(offset, int64(len(output)))
 	f.mutex.RLock()
-	// A failed read is also a miss: the node replaces a truncated file.
-	hit := f.content.file != nil && f.verified.FindMissing(first, end) == end && read() == nil
+	// A failed read is also a miss: the node repairs or replaces the file.
+	hit := f.content.file != nil && f.loaded.FindMissing(first, end) == end && read() == nil
 	f.mutex.RUnlock()
 	if !hit {
-		if err := f.loadChunks(context.Background(), first, end, read); err != nil {
+		if err := f.loadChunks(context.Background(), loadRequest{First: first, End: end}, read); err != nil {
 			return 0, err
 		}
 	}
 	return len(output), nil
-}
-
-// Map loads the whole blob and returns a read-only mapping, which is valid until Close.
-func (f *File) Map() ([]byte, error) {
-	f.mutex.RLock()
-	mapping := f.mapping
-	f.mutex.RUnlock()
-	if mapping != nil || f.blob.Size == 0 {
-		return mapping, nil
-	}
-	err := f.loadChunks(context.Background(), 0, chunkfile.CountChunks(f.blob.Size), func() (err error) {
-		if f.mapping == nil {
-			f.mapping, err = unix.Mmap(int(f.content.file.Fd()), 0, int(f.blob.Size), unix.PROT_READ, unix.MAP_SHARED)
-		}
-		mapping = f.mapping
-		return os.NewSyscallError("mmap", err)
-	})
-	return mapping, err
 }
 
 // Close releases the descriptor and the mapping. It is idempotent.
@@ -197,9 +180,9 @@ func (f *File) Close() (err error) {
 	defer f.closeDescriptor()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.mapping != nil {
-		err = unix.Munmap(f.mapping)
+	if mapped := f.mapping.Swap(nil); mapped != nil {
+		err = unix.Munmap(mapped.data)
 	}
-	f.mapping, f.closed = nil, true
+	f.closed = true
 	return err
 }

@@ -33,13 +33,15 @@ type loadRequest struct {
 	Blob       model.Blob
 	First, End int
 	Readahead  bool
+	// Repair is set after a read of the chunks has failed.
+	Repair bool
 }
 
 type loadResponse struct {
 	Path  string
 	Inode uint64
-	// Verified is the chunkfile.ChunkSet of the file with that inode.
-	Verified []byte
+	// Loaded is the chunkfile.ChunkSet of the file with that inode.
+	Loaded []byte
 }
 
 type followRequest struct {

@@ -393,9 +393,9 @@ func (z *followResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *loadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Blob"
-	o = append(o, 0x84, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
+	o = append(o, 0x85, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
 	o, err = z.Blob.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Blob")
@@ -410,6 +410,9 @@ func (z *loadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Readahead"
 	o = append(o, 0xa9, 0x52, 0x65, 0x61, 0x64, 0x61, 0x68, 0x65, 0x61, 0x64)
 	o = msgp.AppendBool(o, z.Readahead)
+	// string "Repair"
+	o = append(o, 0xa6, 0x52, 0x65, 0x70, 0x61, 0x69, 0x72)
+	o = msgp.AppendBool(o, z.Repair)
 	return
 }
 
@@ -455,6 +458,12 @@ func (z *loadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Readahead")
 				return
 			}
+		case "Repair":
+			z.Repair, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repair")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -469,7 +478,7 @@ func (z *loadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *loadRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Blob.Msgsize() + 6 + msgp.IntSize + 4 + msgp.IntSize + 10 + msgp.BoolSize
+	s = 1 + 5 + z.Blob.Msgsize() + 6 + msgp.IntSize + 4 + msgp.IntSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -483,9 +492,9 @@ func (z *loadResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Inode"
 	o = append(o, 0xa5, 0x49, 0x6e, 0x6f, 0x64, 0x65)
 	o = msgp.AppendUint64(o, z.Inode)
-	// string "Verified"
-	o = append(o, 0xa8, 0x56, 0x65, 0x72, 0x69, 0x66, 0x69, 0x65, 0x64)
-	o = msgp.AppendBytes(o, z.Verified)
+	// string "Loaded"
+	o = append(o, 0xa6, 0x4c, 0x6f, 0x61, 0x64, 0x65, 0x64)
+	o = msgp.AppendBytes(o, z.Loaded)
 	return
 }
 
@@ -519,10 +528,10 @@ func (z *loadResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Inode")
 				return
 			}
-		case "Verified":
-			z.Verified, bts, err = msgp.ReadBytesBytes(bts, z.Verified)
+		case "Loaded":
+			z.Loaded, bts, err = msgp.ReadBytesBytes(bts, z.Loaded)
 			if err != nil {
-				err = msgp.WrapError(err, "Verified")
+				err = msgp.WrapError(err, "Loaded")
 				return
 			}
 		default:
@@ -539,7 +548,7 @@ func (z *loadResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *loadResponse) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Path) + 6 + msgp.Uint64Size + 9 + msgp.BytesPrefixSize + len(z.Verified)
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Path) + 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Loaded)
 	return
 }
 

@@ -74,7 +74,7 @@ func (c *Cache) prefetchBlob(blob model.Blob, limiter *rate.Limiter) error {
 	defer file.Release()
 	end := chunkfile.CountChunks(blob.Size)
 	for index := 0; file.GetUsage().StoredBytes < blob.Size; index++ {
-		if index = file.GetVerified().FindMissing(index, end); index == end {
+		if index = file.GetLoaded().FindMissing(index, end); index == end {
 			break
 		}
 		if err := limiter.Wait(c.lifetime); err != nil {

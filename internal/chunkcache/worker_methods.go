@@ -28,16 +28,20 @@ func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResp
 		return nil, err
 	}
 	defer file.Release()
-	if err := file.Load(ctx, request.First, request.End); err != nil {
+	load := file.Load
+	if request.Repair {
+		load = file.Repair
+	}
+	if err := load(ctx, request.First, request.End); err != nil {
 		return nil, err
 	}
 	if request.Readahead {
 		file.StartReadahead(request.End, chunkfile.AllChunks)
 	}
-	// The range is added because its verification may have expired during a long Load.
-	verified := file.GetVerified()
-	verified.AddRange(request.First, request.End)
-	return &loadResponse{Path: file.Path(), Inode: file.Inode(), Verified: verified}, nil
+	// The range is added because a concurrent repair clears the set.
+	loaded := file.GetLoaded()
+	loaded.AddRange(request.First, request.End)
+	return &loadResponse{Path: file.Path(), Inode: file.Inode(), Loaded: loaded}, nil
 }
 
 func (c *Cache) getWriterDirectory(id model.BlobID) string {

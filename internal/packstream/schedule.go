@@ -60,7 +60,7 @@ func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation, sl
 		s.pending[chunkfile.ReadaheadChunks].startLoad()
 	}
 	s.current, s.pending = chunk, s.pending[1:]
-	if chunk.file.GetVerified().FindMissing(chunk.index, chunk.index+1) > chunk.index {
+	if chunk.file.GetLoaded().FindMissing(chunk.index, chunk.index+1) > chunk.index {
 		return nil
 	}
 	slot.Release()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,22 @@ func waitForStoredBytes(t *testing.T, cluster *testcluster.Cluster, minBytes, ma
 			return nil
 		})
 	}
+}
+
+// waitForBlobCount waits until each node has synced at least minCount blobs.
+func waitForBlobCount(t *testing.T, minCount int, nodes ...*testcluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		testcluster.WaitUntil(t, func() error {
+			if count := len(listBlobPaths(node)); count < minCount {
+				return fmt.Errorf("node %d has %d blobs, expected at least %d", node.Index, count, minCount)
+			}
+			return nil
+		})
+	}
+}
+
+func listBlobPaths(node *testcluster.Node) []string {
+	paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "blobs", "[0-9]*", "*")) // The pattern is valid.
+	return paths
 }

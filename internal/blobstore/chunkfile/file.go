@@ -2,9 +2,7 @@ package chunkfile
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"sync"
@@ -12,14 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"gitfleet/internal/status"
+	"gitfleet/internal/bulk"
 )
-
-// verificationLifetime is the time after which chunks are verified again before use.
-const verificationLifetime = time.Minute
-
-// ErrTruncated reports a file that has lost its end since it was opened.
-var ErrTruncated = status.Errorf(status.Unavailable, "blob file is truncated")
 
 var lastGeneration atomic.Uint64
 
@@ -27,24 +19,24 @@ var lastGeneration atomic.Uint64
 type FetchFunc func(ctx context.Context, index int, store func(Chunk) error) error
 
 // File is an open, reference-counted file whose chunks may be absent or damaged.
-// A chunk may be read after Load has verified it.
+// Every read is verified.
 type File struct {
-	file     *os.File
-	inode    uint64
-	size     int64
-	fileSize int64
-	fetch    FetchFunc
+	file       *os.File
+	inode      uint64
+	size       int64
+	fileSize   int64
+	fetch      FetchFunc
+	generation uint64
 
 	mutex       sync.Mutex
 	checksums   []uint32 // valid for the chunks in stored
 	stored      ChunkSet
 	storedBytes int64
-	verified    ChunkSet
-	verifiedAt  time.Time
-	loads       map[int]*load
-	generation  uint64
-	references  int
-	lastUse     time.Time
+	// loaded is stored without the chunks that may be damaged.
+	loaded     ChunkSet
+	loads      map[int]*load
+	references int
+	lastUse    time.Time
 }
 
 // Open opens a file that a Writer has finished. Damaged chunks are replaced through fetch.
@@ -61,21 +53,21 @@ func Open(path string, fetch FetchFunc) (*File, error) {
 		file.Close()
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
-	f.stored, f.verified = newChunkSet(len(f.checksums)), newChunkSet(len(f.checksums))
+	f.stored = newChunkSet(len(f.checksums))
 	f.stored.AddRange(0, len(f.checksums))
-	f.storedBytes = f.size
+	f.loaded, f.storedBytes = slices.Clone(f.stored), f.size
 	return f, nil
 }
 
 // CreateSparse creates a file in directory whose chunks are all absent until Load fetches
-// them. Instead of a trailer it has one byte for ReadLoaded, so it cannot be opened again.
+// them. It has no trailer, so it cannot be opened again.
 func CreateSparse(directory string, size int64, fetch FetchFunc) (*File, error) {
 	file, err := createTemporary(directory)
 	if err != nil {
 		return nil, err
 	}
 	var f *File
-	if err = file.Truncate(size + 1); err == nil {
+	if err = file.Truncate(GetTableEnd(size)); err == nil {
 		f, err = newFile(file, fetch)
 	}
 	if err != nil {
@@ -84,7 +76,7 @@ func CreateSparse(directory string, size int64, fetch FetchFunc) (*File, error) 
 		return nil, err
 	}
 	count := CountChunks(size)
-	f.size, f.checksums, f.stored, f.verified = size, make([]uint32, count), newChunkSet(count), newChunkSet(count)
+	f.size, f.checksums, f.stored, f.loaded = size, make([]uint32, count), newChunkSet(count), newChunkSet(count)
 	return f, nil
 }
 
@@ -93,31 +85,27 @@ func newFile(file *os.File, fetch FetchFunc) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	now := time.Now()
 	return &File{
 		file: file, inode: GetInode(info), fileSize: info.Size(), fetch: fetch,
-		verifiedAt: now, loads: map[int]*load{}, generation: lastGeneration.Add(1), references: 1, lastUse: now,
+		loads: map[int]*load{}, generation: lastGeneration.Add(1), references: 1, lastUse: time.Now(),
 	}, nil
 }
 
 // GetInode returns the inode number, by which processes recognize a replaced file.
 func GetInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
-// ReadLoaded fills output from loaded chunks of a file with contentSize bytes of content.
-// A chunk stored after a truncation would turn the lost chunks into zeros, but no chunk
-// extends the file beyond its content, so the length reveals the truncation.
-func ReadLoaded(file *os.File, contentSize int64, output []byte, offset int64) error {
-	_, readErr := file.ReadAt(output, offset)
-	fileSize, err := file.Seek(0, io.SeekEnd)
-	if err == nil && fileSize <= contentSize {
-		return ErrTruncated
+// ReadLoaded fills output from loaded chunks, and repairs those that are damaged.
+// It releases slot before it waits for a repair.
+func (f *File) ReadLoaded(output []byte, offset int64, slot *bulk.Slot) error {
+	if ReadVerified(f.file, f.size, output, offset) == nil {
+		return nil
 	}
-	return errors.Join(readErr, err)
-}
-
-// ReadLoaded fills output from loaded chunks.
-func (f *File) ReadLoaded(output []byte, offset int64) error {
-	return ReadLoaded(f.file, f.size, output, offset)
+	slot.Release()
+	first, end := FindChunks(offset, int64(len(output)))
+	if err := f.Repair(context.Background(), first, end); err != nil {
+		return err
+	}
+	return ReadVerified(f.file, f.size, output, offset)
 }
 
 // Path returns the path at which the file was opened.
@@ -135,19 +123,15 @@ func (f *File) IsLinked() bool {
 	return err == nil && GetInode(info) == f.inode && info.Size() == f.fileSize
 }
 
-// GetGeneration returns a number, unique in the process, that changes when a chunk is
-// repaired. It is the cache key for values computed from the content.
-func (f *File) GetGeneration() uint64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.generation
-}
+// GetGeneration returns a number that is unique in the process. It is the cache key for values
+// computed from the content.
+func (f *File) GetGeneration() uint64 { return f.generation }
 
-// GetVerified returns a copy of the set of readable chunks.
-func (f *File) GetVerified() ChunkSet {
+// GetLoaded returns a copy of the set of readable chunks.
+func (f *File) GetLoaded() ChunkSet {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return slices.Clone(f.verified)
+	return slices.Clone(f.loaded)
 }
 
 // Usage is the input of eviction decisions.
@@ -175,10 +159,6 @@ func (f *File) Retain() *File {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.references++
-	if time.Since(f.verifiedAt) > verificationLifetime {
-		clear(f.verified)
-		f.verifiedAt = time.Now()
-	}
 	return f
 }
 

@@ -3,7 +3,10 @@ package chunkfile
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"hash/crc32"
+	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
+	"gitfleet/internal/blobstore/blobtest"
 	"gitfleet/internal/propertytest"
 )
 
@@ -19,13 +23,13 @@ func TestReadTrailer_detectsAnyFlippedBitOrTruncation(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		size := rapid.Int64Range(0, 2).Draw(t, "full chunks")*ChunkBytes + rapid.Int64Range(0, 100).Draw(t, "remainder")
 		checksums := rapid.SliceOfN(rapid.Uint32(), CountChunks(size), CountChunks(size)).Draw(t, "checksums")
-		file := append(make([]byte, size), encodeTrailer(size, checksums)...)
+		file := append(make([]byte, GetTableEnd(size)), encodeTrailer(size, checksums)...)
 		actualSize, actualChecksums, err := readTrailer(bytes.NewReader(file), int64(len(file)))
 		require.NoError(t, err)
 		require.Equal(t, size, actualSize)
 		require.Equal(t, checksums, actualChecksums)
 
-		offset := rapid.Int64Range(size, int64(len(file))-1).Draw(t, "offset")
+		offset := rapid.Int64Range(GetTableEnd(size), int64(len(file))-1).Draw(t, "offset")
 		_, _, err = readTrailer(bytes.NewReader(file[:offset]), offset)
 		require.Error(t, err)
 		file[offset] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
@@ -51,7 +55,7 @@ func TestFile_Load_fetchesEachChunkOnce(t *testing.T) {
 	file, err := CreateSparse(t.TempDir(), size, func(_ context.Context, index int, store func(Chunk) error) error {
 		fetchCount.Add(1)
 		data := bytes.Repeat([]byte{byte(index)}, getChunkLength(size, index))
-		return store(Chunk{Data: data, Checksum: crc32.Checksum(data, castagnoli)})
+		return store(newChunk(data))
 	})
 	require.NoError(t, err)
 	defer file.Release()
@@ -61,16 +65,74 @@ func TestFile_Load_fetchesEachChunkOnce(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.EqualValues(t, CountChunks(size), fetchCount.Load())
+}
 
-	// Damage after a verification is found once that has expired.
-	generation := file.GetGeneration()
-	_, err = file.file.WriteAt([]byte{0xff}, 3*ChunkBytes)
+func newChunk(data []byte) Chunk {
+	return Chunk{Data: data, Checksum: crc32.ChecksumIEEE(appendTable(nil, data))}
+}
+
+// writeFile returns a file whose repairs copy from content.
+func writeFile(t testing.TB, content []byte) *File {
+	writer, err := NewWriter(t.TempDir(), int64(len(content))+1)
 	require.NoError(t, err)
-	file.verifiedAt = time.Now().Add(-2 * verificationLifetime)
-	defer file.Retain().Release()
-	require.NoError(t, file.Load(t.Context(), 0, CountChunks(size)))
-	require.EqualValues(t, CountChunks(size)+1, fetchCount.Load())
-	require.NotEqual(t, generation, file.GetGeneration())
+	t.Cleanup(writer.Close)
+	for part := range slices.Chunk(content, 100_003) {
+		_, err = writer.Write(part)
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Finish())
+	file, err := Open(writer.Path(), func(_ context.Context, index int, store func(Chunk) error) error {
+		return store(newChunk(content[index*ChunkBytes:][:getChunkLength(int64(len(content)), index)]))
+	})
+	require.NoError(t, err)
+	t.Cleanup(file.Release)
+	return file
+}
+
+func TestFile_ReadLoaded_repairsDamageToContentOrTable(t *testing.T) {
+	content := blobtest.GenerateContent(2*ChunkBytes + 5000)
+	file := writeFile(t, content)
+	propertytest.Check(t, func(property *rapid.T) {
+		start := rapid.Int64Range(0, file.size-1).Draw(property, "start")
+		end := file.size - rapid.Int64Range(0, file.size-start-1).Draw(property, "bytes after the end")
+		actual := make([]byte, end-start)
+		require.NoError(property, ReadVerified(file.file, file.size, actual, start))
+
+		offset := rapid.Int64Range(start, end-1).Draw(property, "damaged offset")
+		if rapid.Bool().Draw(property, "damages table") {
+			offset = file.size + offset/blockBytes*crc32.Size
+		}
+		blobtest.FlipBit(t, file.Path(), offset)
+		require.ErrorIs(property, ReadVerified(file.file, file.size, actual, start), ErrDamaged)
+		require.NoError(property, file.ReadLoaded(actual, start, nil))
+		require.True(property, bytes.Equal(content[start:end], actual))
+	})
+}
+
+func TestWriter_tableAboveTheMemoryLimitIsComplete(t *testing.T) {
+	file := writeFile(t, blobtest.GenerateContent((maxBufferedTableBytes/chunkTableBytes+1)*ChunkBytes+1))
+	stored, err := os.ReadFile(file.Path())
+	require.NoError(t, err)
+	require.NoError(t, VerifyMapping(stored, file.size))
+}
+
+func BenchmarkRead(b *testing.B) {
+	file := writeFile(b, blobtest.GenerateContent(32<<20))
+	for _, length := range []int{200, 65515} {
+		output := make([]byte, length)
+		for name, read := range map[string]func(offset int64) error{
+			"verified":   func(offset int64) error { return file.ReadLoaded(output, offset, nil) },
+			"unverified": func(offset int64) error { _, err := file.file.ReadAt(output, offset); return err },
+		} {
+			b.Run(fmt.Sprint(name, "/", length), func(b *testing.B) {
+				for offset := int64(0); b.Loop(); offset = (offset + 65515) % (31 << 20) {
+					if err := read(offset); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
 }
 
 func TestRemoveAbandoned_keepsFilesOfRunningWriters(t *testing.T) {

@@ -1,9 +1,10 @@
 // Package chunkfile implements immutable files that are checksummed, transferred and
 // repaired in chunks.
 //
-// A stored file is its content followed by a trailer, so offsets in the content are file
-// offsets. The trailer is one CRC-32C per chunk, the content size (8 bytes), a CRC-32C of
-// both, and a magic string with the format version. Integers are big-endian.
+// A stored file is its content, a block table and a trailer, so offsets in the content are file
+// offsets. The block table is one CRC-32 per 4 KiB of content. The trailer is the checksum of
+// each chunk, the content size (8 bytes), a CRC-32 of both, and a magic string with the format
+// version. A chunk's checksum is the CRC-32 of its part of the block table. Integers are big-endian.
 package chunkfile
 
 import (
@@ -23,8 +24,6 @@ const (
 	footerBytes = int64(8 + crc32.Size + len(magic))
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // Chunk is a part of a file with the checksum that the file's writer computed.
 type Chunk struct {
 	Data     []byte
@@ -34,9 +33,13 @@ type Chunk struct {
 // IsLast reports whether the chunk ends its file.
 func (c Chunk) IsLast() bool { return len(c.Data) < ChunkBytes }
 
-func (c Chunk) verify() error {
-	if actual := crc32.Checksum(c.Data, castagnoli); actual != c.Checksum {
-		return status.Errorf(status.Unavailable, "checksum of %d bytes is %08x, expected %08x", len(c.Data), actual, c.Checksum)
+func (c Chunk) computeTable() []byte { return appendTable(make([]byte, 0, chunkTableBytes), c.Data) }
+
+func (c Chunk) verify() error { return verifyChecksum(c.computeTable(), c.Checksum) }
+
+func verifyChecksum(data []byte, expected uint32) error {
+	if actual := crc32.ChecksumIEEE(data); actual != expected {
+		return status.Errorf(status.Unavailable, "checksum is %08x, expected %08x", actual, expected)
 	}
 	return nil
 }
@@ -72,7 +75,7 @@ func encodeTrailer(size int64, checksums []uint32) []byte {
 		trailer = binary.BigEndian.AppendUint32(trailer, checksum)
 	}
 	trailer = binary.BigEndian.AppendUint64(trailer, uint64(size))
-	trailer = binary.BigEndian.AppendUint32(trailer, crc32.Checksum(trailer, castagnoli))
+	trailer = binary.BigEndian.AppendUint32(trailer, crc32.ChecksumIEEE(trailer))
 	return append(trailer, magic...)
 }
 
@@ -86,18 +89,18 @@ func readTrailer(file io.ReaderAt, fileSize int64) (size int64, checksums []uint
 	}
 	size = int64(binary.BigEndian.Uint64(footer[:]))
 	tableBytes := int64(CountChunks(size)) * crc32.Size
-	if size < 0 || size+tableBytes+footerBytes != fileSize {
+	if size < 0 || GetTableEnd(size)+tableBytes+footerBytes != fileSize {
 		return 0, nil, status.Errorf(status.Unavailable, "content size %d does not match file size %d", size, fileSize)
 	}
-	table := Chunk{Data: make([]byte, tableBytes+8), Checksum: binary.BigEndian.Uint32(footer[8:])}
-	if _, err := file.ReadAt(table.Data, size); err != nil {
+	table := make([]byte, tableBytes+8)
+	if _, err := file.ReadAt(table, GetTableEnd(size)); err != nil {
 		return 0, nil, status.Errorf(status.Unavailable, "read checksum table: %v", err)
 	}
 	checksums = make([]uint32, CountChunks(size))
 	for index := range checksums {
-		checksums[index] = binary.BigEndian.Uint32(table.Data[index*crc32.Size:])
+		checksums[index] = binary.BigEndian.Uint32(table[index*crc32.Size:])
 	}
-	return size, checksums, table.verify()
+	return size, checksums, verifyChecksum(table, binary.BigEndian.Uint32(footer[8:]))
 }
 
 // ChunkSet is a bitmap of chunk indexes.

@@ -42,7 +42,7 @@ func (g *Growing) Write(data []byte) (int, error) {
 	if err != nil {
 		g.Fail(err)
 	} else if count := len(g.writer.checksums); count > previousCount {
-		g.update(func() { g.size, g.checksums = int64(count-1)*ChunkBytes, g.writer.checksums[:count-1] })
+		g.update(func() { g.size, g.checksums = int64(count)*ChunkBytes, g.writer.checksums })
 	}
 	return written, err
 }

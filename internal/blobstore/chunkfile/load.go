@@ -2,6 +2,8 @@ package chunkfile
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,21 +61,34 @@ func (f *File) Load(ctx context.Context, first, end int) error {
 	}
 }
 
+// Repair is Load for chunks that may be damaged although they have been loaded.
+func (f *File) Repair(ctx context.Context, first, end int) error {
+	f.invalidateChunks()
+	return f.Load(ctx, first, end)
+}
+
+// invalidateChunks makes Load verify each chunk again. Damage is rarely confined to one.
+func (f *File) invalidateChunks() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	clear(f.loaded)
+}
+
 // StartReadahead starts loading up to ReadaheadChunks chunks of [first, end).
 func (f *File) StartReadahead(first, end int) {
 	f.startLoads(first, min(end, first+ReadaheadChunks, CountChunks(f.size)))
 }
 
-// startLoads starts a window of loads at the first unverified chunk of [first, end), and
+// startLoads starts a window of loads at the first missing chunk of [first, end), and
 // returns that chunk's load, or nil if there is none.
 func (f *File) startLoads(first, end int) (int, *load) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if first = f.verified.FindMissing(first, end); first >= end {
+	if first = f.loaded.FindMissing(first, end); first >= end {
 		return end, nil
 	}
 	for index := first; index < min(end, first+ReadaheadChunks); index++ {
-		if !f.verified.contains(index) && f.loads[index] == nil {
+		if !f.loaded.contains(index) && f.loads[index] == nil {
 			f.loads[index] = &load{done: make(chan struct{})}
 			f.references++
 			go f.runLoad(index, f.loads[index], f.stored.contains(index))
@@ -83,27 +98,49 @@ func (f *File) startLoads(first, end int) (int, *load) {
 }
 
 func (f *File) runLoad(index int, running *load, stored bool) {
-	if !stored || f.verifyChunk(index) != nil {
-		running.err = f.fetch(context.Background(), index, func(chunk Chunk) error { return f.storeChunk(index, chunk) })
-		if stored && running.err == nil {
-			running.err = f.file.Sync()
-		}
+	ctx := context.Background()
+	if !stored {
+		running.err = f.fetchChunk(ctx, index)
+	} else if verifyBuffers.borrow(ctx, func(buffer []byte) error { return f.verifyChunk(f.file, index, buffer) }) != nil {
+		running.err = f.replaceChunk(ctx, index)
 	}
 	f.mutex.Lock()
 	delete(f.loads, index)
 	if running.err == nil {
-		f.verified.AddRange(index, index+1)
+		f.loaded.AddRange(index, index+1)
 	}
 	f.mutex.Unlock()
 	f.Release()
 	close(running.done)
 }
 
-func (f *File) verifyChunk(index int) error {
-	return verifyBuffers.borrow(context.Background(), func(buffer []byte) error {
-		_, err := f.ReadChunk(index, buffer)
+// verifyChunk checks a chunk and its part of the block table.
+func (f *File) verifyChunk(source io.ReaderAt, index int, buffer []byte) error {
+	chunk, err := f.readChunk(source, index, buffer)
+	if err != nil {
 		return err
-	})
+	}
+	table := make([]byte, getTableBytes(int64(len(chunk.Data))))
+	if _, err = source.ReadAt(table, f.getTableOffset(index)); err == nil {
+		err = verifyChecksum(table, chunk.Checksum)
+	}
+	if err != nil {
+		f.reportDamage(fmt.Errorf("block table of chunk %d: %w", index, err))
+	}
+	return err
+}
+
+func (f *File) getTableOffset(index int) int64 { return f.size + int64(index)*chunkTableBytes }
+
+func (f *File) fetchChunk(ctx context.Context, index int) error {
+	return f.fetch(ctx, index, func(chunk Chunk) error { return f.storeChunk(index, chunk) })
+}
+
+func (f *File) replaceChunk(ctx context.Context, index int) error {
+	if err := f.fetchChunk(ctx, index); err != nil {
+		return err
+	}
+	return f.file.Sync()
 }
 
 func (f *File) storeChunk(index int, chunk Chunk) error {
@@ -118,17 +155,19 @@ func (f *File) storeChunk(index int, chunk Chunk) error {
 	if _, err := f.file.WriteAt(chunk.Data, offset); err != nil {
 		return err
 	}
+	if _, err := f.file.WriteAt(chunk.computeTable(), f.getTableOffset(index)); err != nil {
+		return err
+	}
 	if f.size > pacedFileBytes {
 		if err := syncRange(f.file, offset, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil {
 			return err
 		}
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	if stored {
-		f.generation = lastGeneration.Add(1)
 		return nil
 	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	f.checksums[index] = chunk.Checksum
 	f.stored.AddRange(index, index+1)
 	f.storedBytes += int64(len(chunk.Data))
@@ -146,16 +185,22 @@ func (f *File) ReadChunk(index int, buffer []byte) (Chunk, error) {
 	if err := checkRange(index, index+1, CountChunks(f.size)); err != nil {
 		return Chunk{}, err
 	}
+	return f.readChunk(f.file, index, buffer)
+}
+
+func (f *File) readChunk(source io.ReaderAt, index int, buffer []byte) (Chunk, error) {
 	f.mutex.Lock()
 	checksum := f.checksums[index]
 	f.mutex.Unlock()
-	chunk, err := readChunk(f.file, f.size, index, checksum, buffer)
+	chunk, err := readChunk(source, f.size, index, checksum, buffer)
 	if err != nil {
-		damagedChunks.Inc()
-		slog.Warn("chunk is damaged", "path", f.Path(), "chunk_index", index, "error", err)
-		f.mutex.Lock()
-		clear(f.verified) // Damage is rarely confined to one chunk.
-		f.mutex.Unlock()
+		f.reportDamage(fmt.Errorf("chunk %d: %w", index, err))
 	}
 	return chunk, err
+}
+
+func (f *File) reportDamage(err error) {
+	damagedChunks.Inc()
+	slog.Warn("blob file is damaged", "path", f.Path(), "error", err)
+	f.invalidateChunks()
 }

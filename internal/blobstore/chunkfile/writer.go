@@ -27,7 +27,9 @@ type Writer struct {
 	file  *os.File
 	inode uint64
 	size  int64
-	// The last checksum covers the incomplete chunk.
+	// chunk covers the incomplete chunk; table and checksums cover the others.
+	chunk           blockHasher
+	table           tableBuffer
 	checksums       []uint32
 	dirtyBytes      int64
 	writebackOffset int64
@@ -55,7 +57,7 @@ func NewWriter(directory string, dirtyBytes int64) (*Writer, error) {
 		file.Close()
 		return nil, err
 	}
-	w := &Writer{file: file, inode: GetInode(info), checksums: []uint32{0}, dirtyBytes: dirtyBytes}
+	w := &Writer{file: file, inode: GetInode(info), table: tableBuffer{directory: directory}, dirtyBytes: dirtyBytes}
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
 		w.Close()
 		return nil, os.NewSyscallError("flock", err)
@@ -85,11 +87,23 @@ func (w *Writer) writePart(part []byte) error {
 	if _, err := w.file.Write(part); err != nil {
 		return err
 	}
-	last := &w.checksums[len(w.checksums)-1]
-	*last = crc32.Update(*last, castagnoli, part)
-	if w.size += int64(len(part)); w.size%ChunkBytes == 0 {
-		w.checksums = append(w.checksums, 0)
+	w.chunk.addContent(part)
+	if w.size += int64(len(part)); w.size%ChunkBytes != 0 {
+		return nil
 	}
+	if err := w.endChunk(); err != nil {
+		return err
+	}
+	return w.startWriteback()
+}
+
+func (w *Writer) endChunk() error {
+	entries := w.chunk.table
+	w.checksums, w.chunk.table = append(w.checksums, crc32.ChecksumIEEE(entries)), entries[:0]
+	return w.table.addEntries(entries)
+}
+
+func (w *Writer) startWriteback() error {
 	if w.size-w.writebackOffset < w.dirtyBytes+writebackBytes {
 		return nil
 	}
@@ -110,12 +124,15 @@ func syncRange(file *os.File, offset, length int64, flags int) error {
 	return os.NewSyscallError("sync_file_range", err)
 }
 
-// Finish appends the trailer. It does not sync the file.
+// Finish appends the block table and the trailer. It does not sync the file.
 func (w *Writer) Finish() error {
 	if w.err != nil {
 		return w.err
 	}
 	w.err = os.ErrClosed
+	if err := errors.Join(w.endChunk(), w.table.moveTo(w.file)); err != nil {
+		return err
+	}
 	_, err := w.file.Write(encodeTrailer(w.size, w.checksums))
 	return err
 }
