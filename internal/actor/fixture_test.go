@@ -58,8 +58,8 @@ func newTestNode(t testing.TB) *testNode {
 		start := max(request.AfterSeq, r.checkpointSeq)
 		return &actorapi.EffectsResponse{FirstSeq: start + 1, Effects: r.effects[start:max(start, min(request.UntilSeq, start+maxEffectCount))]}, nil
 	})
-	actorapi.GetLayer.Handle(n.mux, func(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
-		return n.host.ExportLayer(ctx, snapshot)
+	actorapi.GetLayer.Handle(n.mux, func(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
+		return n.host.ExportLayer(ctx, &request.Snapshot)
 	})
 	actorapi.Derive.Handle(n.mux, func(_ context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
 		if n.interceptDerive != nil {

@@ -63,6 +63,7 @@ type Host struct {
 	ownLoads    *semaphore.Weighted
 	layerLoads  *semaphore.Weighted
 	layerFlight singleflight.Group
+	deltaBases  *deltaBaseCache
 	checkpoints checkpointLocks
 }
 
@@ -81,6 +82,7 @@ func NewHost(config Config) *Host {
 		inUse:          inUseSet{layers: make(map[model.Snapshot]inUseLayer)},
 		transientBytes: semaphore.NewWeighted(maxTransientBytes),
 		ownLoads:       semaphore.NewWeighted(maxConcurrentLoads),
+		deltaBases:     newDeltaBaseCache(),
 		layerLoads:     semaphore.NewWeighted(maxConcurrentLoads),
 	}
 }

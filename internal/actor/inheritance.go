@@ -1,11 +1,14 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
+	"weak"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/actorapi"
@@ -16,8 +19,11 @@ import (
 	"gitfleet/internal/status"
 )
 
-// layerTimeout bounds the load of a layer, which no single caller may cancel.
-const layerTimeout = time.Minute
+const (
+	// layerTimeout bounds the load of a layer, which no single caller may cancel.
+	layerTimeout  = time.Minute
+	maxDeltaBases = 256
+)
 
 // sharedLayer is a decoded ancestor. All forks in a worker share it.
 type sharedLayer struct {
@@ -135,20 +141,35 @@ func (h *Host) loadLayer(snapshot model.Snapshot) (*sharedLayer, error) {
 		return nil, err
 	}
 	defer h.layerLoads.Release(1)
-	payload, err := actorapi.GetLayer.Call(ctx, h.node, &snapshot)
+	base := h.findDeltaBase(snapshot.Repo)
+	delta, err := actorapi.GetLayer.Call(ctx, h.node, &actorapi.LayerRequest{Snapshot: snapshot, Base: base.GetSnapshot(snapshot.Repo)})
 	if err != nil {
 		return nil, err
 	}
-	var contents layer.Contents
-	if err := layer.Decode(payload.Data, &contents); err != nil {
+	loaded := new(sharedLayer)
+	if loaded.Layer, err = base.ApplyEncodedDelta(delta.Data); err != nil {
 		return nil, err
 	}
-	loaded := &sharedLayer{Layer: layer.New(&contents)}
-	if loaded.openPacks, err = h.openPacks(ctx, contents.Packs); err != nil {
+	if loaded.openPacks, err = h.openPacks(ctx, loaded.Packs); err != nil {
 		return nil, err
 	}
 	h.resident.addLayer(snapshot, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
+	h.deltaBases.Add(snapshot.Repo, weak.Make(loaded.Layer))
 	return loaded, nil
+}
+
+// deltaBaseCache refers to the last loaded layer of each ancestor, without keeping it in memory.
+type deltaBaseCache = lru.Cache[model.RepoID, weak.Pointer[layer.Layer]]
+
+func newDeltaBaseCache() *deltaBaseCache {
+	cache, _ := lru.New[model.RepoID, weak.Pointer[layer.Layer]](maxDeltaBases) // Fails only for a size below 1.
+	return cache
+}
+
+// findDeltaBase returns a version of repo's layer that is in memory, or the empty layer.
+func (h *Host) findDeltaBase(repo model.RepoID) *layer.Layer {
+	pointer, _ := h.deltaBases.Get(repo)
+	return cmp.Or(pointer.Value(), new(layer.Layer))
 }
 
 // ExportLayer implements actorapi.ExportLayer. It bypasses the actor, whose activation
@@ -162,5 +183,5 @@ func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*acto
 		return nil, status.Errorf(status.NotFound, "repository %s has effect id %x at seq %d, expected %x: a forced recovery lost the snapshot",
 			snapshot.Repo, own.EffectID, snapshot.Seq, snapshot.EffectID)
 	}
-	return &actorapi.Payload{Data: layer.Encode(own.GetContents())}, nil
+	return &actorapi.Payload{Data: layer.Encode(own.ComputeDelta(new(layer.Layer)))}, nil
 }

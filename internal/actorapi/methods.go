@@ -19,7 +19,7 @@ var (
 	Compact = transport.NewMethod[StageRequest, StageResponse](64)
 	// ResolveForkPoint computes the first effect of a restricted fork.
 	ResolveForkPoint = transport.NewMethod[ForkPointRequest, ForkPointResponse](65)
-	// ExportLayer encodes a pinned snapshot for GetLayer. Any replica can serve it.
+	// ExportLayer encodes a pinned snapshot as a whole layer.Delta. Any replica can serve it.
 	ExportLayer = transport.NewMethod[model.Snapshot, Payload](66)
 	// Checkpoint writes effects to the repository's database.
 	Checkpoint = transport.NewMethod[CheckpointRequest, Empty](67)
@@ -35,8 +35,8 @@ var (
 var (
 	// ReadEffects returns the committed effects that the database may lack.
 	ReadEffects = transport.NewMethod[EffectsRequest, EffectsResponse](80)
-	// GetLayer returns the result of ExportLayer from the node's cache or from a replica.
-	GetLayer = transport.NewMethod[model.Snapshot, Payload](81)
+	// GetLayer returns an ancestor's layer from the node's cache, a cache peer or a replica.
+	GetLayer = transport.NewMethod[LayerRequest, Payload](81)
 	// Derive returns the result of BuildDerived, which runs once for the cluster.
 	Derive = transport.NewMethod[DeriveRequest, DeriveResponse](82)
 )

@@ -61,22 +61,29 @@ func (c *Cache) listHolders(blob model.Blob) []model.NodeID {
 	return c.config.Nodes.GetReplicas(blob.ID.Stage().Shard)
 }
 
-// choosePeer returns the node through which a chunk is fetched, or this node if it reads
-// from the holders. Holders are not candidates, since a peer sends its chunks to every
+// ChoosePeer returns the node through which the data with key is fetched, or this node if it
+// reads from holders. Holders are not candidates, since a peer sends its data to every
 // node. This node always is one, so a request is only forwarded to a node with a higher
 // score, and nodes with different views of the cluster cannot form a cycle.
-func (c *Cache) choosePeer(blob model.Blob, index int) model.NodeID {
-	self, holders := c.config.Network.Self(), c.listHolders(blob)
+func (c *Cache) ChoosePeer(holders []model.NodeID, key []byte) model.NodeID {
+	self := c.config.Network.Self()
 	readers := []model.NodeID{self}
 	for _, node := range c.config.Nodes.ListLiveNodes() {
 		if node != self && !slices.Contains(holders, node) {
 			readers = append(readers, node)
 		}
 	}
-	if len(readers) <= maxDirectReaders || IsOneOff(blob.ID) {
+	if len(readers) <= maxDirectReaders {
 		return self
 	}
-	return model.ChooseNode(readers, append(blob.ID[:], byte(index%stripeCount)))
+	return model.ChooseNode(readers, key)
+}
+
+func (c *Cache) chooseChunkPeer(blob model.Blob, index int) model.NodeID {
+	if IsOneOff(blob.ID) {
+		return c.config.Network.Self()
+	}
+	return c.ChoosePeer(c.listHolders(blob), append(blob.ID[:], byte(index%stripeCount)))
 }
 
 // fillChunk handles a miss: it tries the cache peer, then the holders.
@@ -89,7 +96,7 @@ func (c *Cache) fillChunk(ctx context.Context, blob model.Blob, index int, store
 		c.addStoredBytes(int64(len(chunk.Data)))
 		return nil
 	}
-	if peer := c.choosePeer(blob, index); peer != c.config.Network.Self() {
+	if peer := c.chooseChunkPeer(blob, index); peer != c.config.Network.Self() {
 		if c.fetchFromCache(ctx, peer, blob, index, consume) == nil {
 			return nil
 		}

@@ -2,68 +2,81 @@ package shard
 
 import (
 	"context"
-	"math"
 	"slices"
-	"time"
-
-	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/catalog"
+	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
+	"gitfleet/internal/transport"
 )
 
-const (
-	layerCacheBytes  = 64 << 20
-	exportCacheBytes = 64 << 20
-	layerLoadTimeout = 30 * time.Second
-)
+// An inherited layer travels from a replica's log to Service.exports, to Service.layers of the
+// repository's cache peer, to Service.layers of a fork's owner, and to a worker. Each hop
+// carries only the delta from a version that the receiver has. The two caches are separate
+// because loads of the second wait for the first. See journal/layer-distribution.md.
 
-// layerCache holds encoded layers. A snapshot is immutable, so nothing is invalidated.
-type layerCache struct {
-	layers *otter.Cache[model.Snapshot, *actorapi.Payload]
+// maxConcurrentReplays bounds the memory of the effects that are being applied to exports.
+const maxConcurrentReplays = 4
+
+type layerMethod = transport.Method[actorapi.LayerRequest, actorapi.Payload]
+
+func (s *Service) serveLayers() {
+	s.layers, s.exports = newLayerCache(s.fetchLayer), newLayerCache(s.exportLayer)
+	actorapi.GetLayer.Handle(s.config.WorkerMux, s.layers.encodeDelta)
+	s.serveLayerCache(exportLayerMethod, s.exports, "replica")
+	s.serveLayerCache(getCachedLayerMethod, s.layers, "cache_peer")
 }
 
-type layerLoader = otter.LoaderFunc[model.Snapshot, *actorapi.Payload]
-
-func newLayerCache(maxBytes uint64) layerCache {
-	return layerCache{otter.Must(&otter.Options[model.Snapshot, *actorapi.Payload]{
-		MaximumWeight: maxBytes,
-		Weigher:       func(_ model.Snapshot, layer *actorapi.Payload) uint32 { return uint32(256 + len(layer.Data)) },
-	})}
+func (s *Service) serveLayerCache(method layerMethod, cache *layerCache, role string) {
+	sentBytes := layerSentBytes.WithLabelValues(role)
+	method.Handle(s.config.Network.Mux(), func(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
+		delta, err := cache.encodeDelta(ctx, request)
+		if err == nil {
+			sentBytes.Add(float64(len(delta.Data)))
+		}
+		return delta, err
+	})
 }
 
-// getOrLoad calls load on a miss. Concurrent callers share that call, so it outlives the first one.
-func (c layerCache) getOrLoad(ctx context.Context, snapshot model.Snapshot, load layerLoader) (*actorapi.Payload, error) {
-	return c.layers.Get(ctx, snapshot, layerLoader(func(ctx context.Context, snapshot model.Snapshot) (*actorapi.Payload, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), layerLoadTimeout)
+// fetchLayer tries this node's replica or else the cache peer, and then the other replicas.
+// Any replica that has reached snapshot may answer.
+func (s *Service) fetchLayer(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (fetched *layer.Layer, err error) {
+	self, replicas := s.config.Network.Self(), s.config.Directory.GetReplicas(snapshot.Repo.Shard())
+	if slices.Contains(replicas, self) {
+		fetched, err = s.exports.getLayer(ctx, snapshot)
+	} else if peer := s.config.Cache.ChoosePeer(replicas, snapshot.Repo[:]); peer != self {
+		// The rest of the timeout is left for the replicas.
+		peerContext, cancel := context.WithTimeout(ctx, layerLoadTimeout/2)
 		defer cancel()
-		return load(ctx, snapshot)
-	}))
-}
-
-// getLayer returns an ancestor's layer to a worker. Any replica that has reached snapshot may answer.
-func (s *Service) getLayer(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
-	return s.layers.getOrLoad(ctx, *snapshot, s.loadLayer)
-}
-
-func (s *Service) loadLayer(ctx context.Context, snapshot model.Snapshot) (layer *actorapi.Payload, err error) {
-	network := s.config.Network
-	replicas := s.config.Directory.GetReplicas(snapshot.Repo.Shard())
-	first := slices.Index(replicas, network.Self())
-	if first < 0 {
-		first = int(snapshot.Seq % math.MaxInt32) // Nodes choose the same replica, which exports the snapshot once.
+		fetched, err = s.requestLayer(peerContext, getCachedLayerMethod, peer, snapshot, base)
 	}
-	for i := range replicas {
-		if layer, err = exportLayerMethod.Call(ctx, network.Peer(replicas[(first+i)%len(replicas)]), &snapshot); err == nil {
-			return layer, nil
+	// The preferred leader, which also takes the pins and the pushes, comes last.
+	for _, node := range slices.Backward(replicas) {
+		if fetched == nil && node != self {
+			fetched, err = s.requestLayer(ctx, exportLayerMethod, node, snapshot, base)
 		}
 	}
-	return nil, status.Errorf(status.Unavailable, "no replica supplied snapshot %d of repository %s: %v", snapshot.Seq, snapshot.Repo, err)
+	if fetched == nil {
+		return nil, status.Errorf(status.Unavailable, "no replica supplied snapshot %d of repository %s: %v", snapshot.Seq, snapshot.Repo, err)
+	}
+	return fetched, nil
 }
 
-func (s *Service) exportLayer(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
+func (s *Service) requestLayer(ctx context.Context, method layerMethod, node model.NodeID, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error) {
+	request := &actorapi.LayerRequest{Snapshot: snapshot, Base: base.GetSnapshot(snapshot.Repo)}
+	delta, err := method.Call(ctx, s.config.Network.Peer(node), request)
+	if err != nil {
+		return nil, err
+	}
+	layerReceivedBytes.Add(float64(len(delta.Data)))
+	return base.ApplyEncodedDelta(delta.Data)
+}
+
+// exportLayer builds a snapshot from this node's replica. A worker reads the database only if
+// the log no longer has the effects after base.
+func (s *Service) exportLayer(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error) {
 	r, err := s.getReplica(snapshot.Repo.Shard())
 	if err != nil {
 		return nil, err
@@ -75,9 +88,35 @@ func (s *Service) exportLayer(ctx context.Context, snapshot *model.Snapshot) (*a
 	if seq < snapshot.Seq {
 		return nil, status.Errorf(status.Unavailable, "the replica has applied sequence number %d", seq)
 	}
-	// Every node that owns a fork requests the same snapshot. The cache is separate from s.layers,
-	// whose loads wait for this call.
-	return s.exports.getOrLoad(ctx, *snapshot, func(ctx context.Context, snapshot model.Snapshot) (*actorapi.Payload, error) {
-		return callActor(ctx, r, snapshot.Repo, actorapi.ExportLayer, &snapshot)
-	})
+	// After any failure of the replay, the worker either succeeds or reports the cause.
+	if replayed, err := s.replayLog(ctx, snapshot, base); err == nil && replayed.GetSnapshot(snapshot.Repo) == snapshot {
+		return replayed, nil
+	}
+	whole, err := callActor(ctx, r, snapshot.Repo, actorapi.ExportLayer, &snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return emptyLayer.ApplyEncodedDelta(whole.Data)
+}
+
+// replayLog advances replayed toward snapshot for as long as the log has the next effect.
+func (s *Service) replayLog(ctx context.Context, snapshot model.Snapshot, replayed *layer.Layer) (*layer.Layer, error) {
+	if err := s.replaySlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.replaySlots.Release(1)
+	for replayed.Seq < snapshot.Seq {
+		logged, err := s.readEffects(ctx, &actorapi.EffectsRequest{Repo: snapshot.Repo, AfterSeq: replayed.Seq, UntilSeq: snapshot.Seq})
+		if err != nil || logged.FirstSeq != replayed.Seq+1 || len(logged.Effects) == 0 {
+			return replayed, err
+		}
+		effects, err := layer.DecodeEffects(logged.Effects)
+		if err != nil {
+			return nil, err
+		}
+		if replayed, err = replayed.Apply(effects); err != nil {
+			return nil, err
+		}
+	}
+	return replayed, nil
 }

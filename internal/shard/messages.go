@@ -17,8 +17,10 @@ var (
 	replicaStatusMethod = transport.NewMethod[model.ShardID, replicaStatus](113)
 	clockMethod         = transport.NewMethod[actorapi.Empty, unixMilliseconds](114)
 	pullBlobMethod      = transport.NewMethod[pullBlobCall, actorapi.Empty](115)
-	exportLayerMethod   = transport.NewMethod[model.Snapshot, actorapi.Payload](116)
+	exportLayerMethod   = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](116)
 	buildDerivedMethod  = transport.NewMethod[actorapi.DeriveRequest, actorapi.DeriveResponse](117)
+
+	getCachedLayerMethod = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](125)
 )
 
 type pinCall struct{ Key catalog.PinKey }

@@ -16,6 +16,15 @@ var (
 	freeBytesGauge    = promauto.NewGauge(prometheus.GaugeOpts{Name: "gitfleet_disk_free_bytes", Help: "Free space in the data directory."})
 )
 
+var (
+	layerSentBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "gitfleet_layer_sent_bytes_total", Help: "Bytes of inherited refs and small packs sent to other nodes as replica or cache_peer.",
+	}, []string{"role"})
+	layerReceivedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "gitfleet_layer_received_bytes_total", Help: "Bytes of inherited refs and small packs received from other nodes.",
+	})
+)
+
 func newResultCounter(name, help string) *prometheus.CounterVec {
 	return promauto.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"result"})
 }

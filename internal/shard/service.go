@@ -56,13 +56,14 @@ type Service struct {
 	replicas sync.Map // model.ShardID -> *replica
 
 	refs     *otter.Cache[model.RepoID, cachedRefs]
-	layers   layerCache
-	exports  layerCache
+	layers   *layerCache
+	exports  *layerCache
 	derived  derivedCaches
 	disk     diskMonitor
 	requests requestSampler
 	spooler  *responseSpooler
 
+	replaySlots        *semaphore.Weighted
 	compactionSlots    *semaphore.Weighted
 	databaseWriteSlots *semaphore.Weighted
 }
@@ -81,10 +82,9 @@ func Open(config Config) (*Service, error) {
 		router:             router.New(config.Network, config.Directory),
 		store:              store,
 		refs:               newRefCache(),
-		layers:             newLayerCache(layerCacheBytes),
-		exports:            newLayerCache(exportCacheBytes),
 		derived:            newDerivedCaches(),
 		disk:               diskMonitor{directory: config.DataDirectory},
+		replaySlots:        semaphore.NewWeighted(maxConcurrentReplays),
 		compactionSlots:    semaphore.NewWeighted(maxConcurrentCompactions),
 		databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
 	}, nil
@@ -116,15 +116,14 @@ func (s *Service) Start(host *multiraft.Host) {
 	replicaStatusMethod.Handle(network.Mux(), s.getReplicaStatus)
 	clockMethod.Handle(network.Mux(), readWallClock)
 	pullBlobMethod.Handle(network.Mux(), s.pullBlob)
-	exportLayerMethod.Handle(network.Mux(), s.exportLayer)
 	buildDerivedMethod.Handle(network.Mux(), s.buildDerived)
 	network.HandleHTTP("POST "+shardapi.BrowsePath, streamHandler(s.serveBrowse))
 	network.HandleHTTP("GET "+catalogPath+"{shard}", streamHandler(s.serveCatalog))
 	network.HandleHTTP("POST "+databasePath, streamHandler(s.serveDatabase))
 
 	actorapi.ReadEffects.Handle(s.config.WorkerMux, s.readEffects)
-	actorapi.GetLayer.Handle(s.config.WorkerMux, s.getLayer)
 	actorapi.Derive.Handle(s.config.WorkerMux, s.locateDerived)
+	s.serveLayers()
 }
 
 // Close stops the replicas' background work. It follows the host's Close.

@@ -44,11 +44,11 @@ func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context,
 	actorapi.ReadEffects.Handle(config.Mux, func(context.Context, *actorapi.EffectsRequest) (*actorapi.EffectsResponse, error) {
 		return &actorapi.EffectsResponse{FirstSeq: 1, Effects: [][]byte{effect}}, nil
 	})
-	actorapi.GetLayer.Handle(config.Mux, func(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
+	actorapi.GetLayer.Handle(config.Mux, func(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
 		if beforeGetLayer != nil {
 			beforeGetLayer(ctx, pool)
 		}
-		return Call(ctx, pool, snapshot.Repo, actorapi.ExportLayer, snapshot)
+		return Call(ctx, pool, request.Snapshot.Repo, actorapi.ExportLayer, &request.Snapshot)
 	})
 	return pool
 }
