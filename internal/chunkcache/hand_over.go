@@ -8,9 +8,9 @@ import (
 	"gitfleet/internal/wait"
 )
 
-// A node-local blob disappears when its origin stops, which would abort the responses that
-// other nodes are streaming from it. So a reader copies the whole blob at once, however slow
-// its client is, and a stopping origin waits for those copies.
+// A node-local blob disappears when its origin stops. A response can then continue from a new
+// plan only if no compaction has changed it. So a reader copies the whole blob at once, however
+// slow its client is, and a stopping origin waits for those copies.
 
 // copyIdleInterval exceeds the time between two chunk requests of a running copy.
 const copyIdleInterval = time.Second

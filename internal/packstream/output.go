@@ -20,7 +20,7 @@ const (
 // frame but the last is full, whatever the lengths of the segments.
 // With 64 KB frames, sendfile and mmap are no faster: see journal/pack-streaming.md.
 type output struct {
-	writer io.Writer
+	writer resumingWriter
 	// slot is nil for a pack that fits in buffer.
 	slot   *bulk.Slot
 	buffer []byte
@@ -32,16 +32,22 @@ type output struct {
 
 var outputPool = sync.Pool{New: func() any { return &output{buffer: make([]byte, 0, bufferBytes)} }}
 
-func newOutput(writer io.Writer, packSize int64, sideBand bool) *output {
+func newOutput(writer io.Writer, packSize int64) *output {
 	o := outputPool.Get().(*output)
-	o.writer, o.frameRemaining = writer, packSize
+	o.writer.client = writer
 	if packSize > bufferBytes {
 		o.slot = bulk.FindSlot(writer)
 	}
+	return o
+}
+
+// beginAttempt returns to the start of the pack.
+func (o *output) beginAttempt(packSize int64, sideBand bool) {
+	o.buffer, o.writer.written = o.buffer[:0], digest{}
+	o.frameRemaining, o.unframedBytes = packSize, 0
 	if sideBand {
 		o.frameRemaining, o.unframedBytes = 0, packSize
 	}
-	return o
 }
 
 func (o *output) release() {
@@ -51,10 +57,7 @@ func (o *output) release() {
 }
 
 func (o *output) flush() error {
-	if len(o.buffer) == 0 {
-		return nil
-	}
-	_, err := o.writer.Write(o.buffer)
+	err := o.writer.writeBytes(o.buffer)
 	o.buffer = o.buffer[:0]
 	return err
 }

@@ -2,18 +2,16 @@ package packstream
 
 import (
 	"hash"
-	"io"
 
 	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/model"
 )
 
-// Send writes the pack to w, in band-1 frames if sideBand is set, without a final flush
-// packet. A pack below 256 KB takes one Write.
-func (s *Stream) Send(w io.Writer, sideBand bool) error {
-	out := newOutput(w, s.size, sideBand)
-	defer out.release()
+// sendPack makes one attempt to write the whole pack.
+func (s *Stream) sendPack(out *output, sideBand bool) error {
+	out.beginAttempt(s.size, sideBand)
+	defer out.slot.Release()
 	checksum, err := s.sendPrefix(out)
 	if err == nil {
 		err = s.sendSegments(out, s.plan.Segments[s.prefixLength:], checksum)

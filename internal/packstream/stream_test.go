@@ -66,7 +66,7 @@ func (f *fixture) sendPlan(plan *model.Plan, w io.Writer, sideBand bool) (size i
 		return 0, err
 	}
 	defer stream.Close()
-	return stream.Size(sideBand), stream.Send(w, sideBand)
+	return stream.Size(sideBand), stream.Send(w, sideBand, nil)
 }
 
 // connectSocket copies a loopback connection to output. finish waits for the last byte.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -32,9 +33,32 @@ func TestShutdownDelay_ServesGitWithoutLeadership(t *testing.T) {
 	createDataset(t, node.Client).verifyClones(node.Client)
 }
 
-// A shallow clone streams a derived pack, which only the node that built it has.
 func TestRestart_KeepsSlowCloneThroughAnotherNodeRunning(t *testing.T) {
 	t.Parallel()
+	verifySlowClones(t, func(_, other *testcluster.Node) { other.Restart() })
+}
+
+// Truncating the gateway's cache has the effect of a crash before it has copied the derived pack.
+func TestCrash_ResumesSlowCloneFromRebuiltPack(t *testing.T) {
+	t.Parallel()
+	c := verifySlowClones(t, func(gateway, other *testcluster.Node) {
+		other.Kill()
+		paths, err := filepath.Glob(filepath.Join(gateway.DataDirectory, "cache", "files", "*"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			if err := os.Truncate(path, 0); !errors.Is(err, os.ErrNotExist) {
+				require.NoError(t, err)
+			}
+		}
+		other.Start()
+		other.WaitUntilReady()
+	})
+	require.Positive(t, c.SumMetric("gitfleet_pack_resumes_total"))
+}
+
+// verifySlowClones calls restart for each other node while a gateway's client does not read.
+// A shallow clone streams a derived pack, which only the node that built it has.
+func verifySlowClones(t *testing.T, restart func(gateway, other *testcluster.Node)) *testcluster.Cluster {
 	const fileCount, fileBytes = 4000, 16 << 10
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	tree := testcluster.NewWorkTree(t)
@@ -58,7 +82,7 @@ func TestRestart_KeepsSlowCloneThroughAnotherNodeRunning(t *testing.T) {
 		defer response.Body.Close()
 		for _, node := range c.Nodes {
 			if node != gateway {
-				node.Restart()
+				restart(gateway, node)
 				c.WaitUntilHealthy()
 			}
 		}
@@ -68,4 +92,5 @@ func TestRestart_KeepsSlowCloneThroughAnotherNodeRunning(t *testing.T) {
 		pack, checksum := body[bytes.Index(body, []byte("PACK")):len(body)-sha1.Size], body[len(body)-sha1.Size:]
 		require.Equal(t, [sha1.Size]byte(checksum), sha1.Sum(pack))
 	}
+	return c
 }

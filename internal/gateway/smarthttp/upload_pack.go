@@ -40,7 +40,7 @@ func (e *exchange) serveFetch(ctx context.Context) error {
 	}
 	if stream != nil {
 		defer stream.Close()
-		return e.sendPack(ctx, result, stream)
+		return e.sendPack(ctx, result, stream, func() (*packstream.Stream, error) { return e.replanFetch(ctx, body, result) })
 	}
 	e.response.Begin(Header{ContentType: fetchResultType, ContentLength: int64(len(result.Prefix))})
 	_, err = e.response.Write(result.Prefix)
@@ -83,14 +83,26 @@ func (e *exchange) planFetch(ctx context.Context, body []byte) (*actorapi.FetchR
 	}
 }
 
-func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse, stream *packstream.Stream) error {
+// replanFetch is the packstream.ReplanFunc of a request that was answered with previous.
+func (e *exchange) replanFetch(ctx context.Context, body []byte, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
+	result, stream, err := e.planFetch(ctx, body)
+	if err != nil || stream != nil && bytes.Equal(result.Prefix, previous.Prefix) {
+		return stream, err
+	}
+	if stream != nil {
+		stream.Close()
+	}
+	return nil, packstream.ErrPlanChanged
+}
+
+func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse, stream *packstream.Stream, replan packstream.ReplanFunc) error {
 	header := Header{ContentType: fetchResultType, ContentLength: int64(len(result.Prefix)) + stream.Size(result.SideBand)}
 	if result.SideBand {
 		header.ContentLength += int64(len(pktline.FlushPacket))
 	}
 	if header.ContentLength <= maxPooledBytes {
 		buffer := getBuffer()
-		if err := writeFetchResult(buffer, result, stream); err != nil {
+		if err := writeFetchResult(buffer, result, stream, replan); err != nil {
 			return err
 		}
 		return e.sendBuffer(header, buffer)
@@ -101,14 +113,14 @@ func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse,
 		}
 	}
 	e.response.Begin(header)
-	return writeFetchResult(e.response, result, stream)
+	return writeFetchResult(e.response, result, stream, replan)
 }
 
-func writeFetchResult(writer io.Writer, result *actorapi.FetchResponse, stream *packstream.Stream) error {
+func writeFetchResult(writer io.Writer, result *actorapi.FetchResponse, stream *packstream.Stream, replan packstream.ReplanFunc) error {
 	if _, err := writer.Write(result.Prefix); err != nil {
 		return err
 	}
-	if err := stream.Send(writer, result.SideBand); err != nil || !result.SideBand {
+	if err := stream.Send(writer, result.SideBand, replan); err != nil || !result.SideBand {
 		return err
 	}
 	_, err := writer.Write(flushPacket)
