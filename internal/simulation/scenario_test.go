@@ -203,6 +203,21 @@ func TestLog_IsRetainedForAbsentFollowerAndShrinksWhenIdle(t *testing.T) {
 	s.waitUntil(func() bool { return s.leader.disk.startOffset >= endOffset })
 }
 
+func TestLog_IsTruncatedByAgeUnderLightLoad(t *testing.T) {
+	// The seeds draw different values of CheckpointBytes, and the load never reaches the largest.
+	for seed := range uint64(4) {
+		s := startScenario(t, seed)
+		s.commitEntry()
+		endOffsets := map[*node]uint64{s.leader: s.leader.disk.endOffset, s.first: s.first.disk.endOffset}
+		for end := s.now + 6*time.Minute; s.now < end; s.runFor(10 * time.Second) {
+			s.commitEntry()
+		}
+		for n, endOffset := range endOffsets {
+			require.GreaterOrEqual(t, n.disk.startOffset, endOffset, "seed %d", seed)
+		}
+	}
+}
+
 func TestStaleDisk_ElectsNobodyUntilEveryVoterReports(t *testing.T) {
 	s := startScenario(t, 1)
 	image := s.first.disk.copyImage()

@@ -5,6 +5,8 @@ import "slices"
 type checkpointState struct {
 	// durableIndex is the index of the state machine's durable state.
 	durableIndex uint64
+	// savedTick is the last tick at which a checkpoint finished or none was needed.
+	savedTick uint64
 	// requiredIndex must become durable regardless of the size of the log.
 	requiredIndex uint64
 	// runningIndex is the index of the running checkpoint, or 0.
@@ -59,7 +61,7 @@ func (r *Replica) ReportCheckpoint(err error) {
 		r.checkpoint.retryTick = r.node.now + retryTicks
 		r.failCheckpointWaiters(err)
 	default:
-		r.checkpoint.durableIndex = index
+		r.checkpoint.durableIndex, r.checkpoint.savedTick = index, r.node.now
 		r.completeCheckpointWaiters()
 	}
 	r.node.scheduleCheckpoints()

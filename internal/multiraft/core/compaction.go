@@ -17,8 +17,8 @@ const (
 // compactionState paces the checkpoints and truncations that bound the shared log.
 type compactionState struct {
 	lastEntryTick uint64
-	// lastCheckpointOffset was the end of the log when the last paced checkpoint started.
-	lastCheckpointOffset uint64
+	// The last paced checkpoint started at lastCheckpointTick, when the log ended at lastCheckpointOffset.
+	lastCheckpointOffset, lastCheckpointTick uint64
 	// The offsets [statesStart, statesEnd) hold the last copy of all states and tombstones.
 	statesStart, statesEnd uint64
 }
@@ -33,13 +33,17 @@ func (r *Replica) getOffsetAfter(index uint64) uint64 {
 
 // scheduleCheckpoints starts the required checkpoints and, if it is due, that of the group with
 // the oldest entry. Under load the groups take turns, evenly spaced, so that each is saved about
-// once per CheckpointBytes of log and checkpoints never come in a burst.
+// once per CheckpointBytes of log or per checkpointTicks, whichever passes first, and checkpoints
+// never come in a burst.
 func (n *Node) scheduleCheckpoints() {
 	var oldest *Replica
 	var oldestAge, activeCount, runningCount uint64
 	for _, r := range n.replicas {
 		r.startRequiredCheckpoint()
 		age := n.log.endOffset - r.getOffsetAfter(r.checkpoint.durableIndex)
+		if age == 0 {
+			r.checkpoint.savedTick = n.now
+		}
 		activeCount += encodeBool(age > 0)
 		runningCount += encodeBool(r.checkpoint.runningIndex != 0)
 		if age > oldestAge && r.canStartCheckpoint() {
@@ -50,9 +54,11 @@ func (n *Node) scheduleCheckpoints() {
 		return
 	}
 	target := n.config.CheckpointBytes
-	isDue := oldestAge >= target/2 && n.log.endOffset-n.compaction.lastCheckpointOffset >= target/activeCount
+	isDueBy := func(period, age, distance uint64) bool { return age >= period/2 && distance >= period/activeCount }
+	isDue := isDueBy(target, oldestAge, n.log.endOffset-n.compaction.lastCheckpointOffset) ||
+		isDueBy(checkpointTicks, n.now-oldest.checkpoint.savedTick, n.now-n.compaction.lastCheckpointTick)
 	if isDue || oldestAge >= target+target/2 || n.isIdle() && runningCount == 0 {
-		n.compaction.lastCheckpointOffset = n.log.endOffset
+		n.compaction.lastCheckpointOffset, n.compaction.lastCheckpointTick = n.log.endOffset, n.now
 		oldest.startCheckpoint()
 	}
 }

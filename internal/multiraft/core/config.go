@@ -34,6 +34,8 @@ const (
 	stallTimeoutTicks = 15
 	// idleTicks without a new entry make a node checkpoint every group.
 	idleTicks = 200
+	// checkpointTicks is the period of a group's checkpoints if the log grows too slowly to require them.
+	checkpointTicks = 3000
 	// retentionTicks is how long a leader keeps entries for a silent follower.
 	retentionTicks = 900
 	// retryTicks follow a failed checkpoint or snapshot transfer.
