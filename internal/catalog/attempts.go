@@ -12,17 +12,30 @@ const (
 	maxAttemptResultBytes = 1 << 20
 	// maxAdmissionAge is the number of newer records beyond which an attempt is not started,
 	// so that its own record is still retained when it needs to be resolved.
-	maxAdmissionAge  = 1024
-	receiptRetention = 24 * time.Hour
+	maxAdmissionAge = 1024
+	// A record is also dropped once it is older than attemptRetention and minAttemptRecords
+	// follow it. A wrong clock therefore cannot expire an attempt that was just admitted.
+	attemptRetention  = time.Minute
+	minAttemptRecords = maxAdmissionAge + maxAdmissionAge/4
+	receiptRetention  = 24 * time.Hour
 )
 
 func (l *attemptLog) addRecord(record attemptRecord, result []byte) {
 	record.ResultSize = uint32(len(result))
 	l.Records = append(l.Records, record)
 	l.Results = append(l.Results, result...)
-	for len(l.Records) > maxAttemptRecords || len(l.Results) > maxAttemptResultBytes {
+	for len(l.Records) > maxAttemptRecords || len(l.Results) > maxAttemptResultBytes ||
+		len(l.Records) > minAttemptRecords && l.Records[0].Index < l.RetainedIndex {
 		oldest := l.Records[0]
 		l.Floor, l.Records, l.Results = oldest.Index, l.Records[1:], l.Results[oldest.ResultSize:]
+	}
+}
+
+// advanceTime ages the records. now is the time of the command at index.
+func (l *attemptLog) advanceTime(index uint64, now int64) {
+	// Time runs backwards when a leader's clock is behind its predecessor's.
+	if max(now-l.PeriodTime, l.PeriodTime-now) >= attemptRetention.Milliseconds() {
+		l.RetainedIndex, l.PeriodIndex, l.PeriodTime = l.PeriodIndex, index, now
 	}
 }
 

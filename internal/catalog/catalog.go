@@ -76,6 +76,7 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 	c.applied = index
 	var outcome Outcome
 	if command != nil {
+		c.attempts.advanceTime(index, command.Time)
 		outcome = c.applyOnce(command)
 	}
 	outcome.Index = index

@@ -93,6 +93,30 @@ func TestResolve_FindsResultOrAbortsAttempt(t *testing.T) {
 	require.Error(t, applyNext(t, c, Command{Resolve: &applied}).Err, "a dropped result is not reported as aborted")
 }
 
+func TestAttempts_AreDroppedByAge(t *testing.T) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	recordAttempts := func(count int, now int64) (last shardapi.Attempt) {
+		for range count {
+			last = shardapi.Attempt{Nonce: c.GetAppliedIndex(), BaseIndex: c.GetAppliedIndex()}
+			require.NoError(t, applyNext(t, c, Command{Time: now, Attempts: []shardapi.Attempt{last}, PutReceipt: []byte("result")}).Err)
+		}
+		return last
+	}
+	retention := attemptRetention.Milliseconds()
+	old := recordAttempts(2*minAttemptRecords, 0)
+	recent := recordAttempts(minAttemptRecords, retention)
+	require.Len(t, c.attempts.Records, 3*minAttemptRecords)
+
+	recordAttempts(1, 2*retention)
+	require.Len(t, c.attempts.Records, minAttemptRecords+1)
+	for _, wrongTime := range []int64{100 * retention, 0, 100 * retention} {
+		recordAttempts(1, wrongTime)
+	}
+	require.Len(t, c.attempts.Records, minAttemptRecords)
+	require.True(t, applyNext(t, c, Command{Resolve: &recent}).Repeated)
+	require.Equal(t, status.AttemptExpired, status.GetCode(applyNext(t, c, Command{Resolve: &old}).Err))
+}
+
 func TestIdempotency_RepeatsFirstResultUntilExpiry(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	create := func(id, fingerprint byte) Outcome {

@@ -44,6 +44,11 @@ type attemptLog struct {
 	Records []attemptRecord `msg:"r"`
 	// Results is the concatenation of the records' results.
 	Results []byte `msg:"d"`
+	// The current period of attemptRetention began at PeriodTime, with the entry at PeriodIndex.
+	PeriodTime  int64  `msg:"t"`
+	PeriodIndex uint64 `msg:"p"`
+	// RetainedIndex began the previous period, so the records before it are older than attemptRetention.
+	RetainedIndex uint64 `msg:"k"`
 }
 
 //msgp:tuple attemptRecord

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *attemptLog) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 6
 	// string "f"
-	o = append(o, 0x83, 0xa1, 0x66)
+	o = append(o, 0x86, 0xa1, 0x66)
 	o = msgp.AppendUint64(o, z.Floor)
 	// string "r"
 	o = append(o, 0xa1, 0x72)
@@ -26,6 +26,15 @@ func (z *attemptLog) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "d"
 	o = append(o, 0xa1, 0x64)
 	o = msgp.AppendBytes(o, z.Results)
+	// string "t"
+	o = append(o, 0xa1, 0x74)
+	o = msgp.AppendInt64(o, z.PeriodTime)
+	// string "p"
+	o = append(o, 0xa1, 0x70)
+	o = msgp.AppendUint64(o, z.PeriodIndex)
+	// string "k"
+	o = append(o, 0xa1, 0x6b)
+	o = msgp.AppendUint64(o, z.RetainedIndex)
 	return
 }
 
@@ -78,6 +87,24 @@ func (z *attemptLog) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Results")
 				return
 			}
+		case "t":
+			z.PeriodTime, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PeriodTime")
+				return
+			}
+		case "p":
+			z.PeriodIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PeriodIndex")
+				return
+			}
+		case "k":
+			z.RetainedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainedIndex")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -96,7 +123,7 @@ func (z *attemptLog) Msgsize() (s int) {
 	for za0001 := range z.Records {
 		s += z.Records[za0001].Msgsize()
 	}
-	s += 2 + msgp.BytesPrefixSize + len(z.Results)
+	s += 2 + msgp.BytesPrefixSize + len(z.Results) + 2 + msgp.Int64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 
