@@ -15,6 +15,8 @@ import (
 
 const (
 	derivedCacheBytes = 32 << 20
+	// derivedIdleTimeout removes the results of deleted repositories, which a builder is not told of.
+	derivedIdleTimeout = 3 * time.Minute
 	// derivedLocationLifetime bounds how long a node hands out blobs that their builder has lost.
 	derivedLocationLifetime = time.Second
 	maxBuilderCandidates    = 2
@@ -31,8 +33,9 @@ type derivedCaches struct{ built, located *derivedCache }
 
 func newDerivedCaches() derivedCaches {
 	options := otter.Options[derivedKey, *actorapi.DeriveResponse]{
-		MaximumWeight: derivedCacheBytes,
-		Weigher:       func(_ derivedKey, response *actorapi.DeriveResponse) uint32 { return uint32(256 + response.Msgsize()) },
+		MaximumWeight:    derivedCacheBytes,
+		ExpiryCalculator: otter.ExpiryAccessing[derivedKey, *actorapi.DeriveResponse](derivedIdleTimeout),
+		Weigher:          func(_ derivedKey, response *actorapi.DeriveResponse) uint32 { return uint32(256 + response.Msgsize()) },
 	}
 	expiring := options
 	expiring.ExpiryCalculator = otter.ExpiryCreating[derivedKey, *actorapi.DeriveResponse](derivedLocationLifetime)

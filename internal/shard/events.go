@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shardapi"
+	"gitfleet/internal/wait"
 )
 
 const eventWaitTimeout = 5 * time.Second
@@ -15,11 +16,7 @@ func (l leader) readEvents(ctx context.Context, call *shardapi.EventsCall) (*act
 	const maxEventCount = 256
 	repository, err := l.readRepository(ctx, &call.Target)
 	if err == nil && repository.State.Seq <= call.AfterSeq {
-		select {
-		case <-l.watchRepository(&repository.State):
-		case <-time.After(eventWaitTimeout):
-		case <-ctx.Done():
-		}
+		l.waitForChange(ctx, &repository.State)
 		repository, err = l.readRepository(ctx, &call.Target)
 	}
 	if err != nil {
@@ -32,20 +29,43 @@ func (l leader) readEvents(ctx context.Context, call *shardapi.EventsCall) (*act
 	return callActor(ctx, l.replica, repository.State.ID, actorapi.ReadEvents, request)
 }
 
-// watchRepository returns a channel that is closed once a repository has left state.
-func (r *replica) watchRepository(state *model.RepoState) <-chan struct{} {
+// watcher is shared by the requests that wait for the next change of one repository.
+type watcher struct {
+	changed     chan struct{}
+	waiterCount int
+}
+
+// waitForChange returns once a repository has left state, ctx has ended or eventWaitTimeout has passed.
+func (r *replica) waitForChange(ctx context.Context, state *model.RepoState) {
+	if w := r.acquireWatcher(state); w != nil {
+		wait.Signal(w.changed).WaitWithTimeout(ctx, eventWaitTimeout)
+		r.releaseWatcher(state.ID, w)
+	}
+}
+
+// acquireWatcher returns nil if the repository has already left state or the replica has stopped.
+func (r *replica) acquireWatcher(state *model.RepoState) *watcher {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() != nil {
-		return r.ctx.Done()
+		return nil
 	}
-	watcher := make(chan struct{})
 	if current, err := r.catalog.GetLiveRepository(state.ID); err != nil || current.State.Seq != state.Seq {
-		close(watcher)
-		return watcher
+		return nil
 	}
-	if _, found := r.watchers[state.ID]; !found {
-		r.watchers[state.ID] = watcher
+	w := r.watchers[state.ID]
+	if w == nil {
+		w = &watcher{changed: make(chan struct{})}
+		r.watchers[state.ID] = w
 	}
-	return r.watchers[state.ID]
+	w.waiterCount++
+	return w
+}
+
+func (r *replica) releaseWatcher(id model.RepoID, w *watcher) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if w.waiterCount--; w.waiterCount == 0 && r.watchers[id] == w {
+		delete(r.watchers, id)
+	}
 }

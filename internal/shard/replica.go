@@ -31,8 +31,8 @@ type replica struct {
 	mutex      sync.RWMutex
 	catalog    *catalog.Catalog
 	checkpoint multiraft.Position
-	// watchers holds a channel for each awaited repository, closed at its next change.
-	watchers map[model.RepoID]chan struct{}
+	// watchers has an entry for each repository whose next change a request is waiting for.
+	watchers map[model.RepoID]*watcher
 
 	// databaseLocks serialize the update, replacement and removal of a database file.
 	databaseLocks [64]sync.Mutex
@@ -65,7 +65,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	}
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
-		watchers:   map[model.RepoID]chan struct{}{},
+		watchers:   map[model.RepoID]*watcher{},
 		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
@@ -102,7 +102,17 @@ func (r *replica) stop() {
 // Destroy implements multiraft.StateMachine.
 func (r *replica) Destroy() error {
 	r.stop()
+	r.dropCachedRefs()
 	return errors.Join(r.rows.Remove(), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Blobs.RemoveShard(r.id))
+}
+
+// dropCachedRefs is called when the replica skips entries, which may delete repositories.
+func (r *replica) dropCachedRefs() {
+	for id := range r.refs.Keys() {
+		if id.Shard() == r.id {
+			r.refs.Invalidate(id)
+		}
+	}
 }
 
 // GetCheckpoint implements multiraft.StateMachine.
@@ -133,7 +143,7 @@ func (r *replica) Apply(index uint64, data []byte) any {
 func (r *replica) OnRepositoryChange(repository *model.Repository) {
 	id := repository.State.ID
 	if watcher, found := r.watchers[id]; found {
-		close(watcher)
+		close(watcher.changed)
 		delete(r.watchers, id)
 	}
 	if catalog.IsReleased(repository) {

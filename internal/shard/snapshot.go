@@ -63,6 +63,7 @@ func (r *replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		return multiraft.Position{}, nil, err
 	}
 	install := func() error {
+		r.dropCachedRefs()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if err := imported.Commit(); err != nil {
