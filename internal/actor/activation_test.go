@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,6 +56,32 @@ func TestHost_OpenView_missingDatabaseIsCorrupt(t *testing.T) {
 	require.NoError(t, os.Remove(repodb.GetPath(r.node.directory, r.state.ID)))
 	_, err := r.node.host.OpenView(t.Context(), &r.state)
 	require.Equal(t, status.Corrupt, status.GetCode(err))
+}
+
+func TestHost_evictsIdleActorsAndLayers(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	host := parent.node.host
+	parent.pushCommit(mainBranch)
+	fork := parent.fork()
+	for range 3 {
+		fork.pushCommit(mainBranch)
+		host.resident.sweepIdleEntries()
+	}
+	require.ElementsMatch(t, []model.Snapshot{{Repo: fork.state.ID}, fork.state.Lineage.Ancestors[0]}, host.resident.entries.Keys())
+}
+
+func TestResidentSet_sweepsUntilEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := NewHost(Config{MaxResidentBytes: 1 << 20})
+		for range 2 {
+			host.resident.getActor(model.RepoID{1}, nil)
+			host.resident.addLayer(model.Snapshot{Seq: 1}, new(sharedLayer), 1)
+			time.Sleep(2 * idleSweepInterval) // The time is virtual.
+			synctest.Wait()
+			require.Zero(t, host.GetStatistics().ResidentBytes)
+			require.False(t, host.resident.isSweepScheduled)
+		}
+	})
 }
 
 func TestHost_evictsActorsBeforeTheirLayers(t *testing.T) {

@@ -3,12 +3,17 @@ package actor
 import (
 	"math"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/model"
 )
+
+// idleSweepInterval without a use makes the next sweep evict an entry. Only the owner's worker
+// is told of a deletion, and elsewhere the entry would keep the deleted pack indexes on disk.
+const idleSweepInterval = 3 * time.Minute
 
 // Statistics describes the actors of a Host.
 type Statistics struct {
@@ -23,6 +28,8 @@ type residentEntry struct {
 	actor *actor
 	layer *sharedLayer
 	size  int64
+	// isIdle is set by a sweep and cleared by a use.
+	isIdle bool
 }
 
 // residentSet keeps actors and inherited layers in one LRU order under one byte budget.
@@ -39,6 +46,8 @@ type residentSet struct {
 	entries    *simplelru.LRU[model.Snapshot, *residentEntry]
 	layerCount map[model.RepoID]int
 	statistics Statistics
+	// isSweepScheduled stays false while the set is empty, so that an idle worker has no timer.
+	isSweepScheduled bool
 }
 
 func newResidentSet(maxBytes int64, maxActors int, objects *odb.Cache) *residentSet {
@@ -56,12 +65,20 @@ func (s *residentSet) subtractEntry(key model.Snapshot, entry *residentEntry) {
 	}
 }
 
+func (s *residentSet) useEntry(key model.Snapshot) (*residentEntry, bool) {
+	entry, found := s.entries.Get(key)
+	if found {
+		entry.isIdle = false
+	}
+	return entry, found
+}
+
 // getActor returns the actor of repo, which has no version yet if it was not resident.
 func (s *residentSet) getActor(repo model.RepoID, ancestors []model.Snapshot) *actor {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := model.Snapshot{Repo: repo}
-	entry, found := s.entries.Get(key)
+	entry, found := s.useEntry(key)
 	if !found {
 		entry = &residentEntry{actor: new(actor)}
 		s.entries.Add(key, entry)
@@ -70,7 +87,7 @@ func (s *residentSet) getActor(repo model.RepoID, ancestors []model.Snapshot) *a
 		defer s.resizeEntry(entry, actorOverheadBytes)
 	}
 	for _, ancestor := range ancestors {
-		s.entries.Get(ancestor)
+		s.useEntry(ancestor)
 	}
 	return entry.actor
 }
@@ -87,7 +104,7 @@ func (s *residentSet) resizeActor(repo model.RepoID, resized *actor, size int64)
 func (s *residentSet) getLayer(snapshot model.Snapshot) *sharedLayer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry, found := s.entries.Get(snapshot); found {
+	if entry, found := s.useEntry(snapshot); found {
 		return entry.layer
 	}
 	return nil
@@ -117,6 +134,29 @@ func (s *residentSet) resizeEntry(entry *residentEntry, size int64) {
 		}
 	}
 	s.objects.SetExtraBytes(max(0, s.maxBytes-s.statistics.ResidentBytes))
+	s.scheduleSweep()
+}
+
+func (s *residentSet) scheduleSweep() {
+	if !s.isSweepScheduled && s.entries.Len() > 0 {
+		s.isSweepScheduled = true
+		time.AfterFunc(idleSweepInterval, s.sweepIdleEntries)
+	}
+}
+
+// sweepIdleEntries evicts the entries that were not used since the previous sweep.
+func (s *residentSet) sweepIdleEntries() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, key := range s.entries.Keys() {
+		if entry, _ := s.entries.Peek(key); entry.isIdle {
+			s.entries.Remove(key)
+		} else {
+			entry.isIdle = true
+		}
+	}
+	s.isSweepScheduled = false
+	s.scheduleSweep()
 }
 
 // Evict drops the actors and the inherited layers of repos.
