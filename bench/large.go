@@ -2,26 +2,25 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"gitfleet/bench/large"
 	"gitfleet/bench/large/dataset"
+	"gitfleet/bench/scenario"
 )
 
 type largeRunner struct {
-	launcher         launcher
-	datasetNames     []string
-	datasetDirectory string
-	scale            float64
-	pushCount        int
+	launcher     launcher
+	datasetNames []string
+	datasets     dataset.Cache
+	pushCount    int
 }
 
 func newLargeCommand() *cobra.Command {
@@ -39,15 +38,14 @@ func newLargeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&r.datasetNames, "datasets", []string{"blob", "small-objects", "delta-chain", "history", "refs"},
 		"datasets to measure; others are many-objects (5 million) and huge (6 GiB, needs 35 GB of disk)")
-	flags.StringVar(&r.datasetDirectory, "dataset-dir", filepath.Join(os.TempDir(), "gitfleet-datasets"), "directory that keeps the generated datasets between runs")
-	flags.Float64Var(&r.scale, "scale", 1, "size of the datasets as a fraction of the full size")
+	addDatasetFlags(flags, &r.datasets, 1)
 	addCountFlag(flags, &r.pushCount, "pushes", 1, "simultaneous pushes, each to its own repository")
 	r.launcher.addFlags(flags)
 	return command
 }
 
 func (r *largeRunner) runDataset(ctx context.Context, name string, output io.Writer) error {
-	source, err := r.prepareDataset(name)
+	source, err := r.datasets.Prepare(name)
 	if err != nil {
 		return err
 	}
@@ -64,22 +62,23 @@ func (r *largeRunner) runDataset(ctx context.Context, name string, output io.Wri
 	})
 }
 
-// prepareDataset returns the path of the dataset, which it generates unless an earlier run has.
-func (r *largeRunner) prepareDataset(name string) (string, error) {
-	selected, err := dataset.Find(name)
-	if err != nil {
-		return "", err
-	}
-	path := filepath.Join(r.datasetDirectory, fmt.Sprintf("%s-%g.git", name, r.scale))
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return path, err
-	}
-	partialPath := path + ".partial"
-	if err := os.RemoveAll(partialPath); err != nil {
-		return "", err
-	}
-	if err := selected.Generate(partialPath, r.scale); err != nil {
-		return "", err
-	}
-	return path, os.Rename(partialPath, path)
+func addDatasetFlags(flags *pflag.FlagSet, datasets *dataset.Cache, defaultScale float64) {
+	flags.StringVar(&datasets.Directory, "dataset-dir", filepath.Join(os.TempDir(), "gitfleet-datasets"), "directory that keeps the generated datasets between runs")
+	flags.Float64Var(&datasets.Scale, "scale", defaultScale, "size of the datasets as a fraction of the full size")
+}
+
+func newLargePushesCommand() *cobra.Command {
+	s := scenario.LargePushes{Session: scenario.Session{BaselineCount: 4, ZipfExponent: 0.99, FullClonePercent: 10, BatchSetup: true}}
+	return newScenarioCommand("large-pushes", "Sessions with and without simultaneous large pushes to other repositories", &s, func(flags *pflag.FlagSet) {
+		addCountFlag(flags, &s.PushCount, "pushes", 8, "simultaneous large pushes")
+		addCountFlag(flags, &s.RoundCount, "rounds", 3, "alternations of sessions alone and sessions with large pushes")
+		flags.StringVar(&s.DatasetName, "dataset", "blob", "content of a large push, as in the large command")
+		addDatasetFlags(flags, &s.Datasets, 0.25)
+		flags.DurationVar(&s.Warmup, "warmup", 2*time.Second, "unmeasured load before the first round")
+		flags.DurationVar(&s.Duration, "duration", 5*time.Second, "time for which the sessions run alone in a round")
+		flags.Float64Var(&s.Rate, "rate", 1000, "Poisson arrivals of session operations a second")
+		addCountFlag(flags, &s.ClientCount, "clients", 400, "limit on concurrent session operations")
+		addCountFlag(flags, &s.SessionCount, "sessions", 400, "live sessions")
+		addShapeFlags(flags, &s.Shape)
+	})
 }

@@ -74,3 +74,11 @@ func TestRootCommand_rejectsInvalidInput(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestLargePushes_runsWithoutWrongAnswer(t *testing.T) {
+	output, err := runBench(t, "large-pushes", "--pushes=2", "--rounds=1", "--scale=0.002", "--sessions=4", "--rate=50", "--warmup=0s",
+		"--duration=100ms", "--files=48", "--commits=3", "--dataset-dir", t.TempDir(), "--data-dir", t.TempDir(),
+		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--targets", testcluster.GetExecutable(t))
+	require.NoError(t, err, output)
+	require.Contains(t, output, "whole run: 0 wrong answers")
+}

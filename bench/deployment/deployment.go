@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -103,3 +105,10 @@ func (d *Deployment) PickNode() *Node {
 
 // Exclude makes PickNode avoid n for a second.
 func (n *Node) Exclude() { n.excludedUntil.Store(time.Now().Add(exclusionPeriod).UnixNano()) }
+
+// FormatRemote returns the URL, with token, at which git reaches the named repository through n.
+func (n *Node) FormatRemote(name, token string) string {
+	scheme, address, _ := strings.Cut(n.URL, "://")
+	remote := url.URL{Scheme: scheme, Host: address, User: url.UserPassword("bench", token), Path: name + ".git"}
+	return remote.String()
+}

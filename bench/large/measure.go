@@ -6,9 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -105,9 +103,7 @@ func (r Run) timePhase(timing *Timing, runPhase func() error) error {
 func formatName(number int) string { return fmt.Sprint("large/repository", number) }
 
 func (r Run) formatRemote(repositoryNumber, nodeNumber int) string {
-	scheme, address, _ := strings.Cut(r.Deployment.Nodes[nodeNumber%len(r.Deployment.Nodes)].URL, "://")
-	remote := url.URL{Scheme: scheme, Host: address, User: url.UserPassword("bench", r.Deployment.AdminToken), Path: formatName(repositoryNumber) + ".git"}
-	return remote.String()
+	return r.Deployment.Nodes[nodeNumber%len(r.Deployment.Nodes)].FormatRemote(formatName(repositoryNumber), r.Deployment.AdminToken)
 }
 
 func (r Run) pushSource() error {

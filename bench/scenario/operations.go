@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"gitfleet/bench/gitclient"
@@ -137,7 +136,7 @@ const placeholderURL = "bench://origin"
 
 func (s *operationScript) timeGit(operation, directory string, arguments ...string) {
 	s.timeOperation(operation, func(a *attempt) error {
-		url := strings.Replace(a.node.Endpoint.URL, "://", "://x:"+s.run.Deployment.AdminToken+"@", 1) + "/" + s.repository + ".git"
+		url := a.node.FormatRemote(s.repository, s.run.Deployment.AdminToken)
 		settings := []string{"-c", "url." + url + ".insteadOf=" + placeholderURL, "-c", "core.fsync=none", "-c", "maintenance.auto=false"}
 		if s.run.CertificateFile != "" {
 			settings = append(settings, "-c", "http.sslCAInfo="+s.run.CertificateFile)

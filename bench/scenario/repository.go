@@ -16,15 +16,19 @@ type repository struct {
 	name, token string
 }
 
-// createBaseline creates a repository whose main branch is baseline.
-func (r *Run) createBaseline(ctx context.Context, name string, baseline *workload.Baseline) (repository, error) {
+func (r *Run) createRepository(ctx context.Context, name string) (repository, error) {
 	var created gitclient.Repository
 	err := retryStep(ctx, func() (err error) {
 		a := r.beginAttempt("create", name, time.Now())
 		created, err = a.getAPI().CreateRepository(name)
 		return a.recordResult(err)
 	})
-	target := repository{name, created.Token}
+	return repository{name, created.Token}, err
+}
+
+// createBaseline creates a repository whose main branch is baseline.
+func (r *Run) createBaseline(ctx context.Context, name string, baseline *workload.Baseline) (repository, error) {
+	target, err := r.createRepository(ctx, name)
 	if err == nil {
 		_, err = r.uploadBaseline(ctx, target, mainRef, baseline)
 	}

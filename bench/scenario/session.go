@@ -52,6 +52,13 @@ type sessionRun struct {
 
 // Execute implements Scenario.
 func (s *Session) Execute(ctx context.Context, run *Run) error {
+	return s.runSessions(ctx, run, func(sessions *sessionRun, load Load) error {
+		return run.applyLoad(ctx, load, func(_ int, start time.Time) error { return sessions.runStep(run, start) })
+	})
+}
+
+// runSessions calls measure between the setup and the final checks of the sessions.
+func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessionRun, Load) error) error {
 	r := &sessionRun{
 		Session: s, run: run, slots: make([]sessionSlot, s.SessionCount),
 		baselines: make([]*workload.Baseline, s.BaselineCount), parents: make([]string, s.BaselineCount),
@@ -65,7 +72,7 @@ func (s *Session) Execute(ctx context.Context, run *Run) error {
 	if err := runTasks(ctx, s.SessionCount, setupClients, r.staggerSlot); err != nil {
 		return err
 	}
-	if err := run.applyLoad(ctx, load, r.runStep); err != nil {
+	if err := measure(r, load); err != nil {
 		return err
 	}
 	if err := runTasks(ctx, s.SessionCount, setupClients, r.closeSlot); err != nil {
@@ -158,10 +165,10 @@ func (r *sessionRun) lockSlot() *sessionSlot {
 	}
 }
 
-func (r *sessionRun) runStep(_ int, start time.Time) error {
+func (r *sessionRun) runStep(run *Run, start time.Time) error {
 	slot := r.lockSlot()
 	defer slot.Unlock()
-	err := slot.runStep(r.run, start)
+	err := slot.runStep(run, start)
 	// After a wrong answer the repository's state is unknown. It is left on the server for inspection.
 	if slot.isFinished() || classifyError(err) == report.Wrong {
 		slot.agent = r.newAgent()
