@@ -8,6 +8,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	metrics "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -82,9 +83,9 @@ func requireContent(t *testing.T, file *File) {
 	require.True(t, bytes.Equal(testContent, actual))
 }
 
-func getSentBytes(t *testing.T, role string) int64 {
+func readCounter(t *testing.T, counter prometheus.Counter) int64 {
 	var metric metrics.Metric
-	require.NoError(t, chunkfile.SentBytes.WithLabelValues(role).Write(&metric))
+	require.NoError(t, counter.Write(&metric))
 	return int64(metric.GetCounter().GetValue())
 }
 
@@ -92,7 +93,8 @@ func TestCache_holderSendsEachByteOnceToThirtyNodes(t *testing.T) {
 	nodes := startNodes(t, 31)
 	for role, id := range map[string]model.BlobID{"replica": testStage.NewBlobID(0), "origin": newLocalID(true)} {
 		blob := nodes[0].writeBlob(t, id, testContent)
-		before := getSentBytes(t, role)
+		sentBytes := chunkfile.SentBytes.WithLabelValues(role)
+		sentBefore, failuresBefore := readCounter(t, sentBytes), readCounter(t, peerFailures)
 		var group errgroup.Group
 		mappings := make([][]byte, len(nodes))
 		for index, node := range nodes {
@@ -106,7 +108,10 @@ func TestCache_holderSendsEachByteOnceToThirtyNodes(t *testing.T) {
 		for _, mapping := range mappings {
 			require.True(t, bytes.Equal(testContent, mapping))
 		}
-		require.Equal(t, blob.Size, getSentBytes(t, role)-before)
+		// On an overloaded machine a peer may time out. Its reader then asks the holder for one chunk.
+		sent, failureCount := readCounter(t, sentBytes)-sentBefore, readCounter(t, peerFailures)-failuresBefore
+		require.InDelta(t, blob.Size, sent, float64(failureCount*chunkfile.ChunkBytes))
+		require.Less(t, sent, int64(len(nodes)/2)*blob.Size)
 	}
 	require.Equal(t, 1, nodes[0].countFiles(), "the replica's blob is used in place")
 }
@@ -152,9 +157,10 @@ func TestFile_damagedOnlyCopyIsNeverReturned(t *testing.T) {
 	nodes := startNodes(t, 2)
 	for _, id := range []model.BlobID{testStage.NewBlobID(0), newLocalID(true)} {
 		blob := nodes[0].writeBlob(t, id, testContent)
-		files := []*File{nodes[0].openBlob(t, blob), nodes[1].openBlob(t, blob)}
-		blobtest.FlipBit(t, files[0].content.file.Name(), 100)
-		for _, file := range files {
+		original := nodes[0].openBlob(t, blob)
+		blobtest.FlipBit(t, original.content.file.Name(), 100)
+		// The second node opens the blob after the damage, because that may start a copy.
+		for _, file := range []*File{original, nodes[1].openBlob(t, blob)} {
 			_, err := file.ReadAt(make([]byte, 1), 100)
 			require.Equal(t, status.Unavailable, status.GetCode(err))
 		}
