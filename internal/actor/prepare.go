@@ -26,6 +26,7 @@ type draft struct {
 	nextOrdinal int64
 	effect      layer.Effect
 	change      model.Change
+	commitDiffs []actorapi.CommitDiff
 }
 
 func (h *Host) newDraft(state *model.RepoState, committed *version) *draft {
@@ -56,7 +57,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	}
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
 	for index := range request.Mutations {
-		if response.Results[index], err = d.addPush(ctx, &request.Mutations[index], stagedWork[index]); err != nil {
+		if response.Results[index], err = d.addPush(ctx, index, &request.Mutations[index], stagedWork[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -66,7 +67,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 			return nil, err
 		}
 		h.setPrepared(request.Repo.ID, active, result)
-		response.Effect, response.Change = layer.Encode(&d.effect), d.change
+		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs
 		response.NeedsCompaction = needsCompaction(result.own)
 	}
 	if result.refs.Len() <= actorapi.MaxCachedRefs {

@@ -15,8 +15,9 @@ import (
 
 // push is the decision on one mutation. It changes the draft only in acceptChanges.
 type push struct {
-	draft    *draft
-	mutation *actorapi.Mutation
+	draft         *draft
+	mutation      *actorapi.Mutation
+	mutationIndex int
 	// store is the draft's store with the pushed pack.
 	store *odb.Store
 	// rejections is nil, or has one reason per update.
@@ -26,8 +27,8 @@ type push struct {
 
 // addPush decides a mutation. The checks that need no objects come first, so that the
 // loser of a race costs no indexing.
-func (d *draft) addPush(ctx context.Context, mutation *actorapi.Mutation, work *staged) (model.PushResult, error) {
-	p := push{draft: d, mutation: mutation, store: d.store}
+func (d *draft) addPush(ctx context.Context, mutationIndex int, mutation *actorapi.Mutation, work *staged) (model.PushResult, error) {
+	p := push{draft: d, mutation: mutation, mutationIndex: mutationIndex, store: d.store}
 	if p.checkCommands(); p.isRejected() {
 		return p.getResult(), nil
 	}
@@ -100,8 +101,23 @@ func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
 		d.addPack(pushed, d.nextOrdinal)
 		d.store = p.store
 		d.nextOrdinal++
+		p.recordCommitDiff()
 	}
 	d.addRefChanges(accepted)
+}
+
+// recordCommitDiff lets the node answer fetches with the accepted pack, if that is possible.
+func (p *push) recordCommitDiff() {
+	packs := p.store.ListPacks()
+	index := packs[len(packs)-1].Index
+	if !index.IsCommitDiff() || len(p.mutation.Pack) == 0 {
+		return
+	}
+	position, _ := index.FindFirstCommit()
+	if commit := index.GetCommit(position); commit.CountParents() == 1 {
+		diff := actorapi.CommitDiff{MutationIndex: p.mutationIndex, Commit: index.GetID(position), Parent: index.GetID(commit.GetParent(0))}
+		p.draft.commitDiffs = append(p.draft.commitDiffs, diff)
+	}
 }
 
 // iterateRemaining yields the updates that have not been rejected.

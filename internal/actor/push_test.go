@@ -187,3 +187,19 @@ func BenchmarkPrepare(b *testing.B) {
 		r.prepare(mutation)
 	}
 }
+
+func TestHost_Prepare_reportsOnlyStoredDiffsOfOneParent(t *testing.T) {
+	node := newTestNode(t)
+	repository := node.createRepository()
+	parent, other := repository.pushCommit(mainBranch), repository.pushCommit("refs/heads/other")
+	merge, mergePack := node.newCommit(other, parent)
+	winner, winnerPack := node.newCommit(parent)
+	loser, loserPack := node.newCommit(parent)
+	response := repository.push(
+		newMutation(mergePack, model.RefUpdate{Name: "refs/heads/other", Old: other, New: merge}),
+		newMutation(winnerPack, model.RefUpdate{Name: mainBranch, Old: parent, New: winner}),
+		newMutation(loserPack, model.RefUpdate{Name: mainBranch, Old: parent, New: loser}),
+		newMutation(winnerPack, model.RefUpdate{Name: "refs/heads/copy", New: winner}),
+	)
+	require.Equal(t, []actorapi.CommitDiff{{MutationIndex: 1, Commit: winner, Parent: parent}}, response.CommitDiffs)
+}

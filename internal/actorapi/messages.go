@@ -6,7 +6,10 @@
 // database and ReadEffects. An actor never proposes, so its death loses nothing.
 package actorapi
 
-import "gitfleet/internal/model"
+import (
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 
@@ -70,11 +73,22 @@ type PrepareResponse struct {
 	Change model.Change
 	// Refs is the ref list after Effect, or nil if it exceeds MaxCachedRefs.
 	Refs *model.RefList
+	// CommitDiffs describes some of the packs that Effect stores, oldest first.
+	CommitDiffs []CommitDiff
 	// NeedsCompaction asks the node to run Compact after Effect has committed.
 	NeedsCompaction bool
 	// Backlogged reports that nothing was decided, and Results is empty, because too
 	// many packs await compaction. A batch that contains the compaction is never refused.
 	Backlogged bool
+}
+
+// CommitDiff states that the Pack of a mutation is exactly Commit and the objects in which that
+// differs from Parent, its only parent. All of them are new, and Parent has every external delta base.
+//
+//msgp:tuple CommitDiff
+type CommitDiff struct {
+	MutationIndex  int
+	Commit, Parent object.ID
 }
 
 // StageRequest starts Ingest or Compact. For Ingest, the pack is arriving as the

@@ -128,6 +128,62 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CommitDiff) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.MutationIndex)
+	o, err = z.Commit.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CommitDiff) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.MutationIndex, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "MutationIndex")
+		return
+	}
+	bts, err = z.Commit.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Commit")
+		return
+	}
+	bts, err = z.Parent.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CommitDiff) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + z.Commit.Msgsize() + z.Parent.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -1276,9 +1332,9 @@ func (z *PrepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Results"
-	o = append(o, 0x86, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = append(o, 0x87, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -1305,6 +1361,24 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Refs.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Refs")
+			return
+		}
+	}
+	// string "CommitDiffs"
+	o = append(o, 0xab, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x44, 0x69, 0x66, 0x66, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CommitDiffs)))
+	for za0002 := range z.CommitDiffs {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt(o, z.CommitDiffs[za0002].MutationIndex)
+		o, err = z.CommitDiffs[za0002].Commit.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CommitDiffs", za0002, "Commit")
+			return
+		}
+		o, err = z.CommitDiffs[za0002].Parent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "CommitDiffs", za0002, "Parent")
 			return
 		}
 	}
@@ -1383,6 +1457,45 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CommitDiffs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommitDiffs")
+				return
+			}
+			if cap(z.CommitDiffs) >= int(zb0003) {
+				z.CommitDiffs = (z.CommitDiffs)[:zb0003]
+			} else {
+				z.CommitDiffs = make([]CommitDiff, zb0003)
+			}
+			for za0002 := range z.CommitDiffs {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CommitDiffs", za0002)
+					return
+				}
+				if zb0004 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
+					return
+				}
+				z.CommitDiffs[za0002].MutationIndex, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CommitDiffs", za0002, "MutationIndex")
+					return
+				}
+				bts, err = z.CommitDiffs[za0002].Commit.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CommitDiffs", za0002, "Commit")
+					return
+				}
+				bts, err = z.CommitDiffs[za0002].Parent.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CommitDiffs", za0002, "Parent")
+					return
+				}
+			}
 		case "NeedsCompaction":
 			z.NeedsCompaction, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1418,6 +1531,10 @@ func (z *PrepareResponse) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Refs.Msgsize()
+	}
+	s += 12 + msgp.ArrayHeaderSize
+	for za0002 := range z.CommitDiffs {
+		s += 1 + msgp.IntSize + z.CommitDiffs[za0002].Commit.Msgsize() + z.CommitDiffs[za0002].Parent.Msgsize()
 	}
 	s += 16 + msgp.BoolSize + 11 + msgp.BoolSize
 	return

@@ -91,8 +91,8 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	var index uint64
 	if len(prepared.Effect) == 0 {
 		index, err = l.confirmRejections(command.Commit)
-	} else {
-		index, err = l.commitEffect(command, batch, prepared)
+	} else if index, err = l.commitEffect(command, batch, prepared); err == nil {
+		l.recentPushes.addBatch(request, prepared)
 	}
 	for _, write := range batch {
 		write.response.Index = index

@@ -69,6 +69,9 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 		return nil, err
 	}
 	request := &actorapi.FetchRequest{Repo: repository.State, ProtocolV2: call.ProtocolV2, Body: call.Body}
+	if response := l.recentPushes.serveFetch(request); response != nil {
+		return response, nil
+	}
 	return callActor(ctx, l.replica, repository.State.ID, actorapi.Fetch, request)
 }
 

@@ -148,6 +148,7 @@ func (r *replica) OnRepositoryChange(repository *model.Repository) {
 	}
 	if catalog.IsReleased(repository) {
 		r.refs.Invalidate(id)
+		r.recentPushes.remove(id)
 		r.maintenanceSignal.Notify()
 	}
 }

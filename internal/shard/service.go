@@ -55,13 +55,14 @@ type Service struct {
 	store    *catalogdb.DB
 	replicas sync.Map // model.ShardID -> *replica
 
-	refs     *otter.Cache[model.RepoID, cachedRefs]
-	layers   *layerCache
-	exports  *layerCache
-	derived  derivedCaches
-	disk     diskMonitor
-	requests requestSampler
-	spooler  *responseSpooler
+	refs         *otter.Cache[model.RepoID, cachedRefs]
+	recentPushes *recentPushCache
+	layers       *layerCache
+	exports      *layerCache
+	derived      derivedCaches
+	disk         diskMonitor
+	requests     requestSampler
+	spooler      *responseSpooler
 
 	replaySlots        *semaphore.Weighted
 	compactionSlots    *semaphore.Weighted
@@ -82,6 +83,7 @@ func Open(config Config) (*Service, error) {
 		router:             router.New(config.Network, config.Directory),
 		store:              store,
 		refs:               newRefCache(),
+		recentPushes:       newRecentPushCache(),
 		derived:            newDerivedCaches(),
 		disk:               diskMonitor{directory: config.DataDirectory},
 		replaySlots:        semaphore.NewWeighted(maxConcurrentReplays),

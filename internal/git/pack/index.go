@@ -293,3 +293,11 @@ func (x *Index) GetCommit(position uint32) Commit {
 		parents:    record[commitRecordSize:][:int(byteOrder.Uint32(record[16:]))*wordSize],
 	}
 }
+
+// FindFirstCommit returns the lowest position that holds a commit.
+func (x *Index) FindFirstCommit() (position uint32, found bool) {
+	for position < x.count && x.GetType(position) != object.TypeCommit {
+		position++
+	}
+	return position, position < x.count
+}

@@ -3,7 +3,6 @@ package revwalk
 import (
 	"errors"
 
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 )
 
@@ -17,13 +16,11 @@ func rejectLongTraversal(Cost) error { return errors.New("commit diff is too lar
 func IsCommitDiff(store *odb.Store) bool {
 	packIndex := len(store.ListPacks()) - 1
 	index := store.ListPacks()[packIndex].Index
-	commit := odb.Location{Pack: packIndex}
-	for commit.Position < index.Len() && index.GetType(commit.Position) != object.TypeCommit {
-		commit.Position++
-	}
-	if commit.Position == index.Len() {
+	commitPosition, found := index.FindFirstCommit()
+	if !found {
 		return false
 	}
+	commit := odb.Location{Pack: packIndex, Position: commitPosition}
 	if canonical, _ := store.FindHash(index.GetHash(commit.Position)); canonical != commit {
 		return false
 	}

@@ -21,14 +21,14 @@ func (e *exchange) deepenHistory() error {
 	// An unshallowed commit stays a graft, because the client does not have its parents yet.
 	for commit := range cut.Boundary.All() {
 		if e.commits.Grafts.Add(commit) {
-			e.appendIDLine("shallow ", commit, "")
+			e.appendIDLine("shallow ", e.Store.GetID(commit), "")
 		}
 	}
 	for commit := range e.commits.Grafts.All() {
 		if !cut.Interior.Contains(commit) {
 			continue
 		}
-		e.appendIDLine("unshallow ", commit, "")
+		e.appendIDLine("unshallow ", e.Store.GetID(commit), "")
 		e.commits.Exclude = append(e.commits.Exclude, commit)
 		if e.commits.Include, err = e.walker.AppendParents(e.commits.Include, commit); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/model"
 )
 
 const lookupCost revwalk.Cost = 200
@@ -21,26 +22,26 @@ func (e *exchange) fetch() error {
 		return err
 	}
 	e.resolveClientCommits()
-	negotiate := e.negotiateV0
-	if e.request.ProtocolV2 {
-		negotiate = e.negotiateV2
-	}
-	if sendsPack, err := negotiate(); err != nil || !sendsPack {
+	if sendsPack, err := e.negotiate(); err != nil || !sendsPack {
 		return err
 	}
 	derived, err := e.selectObjects()
 	if err != nil {
 		return err
 	}
-	if e.response.Plan, err = e.buildPlan(derived); err != nil {
-		return err
+	plan, err := e.buildPlan(derived)
+	if err == nil {
+		e.setPlan(plan)
 	}
-	e.response.SideBand = e.request.SideBand
+	return err
+}
+
+func (e *exchange) setPlan(plan *model.Plan) {
+	e.response.Plan, e.response.SideBand = plan, e.request.SideBand
 	if e.request.SideBand && !e.request.NoProgress {
-		progress := "Enumerating objects: " + strconv.Itoa(int(e.response.Plan.ObjectCount)) + ", done.\n"
+		progress := "Enumerating objects: " + strconv.Itoa(int(plan.ObjectCount)) + ", done.\n"
 		e.response.Prefix = pktline.AppendBand(e.response.Prefix, pktline.ProgressBand, []byte(progress))
 	}
-	return nil
 }
 
 // resolveWants accepts any visible object, because a ref may have moved since it was advertised.
@@ -68,7 +69,7 @@ func (e *exchange) resolveWants() error {
 func (e *exchange) resolveClientCommits() {
 	for _, id := range e.request.Haves {
 		if commit, found := e.findCommit(id); found {
-			e.commits.Exclude = append(e.commits.Exclude, commit)
+			e.common, e.commits.Exclude = append(e.common, id), append(e.commits.Exclude, commit)
 		}
 	}
 	for _, id := range e.request.Shallows {

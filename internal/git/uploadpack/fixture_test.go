@@ -158,18 +158,22 @@ func (s *server) fetchInto(client *gittest.Repository, arguments ...string) *mod
 	response, err := s.serve(encodeFetch(append(arguments, "done")...), true)
 	require.NoError(s.t, err)
 	require.NotNil(s.t, response.Plan, "%s", response.Prefix)
+	client.RunGitWithInput(s.encodePack(response.Plan), "index-pack", "--stdin", "--fix-thin")
+	return response.Plan
+}
+
+func (s *server) encodePack(plan *model.Plan) []byte {
 	var data bytes.Buffer
-	data.Write(pack.AppendHeader(nil, response.Plan.ObjectCount))
-	for _, segment := range response.Plan.Segments {
+	data.Write(pack.AppendHeader(nil, plan.ObjectCount))
+	for _, segment := range plan.Segments {
 		data.Write(segment.Inline)
 		if segment.Inline == nil {
-			blob := s.blobs[response.Plan.Blobs[segment.BlobIndex].Node-1]
+			blob := s.blobs[plan.Blobs[segment.BlobIndex].Node-1]
 			_, err := io.CopyN(&data, bytes.NewReader(blob.Bytes()[segment.Offset:]), segment.Length)
 			require.NoError(s.t, err)
 		}
 	}
-	client.RunGitWithInput(pack.AppendChecksum(data.Bytes(), object.SHA1), "index-pack", "--stdin", "--fix-thin")
-	return response.Plan
+	return pack.AppendChecksum(data.Bytes(), object.SHA1)
 }
 
 func listStoredObjects(repository *gittest.Repository) []string {

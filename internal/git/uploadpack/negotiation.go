@@ -3,9 +3,18 @@ package uploadpack
 import (
 	"slices"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pktline"
 )
+
+// negotiate writes what precedes the pack, or the whole response if this round has no pack.
+func (e *exchange) negotiate() (sendsPack bool, err error) {
+	if e.request.ProtocolV2 {
+		return e.negotiateV2()
+	}
+	return e.negotiateV0()
+}
 
 // negotiateV0 writes the shallow list and the acknowledgments of a stateless v0 round.
 func (e *exchange) negotiateV0() (sendsPack bool, err error) {
@@ -26,33 +35,33 @@ func (e *exchange) negotiateV0() (sendsPack bool, err error) {
 			return false, err
 		}
 		sendsPack = isReady && e.request.NoDone
-		e.appendAcknowledgments(common, " common\n", sendsPack)
+		e.appendAcknowledgments(" common\n", sendsPack)
 		if isReady {
-			e.appendIDLine("ACK ", common[0], " ready\n")
+			e.appendIDLine("ACK ", e.common[0], " ready\n")
 		}
 		e.appendLine("NAK")
 		if !sendsPack {
 			return false, nil
 		}
 	}
-	if len(common) == 0 {
+	if len(e.common) == 0 {
 		e.appendLine("NAK")
 	} else {
-		e.appendIDLine("ACK ", common[0], "\n")
+		e.appendIDLine("ACK ", e.common[0], "\n")
 	}
 	return sendsPack, nil
 }
 
 // negotiateV2 writes the sections of a v2 response up to the first byte of the pack.
 func (e *exchange) negotiateV2() (sendsPack bool, err error) {
-	if common := e.commits.Exclude; !e.request.Done {
-		isReady, err := e.isReady(e.commits.Include, common)
+	if !e.request.Done {
+		isReady, err := e.isReady(e.commits.Include, e.commits.Exclude)
 		if err != nil {
 			return false, err
 		}
 		e.appendLine("acknowledgments")
-		e.appendAcknowledgments(common, "\n", isReady)
-		if len(common) == 0 {
+		e.appendAcknowledgments("\n", isReady)
+		if len(e.common) == 0 {
 			e.appendLine("NAK")
 		}
 		if !isReady {
@@ -75,16 +84,20 @@ func (e *exchange) negotiateV2() (sendsPack bool, err error) {
 
 // isReady reports whether every want reaches a common commit, which is when Git stops negotiating.
 func (e *exchange) isReady(wants, common []odb.Location) (bool, error) {
-	if len(common) == 0 || e.request.WaitForDone {
+	if len(e.common) == 0 || e.request.WaitForDone {
 		return false, nil
+	}
+	if e.isKnownReady {
+		return true, nil
 	}
 	return e.walker.AllReach(wants, common)
 }
 
 // appendAcknowledgments acknowledges the common commits. In the last round the client no
 // longer uses them, so one is enough.
-func (e *exchange) appendAcknowledgments(common []odb.Location, suffix string, isLastRound bool) {
+func (e *exchange) appendAcknowledgments(suffix string, isLastRound bool) {
 	const maxLineBytes = 80
+	common := e.common
 	if isLastRound {
 		common = common[:1]
 	}
@@ -98,8 +111,8 @@ func (e *exchange) appendLine(line string) {
 	e.response.Prefix = pktline.AppendLine(e.response.Prefix, line)
 }
 
-func (e *exchange) appendIDLine(prefix string, location odb.Location, suffix string) {
+func (e *exchange) appendIDLine(prefix string, id object.ID, suffix string) {
 	buffer, start := pktline.Begin(e.response.Prefix)
-	buffer = e.request.Format.AppendHex(append(buffer, prefix...), e.Store.GetID(location))
+	buffer = e.request.Format.AppendHex(append(buffer, prefix...), id)
 	e.response.Prefix = pktline.End(append(buffer, suffix...), start)
 }

@@ -13,6 +13,7 @@ import (
 	"iter"
 	"sync"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
@@ -87,6 +88,10 @@ type exchange struct {
 	request     protocol.UploadRequest
 	response    Response
 
+	// common lists the haves that the repository knows.
+	common []object.ID
+	// isKnownReady is set if every want is known to reach one of them.
+	isKnownReady bool
 	// commits includes the wants and excludes the known haves.
 	commits revwalk.Range
 	// wantedTags and wantedObjects hold the wants, and targets of wanted tags, that are not commits.
@@ -98,6 +103,7 @@ const (
 	requestByteCost revwalk.Cost = 20
 	// maxPooledRequestBytes keeps the id lists of large requests out of exchanges.
 	maxPooledRequestBytes = 16 << 10
+	usualPrefixBytes      = 256
 )
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -111,7 +117,7 @@ func Serve(repository Repository, environment Environment, body []byte, protocol
 	}
 	e.Repository, e.environment = repository, environment
 	e.walker = revwalk.NewWalker(repository.Store, environment.CheckCost)
-	e.response.Prefix = make([]byte, 0, 256)
+	e.response.Prefix = make([]byte, 0, usualPrefixBytes)
 	err := e.serveRequest(body, protocolV2)
 	if _, isRequestError := errors.AsType[requestError](err); isRequestError {
 		return Response{Prefix: protocol.AppendFetchError(nil, err.Error())}, nil
@@ -138,6 +144,7 @@ func (e *exchange) serveRequest(body []byte, protocolV2 bool) error {
 
 func (e *exchange) release() {
 	e.Repository, e.environment, e.walker, e.response = Repository{}, nil, nil, Response{}
+	e.common, e.isKnownReady = e.common[:0], false
 	e.commits.Include, e.commits.Exclude = e.commits.Include[:0], e.commits.Exclude[:0]
 	for _, set := range [...]*revwalk.Set{&e.commits.Grafts, &e.wantedTags, &e.wantedObjects, &e.selection.Objects, &e.selection.Bases} {
 		set.Clear()

@@ -1,0 +1,98 @@
+package uploadpack_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/model"
+)
+
+// newPushedServer returns a server with a baseline and the returned pushes of one commit each.
+func newPushedServer(t testing.TB) (s *server, pushes []uploadpack.StoredPush) {
+	s = newServer(t)
+	s.source.AddCommits(5, 100, 100)
+	s.pushMain()
+	for range 4 {
+		parent := s.refs[0].ID
+		s.source.AddCommits(1, 2, 100)
+		s.pushMain()
+		require.True(t, s.store.ListPacks()[len(pushes)+1].Index.IsCommitDiff())
+		pushes = append(pushes, uploadpack.StoredPush{Commit: s.refs[0].ID, Parent: parent, Pack: s.blobs[len(s.blobs)-1].Bytes()})
+	}
+	return s, pushes
+}
+
+// drawFetchRequest returns a fetch among the commits of pushes. Most have Git's usual capabilities.
+func drawFetchRequest(t *rapid.T, pushes []uploadpack.StoredPush) (body []byte, protocolV2 bool) {
+	drawLines := func(percent int, candidates ...string) []string {
+		return slices.DeleteFunc(candidates, func(line string) bool { return rapid.Uint64().Draw(t, line)*37%100 >= uint64(percent) })
+	}
+	drawCommit := func() string { return rapid.SampledFrom(pushes).Draw(t, "push").Commit.String() }
+	want, capabilities := "want "+drawCommit(), drawLines(90, "thin-pack", "ofs-delta", "include-tag", "no-progress")
+	var limits, haves []string
+	if rapid.Bool().Draw(t, "has limit") {
+		limits = []string{rapid.SampledFrom([]string{"want " + drawCommit(), "shallow " + drawCommit(), "deepen 1", "filter blob:none"}).Draw(t, "limit")}
+	}
+	for _, push := range slices.Backward(pushes[:rapid.IntRange(0, len(pushes)).Draw(t, "have count")]) {
+		haves = append(haves, "have "+push.Parent.String())
+	}
+	if rapid.Bool().Draw(t, "v2") {
+		return encodeLines(slices.Concat([]string{"command=fetch", "0001", want}, capabilities, limits, haves, drawLines(40, "wait-for-done", "done"), []string{"0000"})...), true
+	}
+	want += " " + strings.Join(append(capabilities, drawLines(80, "multi_ack_detailed", "no-done", "side-band-64k")...), " ")
+	end := rapid.SampledFrom([]string{"0000", "done"}).Draw(t, "end")
+	return encodeLines(slices.Concat([]string{want}, limits, []string{"0000"}, haves, []string{end})...), false
+}
+
+func (s *server) requireEqualPacks(t require.TestingT, expected, actual *model.Plan) {
+	require.NotNil(t, expected)
+	require.Equal(t, s.encodePack(expected), s.encodePack(actual))
+}
+
+func TestServeStoredPushes_equalsServe(t *testing.T) {
+	s, pushes := newPushedServer(t)
+	rapid.Check(t, func(t *rapid.T) {
+		body, protocolV2 := drawFetchRequest(t, pushes)
+		actual, isServed := uploadpack.ServeStoredPushes(pushes, object.SHA1, body, protocolV2)
+		if !isServed {
+			return
+		}
+		expected, err := s.serve(body, protocolV2)
+		require.NoError(t, err)
+		require.Equal(t, string(expected.Prefix), string(actual.Prefix))
+		require.Equal(t, expected.SideBand, actual.SideBand)
+		s.requireEqualPacks(t, expected.Plan, actual.Plan)
+	})
+}
+
+func TestServeStoredPushes_needsAnUnbrokenChain(t *testing.T) {
+	s, pushes := newPushedServer(t)
+	body := encodeFetch("thin-pack", "ofs-delta", "want "+pushes[2].Commit.String(), "have "+pushes[0].Parent.String())
+	actual, isServed := uploadpack.ServeStoredPushes(pushes, object.SHA1, body, true)
+	require.True(t, isServed)
+	expected, err := s.serve(body, true)
+	require.NoError(t, err)
+	s.requireEqualPacks(t, expected.Plan, actual.Plan)
+
+	for missing := range 3 {
+		_, isServed = uploadpack.ServeStoredPushes(slices.Delete(slices.Clone(pushes), missing, missing+1), object.SHA1, body, true)
+		require.False(t, isServed, "push %d is missing", missing)
+	}
+}
+
+func FuzzServeStoredPushes(f *testing.F) {
+	_, pushes := newPushedServer(f)
+	want, have := "want "+pushes[2].Commit.String(), "have "+pushes[0].Commit.String()
+	f.Add(encodeFetch("thin-pack", "ofs-delta", want, have), true)
+	f.Add(encodeLines(want+" thin-pack ofs-delta multi_ack_detailed no-done", "deepen 0", "0000", have, "0000"), false)
+	f.Fuzz(func(t *testing.T, body []byte, protocolV2 bool) {
+		response, isServed := uploadpack.ServeStoredPushes(pushes, object.SHA1, body, protocolV2)
+		require.Equal(t, isServed, response.Plan != nil)
+	})
+}
