@@ -3,8 +3,10 @@ package shard
 import (
 	"context"
 	"slices"
+	"time"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/bulk"
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shardapi"
@@ -40,6 +42,8 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		}
 		defer write.stage.release()
 		write.mutation.Staged = write.stage.staged
+	} else {
+		defer bulk.Writes.RecordLatency(time.Now())
 	}
 	return l.writes.submit(repository.State.ID, write, l.runBatch)
 }

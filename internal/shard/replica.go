@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"gitfleet/internal/bulk"
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/catalogdb"
 	"gitfleet/internal/model"
@@ -132,6 +133,9 @@ func (r *replica) Apply(index uint64, data []byte) any {
 		var err error
 		if command, err = catalog.DecodeCommand(data); err != nil {
 			panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.id, err))
+		}
+		if command.Commit != nil && len(command.Commit.Stages) == 0 {
+			bulk.Writes.RecordSmallPush()
 		}
 	}
 	r.mutex.Lock()

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"sync"
+	"time"
 
 	"gitfleet/internal/actorapi"
 )
@@ -37,9 +38,13 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, queue *callQueue) (
 		}
 	}
 	exclusiveJobs.Inc()
+	keepPriority := func() bool { return true }
+	if queue.isLowPriority {
+		keepPriority = time.AfterFunc(lowPriorityDelay, borrowed.lowerPriority).Stop
+	}
 	return lease{process: borrowed, release: func(isFinished bool) {
 		defer queue.releasePermit()
-		if isFinished {
+		if keepPriority() && isFinished {
 			e.returnProcess(borrowed)
 		} else {
 			borrowed.stop() // An abandoned call would share the memory with the next one.

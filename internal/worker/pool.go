@@ -77,7 +77,7 @@ func NewPool(config Config) (*Pool, error) {
 	p := &Pool{
 		supervisor: &supervisor{mux: config.Mux, cgroups: config.Cgroups},
 		queues: exclusiveQueues{
-			upload:     newCallQueue("upload", 16),
+			upload:     newLowPriorityQueue("upload", 16),
 			browse:     newCallQueue("browse", 8),
 			fetch:      newCallQueue("fetch", heavyCallCount),
 			write:      newCallQueue("write", heavyCallCount),

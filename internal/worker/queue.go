@@ -20,10 +20,18 @@ type callQueue struct {
 	name         string
 	permits      *semaphore.Weighted
 	waitingCount atomic.Int32
+	// isLowPriority makes long calls yield the CPU to other processes.
+	isLowPriority bool
 }
 
 func newCallQueue(name string, maxRunningCount int) *callQueue {
 	return &callQueue{name: name, permits: semaphore.NewWeighted(int64(maxRunningCount))}
+}
+
+func newLowPriorityQueue(name string, maxRunningCount int) *callQueue {
+	queue := newCallQueue(name, maxRunningCount)
+	queue.isLowPriority = true
+	return queue
 }
 
 func (q *callQueue) acquirePermit(ctx context.Context) error {

@@ -44,7 +44,7 @@ func TestReceiveChunk_rejectsInvalidFrames(t *testing.T) {
 		"the limit is": "\x00\x08\x00\x01\x00\x00\x00\x00",
 		"EOF":          "\x00\x00\x00\x02\x00\x00\x00\x00x",
 	} {
-		err := receiveChunk(t.Context(), bytes.NewBufferString(frame), func(Chunk) error { return nil })
+		err := Request{}.receiveChunk(t.Context(), bytes.NewBufferString(frame), func(Chunk) error { return nil })
 		require.ErrorContains(t, err, expected)
 	}
 }

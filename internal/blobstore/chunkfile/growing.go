@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"gitfleet/internal/bulk"
 	"gitfleet/internal/status"
 )
 
@@ -36,9 +37,13 @@ func (g *Growing) Path() string { return g.writer.Path() }
 // Inode returns the file's inode number.
 func (g *Growing) Inode() uint64 { return g.writer.inode }
 
-func (g *Growing) Write(data []byte) (int, error) {
+// Write is paced by bulk.Writes.
+func (g *Growing) Write(data []byte) (written int, err error) {
 	previousCount := len(g.writer.checksums)
-	written, err := g.writer.Write(data)
+	bulk.Writes.RunWrite(func(isContended bool) {
+		g.writer.syncsChunks = isContended
+		written, err = g.writer.Write(data)
+	})
 	if err != nil {
 		g.Fail(err)
 	} else if count := len(g.writer.checksums); count > previousCount {

@@ -33,16 +33,19 @@ var SentBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "gitfleet_blob_sent_bytes_total", Help: "Blob bytes sent as replica, spool, origin of a node-local blob, or cache_peer.",
 }, []string{"role"})
 
-// bufferQuota limits the chunk buffers of one activity. The quotas total 18 MB, plus 7 MB
+// bufferQuota limits the chunk buffers of one activity. The quotas total 20 MB, plus 7 MB
 // of TLS records. They cannot deadlock: a sender borrows only once its chunk is readable,
 // and a receiver only once its sender has started to write.
 type bufferQuota chan struct{}
 
+type transferBuffers struct{ send, receive bufferQuota }
+
 var (
-	sendBuffers    = make(bufferQuota, 20)
-	receiveBuffers = make(bufferQuota, 12)
-	verifyBuffers  = make(bufferQuota, 4)
-	bufferPool     = sync.Pool{New: func() any { return new([frameHeaderBytes + ChunkBytes]byte) }}
+	// Whole files have their own quotas, because their buffers wait for bulk.Writes.
+	fileBuffers   = transferBuffers{send: make(bufferQuota, 10), receive: make(bufferQuota, 4)}
+	chunkBuffers  = transferBuffers{send: make(bufferQuota, 12), receive: make(bufferQuota, 10)}
+	verifyBuffers = make(bufferQuota, 4)
+	bufferPool    = sync.Pool{New: func() any { return new([frameHeaderBytes + ChunkBytes]byte) }}
 )
 
 func (q bufferQuota) borrow(ctx context.Context, use func(buffer []byte) error) error {
@@ -71,6 +74,13 @@ type Request struct {
 	First, Count int
 }
 
+func (r Request) getBuffers() transferBuffers {
+	if r.Count == AllChunks {
+		return fileBuffers
+	}
+	return chunkBuffers
+}
+
 // Fetch requests chunks from the handler at path on node, and passes each to consume after
 // verifying it. Chunk.Data is valid until consume returns.
 func (r Request) Fetch(ctx context.Context, network *transport.Network, node model.NodeID, path string, consume func(Chunk) error) error {
@@ -85,7 +95,7 @@ func (r Request) Fetch(ctx context.Context, network *transport.Network, node mod
 	}
 	defer response.Body.Close()
 	for count, ended := 0, false; count < r.Count && !ended; count++ {
-		err := receiveChunk(ctx, response.Body, func(chunk Chunk) error {
+		err := r.receiveChunk(ctx, response.Body, func(chunk Chunk) error {
 			ended = chunk.IsLast()
 			return consume(chunk)
 		})
@@ -97,7 +107,7 @@ func (r Request) Fetch(ctx context.Context, network *transport.Network, node mod
 	return nil
 }
 
-func receiveChunk(ctx context.Context, body io.Reader, consume func(Chunk) error) error {
+func (r Request) receiveChunk(ctx context.Context, body io.Reader, consume func(Chunk) error) error {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(body, header[:]); err != nil {
 		return err
@@ -106,7 +116,7 @@ func receiveChunk(ctx context.Context, body io.Reader, consume func(Chunk) error
 	if length > ChunkBytes {
 		return status.Errorf(status.Unavailable, "chunk has %d bytes, the limit is %d", length, ChunkBytes)
 	}
-	return receiveBuffers.borrow(ctx, func(buffer []byte) error {
+	return r.getBuffers().receive.borrow(ctx, func(buffer []byte) error {
 		chunk := Chunk{Data: buffer[:length], Checksum: binary.BigEndian.Uint32(header[4:])}
 		if _, err := io.ReadFull(body, chunk.Data); err != nil {
 			return err
@@ -158,7 +168,7 @@ func (w *responseWriter) sendChunks(ctx context.Context, request Request, source
 		if err := source.WaitForChunk(ctx, index); err != nil {
 			return err
 		}
-		err := sendBuffers.borrow(ctx, func(frame []byte) error {
+		err := request.getBuffers().send.borrow(ctx, func(frame []byte) error {
 			chunk, err := source.ReadChunk(index, frame[frameHeaderBytes:])
 			if err != nil {
 				return err

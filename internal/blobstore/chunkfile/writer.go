@@ -33,6 +33,9 @@ type Writer struct {
 	checksums       []uint32
 	dirtyBytes      int64
 	writebackOffset int64
+	// syncsChunks replaces background writeback by a sync of each chunk. That leaves nothing in
+	// the page cache or in the device's cache for a sync of the log to wait for.
+	syncsChunks bool
 	// err is permanent: the kernel reports a failed writeback only once.
 	err error
 }
@@ -104,12 +107,16 @@ func (w *Writer) endChunk() error {
 }
 
 func (w *Writer) startWriteback() error {
+	if w.syncsChunks {
+		w.writebackOffset = w.size
+		return os.NewSyscallError("fdatasync", unix.Fdatasync(int(w.file.Fd())))
+	}
 	if w.size-w.writebackOffset < w.dirtyBytes+writebackBytes {
 		return nil
 	}
 	start := w.writebackOffset
 	w.writebackOffset += writebackBytes
-	if err := syncRange(w.file, start, writebackBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil || start == 0 {
+	if err := syncRange(w.file, start, writebackBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil || start < writebackBytes {
 		return err
 	}
 	return syncRange(w.file, start-writebackBytes, writebackBytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE)

@@ -1,0 +1,76 @@
+package bulk
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// contentionPeriod is how long writes are paced after a small push.
+	contentionPeriod = time.Second
+	// maxPause keeps one stall of the device from being multiplied.
+	maxPause = 50 * time.Millisecond
+	// Shorter pauses than minPause are accumulated, because timers are not more precise.
+	minPause = time.Millisecond
+)
+
+var pauseSeconds = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "gitfleet_bulk_write_pause_seconds_total", Help: "Time for which uploads and blob copies paused in favor of small pushes.",
+})
+
+// Writes paces the uploads and blob copies of this process.
+var Writes = newPacer()
+
+// Pacer runs bulk writes one at a time. While the node stores small pushes, it pauses after each
+// write for a multiple of that write's duration. Backpressure then also slows the senders and
+// the indexer, so the pause frees the CPU as well as the device. See journal/large-push-pacing.md.
+type Pacer struct {
+	epoch time.Time
+	// contendedUntil is a time since epoch.
+	contendedUntil atomic.Int64
+	// writeLock is a FIFO lock that guards pendingPause.
+	writeLock    chan struct{}
+	pendingPause time.Duration
+
+	mutex      sync.Mutex
+	controller pauseController
+}
+
+func newPacer() *Pacer { return &Pacer{epoch: time.Now(), writeLock: make(chan struct{}, 1)} }
+
+// RecordSmallPush reports that a replica on this node has stored a small push.
+func (p *Pacer) RecordSmallPush() {
+	p.contendedUntil.Store(int64(time.Since(p.epoch) + contentionPeriod))
+}
+
+// RecordLatency reports that this node has finished, as the owner, a small push that began at start.
+func (p *Pacer) RecordLatency(start time.Time) {
+	latency := time.Since(start)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.controller.addPush(start, latency)
+}
+
+// RunWrite calls write, which must wait for nothing but the local disk. If isContended is set,
+// write must leave no data that the next sync of the log would have to wait for.
+func (p *Pacer) RunWrite(write func(isContended bool)) {
+	p.writeLock <- struct{}{}
+	defer func() { <-p.writeLock }()
+	start := time.Now()
+	isContended := start.Sub(p.epoch) < time.Duration(p.contendedUntil.Load())
+	if write(isContended); !isContended {
+		return
+	}
+	p.mutex.Lock()
+	p.pendingPause += p.controller.addWrite(start, time.Now())
+	p.mutex.Unlock()
+	if pause := min(p.pendingPause, maxPause); pause >= minPause {
+		p.pendingPause = 0
+		pauseSeconds.Add(pause.Seconds())
+		time.Sleep(pause)
+	}
+}
