@@ -46,6 +46,9 @@ func (r *Report) Print(output io.Writer) {
 		return
 	}
 	throughput := r.GetThroughput()
+	if refusalRate := float64(r.Total.Outcomes[Refused]) / r.GetSeconds(); refusalRate > 0 {
+		fmt.Fprintf(output, "answered: %.0f operations/s, of which %.0f were refused\n", throughput+refusalRate, refusalRate)
+	}
 	fmt.Fprintf(output, "throughput: %.0f operations/s; generator CPU %.0f us/operation\n",
 		throughput, r.GeneratorCPUSeconds/r.GetSeconds()/throughput*1e6)
 	if cores := r.SumServerCores(); cores > 0 {

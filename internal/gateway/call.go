@@ -77,6 +77,11 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	if key == "" {
 		key = c.claims.Subject
 	}
+	if route.class == s.admission.Initial {
+		if err := s.admission.CheckCapacity(key); err != nil {
+			return err
+		}
+	}
 	c.ticket = s.admission.NewTicket(key)
 	defer c.ticket.Release()
 	if route.class != nil {

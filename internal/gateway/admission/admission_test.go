@@ -52,7 +52,6 @@ func TestClass_Acquire_hotKeyLeavesCapacityForOthers(t *testing.T) {
 		enqueueWaiter(t.Context(), class, "hot", nil)
 		start := time.Now()
 		require.Equal(t, status.Overloaded, status.GetCode(class.Acquire(t.Context(), "hot")))
-		require.False(t, class.isQueueFull())
 		require.NoError(t, class.Acquire(t.Context(), "other"))
 		require.Equal(t, start, time.Now())
 
@@ -66,17 +65,45 @@ func TestClass_Acquire_hotKeyLeavesCapacityForOthers(t *testing.T) {
 func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController()
-		controller.Initial = NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 1, QueueTimeout: time.Second})
+		controller.Initial = NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 4, QueueTimeout: time.Second})
 		first, second := controller.NewTicket("a"), controller.NewTicket("b")
 		require.NoError(t, first.Enter(t.Context(), controller.Initial))
 		admitted := make(chan string)
 		enqueueWaiter(t.Context(), controller.Initial, "c", admitted)
 		require.NoError(t, second.Enter(t.Context(), controller.Continuation))
 		first.Release()
-		require.Equal(t, status.Overloaded, status.GetCode(controller.CheckCapacity()))
+		require.Equal(t, status.Overloaded, status.GetCode(controller.CheckCapacity("d")))
 		second.Release()
 		require.Equal(t, "c", <-admitted)
-		require.NoError(t, controller.CheckCapacity())
+		require.NoError(t, controller.CheckCapacity("d"))
+	})
+}
+
+func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slots = 8
+		controller := NewController()
+		class := NewClass("test", Limits{Slots: slots, SlotsPerKey: slots, QueueLength: 100, QueueTimeout: time.Second})
+		controller.Initial = class
+		for range slots {
+			require.NoError(t, class.Acquire(t.Context(), "running"))
+		}
+		for _, key := range []string{"hot1", "hot2", "hot3"} {
+			for controller.CheckCapacity(key) == nil {
+				enqueueWaiter(t.Context(), class, key, nil)
+			}
+		}
+		// The later requests of started operations are queued although a new operation is refused.
+		for range 30 {
+			enqueueWaiter(t.Context(), class, "hot1", nil)
+		}
+		require.Equal(t, slots+30, class.countWaiters("hot1"))
+
+		for _, key := range []string{"a", "b", "c", "d", "e"} {
+			require.NoError(t, controller.CheckCapacity(key))
+			enqueueWaiter(t.Context(), class, key, nil)
+		}
+		require.Equal(t, ErrOverloaded, controller.CheckCapacity("f"))
 	})
 }
 

@@ -9,7 +9,6 @@ import (
 	"container/list"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,7 +33,8 @@ var (
 type Limits struct {
 	// Slots bounds the running requests, and SlotsPerKey those of one repository.
 	Slots, SlotsPerKey int
-	// QueueLength bounds the waiting requests. One repository may fill half of the queue.
+	// QueueLength bounds the waiting requests. Those of one repository never outnumber the free
+	// positions, so busy repositories cannot fill the queue.
 	QueueLength  int
 	QueueTimeout time.Duration
 }
@@ -46,11 +46,10 @@ type Class struct {
 	runningGauge prometheus.Gauge
 	queuedGauge  prometheus.Gauge
 	refusals     prometheus.Counter
-	// queuedCount is written under mutex.
-	queuedCount atomic.Int64
 
 	mutex        sync.Mutex
 	runningCount int
+	queuedCount  int
 	runningByKey map[string]int
 	queues       map[string]*keyQueue
 	// rotation contains every value of queues, next to be served first.
@@ -86,11 +85,11 @@ func (c *Class) Acquire(ctx context.Context, key string) error {
 		c.mutex.Unlock()
 		return nil
 	}
-	queue := c.queues[key]
-	if c.isQueueFull() || queue != nil && 2*queue.waiters.Len() >= c.limits.QueueLength {
+	if c.queuedCount+c.countWaiters(key) >= c.limits.QueueLength {
 		c.mutex.Unlock()
 		return c.refuseRequest()
 	}
+	queue := c.queues[key]
 	if queue == nil {
 		queue = &keyQueue{key: key}
 		queue.element = c.rotation.PushBack(queue)
@@ -98,7 +97,7 @@ func (c *Class) Acquire(ctx context.Context, key string) error {
 	}
 	admitted := make(chan struct{})
 	waiter := queue.waiters.PushBack(admitted)
-	c.queuedGauge.Set(float64(c.queuedCount.Add(1)))
+	c.addQueued(1)
 	c.mutex.Unlock()
 
 	select {
@@ -155,7 +154,27 @@ func (c *Class) admitWaiters() {
 	}
 }
 
-func (c *Class) isQueueFull() bool { return c.queuedCount.Load() >= int64(c.limits.QueueLength) }
+// hasLongWait reports whether round robin could serve a full set of slots, or a quarter of
+// the queue's capacity, before a new request of key. The backlog of other keys counts only up to
+// that of key, so a few busy repositories cause no refusal of the others.
+func (c *Class) hasLongWait(key string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	precedingCount := min(c.queuedCount, len(c.queues)*(c.countWaiters(key)+1))
+	return precedingCount >= min(c.limits.Slots, c.limits.QueueLength/4)
+}
+
+func (c *Class) countWaiters(key string) int {
+	if queue := c.queues[key]; queue != nil {
+		return queue.waiters.Len()
+	}
+	return 0
+}
+
+func (c *Class) addQueued(delta int) {
+	c.queuedCount += delta
+	c.queuedGauge.Set(float64(c.queuedCount))
+}
 
 func (c *Class) refuseRequest() error {
 	c.refusals.Inc()
@@ -174,7 +193,7 @@ func (c *Class) addRunning(key string, delta int) {
 
 func (c *Class) removeWaiter(queue *keyQueue, waiter *list.Element) chan struct{} {
 	admitted := queue.waiters.Remove(waiter).(chan struct{})
-	c.queuedGauge.Set(float64(c.queuedCount.Add(-1)))
+	c.addQueued(-1)
 	if queue.waiters.Len() == 0 {
 		c.rotation.Remove(queue.element)
 		delete(c.queues, queue.key)

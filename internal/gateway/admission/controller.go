@@ -47,7 +47,7 @@ func NewController() *Controller {
 	// The slots cover that backlog, so other repositories do not queue behind it.
 	slots := min(1024*runtime.GOMAXPROCS(0), 4096)
 	return &Controller{
-		Initial:      NewClass("initial", Limits{Slots: slots, SlotsPerKey: minSlots / 2, QueueLength: 1024, QueueTimeout: 5 * time.Second}),
+		Initial:      NewClass("initial", Limits{Slots: slots, SlotsPerKey: minSlots / 2, QueueLength: 4096, QueueTimeout: 10 * time.Second}),
 		Continuation: NewClass("continuation", Limits{Slots: slots, SlotsPerKey: 256, QueueLength: 1024, QueueTimeout: 30 * time.Second}),
 		Upload:       NewClass("upload", Limits{Slots: 64, SlotsPerKey: 32, QueueLength: 128, QueueTimeout: 30 * time.Second}),
 		Download:     NewClass("download", Limits{Slots: 256, SlotsPerKey: 128, QueueLength: 2048, QueueTimeout: 30 * time.Second}),
@@ -59,11 +59,16 @@ func NewController() *Controller {
 	}
 }
 
-// CheckCapacity fails with status.Overloaded if a new operation should not start. It is cheap
-// enough to run before authentication, which saves a refused Git client its second request.
-func (c *Controller) CheckCapacity() error {
-	if c.Initial.isQueueFull() {
-		return c.Initial.refuseRequest()
+// ErrOverloaded refuses an operation at its first request.
+var ErrOverloaded = status.Errorf(status.Overloaded, "this node is overloaded; nothing was applied, retry the command")
+
+// CheckCapacity returns ErrOverloaded if a new operation on key should not start. It reserves
+// nothing, so it can run before authentication. The queue of Initial is much longer than this
+// check allows, so the later requests of the operations that passed it find room.
+func (c *Controller) CheckCapacity(key string) error {
+	if c.Initial.hasLongWait(key) {
+		c.Initial.refusals.Inc()
+		return ErrOverloaded
 	}
 	return nil
 }

@@ -119,10 +119,13 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	if request.Operation != Fetch && request.Operation != Push {
 		class = s.Admission.Initial
 	}
-	if request.Authorization == "" {
-		if err := s.Admission.CheckCapacity(); err != nil {
+	// Git sends Basic credentials only after a challenge, which has passed this check.
+	if class == s.Admission.Initial && !strings.HasPrefix(request.Authorization, "Basic ") {
+		if err := s.Admission.CheckCapacity(request.Name); err != nil {
 			return err
 		}
+	}
+	if request.Authorization == "" {
 		return ErrNoCredentials
 	}
 	target, err := s.authorizeRequest(request)
