@@ -22,9 +22,10 @@ const jsonType = "application/json"
 // call is one REST request.
 type call struct {
 	requestRecord
-	ctx    context.Context
-	writer http.ResponseWriter
-	claims auth.Claims
+	ctx     context.Context
+	request *http.Request
+	writer  http.ResponseWriter
+	claims  auth.Claims
 	// subject is the validated repository name or namespace in the path, if there is one.
 	subject string
 	query   url.Values
@@ -36,8 +37,11 @@ type call struct {
 
 // serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
 func serveCall(writer http.ResponseWriter, request *http.Request, metrics *operationMetrics, handler func(*call) error) {
-	c := &call{ctx: request.Context(), writer: writer}
-	c.requestRecord = requestRecord{request: request, metrics: metrics, start: time.Now(), id: getRequestID(request), statusCode: http.StatusOK}
+	c := &call{ctx: request.Context(), request: request, writer: writer}
+	c.requestRecord = requestRecord{
+		method: request.Method, path: request.URL.Path, remoteAddress: getRemoteAddress(request),
+		id: chooseRequestID(request.Header.Get(api.RequestIDHeader)), metrics: metrics, start: time.Now(), statusCode: http.StatusOK,
+	}
 	header := writer.Header()
 	header.Set(api.RequestIDHeader, c.id)
 	header.Set("X-Content-Type-Options", "nosniff")
@@ -46,7 +50,7 @@ func serveCall(writer http.ResponseWriter, request *http.Request, metrics *opera
 	if err != nil && !c.hasBegun {
 		c.statusCode = writeJSONError(writer, err)
 	}
-	c.recordOutcome(err)
+	c.recordOutcome(c.ctx, err)
 	if err != nil && c.hasBegun {
 		panic(http.ErrAbortHandler)
 	}

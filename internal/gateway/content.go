@@ -62,7 +62,7 @@ func (s *Server) getRawFile(c *call) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return newInterruptedError(err)
 	}
-	contentType := plainTextValue[0]
+	contentType := plainTextType
 	if bytes.IndexByte(start, 0) >= 0 {
 		contentType = "application/octet-stream"
 	}

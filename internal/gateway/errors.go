@@ -10,6 +10,8 @@ import (
 // methodNotAllowed is a public code that only the gateway produces.
 const methodNotAllowed status.Code = "method_not_allowed"
 
+const retryAfterSeconds = "1"
+
 // statusCodes is the one mapping from error codes to HTTP, for REST and Git alike.
 var statusCodes = map[status.Code]int{
 	status.Invalid:         http.StatusBadRequest,
@@ -41,7 +43,7 @@ func isRetryable(code status.Code) bool {
 
 func writeErrorHeader(writer http.ResponseWriter, code status.Code) (statusCode int) {
 	if isRetryable(code) {
-		writer.Header().Set("Retry-After", "1")
+		writer.Header().Set("Retry-After", retryAfterSeconds)
 	}
 	statusCode = statusCodes[getPublicCode(code)]
 	writer.WriteHeader(statusCode)

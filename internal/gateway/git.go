@@ -3,24 +3,15 @@ package gateway
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/smarthttp"
-	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 )
 
-// Header values that all responses share. net/http does not modify them.
-var (
-	noCacheValue   = []string{"no-cache"}
-	closeValue     = []string{"close"}
-	plainTextValue = []string{"text/plain; charset=utf-8"}
-	basicAuthValue = []string{`Basic realm="gitfleet"`}
-)
+const plainTextType = "text/plain; charset=utf-8"
 
 var gitMetrics = [...]*operationMetrics{
 	smarthttp.AdvertiseFetch: advertiseMetrics,
@@ -30,80 +21,47 @@ var gitMetrics = [...]*operationMetrics{
 	smarthttp.Push:           pushMetrics,
 }
 
-// isSmallGitRequest selects the requests whose body is buffered and whose response is not flushed in parts.
-func isSmallGitRequest(request *http.Request) bool {
-	operation, _, ok := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery)
-	mayInflate := operation == smarthttp.Push && request.Header["Content-Encoding"] != nil
-	return ok && !mayInflate && request.ContentLength <= model.MaxInlinePackBytes
-}
+// The challenge answers nearly every Git command once, so it is built once.
+var challengeHeader, challengeBody = newGitError(status.Unauthenticated, smarthttp.ErrNoCredentials.Error())
 
-// serveGit adapts net/http to smarthttp.
-func (s *Server) serveGit(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
-	start := time.Now()
-	response := &gitResponse{ResponseWriter: writer, ctx: request.Context(), request: smarthttp.Request{
-		Operation:       operation,
-		Name:            name,
-		Authorization:   request.Header.Get("Authorization"),
-		GitProtocol:     request.Header.Get("Git-Protocol"),
-		ContentEncoding: request.Header.Get("Content-Encoding"),
-		ContentLength:   request.ContentLength,
-		Body:            openBody(writer, request),
-	}}
-	err := s.git.Serve(request.Context(), &response.request, response)
-	record := requestRecord{request: request, metrics: gitMetrics[operation], start: start, statusCode: http.StatusOK}
-	switch {
+// serveGit serves a request of the fast path or of net/http, and reports its error.
+func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, response smarthttp.ResponseWriter) {
+	record := requestRecord{
+		method: request.Method, path: request.Path, remoteAddress: request.RemoteAddress, id: request.RequestID,
+		metrics: gitMetrics[request.Operation], start: time.Now(), statusCode: http.StatusOK,
+	}
+	switch err := s.git.Serve(ctx, request, response); {
 	case err == nil:
-		record.recordOutcome(nil)
+		record.recordOutcome(ctx, nil)
 	case errors.Is(err, smarthttp.ErrNoCredentials):
 		challengeCounter.Inc()
-		writeGitError(writer, status.Unauthenticated, err.Error()+"\n")
-	case response.hasBegun:
-		record.recordOutcome(err)
+		sendGitResponse(response, challengeHeader, challengeBody)
+	case response.HasBegun():
+		record.recordOutcome(ctx, err)
 		panic(http.ErrAbortHandler)
 	default:
-		record.id = getRequestID(request)
-		writer.Header().Set(api.RequestIDHeader, record.id)
-		record.statusCode = writeGitError(writer, status.GetCode(err), err.Error()+" (request "+record.id+")\n")
-		record.recordOutcome(err)
+		record.id = chooseRequestID(record.id)
+		header, body := newGitError(status.GetCode(err), err.Error()+" (request "+record.id+")")
+		header.Fields = append(header.Fields, smarthttp.Field{Name: api.RequestIDHeader, Value: record.id})
+		sendGitResponse(response, header, body)
+		record.statusCode = header.StatusCode
+		record.recordOutcome(ctx, err)
 	}
 }
 
-// writeGitError sends message as text/plain, the only type of error body that Git displays.
-func writeGitError(writer http.ResponseWriter, code status.Code, message string) (statusCode int) {
-	header := writer.Header()
-	header["Content-Type"] = plainTextValue
-	header["Date"] = nil
+// newGitError returns message as text/plain, the only type of error body that Git displays.
+func newGitError(code status.Code, message string) (smarthttp.Header, []byte) {
+	body := []byte(message + "\n")
+	header := smarthttp.Header{StatusCode: statusCodes[getPublicCode(code)], ContentType: plainTextType, ContentLength: int64(len(body))}
 	if code == status.Unauthenticated {
-		header["Www-Authenticate"] = basicAuthValue
+		header.Fields = []smarthttp.Field{{Name: "Www-Authenticate", Value: `Basic realm="gitfleet"`}}
+	} else if isRetryable(code) {
+		header.Fields = []smarthttp.Field{{Name: "Retry-After", Value: retryAfterSeconds}}
 	}
-	statusCode = writeErrorHeader(writer, code)
-	_, _ = io.WriteString(writer, message) // The client is gone if this fails.
-	return statusCode
+	return header, body
 }
 
-// gitResponse implements smarthttp.ResponseWriter. It contains the request to save an allocation.
-type gitResponse struct {
-	http.ResponseWriter
-	ctx      context.Context
-	request  smarthttp.Request
-	hasBegun bool
-	values   [2]string
+func sendGitResponse(response smarthttp.ResponseWriter, header smarthttp.Header, body []byte) {
+	response.Begin(header)
+	_, _ = response.Write(body) // The client is gone if this fails.
 }
-
-func (r *gitResponse) Begin(content smarthttp.Header) {
-	r.hasBegun = true
-	header := r.Header()
-	r.values[0] = content.ContentType
-	header["Content-Type"] = r.values[:1:1]
-	header["Cache-Control"] = noCacheValue
-	header["Date"] = nil
-	if content.ContentLength >= 0 {
-		r.values[1] = strconv.FormatInt(content.ContentLength, 10)
-		header["Content-Length"] = r.values[1:]
-	}
-	if content.CloseConnection {
-		header["Connection"] = closeValue
-	}
-}
-
-func (r *gitResponse) Flush() error { return http.NewResponseController(r.ResponseWriter).Flush() }

@@ -29,6 +29,8 @@ const (
 	// stallTimeout ends a connection whose client neither sends nor receives.
 	stallTimeout   = time.Minute
 	maxHeaderBytes = 64 << 10
+	// maxConnections bounds the memory of idle and waiting clients.
+	maxConnections = 20_000
 )
 
 // Cluster is the node's view of cluster membership.
@@ -88,12 +90,16 @@ func New(config Config) (*Server, error) {
 	s.mux = s.newMux()
 	s.http = &http.Server{
 		Handler:        s,
-		ConnContext:    attachConnection,
+		ConnContext:    attachBulkSlot,
 		ReadTimeout:    stallTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-	s.fastPath = fastpath.NewServer(s, isSmallGitRequest, stallTimeout)
+	fastPathConfig := fastpath.Config{StallTimeout: stallTimeout, MaxConnections: maxConnections}
+	if s.tlsConfig == nil {
+		fastPathConfig.Handler = s.serveGit
+	}
+	s.fastPath = fastpath.NewServer(fastPathConfig)
 	stopping, stop := context.WithCancel(context.Background())
 	s.stopping = stopping
 	s.http.RegisterOnShutdown(stop)
@@ -102,13 +108,13 @@ func New(config Config) (*Server, error) {
 }
 
 // Serve accepts connections until Shutdown, after which it returns nil.
-// A listener with net.ListenConfig.KeepAlive set to -1 saves four system calls a connection.
-func (s *Server) Serve(listener net.Listener) error {
-	listener = newBoundedListener(listener, maxConnections, stallTimeout)
+func (s *Server) Serve(tcpListener *net.TCPListener) error {
+	listener, err := s.fastPath.Intercept(tcpListener)
+	if err != nil {
+		return fmt.Errorf("accept client connections: %w", err)
+	}
 	if s.tlsConfig != nil {
 		listener = tls.NewListener(listener, s.tlsConfig)
-	} else {
-		listener = s.fastPath.Intercept(listener)
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -128,7 +134,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if operation, name, ok := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); ok {
-		s.serveGit(writer, request, operation, name)
+		s.adaptGitRequest(writer, request, operation, name)
 		return
 	}
 	if url := request.URL; strings.HasPrefix(url.Path, "/v1/") {

@@ -5,13 +5,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
@@ -107,22 +104,4 @@ func TestOpenAPI_listsEveryRouteAndQueryParameter(t *testing.T) {
 		served[route.method+" "+strings.ReplaceAll(route.path, "...", "")] = route.parameters
 	}
 	require.Equal(t, served, documented)
-}
-
-func TestBoundedListener_timesOutClientThatDoesNotRead(t *testing.T) {
-	inner, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	listener := newBoundedListener(inner, 1, 10*time.Millisecond)
-	defer listener.Close()
-	// The second iteration needs the slot that the first one frees.
-	for range 2 {
-		client, err := net.Dial("tcp", inner.Addr().String())
-		require.NoError(t, err)
-		defer client.Close()
-		conn, err := listener.Accept()
-		require.NoError(t, err)
-		_, err = conn.Write(make([]byte, 64<<20))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		require.NoError(t, conn.Close())
-	}
 }

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"crypto/rand"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"regexp"
 	"strconv"
 	"time"
@@ -12,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"gitfleet/api"
 	"gitfleet/internal/auth"
 	"gitfleet/internal/model"
 )
@@ -28,9 +29,6 @@ var (
 	}, []string{"operation", "status"})
 	challengeCounter = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "gitfleet_http_challenges_total", Help: "Git requests without credentials, answered with 401.",
-	})
-	openConnections = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "gitfleet_http_connections", Help: "Open client connections.",
 	})
 )
 
@@ -64,30 +62,36 @@ var (
 
 var requestIDPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
 
-// getRequestID returns the client's request id, or a new one.
-func getRequestID(request *http.Request) string {
-	if id := request.Header.Get(api.RequestIDHeader); id != "" && requestIDPattern.MatchString(id) {
+// chooseRequestID returns the client's request id if that is valid, or a new one.
+func chooseRequestID(id string) string {
+	if id != "" && requestIDPattern.MatchString(id) {
 		return id
 	}
 	return rand.Text()[:16]
 }
 
+func getRemoteAddress(request *http.Request) netip.AddrPort {
+	address, _ := netip.ParseAddrPort(request.RemoteAddr) // It is the address of a TCP connection.
+	return address
+}
+
 // requestRecord is what metrics and logs record of a request. Headers, query and body are
 // never logged.
 type requestRecord struct {
-	request    *http.Request
-	metrics    *operationMetrics
-	start      time.Time
-	id         string
-	tokenID    model.TokenID
-	statusCode int
+	method, path  string
+	remoteAddress netip.AddrPort
+	metrics       *operationMetrics
+	start         time.Time
+	id            string
+	tokenID       model.TokenID
+	statusCode    int
 }
 
 // recordOutcome records the request. A success is logged only at the debug level.
-func (r *requestRecord) recordOutcome(err error) {
+func (r *requestRecord) recordOutcome(ctx context.Context, err error) {
 	duration := time.Since(r.start)
 	r.metrics.latency.Observe(duration.Seconds())
-	ctx, level := r.request.Context(), slog.LevelDebug
+	level := slog.LevelDebug
 	if err != nil {
 		errorCounters.WithLabelValues(r.metrics.name, strconv.Itoa(r.statusCode)).Inc()
 		isClientError := r.statusCode/100 == 4 || ctx.Err() != nil
@@ -100,12 +104,9 @@ func (r *requestRecord) recordOutcome(err error) {
 	if !slog.Default().Enabled(ctx, level) {
 		return
 	}
-	if r.id == "" {
-		r.id = getRequestID(r.request)
-	}
 	attributes := []any{
-		"request_id", r.id, "method", r.request.Method, "path", auth.RedactTokens(r.request.URL.Path), "status", r.statusCode,
-		"duration", duration, "remote_address", r.request.RemoteAddr,
+		"request_id", chooseRequestID(r.id), "method", r.method, "path", auth.RedactTokens(r.path), "status", r.statusCode,
+		"duration", duration, "remote_address", r.remoteAddress,
 	}
 	if r.tokenID != (model.TokenID{}) {
 		attributes = append(attributes, "token_id", r.tokenID.String())

@@ -208,9 +208,8 @@ func (n *node) startGateway() (err error) {
 	if err != nil {
 		return err
 	}
-	// The gateway times out stalled connections itself, and TCP keep-alive and Multipath TCP
-	// add system calls and kernel work to every accepted connection.
-	listenConfig := net.ListenConfig{KeepAlive: -1}
+	// Multipath TCP adds kernel work to every accepted connection.
+	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false)
 	listener, err := listenConfig.Listen(context.Background(), "tcp", n.config.ListenAddress)
 	if err != nil {
@@ -218,7 +217,7 @@ func (n *node) startGateway() (err error) {
 	}
 	n.network.Serve()
 	go func() {
-		if err := n.gateway.Serve(listener); err != nil {
+		if err := n.gateway.Serve(listener.(*net.TCPListener)); err != nil {
 			n.reportFailure(err)
 		}
 	}()

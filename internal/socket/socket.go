@@ -67,7 +67,7 @@ func (s *Conn) Read(output []byte) (int, error) {
 
 func (s *Conn) tryRead(descriptor uintptr) (done bool) {
 	input := readBuffers.Get().(*[readBufferBytes]byte)
-	count, errno := transferBytes(unix.SYS_READ, descriptor, input[:])
+	count, errno := Receive(descriptor, input[:])
 	if errno == 0 && count > 0 {
 		s.input, s.unread = input, input[:count]
 		return true
@@ -101,7 +101,7 @@ func (s *Conn) Write(data []byte) (int, error) {
 
 func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 	for len(s.output) > 0 {
-		count, errno := transferBytes(unix.SYS_WRITE, descriptor, s.output[:min(len(s.output), maxWriteBytes)])
+		count, errno := Send(descriptor, s.output, 0)
 		if errno == unix.EAGAIN {
 			s.bulkSlot.Release()
 			if s.StallTimeout > 0 {
@@ -121,9 +121,19 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 // maxWriteBytes bounds the duration of a raw system call, which cannot be preempted.
 const maxWriteBytes = 512 << 10
 
-func transferBytes(trap, descriptor uintptr, data []byte) (int, syscall.Errno) {
+// Receive reads from a non-blocking socket into buffer, which is not empty.
+func Receive(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
+	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+// Send writes a prefix of data, which is not empty, to a non-blocking socket.
+func Send(descriptor uintptr, data []byte, flags int) (int, syscall.Errno) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data[:min(len(data), maxWriteBytes)], flags|unix.MSG_NOSIGNAL)
+}
+
+func transferBytes(trap, descriptor uintptr, data []byte, flags int) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+		count, _, errno := syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(flags), 0, 0)
 		if errno != unix.EINTR {
 			return int(count), errno
 		}

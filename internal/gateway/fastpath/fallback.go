@@ -1,57 +1,66 @@
 package fastpath
 
 import (
+	"log/slog"
 	"net"
 	"sync"
+
+	"gitfleet/internal/socket"
 )
 
-type acceptResult struct {
-	conn net.Conn
-	err  error
+// handOverConnection gives conn, of which unread was already received, to net/http.
+func (s *Server) handOverConnection(conn *connection, unread []byte) {
+	defer s.activeCount.Add(-1)
+	converted, err := conn.convertToNetConn()
+	if err != nil {
+		slog.Warn("cannot serve a client connection", "remote_address", conn.remoteAddress, "error", err)
+		s.releaseConnectionSlot()
+		return
+	}
+	replayed := &replayConn{Conn: socket.Wrap(converted), unread: unread, releaseSlot: sync.OnceFunc(s.releaseConnectionSlot)}
+	replayed.StallTimeout, replayed.remoteAddress = s.config.StallTimeout, net.TCPAddrFromAddrPort(conn.remoteAddress)
+	select {
+	case s.fallback.conns <- replayed:
+	case <-s.fallback.closed:
+		replayed.Close()
+	}
 }
 
-// fallbackListener passes declined connections, and accept errors, to net/http.
+// fallbackListener is the listener of net/http.
 type fallbackListener struct {
-	net.Listener
-	results   chan acceptResult
+	address   net.Addr
+	conns     chan net.Conn
 	closed    chan struct{}
 	closeOnce sync.Once
 }
 
-func (l *fallbackListener) deliverResult(result acceptResult) (delivered bool) {
-	select {
-	case l.results <- result:
-		return true
-	case <-l.closed:
-		return false
-	}
+func newFallbackListener(address net.Addr) *fallbackListener {
+	return &fallbackListener{address: address, conns: make(chan net.Conn), closed: make(chan struct{})}
 }
+
+func (l *fallbackListener) Addr() net.Addr { return l.address }
 
 func (l *fallbackListener) Accept() (net.Conn, error) {
 	select {
-	case result := <-l.results:
-		return result.conn, result.err
+	case conn := <-l.conns:
+		return conn, nil
 	case <-l.closed:
 		return nil, net.ErrClosed
 	}
 }
 
 func (l *fallbackListener) Close() error {
-	l.closeOnce.Do(func() {
-		close(l.closed)
-		l.Listener.Close() // Server.Shutdown may have closed it already.
-	})
+	l.closeOnce.Do(func() { close(l.closed) })
 	return nil
 }
 
 // replayConn is a connection whose first bytes were already read.
 type replayConn struct {
-	net.Conn
-	unread []byte
+	*socket.Conn
+	unread        []byte
+	remoteAddress net.Addr
+	releaseSlot   func()
 }
-
-// NetConn returns the wrapped connection.
-func (c *replayConn) NetConn() net.Conn { return c.Conn }
 
 func (c *replayConn) Read(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {
@@ -62,7 +71,14 @@ func (c *replayConn) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// CloseWrite keeps the half-close that net/http uses after an early response.
-func (c *replayConn) CloseWrite() error {
-	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+// RemoteAddr is not nil even if the client reset the connection before it was handed over.
+func (c *replayConn) RemoteAddr() net.Addr { return c.remoteAddress }
+
+// CloseWrite lets net/http half-close after an early response, so that a client that is still
+// uploading reads the status instead of a reset.
+func (c *replayConn) CloseWrite() error { return c.Conn.Conn.(*net.TCPConn).CloseWrite() }
+
+func (c *replayConn) Close() error {
+	defer c.releaseSlot()
+	return c.Conn.Close()
 }

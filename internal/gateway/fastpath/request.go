@@ -2,85 +2,102 @@ package fastpath
 
 import (
 	"bytes"
-	"net/http"
 	"net/textproto"
-	"net/url"
 	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+
+	"gitfleet/api"
+	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/model"
 )
 
-// requestHead is a reusable http.Request and the memory that it refers to.
-type requestHead struct {
-	request http.Request
-	url     url.URL
-	values  [24]string
+// The indexes of the header fields that parseHead interprets.
+const (
+	hostField = iota
+	authorizationField
+	gitProtocolField
+	contentLengthField
+	contentEncodingField
+	connectionField
+	requestIDField
+	transferEncodingField
+	expectField
+	fieldCount
+)
+
+var fieldNames = [fieldCount]string{
+	hostField: "Host", authorizationField: "Authorization", gitProtocolField: "Git-Protocol",
+	contentLengthField: "Content-Length", contentEncodingField: "Content-Encoding", connectionField: "Connection",
+	requestIDField: api.RequestIDHeader, transferEncodingField: "Transfer-Encoding", expectField: "Expect",
 }
 
-// parse reads the head at the start of data and returns its length. It returns 0 unless the
-// head is complete and needs no interpretation: an HTTP/1.1 GET or POST without escapes,
-// repeated or folded headers, or headers that change the framing. It never rejects a request.
-func (h *requestHead) parse(data []byte) int {
+// parseHead reads the head at the start of data into request and returns its length.
+//
+// It never rejects a request. It returns 0, which leaves the request to net/http, unless the
+// head is complete HTTP/1.1 without escapes or unusual framing, and the request is a Git
+// request whose body is buffered and whose response is not flushed in parts.
+func parseHead(data []byte, request *smarthttp.Request) int {
 	end := bytes.Index(data, []byte("\r\n\r\n"))
 	if end < 0 {
 		return 0
 	}
-	requestLine, fields, _ := strings.Cut(string(data[:end]), "\r\n")
-	if !h.parseRequestLine(requestLine) || !h.parseFields(fields) {
+	requestLine, lines, _ := strings.Cut(string(data[:end+len("\r\n")]), " HTTP/1.1\r\n")
+	var values [fieldCount]string
+	if !parseRequestLine(requestLine, request) || !parseFields(lines, &values) || !interpretFields(&values, request) {
 		return 0
 	}
 	return end + len("\r\n\r\n")
 }
 
-func (h *requestHead) parseRequestLine(line string) bool {
-	line, isVersion11 := strings.CutSuffix(line, " HTTP/1.1")
+func parseRequestLine(line string, request *smarthttp.Request) (ok bool) {
 	method, target, _ := strings.Cut(line, " ")
-	h.url.Path, h.url.RawQuery, _ = strings.Cut(target, "?")
-	h.request.Method, h.request.URL = method, &h.url
-	needsDecoding := func(r rune) bool { return r <= ' ' || r > '~' || r == '%' }
-	return isVersion11 && (method == http.MethodGet || method == http.MethodPost) &&
-		strings.HasPrefix(target, "/") && !strings.ContainsFunc(target, needsDecoding)
-}
-
-func (h *requestHead) parseFields(fields string) bool {
-	request := &h.request
-	if request.Header == nil {
-		request.Header = http.Header{}
-	}
-	clear(request.Header)
-	request.Host, request.ContentLength = "", 0
-	for field := range strings.SplitSeq(fields, "\r\n") {
-		name, value, hasColon := strings.Cut(field, ":")
-		if !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
-			return false
-		}
-		name, value = http.CanonicalHeaderKey(name), textproto.TrimString(value)
-		index := len(request.Header)
-		if index == len(h.values) || !h.interpretField(name, value) {
-			return false
-		}
-		h.values[index] = value
-		if request.Header[name] = h.values[index : index+1 : index+1]; len(request.Header) == index {
+	for index := range len(target) {
+		if b := target[index]; b <= ' ' || b > '~' || b == '%' {
 			return false
 		}
 	}
-	return request.Host != ""
+	path, query, _ := strings.Cut(target, "?")
+	request.Method, request.Path = method, path
+	request.Operation, request.Name, ok = smarthttp.MatchRoute(method, path, query)
+	return ok && strings.HasPrefix(path, "/")
 }
 
-func (h *requestHead) interpretField(name, value string) bool {
-	switch name {
-	case "Host":
-		h.request.Host = value
-		return httpguts.ValidHostHeader(value)
-	case "Content-Length":
-		length, err := strconv.ParseUint(value, 10, 63)
-		h.request.ContentLength = int64(length)
-		return err == nil
-	case "Connection":
-		return strings.EqualFold(value, "keep-alive")
-	case "Transfer-Encoding", "Expect":
-		return false
+// parseFields fails for an invalid line, and for an interpreted field that is empty or repeated.
+func parseFields(lines string, values *[fieldCount]string) (ok bool) {
+	for line := range strings.Lines(lines) {
+		line, hasLineEnd := strings.CutSuffix(line, "\r\n")
+		name, value, hasColon := strings.Cut(line, ":")
+		if !hasLineEnd || !hasColon || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return false
+		}
+		for index, known := range &fieldNames {
+			if len(name) != len(known) || name != known && !strings.EqualFold(name, known) {
+				continue
+			}
+			if value = textproto.TrimString(value); value == "" || values[index] != "" {
+				return false
+			}
+			values[index] = value
+		}
 	}
 	return true
+}
+
+func interpretFields(values *[fieldCount]string, request *smarthttp.Request) (ok bool) {
+	request.Authorization, request.GitProtocol = values[authorizationField], values[gitProtocolField]
+	request.ContentEncoding, request.RequestID = values[contentEncodingField], values[requestIDField]
+	request.ContentLength = 0
+	if text := values[contentLengthField]; text != "" {
+		length, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || length > model.MaxInlinePackBytes {
+			return false
+		}
+		request.ContentLength = int64(length)
+	}
+	mayInflate := request.Operation == smarthttp.Push && request.ContentEncoding != ""
+	isKeptAlive := values[connectionField] == "" || strings.EqualFold(values[connectionField], "keep-alive")
+	return !mayInflate && isKeptAlive && values[transferEncodingField] == "" && values[expectField] == "" &&
+		values[hostField] != "" && httpguts.ValidHostHeader(values[hostField])
 }

@@ -1,50 +1,54 @@
 package fastpath
 
 import (
-	"net"
+	"errors"
 	"net/http"
 	"strconv"
 
-	"golang.org/x/net/http/httpguts"
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/bulk"
+	"gitfleet/internal/gateway/smarthttp"
 )
 
-// maxBufferedBytes is the largest body that is sent in one write with its head.
+// maxBufferedBytes is the largest response that is sent in one write.
 const maxBufferedBytes = 32 << 10
 
-// response is an http.ResponseWriter without chunked encoding: a body whose
-// Content-Length the handler did not set is buffered whole.
+// response is a smarthttp.ResponseWriter without chunked encoding.
 type response struct {
-	conn       net.Conn
-	header     http.Header
-	statusCode int
-	// output and body are reused; body holds the bytes that are not sent yet.
-	output, body []byte
-	isHeadSent   bool
-	bodySize     int64
-	err          error
+	conn *connection
+	// output holds the bytes that are not sent yet. Its memory is reused.
+	output []byte
+	// missingBytes is the part of the body that is not written yet.
+	missingBytes     int64
+	hasBegun, isLast bool
+	err              error
 }
 
-func (r *response) reset(conn net.Conn, isLast bool) {
-	clear(r.header)
-	*r = response{conn: conn, header: r.header, statusCode: http.StatusOK, output: r.output[:0], body: r.body[:0]}
-	if isLast {
-		r.header.Set("Connection", "close")
-	}
+func (r *response) reset(conn *connection, isLast bool) {
+	*r = response{conn: conn, output: r.output[:0], isLast: isLast}
 }
 
-// NetConn returns the connection that the response is written to.
-func (r *response) NetConn() net.Conn { return r.conn }
+func (r *response) Begin(header smarthttp.Header) {
+	r.hasBegun, r.isLast = true, r.isLast || header.CloseConnection
+	r.missingBytes, header.CloseConnection = header.ContentLength, r.isLast
+	head := strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(header.GetStatusCode()), 10)
+	head = append(append(head, ' '), http.StatusText(header.GetStatusCode())...)
+	head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), header.ContentLength, 10)
+	header.VisitFields(func(name, value string) {
+		head = append(append(append(append(head, "\r\n"...), name...), ": "...), value...)
+	})
+	r.output = append(head, "\r\n\r\n"...)
+}
 
-func (r *response) Header() http.Header { return r.header }
-
-func (r *response) WriteHeader(statusCode int) { r.statusCode = statusCode }
+func (r *response) HasBegun() bool { return r.hasBegun }
 
 func (r *response) Write(data []byte) (int, error) {
-	r.bodySize += int64(len(data))
-	if len(r.body)+len(data) <= maxBufferedBytes || r.header["Content-Length"] == nil {
-		r.body = append(r.body, data...)
-	} else if r.sendBuffered(); r.err == nil {
-		_, r.err = r.conn.Write(data)
+	r.missingBytes -= int64(len(data))
+	if len(r.output)+len(data) <= maxBufferedBytes {
+		r.output = append(r.output, data...)
+	} else if r.sendBuffered(unix.MSG_MORE); r.err == nil {
+		r.err = r.conn.send(data, 0)
 	}
 	if r.err != nil {
 		return 0, r.err
@@ -52,40 +56,26 @@ func (r *response) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (r *response) sendBuffered() {
-	if !r.isHeadSent {
-		r.isHeadSent = true
-		r.appendHead()
-	}
-	if r.output = append(r.output, r.body...); len(r.output) > 0 && r.err == nil {
-		_, r.err = r.conn.Write(r.output)
-	}
-	r.output, r.body = r.output[:0], r.body[:0]
-}
+// Flush is needed only by large pushes, which net/http serves.
+func (r *response) Flush() error { return errors.ErrUnsupported }
 
-func (r *response) appendHead() {
-	head := strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(r.statusCode), 10)
-	head = append(append(head, ' '), http.StatusText(r.statusCode)...)
-	if r.header["Content-Length"] == nil {
-		head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), r.bodySize, 10)
+// GetBulkSlot implements bulk.Writer.
+func (r *response) GetBulkSlot() *bulk.Slot { return &r.conn.bulkSlot }
+
+func (r *response) sendBuffered(flags int) {
+	if r.err == nil {
+		r.err = r.conn.send(r.output, flags)
 	}
-	for name, values := range r.header {
-		for _, value := range values {
-			if httpguts.ValidHeaderFieldValue(value) {
-				head = append(append(append(append(head, "\r\n"...), name...), ": "...), value...)
-			}
-		}
-	}
-	r.output = append(head, "\r\n\r\n"...)
+	r.output = r.output[:0]
 }
 
 // finish completes the response and reports whether the connection can carry another one.
-func (r *response) finish() bool {
-	r.sendBuffered()
-	if declared := r.header["Content-Length"]; declared != nil {
-		if size, _ := strconv.ParseInt(declared[0], 10, 64); size != r.bodySize {
-			return false
-		}
+// If it cannot, and the caller closes it without waiting, the FIN shares the last packet.
+func (r *response) finish(canCloseNow bool) (isReusable bool) {
+	flags := 0
+	if r.isLast && canCloseNow {
+		flags = unix.MSG_MORE
 	}
-	return r.err == nil && r.header["Connection"] == nil
+	r.sendBuffered(flags)
+	return r.err == nil && r.hasBegun && r.missingBytes == 0 && !r.isLast
 }

@@ -1,120 +1,173 @@
-// Package fastpath serves the simplest HTTP/1.1 requests at a lower CPU cost than
-// net/http, and hands a connection to net/http at its first other request.
+// Package fastpath accepts a gateway's connections. It serves small Git requests at a lower
+// CPU cost than net/http, and hands a connection to net/http at its first other request.
 //
-// A Git command opens a connection for three small requests, so net/http's goroutines and
-// allocations per connection and request were a fifth of a node's CPU time (see
-// journal/http-fast-path.md). Here goroutines, buffers and requests are reused. A handler
-// must not retain its request, cannot flush, and is not canceled when the client leaves.
+// A Git command opens a connection for about three small requests, so system calls, packets
+// and allocations per connection dominate its cost (see journal/http-fast-path.md). Here a
+// connection is a bare descriptor, which has a goroutine and buffers only during a request.
 package fastpath
 
 import (
 	"context"
 	"errors"
 	"net"
-	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/wait"
 )
 
 const (
-	maxIdleWorkers = 1024
+	// processorsPerPoller keeps one acceptor and one poller from limiting a large node.
+	processorsPerPoller = 4
+	maxIdleWorkers      = 512
 	// shutdownGrace lets a Git command that has sent its first request send the others.
 	shutdownGrace        = time.Second
 	shutdownPollInterval = 5 * time.Millisecond
 )
 
-// Server serves the requests that its predicate selects.
+var openConnections = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "gitfleet_http_connections", Help: "Open client connections.",
+})
+
+// Config configures a Server.
+type Config struct {
+	// Handler must not retain its arguments, and must not block on a request that has neither
+	// credentials nor a body. Its context does not end when the client leaves.
+	// If it is nil, net/http gets every connection.
+	Handler func(context.Context, *smarthttp.Request, smarthttp.ResponseWriter)
+	// StallTimeout limits the wait for a request, for its body, and for room to write.
+	StallTimeout time.Duration
+	// MaxConnections includes those of net/http. Further ones wait in the kernel's accept queue.
+	MaxConnections int
+}
+
+// Server serves the connections of one listener.
 type Server struct {
-	handler     http.Handler
-	selects     func(*http.Request) bool
-	readTimeout time.Duration
+	config   Config
+	fallback *fallbackListener
+	// connectionSlots has an element for each open connection.
+	connectionSlots chan struct{}
+	// activeCount counts the running acceptors, and the connections that net/http has not taken.
+	activeCount atomic.Int64
+	// accepting ends when Shutdown starts.
+	accepting     context.Context
+	stopAccepting context.CancelFunc
 	// closing makes each connection end after its current request.
 	closing atomic.Bool
 
-	mutex    sync.Mutex
-	listener net.Listener
-	idle     []*worker
-	busy     map[*worker]net.Conn
+	mutex       sync.Mutex
+	pollers     []*poller
+	idleWorkers []*worker
 }
 
-// NewServer returns a server whose requests must arrive within readTimeout.
-func NewServer(handler http.Handler, selects func(*http.Request) bool, readTimeout time.Duration) *Server {
-	return &Server{handler: handler, selects: selects, readTimeout: readTimeout, busy: map[*worker]net.Conn{}}
+// NewServer returns a server without a listener.
+func NewServer(config Config) *Server {
+	s := &Server{config: config, connectionSlots: make(chan struct{}, config.MaxConnections)}
+	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
+	return s
 }
 
-// Intercept serves the connections of listener. It returns the listener of those that net/http must serve.
-func (s *Server) Intercept(listener net.Listener) net.Listener {
+// Intercept takes over listener. It returns the listener of the connections that net/http must serve.
+func (s *Server) Intercept(listener *net.TCPListener) (net.Listener, error) {
+	defer listener.Close() // Each acceptor has a duplicate.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.listener = listener
-	fallback := &fallbackListener{Listener: listener, results: make(chan acceptResult), closed: make(chan struct{})}
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			if err == nil {
-				s.assignWorker(conn, fallback)
-			} else if errors.Is(err, net.ErrClosed) || !fallback.deliverResult(acceptResult{err: err}) {
-				return
-			}
+	s.fallback = newFallbackListener(listener.Addr())
+	for len(s.pollers)*processorsPerPoller < runtime.GOMAXPROCS(0) && s.accepting.Err() == nil {
+		p, err := startPoller(s)
+		if err != nil {
+			return nil, err
 		}
-	}()
-	return fallback
-}
-
-func (s *Server) assignWorker(conn net.Conn, fallback *fallbackListener) {
-	s.mutex.Lock()
-	var w *worker
-	if last := len(s.idle) - 1; last >= 0 {
-		w, s.idle = s.idle[last], s.idle[:last]
-	} else {
-		w = newWorker(s, fallback)
-		go w.run()
+		if err := startAcceptor(s, p, listener); err != nil {
+			return nil, errors.Join(err, p.file.Close())
+		}
+		s.pollers = append(s.pollers, p)
 	}
-	s.busy[w] = conn
-	s.mutex.Unlock()
-	w.conns <- conn
+	return s.fallback, nil
 }
 
-// releaseWorker reports whether w should wait for another connection.
-func (s *Server) releaseWorker(w *worker) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.busy, w)
-	if s.closing.Load() || len(s.idle) == maxIdleWorkers {
+func (s *Server) acquireConnectionSlot() (acquired bool) {
+	select {
+	case s.connectionSlots <- struct{}{}:
+		openConnections.Inc()
+		return true
+	case <-s.accepting.Done():
 		return false
 	}
-	s.idle = append(s.idle, w)
-	return true
+}
+
+func (s *Server) releaseConnectionSlot() {
+	openConnections.Dec()
+	<-s.connectionSlots
+}
+
+// dispatchConnection takes over a connection that may be readable. It does not block.
+func (s *Server) dispatchConnection(conn *connection) {
+	w := s.acquireWorker()
+	w.attachConnection(conn)
+	hasRequest := w.readRequest()
+	if hasRequest && w.canServeInline() {
+		hasRequest = w.serveRequest() && w.readRequest()
+	}
+	if hasRequest {
+		w.started <- struct{}{}
+	} else {
+		s.releaseWorker(w)
+	}
+}
+
+// acquireWorker prefers the most recently used worker, whose memory is still cached.
+func (s *Server) acquireWorker() (w *worker) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := len(s.idleWorkers) - 1
+	if last < 0 {
+		return startWorker(s)
+	}
+	w, s.idleWorkers = s.idleWorkers[last], s.idleWorkers[:last]
+	return w
+}
+
+func (s *Server) releaseWorker(w *worker) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closing.Load() || len(s.idleWorkers) == maxIdleWorkers {
+		close(w.started)
+	} else {
+		s.idleWorkers = append(s.idleWorkers, w)
+	}
 }
 
 // Shutdown stops accepting connections and waits for running requests. When ctx ends, it
-// closes their connections. It precedes the shutdown of the net/http server.
+// aborts their connections. It precedes the shutdown of the net/http server.
 func (s *Server) Shutdown(ctx context.Context) {
+	s.stopAccepting()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.listener != nil {
-		s.listener.Close()
-	}
-	for start := time.Now(); len(s.busy) > 0 && ctx.Err() == nil; {
+	pollers := s.pollers
+	s.pollers = nil
+	s.mutex.Unlock()
+	for start := time.Now(); s.activeCount.Load() > 0 && wait.Sleep(ctx, shutdownPollInterval); {
 		if time.Since(start) > shutdownGrace {
 			s.closing.Store(true)
-			for w, conn := range s.busy {
-				if w.isAwaitingRequest.CompareAndSwap(true, false) {
-					conn.Close()
-				}
+			for _, p := range pollers {
+				p.closeIdleConnections(0)
 			}
 		}
-		s.mutex.Unlock()
-		time.Sleep(shutdownPollInterval)
-		s.mutex.Lock()
 	}
 	s.closing.Store(true)
-	for _, conn := range s.busy {
-		conn.Close()
+	for _, p := range pollers {
+		p.close()
 	}
-	for _, w := range s.idle {
-		close(w.conns)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, w := range s.idleWorkers {
+		close(w.started)
 	}
-	s.idle = nil
+	s.idleWorkers = nil
 }

@@ -3,32 +3,32 @@ package fastpath
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"runtime/debug"
-	"sync/atomic"
-	"time"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/gateway/smarthttp"
 )
 
-const (
-	maxHeadBytes = 4096
-	// deadlineResolution is the least time between two updates of a read deadline.
-	deadlineResolution = time.Second
-)
+// inputBufferBytes limits a request head. With a typical push it also holds the body.
+const inputBufferBytes = 8 << 10
 
-// worker serves one connection at a time.
+// worker is the buffers and the goroutine that serve one connection at a time.
 type worker struct {
-	server   *Server
-	fallback *fallbackListener
-	conns    chan net.Conn
-	// isAwaitingRequest is cleared by the worker to start a request, or by Shutdown to prevent that.
-	isAwaitingRequest atomic.Bool
+	server *Server
+	// started makes the goroutine serve the request that has been read. Closing it ends the goroutine.
+	started chan struct{}
 
-	reader   *bufio.Reader
-	head     requestHead
+	conn   *connection
+	reader *bufio.Reader
+	// headSize is 0 if net/http must serve the request.
+	headSize int
+	request  smarthttp.Request
 	body     requestBody
 	response response
 }
@@ -44,59 +44,78 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (*requestBody) Close() error { return nil }
-
-func newWorker(server *Server, fallback *fallbackListener) *worker {
-	return &worker{
-		server: server, fallback: fallback, conns: make(chan net.Conn, 1),
-		reader: bufio.NewReaderSize(nil, maxHeadBytes), response: response{header: http.Header{}},
-	}
+func startWorker(server *Server) *worker {
+	w := &worker{server: server, started: make(chan struct{}, 1), reader: bufio.NewReaderSize(nil, inputBufferBytes)}
+	go func() {
+		for range w.started {
+			for hasRequest := true; hasRequest; hasRequest = w.serveRequest() && w.readRequest() {
+				w.conn.mayBlock = true
+			}
+			server.releaseWorker(w)
+		}
+	}()
+	return w
 }
 
-func (w *worker) run() {
-	for conn := range w.conns {
-		if !w.serveConnection(conn) {
-			conn.Close()
-		}
-		if !w.server.releaseWorker(w) {
-			return
-		}
-	}
+func (w *worker) attachConnection(conn *connection) {
+	w.conn = conn
+	w.reader.Reset(conn)
 }
 
-// serveConnection reports whether net/http has taken conn.
-func (w *worker) serveConnection(conn net.Conn) (isHandedOver bool) {
+// readRequest parses the next request, without blocking. If none has arrived, it gives up
+// the connection, which is then idle or closed.
+func (w *worker) readRequest() (hasRequest bool) {
+	w.conn.beginRequest()
+	_, err := w.reader.Peek(1)
+	for errors.Is(err, unix.EAGAIN) {
+		var isIdle bool
+		if isIdle, err = w.conn.markIdle(); isIdle {
+			return false
+		} else if err == nil {
+			_, err = w.reader.Peek(1)
+		}
+	}
+	if err != nil {
+		w.conn.close()
+		return false
+	}
+	if w.headSize = 0; w.server.config.Handler != nil {
+		w.headSize = parseHead(w.getBuffered(), &w.request)
+	}
+	return true
+}
+
+func (w *worker) getBuffered() []byte {
+	buffered, _ := w.reader.Peek(w.reader.Buffered())
+	return buffered
+}
+
+// canServeInline reports whether serveRequest returns without blocking.
+func (w *worker) canServeInline() bool {
+	return w.headSize > 0 && w.request.Authorization == "" && w.request.ContentLength == 0
+}
+
+// serveRequest serves the parsed request and reports whether the worker still owns the connection.
+func (w *worker) serveRequest() (isOwned bool) {
+	if w.headSize == 0 {
+		w.server.handOverConnection(w.conn, bytes.Clone(w.getBuffered()))
+		return false
+	}
 	defer func() {
 		if failure := recover(); failure != nil && failure != any(http.ErrAbortHandler) {
 			slog.Error("panic in an HTTP handler", "error", failure, "stack", string(debug.Stack()))
 		}
+		if !isOwned {
+			w.conn.close()
+		}
 	}()
-	w.reader.Reset(conn)
-	request := &w.head.request
-	request.RemoteAddr, request.Body = conn.RemoteAddr().String(), &w.body
-	var deadlineSetAt time.Time
-	for {
-		if time.Since(deadlineSetAt) > deadlineResolution {
-			deadlineSetAt = time.Now()
-			_ = conn.SetReadDeadline(deadlineSetAt.Add(w.server.readTimeout)) // The read reports a closed connection.
-		}
-		w.isAwaitingRequest.Store(true)
-		if _, err := w.reader.Peek(1); !w.isAwaitingRequest.CompareAndSwap(true, false) || err != nil {
-			return false
-		}
-		received, _ := w.reader.Peek(w.reader.Buffered())
-		headSize := w.head.parse(received)
-		if headSize == 0 || !w.server.selects(request) {
-			return w.fallback.deliverResult(acceptResult{conn: &replayConn{Conn: conn, unread: bytes.Clone(received)}})
-		}
-		_, _ = w.reader.Discard(headSize)
-		w.body.LimitedReader = io.LimitedReader{R: w.reader, N: request.ContentLength}
-		w.response.reset(conn, w.server.closing.Load())
-		w.server.handler.ServeHTTP(&w.response, request)
-		isReusable := w.response.finish()
-		// Closing with unread bytes would reset the connection before the client has the response.
-		if _, err := w.reader.Discard(int(w.body.N)); err != nil || !isReusable {
-			return false
-		}
-	}
+	_, _ = w.reader.Discard(w.headSize)
+	w.body.LimitedReader = io.LimitedReader{R: w.reader, N: w.request.ContentLength}
+	w.request.Body, w.request.RemoteAddress = &w.body, w.conn.remoteAddress
+	w.response.reset(w.conn, w.server.closing.Load())
+	w.server.config.Handler(context.Background(), &w.request, &w.response)
+	isReusable := w.response.finish(w.body.N == 0)
+	// Closing with unread bytes would reset the connection before the client has the response.
+	_, err := w.reader.Discard(int(w.body.N))
+	return isReusable && err == nil
 }

@@ -6,7 +6,6 @@ package smarthttp
 
 import (
 	"context"
-	"io"
 	"strings"
 	"sync"
 	"time"
@@ -32,34 +31,6 @@ const (
 	Push
 	DumbAdvertise
 )
-
-// Request is a parsed smart HTTP request.
-type Request struct {
-	Operation Operation
-	// Name is the repository name, without ".git" and not yet validated.
-	Name string
-	// Authorization, GitProtocol and ContentEncoding are the values of those headers.
-	Authorization, GitProtocol, ContentEncoding string
-	// ContentLength is negative for a chunked body.
-	ContentLength int64
-	Body          io.Reader
-}
-
-// Header describes a response with status 200.
-type Header struct {
-	ContentType string
-	// ContentLength is negative for a chunked body.
-	ContentLength   int64
-	CloseConnection bool
-}
-
-// ResponseWriter sends a response with status 200 that forbids caching.
-type ResponseWriter interface {
-	// Begin is called once, before the first Write.
-	Begin(Header)
-	io.Writer
-	Flush() error
-}
 
 // Service serves the Git requests of one gateway.
 type Service struct {

@@ -40,6 +40,8 @@ type responseRecorder struct {
 
 func (r *responseRecorder) Begin(header Header) { r.header = &header }
 
+func (r *responseRecorder) HasBegun() bool { return r.header != nil }
+
 func (r *responseRecorder) Flush() error { return nil }
 
 func serveBody(t *testing.T, backend shardapi.Backend, request Request, body []byte) (*responseRecorder, error) {

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strconv"
+
+	"gitfleet/api"
+	"gitfleet/internal/bulk"
+	"gitfleet/internal/gateway/smarthttp"
+)
+
+// adaptGitRequest serves a Git request of net/http.
+func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
+	slot, _ := request.Context().Value(bulkSlotKey{}).(*bulk.Slot)
+	s.serveGit(request.Context(), &smarthttp.Request{
+		Operation:       operation,
+		Name:            name,
+		Method:          request.Method,
+		Path:            request.URL.Path,
+		RemoteAddress:   getRemoteAddress(request),
+		Authorization:   request.Header.Get("Authorization"),
+		GitProtocol:     request.Header.Get("Git-Protocol"),
+		ContentEncoding: request.Header.Get("Content-Encoding"),
+		RequestID:       request.Header.Get(api.RequestIDHeader),
+		ContentLength:   request.ContentLength,
+		Body:            openBody(writer, request),
+	}, &gitResponse{ResponseWriter: writer, slot: slot})
+}
+
+type bulkSlotKey struct{}
+
+// attachBulkSlot is the http.Server.ConnContext that gives requests the slot of their socket.
+func attachBulkSlot(ctx context.Context, conn net.Conn) context.Context {
+	if secure, isSecure := conn.(*tls.Conn); isSecure {
+		conn = secure.NetConn()
+	}
+	return context.WithValue(ctx, bulkSlotKey{}, bulk.FindSlot(conn))
+}
+
+// gitResponse implements smarthttp.ResponseWriter and bulk.Writer.
+type gitResponse struct {
+	http.ResponseWriter
+	slot     *bulk.Slot
+	hasBegun bool
+}
+
+func (r *gitResponse) Begin(content smarthttp.Header) {
+	r.hasBegun = true
+	header := r.Header()
+	header["Date"] = nil
+	if content.ContentLength >= 0 {
+		header.Set("Content-Length", strconv.FormatInt(content.ContentLength, 10))
+	}
+	content.VisitFields(header.Set)
+	r.WriteHeader(content.GetStatusCode())
+}
+
+func (r *gitResponse) HasBegun() bool { return r.hasBegun }
+
+func (r *gitResponse) Flush() error { return http.NewResponseController(r.ResponseWriter).Flush() }
+
+func (r *gitResponse) GetBulkSlot() *bulk.Slot { return r.slot }

@@ -1,0 +1,61 @@
+package smarthttp
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"net/netip"
+)
+
+// Request is a parsed smart HTTP request.
+type Request struct {
+	Operation Operation
+	// Name is the repository name, without ".git" and not yet validated.
+	Name string
+	// Method, Path and RemoteAddress are for the log.
+	Method, Path  string
+	RemoteAddress netip.AddrPort
+	// Authorization, GitProtocol, ContentEncoding and RequestID are the values of those headers.
+	Authorization, GitProtocol, ContentEncoding, RequestID string
+	// ContentLength is negative for a chunked body.
+	ContentLength int64
+	Body          io.Reader
+}
+
+// Field is a header field. Its value is sent without validation.
+type Field struct{ Name, Value string }
+
+// Header describes a response.
+type Header struct {
+	// StatusCode is 0 for a success.
+	StatusCode  int
+	ContentType string
+	// ContentLength is negative for a chunked body.
+	ContentLength   int64
+	CloseConnection bool
+	Fields          []Field
+}
+
+// GetStatusCode returns the HTTP status.
+func (h *Header) GetStatusCode() int { return cmp.Or(h.StatusCode, http.StatusOK) }
+
+// VisitFields calls visit for every header field except Content-Length.
+func (h *Header) VisitFields(visit func(name, value string)) {
+	visit("Content-Type", h.ContentType)
+	visit("Cache-Control", "no-cache")
+	if h.CloseConnection {
+		visit("Connection", "close")
+	}
+	for _, field := range h.Fields {
+		visit(field.Name, field.Value)
+	}
+}
+
+// ResponseWriter sends one response.
+type ResponseWriter interface {
+	// Begin is called once, before the first Write.
+	Begin(Header)
+	HasBegun() bool
+	io.Writer
+	Flush() error
+}
