@@ -80,7 +80,8 @@ func (e *exchange) sendReport(commands *protocol.PushRequest, result *model.Push
 	}
 	buffer := getBuffer()
 	buffer.data = protocol.AppendPushReport(buffer.data, commands, result)
-	return e.sendBuffer(Header{ContentType: pushResultType}, buffer)
+	// The report ends the command, and closing first saves packets.
+	return e.sendBuffer(Header{ContentType: pushResultType, CloseConnection: true}, buffer)
 }
 
 // convertRejection turns an error that the content of a push caused into a report,

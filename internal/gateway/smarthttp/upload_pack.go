@@ -101,6 +101,7 @@ func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse,
 		header.ContentLength += int64(len(pktline.FlushPacket))
 	}
 	if header.ContentLength <= maxPooledBytes {
+		header.CloseConnection = true // A pack nearly always ends the command, and closing first saves packets.
 		buffer := getBuffer()
 		if err := writeFetchResult(buffer, result, stream, replan); err != nil {
 			return err
