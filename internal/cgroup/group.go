@@ -44,7 +44,9 @@ type Usage struct {
 func (h *Hierarchy) CreateGroup(limitBytes int64) (*Group, error) {
 	name := fmt.Sprintf(groupNameFormat, os.Getpid(), lastSerial.Add(1))
 	group := &Group{directory: filepath.Join(h.directory, name), files: h.files}
-	// The directory exists if an earlier process had the same id, as in a container.
+	// The directory exists if an earlier process had the same id, as in a container. A new
+	// one starts without that process's peak and OOM kills.
+	_ = unix.Rmdir(group.directory)
 	if err := os.Mkdir(group.directory, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("create cgroup: %w", err)
 	}

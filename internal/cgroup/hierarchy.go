@@ -22,6 +22,9 @@ const (
 	groupNameFormat = "gitfleet-worker-%d-%d"
 )
 
+// mountEscapes decodes a path in /proc/self/mountinfo. The names of systemd units contain backslashes.
+var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
 // Hierarchy is a directory in which memory cgroups can be created.
 type Hierarchy struct {
 	directory string
@@ -46,7 +49,7 @@ func Open() (*Hierarchy, error) {
 	}
 	if hierarchy.files == &filesV2 {
 		if err := hierarchy.enableMemoryController(); err != nil {
-			return nil, fmt.Errorf("cgroup %s is not delegated to this process alone: %w", hierarchy.directory, err)
+			return nil, fmt.Errorf("the memory controller of cgroup %s is not delegated to this process alone: %w", hierarchy.directory, err)
 		}
 	}
 	const probeLimitBytes = 64 << 20
@@ -83,12 +86,19 @@ func findHierarchy(membership, mounts string) (*Hierarchy, error) {
 			files == &filesV1 && !listsMemory(fileSystem[2]) {
 			continue
 		}
-		root, mountPoint := mount[3], mount[4]
-		if relative, err := filepath.Rel(root, path); err == nil && filepath.IsLocal(relative) {
+		root, mountPoint := mountEscapes.Replace(mount[3]), mountEscapes.Replace(mount[4])
+		if relative, isBeneath := cutRoot(path, root); isBeneath {
 			return &Hierarchy{directory: filepath.Join(mountPoint, relative), files: files}, nil
 		}
 	}
 	return nil, fmt.Errorf("memory cgroup %s is not mounted", path)
+}
+
+// cutRoot returns the part of path beneath root. Neither may be cleaned: outside the process's
+// cgroup namespace they start with "/..", and without that they would name another cgroup.
+func cutRoot(path, root string) (relative string, isBeneath bool) {
+	relative, isBeneath = strings.CutPrefix(path+"/", strings.TrimSuffix(root, "/")+"/")
+	return relative, isBeneath && !strings.HasPrefix(relative, "../")
 }
 
 func listsMemory(list string) bool { return slices.Contains(strings.Split(list, ","), "memory") }
@@ -98,11 +108,18 @@ func (h *Hierarchy) enableMemoryController() error {
 		h.directory = filepath.Dir(h.directory)
 		return writeControl(h.directory, "cgroup.subtree_control", "+memory")
 	}
+	controllers, err := os.ReadFile(filepath.Join(h.directory, "cgroup.controllers"))
+	if err != nil {
+		return err
+	}
+	if available := strings.Fields(string(controllers)); !slices.Contains(available, "memory") {
+		return fmt.Errorf("cgroup.controllers lists only %v", available)
+	}
 	leaf, pid := filepath.Join(h.directory, leafName), strconv.Itoa(os.Getpid())
 	if err := os.MkdirAll(leaf, 0o755); err != nil {
 		return err
 	}
-	err := writeControl(leaf, processesFile, pid)
+	err = writeControl(leaf, processesFile, pid)
 	if err == nil {
 		err = writeControl(h.directory, "cgroup.subtree_control", "+memory")
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,6 +18,8 @@ func TestFindHierarchy(t *testing.T) {
 		mountV1        = "40 36 0:36 / /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n"
 		mountContainer = "40 36 0:36 /docker/a /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory\n"
 		mountV2        = "46 36 0:42 / /sys/fs/cgroup rw shared:9 - cgroup2 cgroup2 rw\n"
+		mountOuter     = "45 36 0:42 /../.. /host/cgroup rw - cgroup2 cgroup2 rw\n"
+		mountEscaped   = `46 36 0:42 /a\134x2db.scope /c\040d rw - cgroup2 cgroup2 rw`
 	)
 	for name, test := range map[string]struct {
 		membership, mounts string
@@ -25,6 +28,11 @@ func TestFindHierarchy(t *testing.T) {
 		"hybrid":       {"4:memory:/a/b\n1:cpu:/\n0::/c\n", mountV2 + mountCPU + mountV1, &Hierarchy{"/sys/fs/cgroup/memory/a/b", &filesV1}},
 		"container":    {"4:memory:/docker/a\n", mountContainer, &Hierarchy{"/sys/fs/cgroup/memory", &filesV1}},
 		"unified":      {"0::/system.slice/g.service\n", mountV2, &Hierarchy{"/sys/fs/cgroup/system.slice/g.service", &filesV2}},
+		"escaped":      {`0::/a\x2db.scope/e`, mountEscaped, &Hierarchy{"/c d/e", &filesV2}},
+		"namespace":    {"0::/\n", mountOuter + mountV2, &Hierarchy{"/sys/fs/cgroup", &filesV2}},
+		"outer mount":  {"0::/\n", mountOuter, nil},
+		"outer cgroup": {"0::/../other\n", mountV2, nil},
+		"name prefix":  {"4:memory:/docker/ab\n", mountContainer, nil},
 		"other root":   {"4:memory:/docker/b\n", mountContainer, nil},
 		"no mount":     {"0::/\n", mountCPU, nil},
 		"no hierarchy": {"1:cpu:/\n", mountCPU, nil},
@@ -49,6 +57,10 @@ func TestHierarchy_writesV2ControlFiles(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, name)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 	}
+	controllersPath := filepath.Join(directory, "cgroup.controllers")
+	require.NoError(t, os.WriteFile(controllersPath, []byte("cpu pids\n"), 0o600))
+	require.ErrorContains(t, (&Hierarchy{directory, &filesV2}).enableMemoryController(), "lists only [cpu pids]")
+	require.NoError(t, os.WriteFile(controllersPath, []byte("cpu memory\n"), 0o600))
 	require.NoError(t, (&Hierarchy{directory, &filesV2}).enableMemoryController())
 	child := &Hierarchy{filepath.Join(directory, leafName), &filesV2}
 	require.NoError(t, child.enableMemoryController())
@@ -60,6 +72,17 @@ func TestHierarchy_writesV2ControlFiles(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, value, string(content), name)
 	}
+}
+
+func TestHierarchy_leavesV2LeafIfControllerCannotBeEnabled(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
+		"cgroup.controllers": {Data: []byte("memory\n")}, processesFile: {}, leafName + "/" + processesFile: {},
+	}))
+	require.ErrorContains(t, (&Hierarchy{directory, &filesV2}).enableMemoryController(), "cgroup.subtree_control")
+	content, err := os.ReadFile(filepath.Join(directory, processesFile))
+	require.NoError(t, err)
+	require.Equal(t, strconv.Itoa(os.Getpid()), string(content))
 }
 
 func TestGroup_kernelEnforcesLimit(t *testing.T) {
