@@ -97,10 +97,19 @@ func (l *launcher) buildCommandLine(ctx context.Context, program string) ([]stri
 		self, err := os.Executable()
 		return []string{self, "peer"}, err
 	case "gitfleet":
-		program = filepath.Join(l.directory, "gitfleet")
-		if output, err := exec.CommandContext(ctx, "go", "build", "-o", program, "gitfleet/cmd/gitfleet").CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("go build: %w\n%s", err, output)
+		var err error
+		if program, err = buildGitfleet(ctx, l.directory); err != nil {
+			return nil, err
 		}
 	}
 	return []string{program, "cluster", "--nodes", strconv.Itoa(l.nodeCount)}, nil
+}
+
+// buildGitfleet builds this checkout into directory and returns the path of the binary.
+func buildGitfleet(ctx context.Context, directory string) (string, error) {
+	path := filepath.Join(directory, "gitfleet")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", path, "gitfleet/cmd/gitfleet").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return path, nil
 }

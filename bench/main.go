@@ -30,6 +30,6 @@ func newRootCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.AddCommand(newSessionCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(), newGrowthCommand(),
-		newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newMergeCommand(), newPeerCommand())
+		newSoakCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newMergeCommand(), newPeerCommand())
 	return root
 }

@@ -62,12 +62,27 @@ func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 	}
 }
 
+func TestSoak_writesItsResults(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "output")
+	arguments := "soak --nodes=3 --duration=3s --rate=20 --sessions=8 --max-ttl=1s --fault-interval=1s --sample-interval=1s --files=48 --commits=3 --seed=1"
+	output, err := runBench(t, append(strings.Fields(arguments), "--output-dir", directory,
+		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--binary", testcluster.GetExecutable(t))...)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "Node memory (MiB): witness")
+	for _, name := range []string{"samples.csv", "soak.svg", "report.json"} {
+		require.FileExists(t, filepath.Join(directory, name))
+	}
+}
+
 func TestRootCommand_rejectsInvalidInput(t *testing.T) {
 	t.Setenv(tokenVariable, "token")
 	for arguments, expected := range map[string]string{
 		"session --sessions=0":           "expected a positive integer",
 		"session --urls=no-scheme":       "http[s]://HOST:PORT",
 		"session --cluster=missing.json": "no such file",
+		"soak --nodes=2":                 "expected at least 3",
+		"soak --duration=1s":             "--sample-interval is 10s",
+		"soak --output-dir=.":            "file exists",
 		"merge main_test.go":             "parse main_test.go",
 	} {
 		_, err := runBench(t, strings.Fields(arguments)...)

@@ -64,5 +64,25 @@ func (r *Recorder) AddServerCPU(operation string, used time.Duration) {
 	getOrCreateSeries(r.report.Operations, operation).ServerCPUSeconds += used.Seconds()
 }
 
+// CountCompleted returns how often operation has completed in the measured window so far.
+func (r *Recorder) CountCompleted(operation string) int64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return getOrCreateSeries(r.report.Operations, operation).Outcomes[Completed]
+}
+
+// GetLatencies returns those of the requests that completed in the Unix seconds [start, end).
+func (r *Recorder) GetLatencies(start, end int64) Histogram {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	latencies := Histogram{}
+	for second := start; second < end; second++ {
+		if series := r.report.Timeline[second]; series != nil {
+			latencies.Merge(series.Latency)
+		}
+	}
+	return latencies
+}
+
 // GetReport returns the report. No other method may be running or be called afterwards.
 func (r *Recorder) GetReport() *Report { return r.report }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"gitfleet/bench/deployment"
@@ -43,6 +44,8 @@ type Run struct {
 	CertificateFile string
 	// SkipCleanup leaves the repositories on a deployment that is about to be discarded.
 	SkipCleanup bool
+	// Background tasks start with the measured window, and their context ends with it.
+	Background []func(context.Context)
 
 	namespace   string
 	labelPrefix string
@@ -78,7 +81,7 @@ func (r *Run) measureWindow(load func() error) error {
 	meter, generatorCPU := r.Deployment.NewCPUMeter(), deployment.ReadProcessCPU(os.Getpid())
 	r.Recorder.BeginWindow(time.Now())
 	result := make(chan error)
-	go func() { result <- load() }()
+	go func() { result <- r.runWithBackground(load) }()
 	for {
 		select {
 		case <-time.After(max(cpuSamplePeriod, time.Duration(len(r.Deployment.Nodes))*cpuSamplePeriodPerNode)):
@@ -88,6 +91,17 @@ func (r *Run) measureWindow(load func() error) error {
 			return err
 		}
 	}
+}
+
+func (r *Run) runWithBackground(load func() error) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	for _, task := range r.Background {
+		tasks.Go(func() { task(ctx) })
+	}
+	return load()
 }
 
 // attempt is one request through a random node.

@@ -1,0 +1,128 @@
+package soak
+
+import (
+	"context"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/wait"
+)
+
+// The quantities that are sampled. Each is a panel of the plot.
+const (
+	nodeMemory   = "Node memory (MiB)"
+	workerMemory = "Worker memory (MiB)"
+	descriptors  = "Descriptors"
+	goroutines   = "Goroutines"
+	diskUse      = "Disk (MiB)"
+	latency      = "Latency (ms)"
+)
+
+const (
+	mebibyte = 1 << 20
+	// blockBytes is the unit of st_blocks.
+	blockBytes = 512
+)
+
+// processUsage is what some processes hold. Memory is resident and anonymous, so it excludes the page cache.
+type processUsage struct{ mebibytes, descriptorCount float64 }
+
+type nodeUsage struct {
+	node, workers processUsage
+	diskMebibytes float64
+}
+
+// recordSamples rewrites samples.csv after each sample, so that a running soak can be watched.
+func (s *soak) recordSamples(ctx context.Context) error {
+	start := time.Now()
+	for elapsed, isActive := s.SampleInterval, true; isActive && elapsed <= s.Session.Duration; elapsed += s.SampleInterval {
+		end := start.Add(elapsed)
+		isActive = wait.Sleep(ctx, time.Until(end))
+		s.history.times = append(s.history.times, elapsed)
+		s.sampleNodes()
+		s.sampleWitness()
+		latencies := s.run.Recorder.GetLatencies(end.Add(-s.SampleInterval).Unix(), end.Unix())
+		s.history.addValue(latency, "p50", latencies.GetQuantile(0.5).Seconds()*1e3)
+		s.history.addValue(latency, "p99", latencies.GetQuantile(0.99).Seconds()*1e3)
+		if err := s.writeOutputFile("samples.csv", s.history.encodeCSV()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sampleNodes records the usage of the witness, and the mean usage of the other running nodes.
+func (s *soak) sampleNodes() {
+	usages := make([]nodeUsage, len(s.cluster.Nodes))
+	for index, node := range s.cluster.Nodes {
+		s.processMutex.Lock()
+		pid := node.PID
+		s.processMutex.Unlock()
+		if process, err := procfs.NewProc(pid); err == nil {
+			usages[index] = nodeUsage{measureProcesses(process), measureProcesses(listWorkers(pid)...), measureDirectory(node.DataDirectory)}
+		}
+	}
+	addValues := func(quantity string, getValue func(nodeUsage) float64) {
+		var total, runningCount float64
+		for _, usage := range usages[witnessIndex+1:] {
+			if value := getValue(usage); value > 0 {
+				total, runningCount = total+value, runningCount+1
+			}
+		}
+		s.history.addValue(quantity, "witness", getValue(usages[witnessIndex]))
+		s.history.addValue(quantity, "mean of others", total/max(runningCount, 1))
+	}
+	addValues(nodeMemory, func(u nodeUsage) float64 { return u.node.mebibytes })
+	addValues(workerMemory, func(u nodeUsage) float64 { return u.workers.mebibytes })
+	addValues(descriptors, func(u nodeUsage) float64 { return u.node.descriptorCount + u.workers.descriptorCount })
+	addValues(diskUse, func(u nodeUsage) float64 { return u.diskMebibytes })
+}
+
+// sampleWitness records the details that locate a leak.
+func (s *soak) sampleWitness() {
+	nodes, directory := s.run.Deployment, s.cluster.Nodes[witnessIndex].DataDirectory
+	s.history.addValue(nodeMemory, "witness heap goal", nodes.SumMetrics(nodes.Nodes[witnessIndex], "go_memstats_next_gc_bytes")/mebibyte)
+	s.history.addValue(goroutines, "witness", nodes.SumMetrics(nodes.Nodes[witnessIndex], "go_goroutines"))
+	for _, name := range []string{"log", "repos", "catalog", "blobs", "cache"} {
+		s.history.addValue(diskUse, "witness "+name, measureDirectory(filepath.Join(directory, name)))
+	}
+}
+
+// listWorkers returns the other processes of the group that the node with the given pid leads.
+func listWorkers(nodePID int) (workers []procfs.Proc) {
+	processes, _ := procfs.AllProcs() // Without /proc there is nothing to list.
+	for _, process := range processes {
+		if group, err := unix.Getpgid(process.PID); err == nil && group == nodePID && process.PID != nodePID {
+			workers = append(workers, process)
+		}
+	}
+	return workers
+}
+
+// measureProcesses counts a process that has exited as 0.
+func measureProcesses(processes ...procfs.Proc) (total processUsage) {
+	for _, process := range processes {
+		status, _ := process.NewStatus()
+		descriptorCount, _ := process.FileDescriptorsLen()
+		total.mebibytes += float64(status.RssAnon) / mebibyte
+		total.descriptorCount += float64(descriptorCount)
+	}
+	return total
+}
+
+// measureDirectory returns the allocated space beneath directory. It skips files that disappear meanwhile.
+func measureDirectory(directory string) (mebibytes float64) {
+	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+		var stat syscall.Stat_t
+		if syscall.Lstat(path, &stat) == nil {
+			mebibytes += float64(stat.Blocks) * blockBytes / mebibyte
+		}
+		return nil
+	})
+	return mebibytes
+}
