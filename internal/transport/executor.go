@@ -2,10 +2,9 @@ package transport
 
 import (
 	"context"
-	"sync"
-)
 
-const maxIdleGoroutines = 512
+	"gitfleet/internal/idlepool"
+)
 
 type incomingCall struct {
 	conn    *Conn
@@ -16,54 +15,31 @@ type incomingCall struct {
 	cancel  context.CancelFunc
 }
 
-// executor runs handlers on reused goroutines, whose stacks have already grown.
-// It prefers the most recently used one, and starts another if none is idle.
-type executor struct {
-	mutex  sync.Mutex
-	idle   []chan incomingCall
-	closed bool
-}
+// executor runs handlers on reused goroutines, and starts another if none is idle.
+type executor struct{ idle idlepool.Pool[callQueue] }
+
+// callQueue passes calls to one goroutine.
+type callQueue chan incomingCall
+
+// Stop implements idlepool.Member.
+func (q callQueue) Stop() { close(q) }
 
 func (e *executor) submit(call incomingCall) {
-	var calls chan incomingCall
-	e.mutex.Lock()
-	if last := len(e.idle) - 1; last >= 0 {
-		calls, e.idle = e.idle[last], e.idle[:last]
-	}
-	e.mutex.Unlock()
-	if calls == nil {
-		calls = make(chan incomingCall, 1)
+	calls, found := e.idle.Take()
+	if !found {
+		calls = make(callQueue, 1)
 		go e.runCalls(calls)
 	}
 	calls <- call
 }
 
-func (e *executor) runCalls(calls chan incomingCall) {
+func (e *executor) runCalls(calls callQueue) {
 	for call := range calls {
 		response, err := call.handler.run(call.ctx, call.request)
 		call.conn.enqueueResponse(call.id, response, err)
 		call.cancel()
-		if !e.addIdle(calls) {
-			return
-		}
+		e.idle.Put(calls)
 	}
 }
 
-func (e *executor) addIdle(calls chan incomingCall) (added bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.closed || len(e.idle) >= maxIdleGoroutines {
-		return false
-	}
-	e.idle = append(e.idle, calls)
-	return true
-}
-
-func (e *executor) close() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, calls := range e.idle {
-		close(calls)
-	}
-	e.idle, e.closed = nil, true
-}
+func (e *executor) close() { e.idle.Close() }

@@ -19,13 +19,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/idlepool"
 	"gitfleet/internal/wait"
 )
 
 const (
 	// processorsPerPoller keeps one acceptor and one poller from limiting a large node.
 	processorsPerPoller = 4
-	maxIdleWorkers      = 512
 	// shutdownGrace lets a Git command that has sent its first request send the others.
 	shutdownGrace        = time.Second
 	shutdownPollInterval = 5 * time.Millisecond
@@ -59,11 +59,11 @@ type Server struct {
 	accepting     context.Context
 	stopAccepting context.CancelFunc
 	// closing makes each connection end after its current request.
-	closing atomic.Bool
+	closing     atomic.Bool
+	idleWorkers idlepool.Pool[*worker]
 
-	mutex       sync.Mutex
-	pollers     []*poller
-	idleWorkers []*worker
+	mutex   sync.Mutex
+	pollers []*poller
 }
 
 // NewServer returns a server without a listener.
@@ -109,7 +109,10 @@ func (s *Server) releaseConnectionSlot() {
 
 // dispatchConnection takes over a connection that may be readable. It does not block.
 func (s *Server) dispatchConnection(conn *connection) {
-	w := s.acquireWorker()
+	w, found := s.idleWorkers.Take()
+	if !found {
+		w = startWorker(s)
+	}
 	w.attachConnection(conn)
 	hasRequest := w.readRequest()
 	if hasRequest && w.canServeInline() {
@@ -118,29 +121,7 @@ func (s *Server) dispatchConnection(conn *connection) {
 	if hasRequest {
 		w.started <- struct{}{}
 	} else {
-		s.releaseWorker(w)
-	}
-}
-
-// acquireWorker prefers the most recently used worker, whose memory is still cached.
-func (s *Server) acquireWorker() (w *worker) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	last := len(s.idleWorkers) - 1
-	if last < 0 {
-		return startWorker(s)
-	}
-	w, s.idleWorkers = s.idleWorkers[last], s.idleWorkers[:last]
-	return w
-}
-
-func (s *Server) releaseWorker(w *worker) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.closing.Load() || len(s.idleWorkers) == maxIdleWorkers {
-		close(w.started)
-	} else {
-		s.idleWorkers = append(s.idleWorkers, w)
+		s.idleWorkers.Put(w)
 	}
 }
 
@@ -164,10 +145,5 @@ func (s *Server) Shutdown(ctx context.Context) {
 	for _, p := range pollers {
 		p.close()
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, w := range s.idleWorkers {
-		close(w.started)
-	}
-	s.idleWorkers = nil
+	s.idleWorkers.Close()
 }

@@ -51,11 +51,14 @@ func startWorker(server *Server) *worker {
 			for hasRequest := true; hasRequest; hasRequest = w.serveRequest() && w.readRequest() {
 				w.conn.mayBlock = true
 			}
-			server.releaseWorker(w)
+			server.idleWorkers.Put(w)
 		}
 	}()
 	return w
 }
+
+// Stop implements idlepool.Member.
+func (w *worker) Stop() { close(w.started) }
 
 func (w *worker) attachConnection(conn *connection) {
 	w.conn = conn
