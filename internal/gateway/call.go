@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 )

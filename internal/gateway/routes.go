@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"gitfleet/api"
+	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/statuspage"
 	"gitfleet/internal/status"
 )

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
 	"gitfleet/internal/blobstore"
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/fastpath"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
 	"gitfleet/internal/blobstore"
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/packstream"
 	"gitfleet/internal/shardapi"

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
