@@ -263,6 +263,9 @@ func (c *Conn) writeFrames() error {
 		}
 		writtenBatches.Inc()
 		writtenBytes.Add(float64(len(batch.data)))
+		if c.watchdog != nil {
+			peerWrittenBytes.Add(float64(len(batch.data)))
+		}
 		_, err := c.stream.Write(batch.data)
 		releaseBuffer(batch)
 		if err != nil {

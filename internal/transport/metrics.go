@@ -16,6 +16,8 @@ var (
 	})
 )
 
+var peerWrittenBytes = newCounter("peer_written_bytes_total", "Bytes of frames written to other nodes.")
+
 func newCounter(name, help string) prometheus.Counter {
 	return promauto.NewCounter(prometheus.CounterOpts{Name: "gitfleet_transport_" + name, Help: help})
 }
