@@ -48,8 +48,8 @@ type Outcome struct {
 	Result []byte
 	// Repeated is set if an earlier command produced Result.
 	Repeated bool
-	// Pin is the outcome of a Pin command.
-	Pin *Pin
+	// Pins parallels the Forks of a Pin command.
+	Pins []*Pin
 	// Index is the log index of the command.
 	Index uint64
 }
@@ -99,7 +99,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.Create != nil:
 		return c.createRepository(command)
 	case command.Pin != nil:
-		return c.addPin(*command.Pin)
+		return c.addPins(command.Pin)
 	case command.FinishFork != nil:
 		return c.finishFork(command)
 	case command.Update != nil:

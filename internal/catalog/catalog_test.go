@@ -53,7 +53,8 @@ func TestPin_RetainsBlobsOfItsSnapshotOnly(t *testing.T) {
 	first, second := model.Blob{ID: model.BlobID{1}}, model.Blob{ID: model.BlobID{2}}
 	key := PinKey{Parent: id, Fork: model.RepoID{2}}
 	applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{AddedBlobs: []model.Blob{first}}}}})
-	pin := applyNext(t, c, Command{Pin: &key}).Pin
+	addPins := &AddPins{Parent: key.Parent, Forks: []model.RepoID{key.Fork}}
+	pin := applyNext(t, c, Command{Pin: addPins}).Pins[0]
 	require.Equal(t, []model.Snapshot{{Repo: id, Seq: 1}}, pin.Lineage.Ancestors)
 
 	compaction := model.Change{AddedBlobs: []model.Blob{second}, RetiredBlobs: []model.BlobID{first.ID}}
@@ -62,7 +63,7 @@ func TestPin_RetainsBlobsOfItsSnapshotOnly(t *testing.T) {
 
 	applyNext(t, c, Command{Delete: &id})
 	require.Nil(t, c.FindRepository("a/parent"))
-	require.Equal(t, pin, applyNext(t, c, Command{Pin: &key}).Pin)
+	require.Equal(t, pin, applyNext(t, c, Command{Pin: addPins}).Pins[0])
 	require.Equal(t, []model.Blob{first}, c.ListBlobs())
 	applyNext(t, c, Command{Purge: &id})
 	require.False(t, IsReleased(c.GetRepository(id)))
@@ -174,7 +175,7 @@ func TestPin_DistinguishesEffectsWithOneSeq(t *testing.T) {
 	pinAfterEffect := func(effectID uint64) model.Snapshot {
 		c, id := newCatalogWithRepository(t)
 		applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{EffectID: effectID}}}})
-		return applyNext(t, c, Command{Pin: &PinKey{Parent: id, Fork: model.RepoID{2}}}).Pin.Lineage.Ancestors[0]
+		return applyNext(t, c, Command{Pin: &AddPins{Parent: id, Forks: []model.RepoID{{2}}}}).Pins[0].Lineage.Ancestors[0]
 	}
 	require.NotEqual(t, pinAfterEffect(1), pinAfterEffect(2))
 }

@@ -25,7 +25,7 @@ type Command struct {
 
 	// Create adds a live repository or a pending fork.
 	Create     *model.Repository `msg:"cr,omitempty"`
-	Pin        *PinKey           `msg:"pi,omitempty"`
+	Pin        *AddPins          `msg:"pi,omitempty"`
 	FinishFork *FinishFork       `msg:"ff,omitempty"`
 	AbortFork  *model.RepoID     `msg:"af,omitempty"`
 	Update     *Update           `msg:"up,omitempty"`
@@ -50,6 +50,12 @@ type Command struct {
 type PinKey struct {
 	Parent model.RepoID `msg:"p"`
 	Fork   model.RepoID `msg:"f"`
+}
+
+// AddPins gives each of Forks a pin on Parent.
+type AddPins struct {
+	Parent model.RepoID   `msg:"p"`
+	Forks  []model.RepoID `msg:"f"`
 }
 
 // Pin is what a fork inherits from its parent at Seq.

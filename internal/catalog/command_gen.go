@@ -10,6 +10,94 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AddPins) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "p"
+	o = append(o, 0x82, 0xa1, 0x70)
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	// string "f"
+	o = append(o, 0xa1, 0x66)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
+	for za0001 := range z.Forks {
+		o, err = z.Forks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forks", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AddPins) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "p":
+			bts, err = z.Parent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parent")
+				return
+			}
+		case "f":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forks")
+				return
+			}
+			if cap(z.Forks) >= int(zb0002) {
+				z.Forks = (z.Forks)[:zb0002]
+			} else {
+				z.Forks = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.Forks {
+				bts, err = z.Forks[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forks", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AddPins) Msgsize() (s int) {
+	s = 1 + 2 + z.Parent.Msgsize() + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Forks {
+		s += z.Forks[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -161,10 +249,13 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 				// string "f"
 				o = append(o, 0xa1, 0x66)
-				o, err = z.Pin.Fork.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Pin", "Fork")
-					return
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Pin.Forks)))
+				for za0002 := range z.Pin.Forks {
+					o, err = z.Pin.Forks[za0002].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "Pin", "Forks", za0002)
+						return
+					}
 				}
 			}
 		}
@@ -427,7 +518,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Pin = nil
 			} else {
 				if z.Pin == nil {
-					z.Pin = new(PinKey)
+					z.Pin = new(AddPins)
 				}
 				var zb0003 uint32
 				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
@@ -450,10 +541,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "f":
-						bts, err = z.Pin.Fork.UnmarshalMsg(bts)
+						var zb0004 uint32
+						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Pin", "Fork")
+							err = msgp.WrapError(err, "Pin", "Forks")
 							return
+						}
+						if cap(z.Pin.Forks) >= int(zb0004) {
+							z.Pin.Forks = (z.Pin.Forks)[:zb0004]
+						} else {
+							z.Pin.Forks = make([]model.RepoID, zb0004)
+						}
+						for za0002 := range z.Pin.Forks {
+							bts, err = z.Pin.Forks[za0002].UnmarshalMsg(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Pin", "Forks", za0002)
+								return
+							}
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -509,14 +613,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Update == nil {
 					z.Update = new(Update)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Update")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Update")
@@ -572,14 +676,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Unpin == nil {
 					z.Unpin = new(PinKey)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unpin")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Unpin")
@@ -681,14 +785,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Revoke == nil {
 					z.Revoke = new(Revocation)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Revoke")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Revoke")
@@ -762,7 +866,10 @@ func (z *Command) Msgsize() (s int) {
 	if z.Pin == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + z.Pin.Parent.Msgsize() + 2 + z.Pin.Fork.Msgsize()
+		s += 1 + 2 + z.Pin.Parent.Msgsize() + 2 + msgp.ArrayHeaderSize
+		for za0002 := range z.Pin.Forks {
+			s += z.Pin.Forks[za0002].Msgsize()
+		}
 	}
 	s += 3
 	if z.FinishFork == nil {

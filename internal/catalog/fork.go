@@ -11,15 +11,35 @@ import (
 // FinishFork in its own. The pending record exists before the pin, and ids are never reused,
 // so a pin whose fork is released or absent is garbage for good.
 
-func (c *Catalog) addPin(key PinKey) Outcome {
-	if pin := getRow[Pin](&c.overlay, makePinKey(key)); pin != nil {
-		return Outcome{Pin: pin}
+// addPins returns the existing pin of a fork that has one. The others share a new pin.
+// If there are others and the parent is not live, it changes nothing and fails for all.
+func (c *Catalog) addPins(command *AddPins) Outcome {
+	current, err := c.GetLiveRepository(command.Parent)
+	var shared *Pin
+	if err == nil {
+		shared = newPin(current)
 	}
-	current, err := c.GetLiveRepository(key.Parent)
-	if err != nil {
-		return Outcome{Err: err}
+	pins, addedCount := make([]*Pin, len(command.Forks)), 0
+	for index, fork := range command.Forks {
+		key := makePinKey(PinKey{Parent: command.Parent, Fork: fork})
+		if pins[index] = getRow[Pin](&c.overlay, key); pins[index] != nil {
+			continue
+		}
+		if err != nil {
+			return Outcome{Err: err}
+		}
+		c.insertRow(key, shared)
+		pins[index] = shared
+		addedCount++
 	}
-	parent, state := *current, current.State
+	if addedCount > 0 {
+		c.addPinCount(new(*current), shared.Seq, addedCount)
+	}
+	return Outcome{Pins: pins}
+}
+
+func newPin(parent *model.Repository) *Pin {
+	state := &parent.State
 	pin := &Pin{
 		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch,
 		InheritedBytes: parent.InheritedBytes + parent.SizeBytes,
@@ -27,9 +47,7 @@ func (c *Catalog) addPin(key PinKey) Outcome {
 	if state.Seq > 0 {
 		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), state.GetSnapshot())
 	}
-	c.insertRow(makePinKey(key), pin)
-	c.addPinCount(&parent, pin.Seq, 1)
-	return Outcome{Pin: pin}
+	return pin
 }
 
 func (c *Catalog) removePin(key PinKey) {

@@ -25,7 +25,7 @@ func generateCommand(random *rand.Rand, c *Catalog) Command {
 	case 2:
 		command.FinishFork = &FinishFork{Repo: id}
 	case 3:
-		command.Pin = &PinKey{Parent: id, Fork: drawID()}
+		command.Pin = &AddPins{Parent: id, Forks: []model.RepoID{drawID(), drawID()}}
 	case 4:
 		command.Unpin = &PinKey{Parent: id, Fork: drawID()}
 	case 5:

@@ -55,11 +55,15 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 }
 
 func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error) {
+	return l.pins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) { return l.commitPins(ctx, pins) })
+}
+
+func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinResponse, error) {
 	var ancestorCount int
 	var blobs []model.Blob
 	err := l.viewCatalog(func(c *catalog.Catalog) error {
-		if parent := c.GetRepository(call.Key.Parent); parent != nil {
-			ancestorCount, blobs = len(parent.State.Lineage.Ancestors), c.ListVisibleBlobs(call.Key.Parent)
+		if parent := c.GetRepository(pins.Parent); parent != nil {
+			ancestorCount, blobs = len(parent.State.Lineage.Ancestors), c.ListVisibleBlobs(pins.Parent)
 		}
 		return nil
 	})
@@ -69,16 +73,20 @@ func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error)
 	if ancestorCount > actorapi.MaxAncestors {
 		// If flattening fails, the fork is still correct and has a longer lineage.
 		select {
-		case <-l.startCompaction(call.Key.Parent):
+		case <-l.startCompaction(pins.Parent):
 		case <-ctx.Done():
 		}
 	}
-	outcome, err := l.propose(&catalog.Command{Pin: &call.Key})
+	outcome, err := l.propose(&catalog.Command{Pin: pins})
 	if err != nil {
 		return nil, err
 	}
-	isLarge := func(blob model.Blob) bool { return blob.Size > maxPrefetchBlobBytes }
-	return &pinResponse{Pin: *outcome.Pin, Prefetch: slices.DeleteFunc(blobs, isLarge)}, nil
+	blobs = slices.DeleteFunc(blobs, func(blob model.Blob) bool { return blob.Size > maxPrefetchBlobBytes })
+	responses := make([]pinResponse, len(outcome.Pins))
+	for index, pin := range outcome.Pins {
+		responses[index] = pinResponse{Pin: *pin, Prefetch: blobs}
+	}
+	return responses, nil
 }
 
 func (l leader) removePin(_ context.Context, call *pinCall) (*actorapi.Empty, error) {

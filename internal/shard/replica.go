@@ -50,6 +50,7 @@ type replica struct {
 	expiryCheckTime atomic.Int64
 	clock           quorumClock
 	writes          writeQueues
+	pins            pinBatcher
 	compactions     singleflight.Group
 	// activeForks and activeStages hold what requests on this node are still working on.
 	// Maintenance aborts any other pending fork or open stage.

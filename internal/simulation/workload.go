@@ -165,11 +165,11 @@ func (s *simulation) forkRepository(parent model.RepoID, fork *model.Repository)
 	id, expected := fork.State.ID, *s.checker.getObservedState(parent)
 	fork.Phase, fork.ParentID = model.PendingFork, parent
 	s.submitCommand(id.Shard(), &catalog.Command{Create: fork}, func(catalog.Outcome) {
-		s.submitCommand(parent.Shard(), &catalog.Command{Pin: &catalog.PinKey{Parent: parent, Fork: id}}, func(pinned catalog.Outcome) {
-			if expected.isDeleted || pinned.Pin.Seq < uint64(len(expected.effects)) {
-				reportViolation("P4: fork %v pinned seq %d of %v, of which %+v was known", id, pinned.Pin.Seq, parent, expected)
+		s.submitCommand(parent.Shard(), &catalog.Command{Pin: &catalog.AddPins{Parent: parent, Forks: []model.RepoID{id}}}, func(pinned catalog.Outcome) {
+			if expected.isDeleted || pinned.Pins[0].Seq < uint64(len(expected.effects)) {
+				reportViolation("P4: fork %v pinned seq %d of %v, of which %+v was known", id, pinned.Pins[0].Seq, parent, expected)
 			}
-			s.submitCommand(id.Shard(), &catalog.Command{FinishFork: &catalog.FinishFork{Repo: id, Pin: *pinned.Pin}}, func(catalog.Outcome) {
+			s.submitCommand(id.Shard(), &catalog.Command{FinishFork: &catalog.FinishFork{Repo: id, Pin: *pinned.Pins[0]}}, func(catalog.Outcome) {
 				s.counters["fork"]++
 				s.acknowledgeCreation(id)
 			})
