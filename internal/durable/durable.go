@@ -25,10 +25,13 @@ func WriteFile(path string, data []byte) error {
 }
 
 // SyncDirectory makes the creations, renames and removals in the directory at path durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
+func SyncDirectory(path string) error { return SyncFile(path) }
+
+// SyncFile makes the content of the file at path durable.
+func SyncFile(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -28,21 +28,18 @@ func (d *difference) addEffect(effect *layer.Effect) {
 	d.addedPacks = append(d.addedPacks, effect.AddedPacks...)
 }
 
-// applyEffects stores the encoded effects from firstSeq that the database lacks.
-func (db *database) applyEffects(firstSeq uint64, encoded [][]byte, kept retention) error {
-	current, err := db.getLatestVersion(firstSeq - 1)
-	if err != nil {
-		return err
-	}
+// applyEffects stores the encoded effects that follow current, the newest version of the tables.
+func (db *database) applyEffects(current version, effects [][]byte, kept retention) (err error) {
 	pending := difference{refs: make(map[string]*layer.RefEntry)}
-	for seq := current.Summary.Seq + 1; seq <= kept.lastSeq; seq++ {
+	for _, encoded := range effects {
 		var effect layer.Effect
-		if err := layer.Decode(encoded[seq-firstSeq], &effect); err != nil {
+		if err := layer.Decode(encoded, &effect); err != nil {
 			return err
 		}
 		if current.Summary, err = current.Summary.Advance(&effect); err != nil {
 			return err
 		}
+		seq := current.Summary.Seq
 		event := effect.GetEvent(seq)
 		if _, err := db.executeStatement(`INSERT INTO events VALUES (?, ?)`, int64(seq), db.encodeRecord(&event)); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package repodb
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,8 @@ import (
 // than the schema is to execute.
 var getTemplate = sync.OnceValues(func() (template []byte, err error) {
 	err = withDatabase("template", "mode=memory", model.RepoID{}, func(db *database) error {
-		if _, err := db.connection.Exec(fmt.Sprintf("%sPRAGMA user_version = %d", schema, SchemaVersion), nil); err != nil {
+		pragmas := fmt.Sprintf("PRAGMA page_size = %d; PRAGMA auto_vacuum = FULL; PRAGMA user_version = %d;", pageSize, SchemaVersion)
+		if _, err := db.connection.Exec(pragmas+schema, nil); err != nil {
 			return err
 		}
 		template, err = db.connection.Serialize("main")
@@ -30,17 +32,17 @@ var getTemplate = sync.OnceValues(func() (template []byte, err error) {
 	return template, err
 })
 
-// Checkpoint durably applies effects to a repository's database, which it creates if
-// necessary, and prunes the versions that are neither recent nor pinned. After a crash
-// or power loss the file is either the old or the new database. Calls for one repository
-// must not overlap.
+// Checkpoint durably applies the journal and the effects of request to the tables of a repository's
+// database, which it creates if necessary, and prunes the versions that are neither recent nor
+// pinned. After a crash or power loss the file is either the old or the new database. Writes to
+// one repository must not overlap.
 func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest) error {
 	if request.FirstSeq == 0 {
 		return status.Errorf(status.Internal, "checkpoint of repository %s has FirstSeq 0", request.Repo)
 	}
 	path := GetPath(dataDirectory, request.Repo)
 	temporaryPath := path + temporarySuffix
-	err := writeUpdatedCopy(path, temporaryPath, request)
+	err := writeUpdatedCopy(dataDirectory, temporaryPath, request)
 	if err == nil {
 		err = unix.Rename(temporaryPath, path)
 	}
@@ -51,36 +53,44 @@ func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest) error
 	return durable.SyncDirectory(filepath.Dir(path))
 }
 
-func writeUpdatedCopy(path, copyPath string, request *actorapi.CheckpointRequest) error {
+func writeUpdatedCopy(dataDirectory, copyPath string, request *actorapi.CheckpointRequest) error {
 	file, err := createFile(copyPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := copyDatabase(file, path); err != nil {
-		return err
-	}
-	kept := retention{pinnedSeqs: request.PinnedSeqs, lastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1}
-	err = withDatabase(copyPath, writeParameters, request.Repo, func(db *database) error {
-		if err := db.verifySchema(); err != nil {
-			return err
-		}
-		if _, err := db.executeStatement(`BEGIN`); err != nil {
-			return err
-		}
-		if err := db.applyEffects(request.FirstSeq, request.Effects, kept); err != nil {
-			return err
-		}
-		if err := db.pruneVersions(kept); err != nil {
-			return err
-		}
-		_, err := db.executeStatement(`COMMIT`)
-		return err
-	})
+	current, effects, err := copyPages(file, dataDirectory, request)
 	if err != nil {
 		return err
 	}
+	storedCount := current.Summary.Seq + uint64(len(effects)) - (request.FirstSeq - 1)
+	effects = append(effects, request.Effects[min(storedCount, uint64(len(request.Effects))):]...)
+	kept := retention{pinnedSeqs: request.PinnedSeqs, lastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1}
+	err = withDatabase(copyPath, writeParameters, request.Repo, func(db *database) error { return db.updateTables(current, effects, kept) })
+	if err != nil {
+		return classifyError(request.Repo, err)
+	}
+	if _, err := file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	if _, err := file.Write(encodeEmptyJournal(request.Repo, current.Summary.Seq+uint64(len(effects)))); err != nil {
+		return err
+	}
 	return file.Sync()
+}
+
+func (db *database) updateTables(current version, effects [][]byte, kept retention) error {
+	if _, err := db.executeStatement(`BEGIN`); err != nil {
+		return err
+	}
+	if err := db.applyEffects(current, effects, kept); err != nil {
+		return err
+	}
+	if err := db.pruneVersions(kept); err != nil {
+		return err
+	}
+	_, err := db.executeStatement(`COMMIT`)
+	return err
 }
 
 // createFile creates a new inode, which a dying worker's interrupted checkpoint cannot
@@ -108,20 +118,23 @@ func CreateShardDirectory(directory string) error {
 	return errors.Join(os.MkdirAll(directory, 0o700), durable.SyncDirectory(parent), durable.SyncDirectory(filepath.Dir(parent)))
 }
 
-// copyDatabase writes the database at path, or an empty one if there is none, to output.
-func copyDatabase(output *os.File, path string) error {
-	source, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+// copyPages writes the pages of the database that request extends to output, and returns their
+// newest version and the effects of the journal. A request from seq 1 may start an empty database.
+func copyPages(output *os.File, dataDirectory string, request *actorapi.CheckpointRequest) (current version, journal [][]byte, err error) {
+	if request.FirstSeq == 1 && errors.Is(unix.Access(GetPath(dataDirectory, request.Repo), unix.F_OK), fs.ErrNotExist) {
 		template, err := getTemplate()
 		if err == nil {
 			_, err = output.Write(template)
 		}
-		return err
+		return version{}, nil, err
 	}
-	if err != nil {
+	err = withReader(dataDirectory, request.Repo, request.FirstSeq-1, func(r *reader) error {
+		current = r.tableVersion
+		for _, effect := range r.journal {
+			journal = append(journal, bytes.Clone(effect))
+		}
+		_, err := io.Copy(output, io.NewSectionReader(r.source, 0, r.pages.GetSize()))
 		return err
-	}
-	defer source.Close()
-	_, err = io.Copy(output, source)
-	return err
+	})
+	return current, journal, err
 }

@@ -1,8 +1,9 @@
 // Package repodb stores one repository's layer, with its history, in a SQLite database.
 //
-// A database file is immutable: Checkpoint writes a copy and renames it into place. So
-// readers take no locks, there is no journal to recover, and a file can be copied to a
-// peer at any time. No connection outlives a call.
+// No stored byte of a database file changes. AppendEffects adds effects to a short journal
+// after the last page. Checkpoint has SQLite apply them to the tables of a copy, which it renames
+// into place. So readers take no locks, nothing needs recovery, and a file can be copied to a
+// peer at any time. Readers decode the pages directly; no connection outlives a call.
 //
 // Refs and packs are versioned: a row is visible for added_seq <= seq < retired_seq.
 // Every record has a checksum and every version counts its rows, so that damaged,
@@ -11,11 +12,8 @@ package repodb
 
 import (
 	"database/sql/driver"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
 	"net/url"
 	"os"
@@ -23,25 +21,43 @@ import (
 	"strconv"
 
 	"github.com/mattn/go-sqlite3"
-	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/repodb/sqlitefile"
 	"gitfleet/internal/status"
 )
 
 // SchemaVersion is the user_version of a database.
 const SchemaVersion = 1
 
+// pageSize is small because a typical pack row fills just over half of a 4 KiB page.
+const pageSize = 1024
+
 // A visible row has the largest retired_seq, so retiring it never enlarges it.
-const schema = `
-PRAGMA auto_vacuum = FULL;
-CREATE TABLE versions(seq INTEGER PRIMARY KEY, record);
+const schema = `CREATE TABLE versions(seq INTEGER PRIMARY KEY, record);
 CREATE TABLE events(seq INTEGER PRIMARY KEY, record);
 CREATE TABLE refs(name, added_seq, retired_seq, record, PRIMARY KEY(name, added_seq)) WITHOUT ROWID;
-CREATE TABLE packs(ordinal, added_seq, retired_seq, record);
-`
+CREATE TABLE packs(ordinal, added_seq, retired_seq, record);`
+
+// The root pages of the tables follow the schema page and the first pointer map, and never move.
+const (
+	versionsRootPage = 3 + iota
+	eventsRootPage
+	refsRootPage
+	packsRootPage
+)
+
+// The columns of refs and packs.
+const (
+	keyColumn = iota
+	addedSeqColumn
+	retiredSeqColumn
+	recordColumn
+)
+
+// seqRecordColumn is the record column of versions and events.
+const seqRecordColumn = 1
 
 const temporarySuffix = ".tmp"
 
@@ -78,25 +94,30 @@ func Prefetch(dataDirectory string, repo model.RepoID) {
 
 // database is a connection to the database of one repository. It is not safe for concurrent use.
 type database struct {
-	repo       model.RepoID
+	checksumSeed
 	connection *sqlite3.SQLiteConn
 	statements map[string]*sqlite3.SQLiteStmt
 }
 
-// Connection parameters. Cache sizes are in pages of 4 KB, few of which are used twice.
+// Connection parameters. Cache sizes are in KiB, few of which are used twice.
 // A writer owns a private copy, which it discards on failure.
 const (
-	readParameters  = "mode=ro&immutable=1&_mutex=no&_cache_size=16"
-	writeParameters = "nolock=1&_mutex=no&_journal=OFF&_sync=OFF&_locking=EXCLUSIVE&_cache_size=64"
+	readParameters  = "mode=ro&immutable=1&_mutex=no&_cache_size=-64"
+	writeParameters = "nolock=1&_mutex=no&_journal=OFF&_sync=OFF&_locking=EXCLUSIVE&_cache_size=-256"
 )
 
-// withDatabase runs use on a connection to path and classifies the resulting error.
+// withDatabase runs use on a connection to path.
 func withDatabase(path, parameters string, repo model.RepoID, use func(*database) error) error {
 	connection, err := (&sqlite3.SQLiteDriver{}).Open("file:" + (&url.URL{Path: path}).EscapedPath() + "?" + parameters)
-	if err == nil {
-		db := &database{repo: repo, connection: connection.(*sqlite3.SQLiteConn)}
-		err = errors.Join(use(db), db.close())
+	if err != nil {
+		return err
 	}
+	db := &database{checksumSeed: computeChecksumSeed(repo), connection: connection.(*sqlite3.SQLiteConn)}
+	return errors.Join(use(db), db.close())
+}
+
+// classifyError names repo in err, which may be nil, and gives damage the code status.Corrupt.
+func classifyError(repo model.RepoID, err error) error {
 	switch {
 	case err == nil:
 		return nil
@@ -111,7 +132,7 @@ func withDatabase(path, parameters string, repo model.RepoID, use func(*database
 func isDamage(err error) bool {
 	failure, ok := errors.AsType[sqlite3.Error](err)
 	if !ok {
-		return false
+		return errors.Is(err, sqlitefile.ErrInvalid) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, errUnreadable)
 	}
 	switch failure.Code {
 	case sqlite3.ErrFull, sqlite3.ErrNomem:
@@ -153,42 +174,14 @@ func (db *database) executeStatement(text string, arguments ...driver.Value) (in
 	return result.RowsAffected()
 }
 
-// queryRows calls visit for each result row until visit returns an error; io.EOF stops without one.
-func (db *database) queryRows(text string, columnCount int, visit func(row []driver.Value) error, arguments ...driver.Value) error {
-	rows, err := db.connection.Query(text, arguments)
+// queryText returns the only column of the first result row.
+func (db *database) queryText(query string) (string, error) {
+	rows, err := db.connection.Query(query, nil)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer rows.Close()
-	row := make([]driver.Value, columnCount)
-	for err == nil {
-		if err = rows.Next(row); err == nil {
-			err = visit(row)
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
-}
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
-
-// computeChecksum covers the repository id, so a record of another repository is invalid.
-func (db *database) computeChecksum(data []byte) uint32 {
-	return crc32.Update(crc32.Checksum(db.repo[:], checksumTable), checksumTable, data)
-}
-
-func (db *database) encodeRecord(value msgp.MarshalSizer) []byte {
-	data := layer.Encode(value)
-	return binary.LittleEndian.AppendUint32(data, db.computeChecksum(data))
-}
-
-func (db *database) decodeRecord(column driver.Value, value msgp.Unmarshaler) error {
-	record, _ := column.([]byte)
-	size := len(record) - crc32.Size
-	if size < 0 || binary.LittleEndian.Uint32(record[size:]) != db.computeChecksum(record[:size]) {
-		return status.Errorf(status.Corrupt, "a %T record of %d bytes fails its checksum", value, len(record))
-	}
-	return layer.Decode(record[:size], value)
+	row := make([]driver.Value, 1)
+	err = rows.Next(row)
+	return fmt.Sprintf("%s", row[0]), err
 }

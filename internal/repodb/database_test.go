@@ -52,9 +52,12 @@ func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval
 	return h
 }
 
+func (h *history) newRequest(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) *actorapi.CheckpointRequest {
+	return &actorapi.CheckpointRequest{Repo: h.repo, FirstSeq: firstSeq, Effects: h.effects[firstSeq-1 : lastSeq], PinnedSeqs: pinnedSeqs}
+}
+
 func (h *history) checkpoint(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) error {
-	request := &actorapi.CheckpointRequest{Repo: h.repo, FirstSeq: firstSeq, Effects: h.effects[firstSeq-1 : lastSeq], PinnedSeqs: pinnedSeqs}
-	return Checkpoint(h.directory, request)
+	return Checkpoint(h.directory, h.newRequest(firstSeq, lastSeq, pinnedSeqs...))
 }
 
 // compareVersion fails the test if the database returns a wrong layer, and returns its error otherwise.
@@ -148,7 +151,8 @@ func TestCheckpoint_replacesInterruptedCopy(t *testing.T) {
 func TestLoad_damageIsHarmlessOrCorrupt(t *testing.T) {
 	const lastSeq = 12
 	h := newHistory(t, 1, lastSeq, 20, 5)
-	require.NoError(t, h.checkpoint(1, lastSeq))
+	require.NoError(t, h.checkpoint(1, lastSeq-3))
+	require.True(t, h.appendEffects(lastSeq-2, lastSeq))
 	intact, random, detectedCount := h.readFile(), rand.New(rand.NewPCG(1, 2)), 0
 	for offset, value := range intact {
 		if value == 0 && random.IntN(100) > 0 {

@@ -1,10 +1,11 @@
 package repodb
 
 import (
-	"database/sql/driver"
+	"cmp"
 	"math"
 
 	"gitfleet/internal/layer"
+	"gitfleet/internal/repodb/sqlitefile"
 	"gitfleet/internal/status"
 )
 
@@ -21,28 +22,20 @@ type version struct {
 	RowCount int64
 }
 
-// findVersion returns the newest version at or before seq, or the empty version.
-func (db *database) findVersion(seq uint64) (found version, err error) {
-	err = db.queryRows(`SELECT record FROM versions WHERE seq <= ? ORDER BY seq DESC LIMIT 1`, 1,
-		func(row []driver.Value) error { return db.decodeRecord(row[0], &found) }, int64(seq))
-	return found, err
-}
-
-// getLatestVersion fails with status.Corrupt if the database has not reached requiredSeq.
-func (db *database) getLatestVersion(requiredSeq uint64) (version, error) {
-	latest, err := db.findVersion(maxSeq)
-	if err == nil && latest.Summary.Seq < requiredSeq {
-		err = status.Errorf(status.Corrupt, "the stored seq %d is before the required seq %d", latest.Summary.Seq, requiredSeq)
+// chooseVersion returns the version of the tables from which the layer at seq is built.
+func (r *reader) chooseVersion(seq uint64) (chosen version, err error) {
+	if seq >= r.getTableSeq() {
+		return r.tableVersion, nil
 	}
-	return latest, err
-}
-
-// verifySchema keeps a database of another schema from being extended or sent to a peer.
-func (db *database) verifySchema() error {
-	return db.queryRows(`PRAGMA user_version`, 1, func(row []driver.Value) error {
-		if row[0] != int64(SchemaVersion) {
-			return status.Errorf(status.Corrupt, "schema version is %v, expected %d", row[0], SchemaVersion)
-		}
-		return nil
+	err = r.pages.ScanTableFrom(versionsRootPage, int64(seq), func(row *sqlitefile.Row) error {
+		return cmp.Or(r.decodeRecord(row.ReadBlob(seqRecordColumn), &chosen), sqlitefile.ErrStop)
 	})
+	switch {
+	case err != nil || chosen.Summary.Seq == seq:
+		return chosen, err
+	case seq+RecentVersionCount > r.getTableSeq():
+		return chosen, status.Errorf(status.Corrupt, "the recent seq %d is missing", seq)
+	default:
+		return chosen, status.Errorf(status.Unavailable, "seq %d is neither recent nor pinned", seq)
+	}
 }

@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
+	"log/slog"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,9 +46,7 @@ func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 		}
 		group.Go(func() error {
 			defer r.databaseWriteSlots.Release(1)
-			_, err := runWithRepair(groupContext, r, update.Repo, func() (*actorapi.Empty, error) {
-				return nil, r.writeEffects(groupContext, update)
-			})
+			err := r.updateDatabase(groupContext, update)
 			databaseCounter.WithLabelValues(getResultLabel(err)).Inc()
 			return err
 		})
@@ -64,8 +64,34 @@ func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 	return nil
 }
 
-// writeEffects durably applies logged effects to a repository's database.
+// updateDatabase makes the effects of update independent of the log. A database that is damaged
+// on every replica fails only its own repository: no replay could restore it, so the log need not wait.
+func (r *replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpdate) error {
+	_, err := runWithRepair(ctx, r, update.Repo, func() (*actorapi.Empty, error) { return nil, r.writeEffects(ctx, update) })
+	if !errors.Is(err, errDatabaseLost) {
+		return err
+	}
+	slog.Error("the database of a repository is damaged on every replica", "repository_id", update.Repo, "error", err)
+	r.config.Workers.Evict(update.Repo) // An active actor would continue to accept pushes.
+	return r.writeEffectBatches(update, func(request *actorapi.CheckpointRequest) error {
+		return repodb.PreserveEffects(r.config.DataDirectory, request)
+	})
+}
+
+// writeEffects durably adds logged effects to a repository's database. The node appends them to
+// the journal if it can; otherwise a worker updates the tables.
 func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate) error {
+	return r.writeEffectBatches(update, func(request *actorapi.CheckpointRequest) error {
+		isAppended, err := repodb.AppendEffects(r.config.DataDirectory, request)
+		if !isAppended && err == nil {
+			_, err = worker.Call(ctx, r.config.Workers, update.Repo, actorapi.Checkpoint, request)
+		}
+		return err
+	})
+}
+
+// writeEffectBatches calls write, with the database locked, for each batch of the effects of update.
+func (r *replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*actorapi.CheckpointRequest) error) error {
 	defer r.lockDatabase(update.Repo).Unlock()
 	for logged := update.Effects; len(logged.Indexes) > 0; {
 		effects, err := r.readLoggedEffects(logged.Indexes)
@@ -73,7 +99,7 @@ func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdat
 			return err
 		}
 		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, PinnedSeqs: update.PinnedSeqs}
-		if _, err := worker.Call(ctx, r.config.Workers, update.Repo, actorapi.Checkpoint, request); err != nil {
+		if err := write(request); err != nil {
 			return err
 		}
 		logged = logged.Skip(len(effects))

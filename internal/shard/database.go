@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -22,6 +23,9 @@ import (
 )
 
 const databasePath = "/database"
+
+// errDatabaseLost means that every other replica has reported its own copy as damaged.
+var errDatabaseLost = status.Errorf(status.Unavailable, "every replica of the database is damaged")
 
 // callActor runs method on the repository's actor.
 func callActor[Q, R any](ctx context.Context, r *replica, id model.RepoID, method transport.Method[Q, R], request *Q) (*R, error) {
@@ -67,7 +71,9 @@ func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 		return status.Errorf(status.Unavailable, "create the directory for the database of repository %s: %v", snapshot.Repo, err)
 	}
 	var failures error
-	for _, node := range r.config.Directory.GetReplicas(r.id) {
+	replicas := r.config.Directory.GetReplicas(r.id)
+	isLost := len(replicas) > 0
+	for _, node := range replicas {
 		if node == r.config.Network.Self() {
 			continue
 		}
@@ -75,7 +81,10 @@ func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 		if err == nil {
 			return durable.SyncDirectory(directory)
 		}
-		failures = errors.Join(failures, err)
+		failures, isLost = errors.Join(failures, err), isLost && status.GetCode(err) == status.Corrupt
+	}
+	if isLost {
+		return fmt.Errorf("repository %s at seq %d: %w", snapshot.Repo, snapshot.Seq, errDatabaseLost)
 	}
 	return status.Errorf(status.Unavailable, "no replica supplied an intact database of repository %s: %v", snapshot.Repo, failures)
 }

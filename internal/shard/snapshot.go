@@ -111,8 +111,11 @@ func (r *replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 		exists := unreferenced[path]
 		delete(unreferenced, path)
 		group.Go(func() error {
-			if groupContext.Err() != nil || exists && r.verifyDatabase(groupContext, snapshot) == nil {
+			if groupContext.Err() != nil {
 				return groupContext.Err()
+			}
+			if exists && r.verifyDatabase(groupContext, snapshot) == nil {
+				return durable.SyncFile(path) // An earlier process may have died before it synced an append.
 			}
 			return r.copyDatabaseLimited(groupContext, source, snapshot)
 		})
@@ -138,7 +141,9 @@ func (r *replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	case status.NotFound:
 		return nil // The log after the checkpoint releases the repository.
 	case status.Corrupt:
-		return r.replaceDatabase(ctx, snapshot)
+		if err = r.replaceDatabase(ctx, snapshot); errors.Is(err, errDatabaseLost) {
+			return nil // Only this repository fails, here as on the other replicas.
+		}
 	}
 	return err
 }

@@ -1,0 +1,49 @@
+package repodb
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/repodb/sqlitefile"
+	"gitfleet/internal/status"
+)
+
+// ReadEvents calls visit with the event of each effect in (afterSeq, untilSeq], in order,
+// until visit returns false. An effect without ref updates has an empty event.
+func ReadEvents(dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+	return withReader(dataDirectory, repo, untilSeq, func(r *reader) error {
+		if oldestCursor := getOldestCursor(r.getLastSeq()); afterSeq < oldestCursor {
+			return status.Errorf(status.Invalid, "cursor %d has expired: the oldest retained cursor is %d; list the refs and follow events without a cursor",
+				afterSeq, oldestCursor)
+		}
+		return r.readEvents(afterSeq, untilSeq, visit)
+	})
+}
+
+func (r *reader) readEvents(afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+	visitNext := func(event model.RefEvent) {
+		if afterSeq++; !visit(event) {
+			untilSeq = afterSeq
+		}
+	}
+	err := r.pages.ScanTableFrom(eventsRootPage, int64(afterSeq)+1, func(row *sqlitefile.Row) error {
+		var event model.RefEvent
+		if err := r.decodeRecord(row.ReadBlob(seqRecordColumn), &event); err != nil {
+			return err
+		}
+		if afterSeq >= untilSeq || event.Seq != afterSeq+1 {
+			return sqlitefile.ErrStop
+		}
+		visitNext(event)
+		return nil
+	})
+	if err != nil || afterSeq >= untilSeq {
+		return err
+	}
+	if afterSeq < r.getTableSeq() {
+		return status.Errorf(status.Corrupt, "the event of seq %d is missing", afterSeq+1)
+	}
+	effects, err := r.decodeJournalEffects(untilSeq)
+	for err == nil && afterSeq < untilSeq {
+		visitNext(effects[afterSeq-r.getTableSeq()].GetEvent(afterSeq + 1))
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package repodb
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
+	"gitfleet/internal/repodb/sqlitefile"
+	"gitfleet/internal/status"
+)
+
+// prefixBytes of a file are read with one system call. Most files are smaller.
+const prefixBytes = 256 << 10
+
+var prefixPool = sync.Pool{New: func() any { return new([prefixBytes]byte) }}
+
+// reader reads the tables and the journal of one database file without SQLite. It is unaffected
+// by later appends and by the replacement of the file.
+type reader struct {
+	checksumSeed
+	source descriptor
+	pages  *sqlitefile.File
+	// tableVersion is the newest version in the tables. The encoded effects in journal follow it.
+	tableVersion version
+	journal      [][]byte
+	journalSize  int
+}
+
+var errUnreadable = errors.New("the device cannot read the file")
+
+// descriptor is an open file. An os.File would add system calls to each activation.
+type descriptor int
+
+func (d descriptor) ReadAt(buffer []byte, offset int64) (total int, err error) {
+	for total < len(buffer) {
+		switch count, err := unix.Pread(int(d), buffer[total:], offset+int64(total)); {
+		case errors.Is(err, unix.EINTR):
+		case errors.Is(err, unix.EIO):
+			return total, errUnreadable
+		case err != nil:
+			return total, os.NewSyscallError("pread", err)
+		case count == 0:
+			return total, io.EOF
+		default:
+			total += count
+		}
+	}
+	return total, nil
+}
+
+// withReader runs use on the database of repo. It fails with status.Corrupt if that has not
+// reached requiredSeq. Slices of the file are valid until use returns.
+func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use func(*reader) error) error {
+	opened, err := unix.Open(GetPath(dataDirectory, repo), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return classifyError(repo, os.NewSyscallError("open", err))
+	}
+	defer func() { _ = unix.Close(opened) }()
+	prefix := prefixPool.Get().(*[prefixBytes]byte)
+	defer prefixPool.Put(prefix)
+	r := &reader{checksumSeed: computeChecksumSeed(repo), source: descriptor(opened)}
+	if err = r.openPages(prefix[:]); err == nil {
+		err = r.readJournal(requiredSeq)
+	}
+	if err == nil {
+		err = use(r)
+	}
+	return classifyError(repo, err)
+}
+
+func (r *reader) openPages(buffer []byte) error {
+	size, err := unix.Seek(int(r.source), 0, io.SeekEnd)
+	if err != nil {
+		return os.NewSyscallError("lseek", err)
+	}
+	count, err := r.source.ReadAt(buffer[:min(size, int64(len(buffer)))], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if r.pages, err = sqlitefile.Open(r.source, size, buffer[:count]); err != nil {
+		return err
+	}
+	if r.pages.UserVersion != SchemaVersion {
+		return status.Errorf(status.Corrupt, "schema version is %d, expected %d", r.pages.UserVersion, SchemaVersion)
+	}
+	r.journalSize = int(min(size-r.pages.GetSize(), maxJournalBytes))
+	return nil
+}
+
+func (r *reader) readJournal(requiredSeq uint64) error {
+	err := r.pages.ReadLastRow(versionsRootPage, func(row *sqlitefile.Row) error {
+		return r.decodeRecord(row.ReadBlob(seqRecordColumn), &r.tableVersion)
+	})
+	if err != nil {
+		return err
+	}
+	encoded, err := r.pages.ReadRange(r.pages.GetSize(), r.journalSize)
+	if err != nil {
+		return err
+	}
+	if r.journal = decodeJournal(r.checksumSeed, encoded, r.getTableSeq()); r.getLastSeq() < requiredSeq {
+		return status.Errorf(status.Corrupt, "the stored seq %d is before the required seq %d", r.getLastSeq(), requiredSeq)
+	}
+	return nil
+}
+
+func (r *reader) getTableSeq() uint64 { return r.tableVersion.Summary.Seq }
+
+func (r *reader) getLastSeq() uint64 { return r.getTableSeq() + uint64(len(r.journal)) }
+
+// decodeJournalEffects returns the effects of the journal whose seq is at most untilSeq.
+func (r *reader) decodeJournalEffects(untilSeq uint64) ([]layer.Effect, error) {
+	return layer.DecodeEffects(r.journal[:min(max(untilSeq, r.getTableSeq()), r.getLastSeq())-r.getTableSeq()])
+}
