@@ -57,7 +57,7 @@ type Outcome struct {
 // New returns the catalog whose checkpoint at the log index applied is in store.
 func New(store Store, applied uint64, observer Observer) *Catalog {
 	c := &Catalog{
-		overlay:  overlay{store: store, rows: newDirtyRows(), applied: applied, captured: applied},
+		overlay:  newOverlay(store, applied),
 		effects:  map[model.RepoID]LoggedEffects{},
 		observer: observer,
 	}

@@ -3,8 +3,6 @@ package catalog
 import (
 	"iter"
 
-	"github.com/google/btree"
-
 	"gitfleet/internal/model"
 )
 
@@ -15,7 +13,7 @@ type Checkpoint struct {
 	Databases []DatabaseUpdate
 	// Released lists the repositories whose database can be removed.
 	Released []model.RepoID
-	rows     *btree.BTreeG[dirtyRow]
+	rows     []dirtyRow
 	attempts attemptLog
 }
 
@@ -33,8 +31,7 @@ func (c *Catalog) GetDatabaseUpdate(repository *model.Repository) DatabaseUpdate
 
 // BeginCheckpoint captures the state at the applied index. It supersedes an unfinished checkpoint.
 func (c *Catalog) BeginCheckpoint() *Checkpoint {
-	c.captured = c.applied
-	checkpoint := &Checkpoint{Released: c.released, rows: c.rows.Clone(), attempts: *c.attempts}
+	checkpoint := &Checkpoint{Released: c.released, rows: c.captureRows(), attempts: *c.attempts}
 	for id := range c.effects {
 		checkpoint.Databases = append(checkpoint.Databases, c.GetDatabaseUpdate(c.GetRepository(id)))
 	}
@@ -47,25 +44,21 @@ func (p *Checkpoint) ListRows() iter.Seq2[string, []byte] {
 		if !yield(attemptLogKey, appendValue(nil, &p.attempts)) {
 			return
 		}
-		p.rows.Ascend(func(row dirtyRow) bool {
-			if row.value == nil {
-				return yield(row.key, nil)
+		for _, row := range p.rows {
+			var value []byte
+			if row.value != nil {
+				value = appendValue(nil, row.value)
 			}
-			return yield(row.key, appendValue(nil, row.value))
-		})
+			if !yield(row.key, value) {
+				return
+			}
+		}
 	}
 }
 
 // FinishCheckpoint frees the memory of what checkpoint has made durable.
 func (c *Catalog) FinishCheckpoint(checkpoint *Checkpoint) {
-	previous := c.rows
-	c.rows = newDirtyRows()
-	previous.Ascend(func(row dirtyRow) bool {
-		if row.writtenAt > c.captured {
-			c.rows.ReplaceOrInsert(row)
-		}
-		return true
-	})
+	c.dropCapturedRows()
 	c.released = c.released[len(checkpoint.Released):]
 	for _, update := range checkpoint.Databases {
 		logged, appliedCount := c.effects[update.Repo], len(update.Effects.Indexes)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/google/btree"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -19,11 +20,19 @@ type Store interface {
 	Scan(prefix, start string) iter.Seq2[string, []byte]
 }
 
+// cachedRowCount bounds the decoded rows of the Store that one shard keeps. Each repository in
+// use has two, of about 800 bytes together.
+const cachedRowCount = 4096
+
 // overlay holds the rows written since the last checkpoint, decoded, above a Store.
 // Values are immutable once written.
 type overlay struct {
 	store Store
-	rows  *btree.BTreeG[dirtyRow]
+	rows  map[string]*dirtyRow
+	// sortedRows has the elements of rows in key order.
+	sortedRows *btree.BTreeG[*dirtyRow]
+	// storedRows caches rows of the Store. It has no key of rows, so a checkpoint changes none of them.
+	storedRows *lru.Cache[string, any]
 	// applied is the index of the entry being applied, captured that of the last checkpoint begun.
 	applied, captured uint64
 }
@@ -42,8 +51,12 @@ type rowPointer[T any] interface {
 	msgp.Unmarshaler
 }
 
-func newDirtyRows() *btree.BTreeG[dirtyRow] {
-	return btree.NewG(16, func(a, b dirtyRow) bool { return a.key < b.key })
+func newOverlay(store Store, applied uint64) overlay {
+	storedRows, _ := lru.New[string, any](cachedRowCount) // Fails only for a size below 1.
+	return overlay{
+		store: store, rows: map[string]*dirtyRow{}, storedRows: storedRows, applied: applied, captured: applied,
+		sortedRows: btree.NewG(16, func(a, b *dirtyRow) bool { return a.key < b.key }),
+	}
 }
 
 // insertRow writes a row whose key is known to be absent.
@@ -55,27 +68,64 @@ func (o *overlay) putRow(key string, value msgp.Marshaler) { o.writeRow(key, val
 func (o *overlay) removeRow(key string) { o.writeRow(key, nil, 0) }
 
 func (o *overlay) writeRow(key string, value msgp.Marshaler, insertedAt uint64) {
-	row := dirtyRow{key: key, value: value, writtenAt: o.applied, insertedAt: insertedAt}
-	if previous, found := o.rows.Get(row); found {
-		row.insertedAt = previous.insertedAt
+	row := o.rows[key]
+	if row == nil {
+		row = &dirtyRow{key: key, insertedAt: insertedAt}
+		o.addDirtyRow(row)
+		o.storedRows.Remove(key)
 	}
+	row.value, row.writtenAt = value, o.applied
 	if value == nil && row.insertedAt > o.captured {
-		o.rows.Delete(row) // No checkpoint has the key, so it needs no tombstone.
-		return
+		// No checkpoint has the key, so it needs no tombstone.
+		delete(o.rows, key)
+		o.sortedRows.Delete(row)
 	}
-	o.rows.ReplaceOrInsert(row)
+}
+
+func (o *overlay) addDirtyRow(row *dirtyRow) {
+	o.rows[row.key] = row
+	o.sortedRows.ReplaceOrInsert(row)
+}
+
+// captureRows returns a copy of the dirty rows, in key order, for a checkpoint.
+func (o *overlay) captureRows() []dirtyRow {
+	o.captured = o.applied
+	captured := make([]dirtyRow, 0, len(o.rows))
+	o.sortedRows.Ascend(func(row *dirtyRow) bool {
+		captured = append(captured, *row)
+		return true
+	})
+	return captured
+}
+
+// dropCapturedRows keeps only the rows that were written after captureRows.
+func (o *overlay) dropCapturedRows() {
+	previous := o.rows
+	o.rows = map[string]*dirtyRow{}
+	o.sortedRows.Clear(false)
+	for _, row := range previous {
+		if row.writtenAt > o.captured {
+			o.addDirtyRow(row)
+		}
+	}
 }
 
 // getRow returns the row under key, or nil.
 func getRow[T any, P rowPointer[T]](o *overlay, key string) P {
-	if row, found := o.rows.Get(dirtyRow{key: key}); found {
+	if row := o.rows[key]; row != nil {
 		value, _ := row.value.(P)
 		return value
 	}
-	if data := o.store.Get(key); data != nil {
-		return decodeRow[T, P](key, data)
+	if cached, found := o.storedRows.Get(key); found {
+		return cached.(P)
 	}
-	return nil
+	data := o.store.Get(key)
+	if data == nil {
+		return nil
+	}
+	value := decodeRow[T, P](key, data)
+	o.storedRows.Add(key, value)
+	return value
 }
 
 // scanRows yields the key suffixes and values of the rows under prefix from the suffix start.
@@ -86,7 +136,7 @@ func scanRows[T any, P rowPointer[T]](o *overlay, prefix, start string) iter.Seq
 		// yieldDirty yields the overlay's rows from cursor through last, or through the end of
 		// the prefix if last is empty, and reports whether one of them replaces last.
 		yieldDirty := func(last string) (replaced bool) {
-			o.rows.AscendGreaterOrEqual(dirtyRow{key: cursor}, func(row dirtyRow) bool {
+			o.sortedRows.AscendGreaterOrEqual(&dirtyRow{key: cursor}, func(row *dirtyRow) bool {
 				if !strings.HasPrefix(row.key, prefix) || last != "" && row.key > last {
 					return false
 				}
