@@ -23,6 +23,8 @@ type Catalog struct {
 	attempts *attemptLog
 	// effects locates, per repository, the committed effects after the last checkpoint.
 	effects map[model.RepoID]LoggedEffects
+	// needsCheckpoint is set while the uncapturedCost of a repository is at least maxReplayCost.
+	needsCheckpoint bool
 	// released lists the repositories whose database became garbage after the last checkpoint.
 	released []model.RepoID
 	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.

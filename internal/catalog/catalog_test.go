@@ -37,7 +37,25 @@ func TestCommit_RequiresExpectedSeq(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	require.NoError(t, applyNext(t, c, Command{Commit: &Commit{Repo: id}}).Err)
 	require.ErrorIs(t, applyNext(t, c, Command{Commit: &Commit{Repo: id}}).Err, ErrStale)
-	require.Equal(t, LoggedEffects{FirstSeq: 1, Indexes: []uint64{2}}, c.GetLoggedEffects(c.GetRepository(id)))
+	require.Equal(t, LoggedEffects{FirstSeq: 1, Indexes: []uint64{2}, uncapturedCost: effectReadCost}, c.GetLoggedEffects(c.GetRepository(id)))
+}
+
+func TestNeedsCheckpoint_CountsEffectsOfOneRepositorySinceLastCheckpointBegan(t *testing.T) {
+	c, busy := newCatalogWithRepository(t)
+	require.NoError(t, applyNext(t, c, newCreateCommand(2, "a/other", model.Live)).Err)
+	effect := Effect{Data: make([]byte, maxReplayCost/2)}
+	commitEffect := func(id model.RepoID) (needsCheckpoint bool) {
+		commit := &Commit{Repo: id, ExpectedSeq: c.GetRepository(id).State.Seq, Effect: effect}
+		require.NoError(t, c.Apply(c.GetAppliedIndex()+1, &Command{Commit: commit}).Err)
+		return c.NeedsCheckpoint()
+	}
+	require.False(t, commitEffect(busy))
+	require.False(t, commitEffect(model.RepoID{2}))
+	require.True(t, commitEffect(busy))
+	checkpoint := c.BeginCheckpoint()
+	require.False(t, commitEffect(busy))
+	c.FinishCheckpoint(checkpoint)
+	require.True(t, commitEffect(busy))
 }
 
 func TestCommit_RequiresOpenStage(t *testing.T) {

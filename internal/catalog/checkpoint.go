@@ -6,6 +6,12 @@ import (
 	"gitfleet/internal/model"
 )
 
+// The cost of replaying logged effects, in bytes. See journal/cold-repositories.md.
+const (
+	maxReplayCost  = 32 << 20
+	effectReadCost = 4 << 10
+)
+
 // Checkpoint is the work that makes the catalog durable at one log index. It stays
 // valid, and may be read by another goroutine, while the catalog applies later entries.
 type Checkpoint struct {
@@ -29,10 +35,16 @@ func (c *Catalog) GetDatabaseUpdate(repository *model.Repository) DatabaseUpdate
 	return DatabaseUpdate{Repo: repository.State.ID, Effects: c.GetLoggedEffects(repository), PinnedSeqs: c.ListPinnedSeqs(repository)}
 }
 
+// NeedsCheckpoint reports whether activating some repository would replay too much of the log.
+func (c *Catalog) NeedsCheckpoint() bool { return c.needsCheckpoint }
+
 // BeginCheckpoint captures the state at the applied index. It supersedes an unfinished checkpoint.
 func (c *Catalog) BeginCheckpoint() *Checkpoint {
 	checkpoint := &Checkpoint{Released: c.released, rows: c.captureRows(), attempts: *c.attempts}
-	for id := range c.effects {
+	c.needsCheckpoint = false
+	for id, logged := range c.effects {
+		logged.uncapturedCost = 0
+		c.effects[id] = logged
 		checkpoint.Databases = append(checkpoint.Databases, c.GetDatabaseUpdate(c.GetRepository(id)))
 	}
 	return checkpoint

@@ -13,11 +13,14 @@ type LoggedEffects struct {
 	FirstSeq uint64
 	// Indexes holds the log index of each effect from FirstSeq.
 	Indexes []uint64
+	// uncapturedCost is the replay cost of the effects after the last checkpoint that began.
+	uncapturedCost int
 }
 
 // Skip returns the effects after the first count.
 func (l LoggedEffects) Skip(count int) LoggedEffects {
-	return LoggedEffects{FirstSeq: l.FirstSeq + uint64(count), Indexes: l.Indexes[count:]}
+	l.FirstSeq, l.Indexes = l.FirstSeq+uint64(count), l.Indexes[count:]
+	return l
 }
 
 // CountThrough returns the number of effects whose sequence number is at most seq.
@@ -46,7 +49,7 @@ func (c *Catalog) applyCommit(command *Command) error {
 		return ErrStale
 	}
 	repository := *current
-	c.appendEffect(&repository, &commit.Effect.Change)
+	c.appendEffect(&repository, &commit.Effect)
 	for _, stage := range commit.Stages {
 		c.closeStage(stage)
 	}
@@ -81,11 +84,13 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 }
 
 // appendEffect advances repository, which the caller then stores, by the entry being applied.
-func (c *Catalog) appendEffect(repository *model.Repository, change *model.Change) {
-	state := &repository.State
+func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
+	state, change := &repository.State, &effect.Change
 	logged := c.GetLoggedEffects(repository)
 	logged.Indexes = append(logged.Indexes, c.applied)
+	logged.uncapturedCost += effectReadCost + len(effect.Data)
 	c.effects[state.ID] = logged
+	c.needsCheckpoint = c.needsCheckpoint || logged.uncapturedCost >= maxReplayCost
 
 	state.Seq++
 	state.EffectID = change.EffectID

@@ -92,7 +92,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 	fork.State.Format = finish.Pin.Format
 	fork.State.DefaultBranch = finish.Pin.DefaultBranch
 	if finish.Effect != nil {
-		c.appendEffect(&fork, &finish.Effect.Change)
+		c.appendEffect(&fork, finish.Effect)
 	}
 	c.putRepository(&fork)
 	c.removeRow(makeRepoKey(unsettledTable, finish.Repo))

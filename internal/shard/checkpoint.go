@@ -31,6 +31,16 @@ func (r *replica) BeginCheckpoint(position multiraft.Position) func(context.Cont
 	}
 }
 
+// runEarlyCheckpoints bounds the activation of a busy repository, whose effects could otherwise fill the log.
+func (r *replica) runEarlyCheckpoints() {
+	for r.checkpointSignal.Wait(r.ctx) {
+		isNeeded, _ := queryCatalog(r, (*catalog.Catalog).NeedsCheckpoint)
+		if group, err := r.getGroup(); isNeeded && err == nil {
+			_ = group.Checkpoint(r.ctx) // A failure is logged, and later effects signal again.
+		}
+	}
+}
+
 // writeCheckpoint stores the catalog rows last: until then a restart replays the log,
 // and a database that is ahead of the catalog skips what it already has.
 func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Position, checkpoint *catalog.Checkpoint) error {

@@ -36,8 +36,9 @@ type replica struct {
 	watchers map[model.RepoID]*watcher
 
 	// databaseLocks serialize the update, replacement and removal of a database file.
-	databaseLocks [64]sync.Mutex
-	repairs       singleflight.Group
+	databaseLocks    [64]sync.Mutex
+	repairs          singleflight.Group
+	checkpointSignal wait.Signal
 
 	// blobVersion counts changes of the catalog's blobs; syncedBlobVersion is the last
 	// version whose blobs are all stored here.
@@ -67,7 +68,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	}
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
-		watchers:   map[model.RepoID]*watcher{},
+		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(),
 		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
@@ -78,6 +79,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r.background.Go(r.runMaintenance)
 	r.background.Go(r.runExpiry)
 	r.background.Go(r.runScrub)
+	r.background.Go(r.runEarlyCheckpoints)
 	s.replicas.Store(shard, r)
 	return r, nil
 }
@@ -141,7 +143,11 @@ func (r *replica) Apply(index uint64, data []byte) any {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.catalog.Apply(index, command)
+	outcome := r.catalog.Apply(index, command)
+	if r.catalog.NeedsCheckpoint() {
+		r.checkpointSignal.Notify()
+	}
+	return outcome
 }
 
 // OnRepositoryChange implements catalog.Observer.

@@ -123,15 +123,20 @@ func (p *Pool) startSharedWorkers(config settings, count int) error {
 // Close stops the workers and removes their cgroups. Calls fail with status.Unavailable.
 func (p *Pool) Close() { p.supervisor.close() }
 
-func (p *Pool) getSharedWorker(repo model.RepoID) *sharedWorker {
-	return p.shared[xxhash.Sum64(repo[:])%uint64(len(p.shared))]
+// getSharedWorker keeps the database work of a busy repository off the thread of its actor.
+func (p *Pool) getSharedWorker(repo model.RepoID, usesActor bool) *sharedWorker {
+	index := xxhash.Sum64(repo[:])
+	if !usesActor {
+		index++
+	}
+	return p.shared[index%uint64(len(p.shared))]
 }
 
 // Evict frees the memory of the actors of repos in the background. Correctness does not depend on it.
 func (p *Pool) Evict(repos ...model.RepoID) {
 	reposBySlot := make(map[*slot][]model.RepoID)
 	for _, repo := range repos {
-		owner := &p.getSharedWorker(repo).slot
+		owner := &p.getSharedWorker(repo, true).slot
 		if p.dedicated != nil {
 			owner = p.dedicated.markUnused(repo)
 		}
