@@ -74,6 +74,19 @@ func TestSoak_writesItsResults(t *testing.T) {
 	}
 }
 
+func TestCold_reportsActorsOfBothLoops(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "reports.json")
+	output, err := runBench(t, "cold", "--sessions=4", "--clients=2", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3",
+		"--json", path, "--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", testcluster.GetExecutable(t))
+	require.NoError(t, err, output)
+	reports, err := report.ReadFile(path)
+	require.NoError(t, err)
+	require.Len(t, reports, 2)
+	for _, result := range reports {
+		require.Equal(t, 4, result.Actors.RepositoryCount)
+	}
+}
+
 func TestRootCommand_rejectsInvalidInput(t *testing.T) {
 	t.Setenv(tokenVariable, "token")
 	for arguments, expected := range map[string]string{

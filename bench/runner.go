@@ -109,9 +109,10 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 		run.StartAt = time.Unix(r.startAt, 0)
 	}
 	err = run.Execute(ctx, r.scenario)
-	result := run.Recorder.GetReport()
-	r.reports = append(r.reports, result)
-	printReport(r.output, result, r.printsTimeline)
+	for _, result := range run.ListReports() {
+		r.reports = append(r.reports, result)
+		printReport(r.output, result, r.printsTimeline)
+	}
 	return err
 }
 

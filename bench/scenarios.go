@@ -58,6 +58,15 @@ func newSessionCommand() *cobra.Command {
 	})
 }
 
+func newColdCommand() *cobra.Command {
+	s := scenario.Cold{Session: scenario.Session{BaselineCount: 4, FullClonePercent: 10}}
+	return newScenarioCommand("cold", "The main job with uniform traffic, at saturation and then at 70% of it", &s, func(flags *pflag.FlagSet) {
+		addLoadFlags(flags, &s.Load, 128)
+		addShapeFlags(flags, &s.Shape)
+		addCountFlag(flags, &s.SessionCount, "sessions", 110_000, "live sessions; a worker holds about 450")
+	})
+}
+
 func newHotRepositoryCommand() *cobra.Command {
 	var s scenario.HotRepository
 	return newScenarioCommand("hot-repository", "Writers on separate branches of one repository", &s, func(flags *pflag.FlagSet) {

@@ -45,6 +45,10 @@ func (r *Report) Print(output io.Writer) {
 	if r.Total.Outcomes[Completed] == 0 {
 		return
 	}
+	if actors := r.Actors; actors != nil && actors.ActiveCount > 0 {
+		fmt.Fprintf(output, "actors: %d in memory, or 1 in %.1f repositories; %.2f activations/operation\n", actors.ActiveCount,
+			float64(actors.RepositoryCount)/float64(actors.ActiveCount), float64(actors.ActivationCount)/float64(r.Total.Outcomes[Completed]))
+	}
 	throughput := r.GetThroughput()
 	if refusalRate := float64(r.Total.Outcomes[Refused]) / r.GetSeconds(); refusalRate > 0 {
 		fmt.Fprintf(output, "answered: %.0f operations/s, of which %.0f were refused\n", throughput+refusalRate, refusalRate)

@@ -71,6 +71,14 @@ func (s *Series) addRequest(request *Request) {
 	}
 }
 
+// Actors describes how much of the working set the workers held in memory.
+type Actors struct {
+	RepositoryCount int `json:"repository_count"`
+	// ActiveCount is read at the end of the measured window.
+	ActiveCount     int64 `json:"active_count"`
+	ActivationCount int64 `json:"activation_count"`
+}
+
 // Report is the result of one scenario on one target. Unless a field says otherwise, it
 // covers the requests that finished in the measured window.
 type Report struct {
@@ -88,6 +96,7 @@ type Report struct {
 	ServerCores         map[string]float64 `json:"server_cores"`
 	GeneratorCPUSeconds float64            `json:"generator_cpu_seconds"`
 	Slowest             []Request          `json:"slowest"`
+	Actors              *Actors            `json:"actors,omitempty"`
 
 	// The remaining fields also cover setup, warm-up and the final checks.
 	RunOutcomes  map[Outcome]int64 `json:"run_outcomes"`

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,9 +48,10 @@ type Run struct {
 	// Background tasks start with the measured window, and their context ends with it.
 	Background []func(context.Context)
 
-	namespace   string
-	labelPrefix string
-	clones      *verify.CloneChecker
+	namespace      string
+	labelPrefix    string
+	clones         *verify.CloneChecker
+	earlierReports []*report.Report
 }
 
 // Execute runs scenario in a new namespace. It fails if any answer was wrong.
@@ -58,10 +60,24 @@ func (r *Run) Execute(ctx context.Context, scenario Scenario) error {
 	err := scenario.Execute(ctx, r)
 	verification := r.beginAttempt("clone verification", r.namespace, time.Now())
 	_ = verification.recordResult(r.clones.Wait()) // Only a wrong answer fails the run.
-	if count := r.Recorder.GetReport().RunOutcomes[report.Wrong]; count > 0 {
-		return errors.Join(err, verify.Errorf("%d in this run", count))
+	for _, result := range r.ListReports() {
+		if count := result.RunOutcomes[report.Wrong]; count > 0 {
+			err = errors.Join(err, verify.Errorf("%d in this run", count))
+		}
 	}
 	return err
+}
+
+// ListReports returns a report for each measured window. No request may be running.
+func (r *Run) ListReports() []*report.Report {
+	return append(slices.Clip(r.earlierReports), r.Recorder.GetReport())
+}
+
+// startNextReport lets a scenario measure another window, which starts at once. No request may be running.
+func (r *Run) startNextReport(label string) {
+	previous := r.Recorder.GetReport()
+	r.earlierReports = append(r.earlierReports, previous)
+	r.Recorder, r.StartAt = report.NewRecorder(previous.Scenario+" "+label, previous.Target), time.Time{}
 }
 
 func (r *Run) formatName(format string, arguments ...any) string {
