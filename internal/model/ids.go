@@ -103,6 +103,14 @@ func (id BlobID) Stage() Stage {
 
 func (id BlobID) String() string { return hex.EncodeToString(id[:]) }
 
+// Witness states that a replica had not voted in a term after Term when a read arrived at its
+// node. The shard's leader counts that as the replica's answer to a ReadIndex round.
+// The zero value states nothing.
+type Witness struct {
+	Node NodeID `msg:"n"`
+	Term uint64 `msg:"t"`
+}
+
 // Directory is a node's cached view of the placement map. Its methods do not block,
 // and callers do not modify the returned slices.
 type Directory interface {

@@ -61,8 +61,13 @@ func (g *Group) GetLeaderTerm() (uint64, error) {
 // ConfirmLeadership returns once a quorum has confirmed, after the call, that this node leads in
 // term, and the state machine has applied every entry that was committed before the call.
 func (g *Group) ConfirmLeadership(ctx context.Context) (term uint64, err error) {
+	return g.ConfirmWithWitness(ctx, model.Witness{})
+}
+
+// ConfirmWithWitness is ConfirmLeadership for a read that began before witness was taken.
+func (g *Group) ConfirmWithWitness(ctx context.Context, witness model.Witness) (term uint64, err error) {
 	done := readFutures.Get().(future[uint64])
-	g.host.executor.submit(func() { g.replica.ConfirmLeadership(done) })
+	g.host.executor.submit(func() { g.replica.ConfirmWithWitness(witness, done) })
 	select {
 	case result := <-done:
 		readFutures.Put(done)

@@ -14,7 +14,7 @@ import (
 
 // Advertise implements shardapi.Backend.
 func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
-	response, err := Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit})
+	response, err := Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, Witness: r.findWitness(&target)})
 	if err != nil {
 		return nil, err
 	}
@@ -26,7 +26,16 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 
 // Fetch implements shardapi.Backend.
 func (r *Router) Fetch(ctx context.Context, target shardapi.Target, protocolV2 bool, body []byte) (*actorapi.FetchResponse, error) {
-	return Call(ctx, r, shardapi.Fetch, &shardapi.FetchCall{Target: target, ProtocolV2: protocolV2, Body: body})
+	return Call(ctx, r, shardapi.Fetch, &shardapi.FetchCall{Target: target, ProtocolV2: protocolV2, Body: body, Witness: r.findWitness(&target)})
+}
+
+// findWitness saves the leader a ReadIndex round if this node is one of its followers.
+func (r *Router) findWitness(target *shardapi.Target) model.Witness {
+	shardCount := r.directory.GetShardCount()
+	if shardCount == 0 {
+		return model.Witness{}
+	}
+	return r.GetWitness(target.FindShard(shardCount))
 }
 
 // Push implements shardapi.Backend. A spooled pack is uploaded before the attempt that

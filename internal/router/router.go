@@ -35,6 +35,9 @@ var retryCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // Router implements shardapi.Backend.
 type Router struct {
+	// GetWitness returns the witness of this node's replica of a shard. Advertise and Fetch need it.
+	GetWitness func(model.ShardID) model.Witness
+
 	network   *transport.Network
 	directory model.Directory
 	routes    sync.Map // model.ShardID -> *route

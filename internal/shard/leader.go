@@ -17,6 +17,8 @@ type leader struct {
 	*replica
 	group *multiraft.Group
 	term  uint64
+	// witness comes from the gateway of the request, if that has a replica.
+	witness model.Witness
 }
 
 func (r *replica) getLeader() (leader, error) {
@@ -30,7 +32,7 @@ func (r *replica) getLeader() (leader, error) {
 
 // viewConfirmedCatalog calls read with a state that contains every write acknowledged before the call.
 func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Catalog) error) error {
-	if _, err := l.group.ConfirmLeadership(ctx); err != nil {
+	if _, err := l.group.ConfirmWithWitness(ctx, l.witness); err != nil {
 		return err
 	}
 	return l.viewCatalog(read)

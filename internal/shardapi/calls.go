@@ -55,6 +55,7 @@ type AdvertiseCall struct {
 	Target   Target
 	ForPush  bool
 	RefLimit int
+	Witness  model.Witness
 }
 
 // AdvertiseResponse is an advertisement and a committed log index.
@@ -68,6 +69,7 @@ type FetchCall struct {
 	Target     Target
 	ProtocolV2 bool
 	Body       []byte
+	Witness    model.Witness
 }
 
 // BrowseCall holds the arguments of Backend.Browse.

@@ -11,9 +11,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Target"
-	o = append(o, 0x83, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+	o = append(o, 0x84, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -25,6 +25,13 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RefLimit"
 	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 	o = msgp.AppendInt(o, z.RefLimit)
+	// string "Witness"
+	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+	o, err = z.Witness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Witness")
+		return
+	}
 	return
 }
 
@@ -64,6 +71,12 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RefLimit")
 				return
 			}
+		case "Witness":
+			bts, err = z.Witness.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witness")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -78,7 +91,7 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 9 + msgp.IntSize
+	s = 1 + 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.Witness.Msgsize()
 	return
 }
 
@@ -861,9 +874,9 @@ func (z *EventsCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Target"
-	o = append(o, 0x83, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+	o = append(o, 0x84, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -875,6 +888,13 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Body"
 	o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
 	o = msgp.AppendBytes(o, z.Body)
+	// string "Witness"
+	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+	o, err = z.Witness.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Witness")
+		return
+	}
 	return
 }
 
@@ -914,6 +934,12 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "Witness":
+			bts, err = z.Witness.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Witness")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -928,7 +954,7 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body)
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + z.Witness.Msgsize()
 	return
 }
 

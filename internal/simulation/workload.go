@@ -70,8 +70,12 @@ func (s *simulation) callLeader(shard model.ShardID, request func(*replica)) {
 
 // readShard runs read on a replica whose leadership was confirmed after the call, or drops it.
 func (s *simulation) readShard(shard model.ShardID, read func(*replica)) {
+	var witness model.Witness
+	if gateway := drawElement(s, s.nodes...).getReplica(shard); gateway != nil {
+		witness = gateway.raft.GetWitness()
+	}
 	s.callLeader(shard, func(r *replica) {
-		r.raft.ConfirmLeadership(callback[uint64](func(_ uint64, err error) {
+		r.raft.ConfirmWithWitness(witness, callback[uint64](func(_ uint64, err error) {
 			if err == nil {
 				r.scheduleWork(0, func() { read(r) })
 			}

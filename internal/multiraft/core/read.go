@@ -39,6 +39,24 @@ func (r *Replica) ConfirmLeadership(read Read) {
 	}
 }
 
+// GetWitness returns what the replica would answer to a read round now. Unlike the other
+// methods, it is safe for concurrent use.
+func (r *Replica) GetWitness() model.Witness {
+	return model.Witness{Node: r.node.config.Self, Term: r.witnessTerm.Load()}
+}
+
+// ConfirmWithWitness is ConfirmLeadership for a read that began before witness was taken.
+// It needs no round if the witness and this replica are a quorum.
+func (r *Replica) ConfirmWithWitness(witness model.Witness, read Read) {
+	r.processReady()
+	term := r.getServingTerm()
+	if term != 0 && term == witness.Term && r.hasQuorum(func(f *follower) bool { return f.peer.id == witness.Node }) && r.applied >= r.log.commit {
+		read.Complete(term, nil)
+	} else {
+		r.ConfirmLeadership(read)
+	}
+}
+
 // startReadRound asks just enough voters to confirm the reads that arrived since the last round.
 func (r *Replica) startReadRound() {
 	l := r.leadership

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 )
 
@@ -25,4 +26,12 @@ func (h *Host) ConfirmLeaderships(ctx context.Context, groups []*Group) error {
 		}
 	}
 	return nil
+}
+
+// GetWitness returns the witness of this node's replica of shard, or zero if there is none.
+func (h *Host) GetWitness(shard model.ShardID) model.Witness {
+	if group := h.GetGroup(shard); group != nil {
+		return group.replica.GetWitness()
+	}
+	return model.Witness{}
 }
