@@ -83,10 +83,7 @@ func (l *Log) Sync() (uint64, error) {
 		}
 	}
 	target.sealBatch(batch)
-	// Filling the last page keeps the kernel from reading it from a recycled file first.
-	fileOffset := target.getFileOffset(offset)
-	paddingSize := -(fileOffset + int64(len(batch))) & (pageSize - 1)
-	if err := target.writeDurably(append(batch, make([]byte, paddingSize)...), fileOffset); err != nil {
+	if err := target.writeBatch(batch, offset); err != nil {
 		return offset, fmt.Errorf("write %d bytes to %s: %w", len(batch), target.path, err)
 	}
 	l.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -40,6 +41,8 @@ type segment struct {
 	path       string
 	salt       uint32
 	start, end uint64
+	// fileSize is known only for a segment that is being written.
+	fileSize int64
 }
 
 // createSegment durably creates an empty segment, reusing the file sparePath if it is not empty.
@@ -53,7 +56,10 @@ func createSegment(directory string, start uint64, sparePath string) (*segment, 
 		return nil, err
 	}
 	s := &segment{file: file, path: path, salt: rand.Uint32() | 1, start: start, end: start}
-	if err = s.writeDurably(s.encodeHeader(), 0); err == nil {
+	if s.fileSize, err = file.Seek(0, io.SeekEnd); err == nil {
+		err = s.writeDurably(s.encodeHeader(), 0)
+	}
+	if err == nil {
 		err = os.Rename(sparePath, path)
 	}
 	if err == nil {
@@ -88,6 +94,21 @@ func (s *segment) decodeHeader(content []byte) error {
 
 func (s *segment) getFileOffset(offset uint64) int64 {
 	return int64(offset-s.start) + segmentHeaderSize
+}
+
+// zeros extends a file ahead of its frames, because a sync that changes the file's size also writes its inode.
+var zeros = make([]byte, 512<<10)
+
+// writeBatch makes batch durable at the log offset. It may use the spare capacity of batch.
+func (s *segment) writeBatch(batch []byte, offset uint64) error {
+	// Filling the last page keeps the kernel from reading it from a recycled file first.
+	fileOffset := s.getFileOffset(offset)
+	batch = append(batch, zeros[:-(fileOffset+int64(len(batch)))&(pageSize-1)]...)
+	if end := fileOffset + int64(len(batch)); end > s.fileSize {
+		count, _ := s.file.WriteAt(zeros[:min(end-pageSize, int64(len(zeros)))], end) // On a full disk, batch alone may fit later.
+		s.fileSize = end + int64(count)
+	}
+	return s.writeDurably(batch, fileOffset)
 }
 
 func (s *segment) writeDurably(data []byte, fileOffset int64) error {
