@@ -79,8 +79,11 @@ func (a *acceptor) acceptQueued(listener uintptr) (isDone bool) {
 }
 
 func countQueuedConnections(listener uintptr) int {
-	info, _ := unix.GetsockoptTCPInfo(int(listener), unix.IPPROTO_TCP, unix.TCP_INFO) // It cannot fail on a TCP socket.
-	return int(info.Unacked)                                                          // For a listener, this field is the length of the accept queue.
+	var info unix.TCPInfo
+	length := uint32(unix.SizeofTCPInfo)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, listener, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0) // It cannot fail on a TCP socket.
+	return int(info.Unacked) // For a listener, this field is the length of the accept queue.
 }
 
 func acceptSocket(listener uintptr) (descriptor uintptr, remote netip.AddrPort, errno syscall.Errno) {
