@@ -35,6 +35,9 @@ const (
 	windowPadding = maxMatchLength + 32
 )
 
+// MinChunkSize is the content size up to which the first chunk of a stream is also its last.
+const MinChunkSize = windowLimit - 1
+
 type decoderState uint8
 
 const (

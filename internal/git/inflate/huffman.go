@@ -60,10 +60,10 @@ type huffmanCode struct {
 // it is empty or a single one-bit code.
 func (c *huffmanCode) build(lengths []byte, symbols *alphabet, tableBits int) bool {
 	clear(c.counts[:])
-	for _, length := range lengths {
-		if length != 0 {
-			c.counts[length&maxCodeLength]++
-		}
+	var storage [maxSymbolCount]uint16
+	usedSymbols := listUsedSymbols(storage[:], lengths)
+	for _, symbol := range usedSymbols {
+		c.counts[lengths[symbol]&maxCodeLength]++
 	}
 	var offsets [maxCodeLength + 2]uint16
 	unusedCodes := 1
@@ -74,15 +74,24 @@ func (c *huffmanCode) build(lengths []byte, symbols *alphabet, tableBits int) bo
 	if unusedCodes < 0 || unusedCodes > 0 && offsets[maxCodeLength+1] != c.counts[1] {
 		return false
 	}
-	for symbol, length := range lengths {
-		if length != 0 {
-			offset := &offsets[length&maxCodeLength]
-			c.sorted[*offset] = symbols[symbol] | uint32(length)
-			*offset++
-		}
+	for _, symbol := range usedSymbols {
+		offset := &offsets[lengths[symbol]&maxCodeLength]
+		c.sorted[*offset] = symbols[symbol] | uint32(lengths[symbol])
+		*offset++
 	}
 	c.fillTable(tableBits)
 	return true
+}
+
+// listUsedSymbols returns the symbols that have a code. A small object uses an unpredictable
+// fifth of them, so the loop has no branch on a length.
+func listUsedSymbols(storage []uint16, lengths []byte) []uint16 {
+	count := uint(0)
+	for symbol, length := range lengths {
+		storage[count] = uint16(symbol)
+		count += (uint(length) + 255) >> 8
+	}
+	return storage[:count]
 }
 
 // fillTable doubles the table for each code length, so that each code is stored once

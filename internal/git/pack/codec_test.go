@@ -32,14 +32,14 @@ func TestEntryHeader_RoundTrips(t *testing.T) {
 	}
 }
 
-func TestInflateEntry_RequiresTheDeclaredSize(t *testing.T) {
+func TestOpenEntry_RequiresTheDeclaredSize(t *testing.T) {
 	for _, size := range []int64{0, 1, 96 << 10, 100_000} {
 		var stream bytes.Buffer
 		require.NoError(t, Deflate(&stream, bytes.NewReader(make([]byte, size))))
 		for declaredSize := max(size-1, 0); declaredSize <= size+1; declaredSize++ {
 			for _, source := range []io.ReaderAt{Bytes(stream.Bytes()), bytes.NewReader(stream.Bytes())} {
 				var output bytes.Buffer
-				err := InflateEntry(&output, source, Entry{Length: int64(stream.Len()), DataSize: declaredSize})
+				_, err := OpenEntry(source, Entry{Length: int64(stream.Len()), DataSize: declaredSize}).WriteTo(&output)
 				if declaredSize == size {
 					require.NoError(t, err)
 					require.EqualValues(t, size, output.Len())

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync/atomic"
 
+	"gitfleet/internal/git/inflate"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/spill"
 )
@@ -61,12 +62,18 @@ type IndexerConfig struct {
 // MaxVisitedBlobBytes is the size above which a blob is hashed as a stream.
 const MaxVisitedBlobBytes = 64 << 10
 
+// maxKeptDeltaBytes covers all deltas of a usual push.
+const maxKeptDeltaBytes = min(32<<10, inflate.MinChunkSize)
+
 // indexer indexes a pack in two passes: scanEntries reads the stream and hashes whole objects,
 // and resolveDeltas walks each tree of deltas from its base.
 type indexer struct {
 	IndexerConfig
 	builder *IndexBuilder
 	deltas  deltaForest
+	// keptDeltas holds inflated deltas for the second pass. Until a delta is resolved, its
+	// Entry.Base is 1 + its offset in keptDeltas, or 0 if it has to be inflated again.
+	keptDeltas *spill.Buffer
 
 	inflatedBytes atomic.Int64
 	resolvedCount atomic.Uint32
@@ -84,6 +91,8 @@ func BuildIndex(ctx context.Context, config IndexerConfig, useIndex func(*Index)
 	defer x.builder.Release()
 	x.deltas.initialize(&x.builder.index, config.Space)
 	defer x.deltas.release()
+	x.keptDeltas = config.Space.NewBuffer(maxKeptDeltaBytes)
+	defer x.keptDeltas.Release()
 
 	endOffset, err := x.scanEntries(ctx, source)
 	if err != nil {

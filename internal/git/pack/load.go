@@ -14,18 +14,27 @@ func LoadEntry(space *spill.Space, source io.ReaderAt, entry Entry, base []byte)
 
 // loadEntry is LoadEntry that also writes the result of a delta to observer, unless it is nil.
 func loadEntry(space *spill.Space, source io.ReaderAt, entry Entry, base []byte, observer io.Writer) ([]byte, *spill.Buffer, error) {
-	inflated := space.NewBuffer(entry.DataSize)
-	data, inflated, err := mapBuffer(inflated, InflateEntry(inflated, source, entry))
-	if err != nil || !entry.Kind.IsDelta() {
-		return data, inflated, err
+	inflater := OpenEntry(source, entry)
+	defer inflater.Close()
+	if !entry.Kind.IsDelta() {
+		return inflater.readIntoBuffer(space)
 	}
-	defer inflated.Release()
-	result := space.NewBuffer(entry.Size)
+	delta, buffer, err := inflater.readAll(space)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer buffer.Release()
+	return buildDeltaResult(space, entry.Size, base, delta, observer)
+}
+
+// buildDeltaResult applies a delta whose result has size bytes. observer may be nil.
+func buildDeltaResult(space *spill.Space, size int64, base, delta []byte, observer io.Writer) ([]byte, *spill.Buffer, error) {
+	result := space.NewBuffer(size)
 	output := io.Writer(result)
 	if observer != nil {
 		output = io.MultiWriter(result, observer)
 	}
-	return mapBuffer(result, ApplyDelta(output, base, data))
+	return mapBuffer(result, ApplyDelta(output, base, delta))
 }
 
 // mapBuffer returns the content of buffer, or releases it if writing or mapping failed.

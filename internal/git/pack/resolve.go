@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/git/spill"
 )
 
 // hashWhileWritingBytes is the result size above which a second pass over the result,
@@ -160,7 +162,7 @@ func (x *indexer) resolveChild(worker int, parent, child *frame) (err error) {
 	index := &x.builder.index
 	child.Type, child.Depth = parent.Type, parent.Depth+1
 	entry := index.GetEntry(child.link)
-	entry.Type, entry.Depth, entry.Base = child.Type, child.Depth, parent.link
+	entry.Type, entry.Depth = child.Type, child.Depth
 	if err := checkObjectSize(entry.Type, entry.Size); err != nil {
 		return err
 	}
@@ -172,7 +174,7 @@ func (x *indexer) resolveChild(worker int, parent, child *frame) (err error) {
 	if entry.Size > hashWhileWritingBytes {
 		observer = hasher
 	}
-	if child.Content, child.Buffer, err = loadEntry(x.Space, x.Stored, entry, parent.Content, observer); err != nil {
+	if child.Content, child.Buffer, err = x.loadDelta(&entry, parent.Content, observer); err != nil {
 		return fmt.Errorf("%w (entry at offset %d)", err, entry.Offset)
 	}
 	if observer == nil {
@@ -184,7 +186,20 @@ func (x *indexer) resolveChild(worker int, parent, child *frame) (err error) {
 	}
 	hash := index.GetHash(child.link)
 	copy(hash, id[:])
+	entry.Base = parent.link
 	encodeResolution(index.getRecord(child.link), &entry)
 	child.children = x.deltas.listChildren(child.link, hash)
 	return x.acceptObject(worker, Object{Position: child.link, ID: id, Type: child.Type, Content: child.Content, BaseContent: parent.Content})
+}
+
+// loadDelta is loadEntry for an unresolved delta.
+func (x *indexer) loadDelta(entry *Entry, base []byte, observer io.Writer) ([]byte, *spill.Buffer, error) {
+	if entry.Base == 0 {
+		return loadEntry(x.Space, x.Stored, *entry, base, observer)
+	}
+	kept, err := x.keptDeltas.Map()
+	if err != nil {
+		return nil, nil, err
+	}
+	return buildDeltaResult(x.Space, entry.Size, base, kept[entry.Base-1:][:entry.DataSize], observer)
 }

@@ -147,15 +147,31 @@ func (x *indexer) admitEntry(entry *Entry) error {
 }
 
 // scanDelta sets entry.Size to the size of the delta's result.
-func (x *indexer) scanDelta(source *scanner, entry *Entry) (err error) {
-	source.delta.length = 0
-	if err := source.inflateData(&source.delta, entry.DataSize); err != nil {
+func (x *indexer) scanDelta(source *scanner, entry *Entry) error {
+	delta, err := source.readDeltaPrefix(entry.DataSize)
+	if err != nil {
 		return err
 	}
-	if _, entry.Size, _, err = parseDeltaHeader(source.delta.data[:source.delta.length]); err != nil {
+	if _, entry.Size, _, err = parseDeltaHeader(delta); err != nil {
 		return err
+	}
+	if offset := x.keptDeltas.Len(); offset+entry.DataSize <= maxKeptDeltaBytes {
+		entry.Base = uint32(1 + offset)
+		x.keptDeltas.Append(delta)
 	}
 	return x.admitEntry(entry)
+}
+
+// readDeltaPrefix consumes a delta of size bytes. It returns all of it if size is at most
+// maxKeptDeltaBytes, and otherwise its header.
+func (s *scanner) readDeltaPrefix(size int64) ([]byte, error) {
+	if size <= maxKeptDeltaBytes {
+		s.inflater.startStream(size)
+		return s.inflater.readWhole()
+	}
+	s.delta.length = 0
+	err := s.inflateData(&s.delta, size)
+	return s.delta.data[:s.delta.length], err
 }
 
 func (x *indexer) scanObject(source *scanner, position uint32, entry *Entry) (id object.ID, err error) {
@@ -166,8 +182,8 @@ func (x *indexer) scanObject(source *scanner, position uint32, entry *Entry) (id
 		}
 		return finishHash(hasher)
 	}
-	buffer := x.Space.NewBuffer(entry.Size)
-	content, buffer, err := mapBuffer(buffer, source.inflateData(buffer, entry.Size))
+	source.inflater.startStream(entry.Size)
+	content, buffer, err := source.inflater.readAll(x.Space)
 	if err != nil {
 		return id, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/git/inflate"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/spill"
 )
 
 // Bytes is a pack in memory.
@@ -94,20 +95,37 @@ func (f *Inflater) WriteTo(output io.Writer) (total int64, err error) {
 	return total, f.err
 }
 
+// readWhole returns all of a stream of at most inflate.MinChunkSize bytes without copying it.
+// The result is valid until the next use of f.
+func (f *Inflater) readWhole() ([]byte, error) {
+	if f.fillChunk(); f.err != io.EOF { //nolint:errorlint // A wrapped EOF is a failure of the source.
+		return nil, f.err
+	}
+	return f.chunk, nil
+}
+
+// readAll returns the stream's content, which is valid until the next use of f and until the
+// buffer is released. The buffer is nil for a short stream.
+func (f *Inflater) readAll(space *spill.Space) ([]byte, *spill.Buffer, error) {
+	if f.remaining <= inflate.MinChunkSize {
+		content, err := f.readWhole()
+		return content, nil, err
+	}
+	return f.readIntoBuffer(space)
+}
+
+func (f *Inflater) readIntoBuffer(space *spill.Space) ([]byte, *spill.Buffer, error) {
+	buffer := space.NewBuffer(f.remaining)
+	_, err := f.WriteTo(buffer)
+	return mapBuffer(buffer, err)
+}
+
 // Close returns the Inflater to its pool. It must be called at most once.
 func (f *Inflater) Close() error {
 	f.input.Reset(nil)
 	f.section = io.SectionReader{}
 	inflaterPool.Put(f)
 	return nil
-}
-
-// InflateEntry writes the inflated data of an entry of source to output.
-func InflateEntry(output io.Writer, source io.ReaderAt, entry Entry) error {
-	inflater := OpenEntry(source, entry)
-	defer inflater.Close()
-	_, err := inflater.WriteTo(output)
-	return err
 }
 
 var deflaterPool = sync.Pool{New: func() any { return zlib.NewWriter(nil) }}
