@@ -32,21 +32,12 @@ func (d *draft) addPush(ctx context.Context, mutationIndex int, mutation *actora
 	if p.checkCommands(); p.isRejected() {
 		return p.getResult(), nil
 	}
-	var err error
-	if work == nil {
-		if work, err = d.indexSmallPack(ctx, mutation.Pack); err != nil {
-			return model.PushResult{}, err
-		}
+	work, err := p.addPackToStore(ctx, work)
+	if err != nil {
+		return model.PushResult{}, err
 	}
 	if work.UnpackError != "" {
 		return p.rejectPack(work), nil
-	}
-	if work.Pack != nil {
-		opened, err := d.host.openPack(ctx, work.Pack)
-		if err != nil {
-			return model.PushResult{}, err
-		}
-		p.store = p.store.WithPack(opened)
 	}
 	changes, err := p.checkTargets(ctx)
 	if err != nil {
@@ -58,19 +49,36 @@ func (d *draft) addPush(ctx context.Context, mutationIndex int, mutation *actora
 	return p.getResult(), nil
 }
 
-func (d *draft) indexSmallPack(ctx context.Context, data []byte) (*staged, error) {
+// addPackToStore adds the pack of work, or the mutation's small pack if work is nil, to p.store.
+func (p *push) addPackToStore(ctx context.Context, work *staged) (*staged, error) {
+	if work == nil {
+		return p.indexSmallPack(ctx, p.mutation.Pack)
+	}
+	if work.Pack == nil || work.UnpackError != "" {
+		return work, nil
+	}
+	opened, err := p.draft.host.openPack(ctx, work.Pack)
+	if err == nil {
+		p.store = p.store.WithPack(opened)
+	}
+	return work, err
+}
+
+func (p *push) indexSmallPack(ctx context.Context, data []byte) (*staged, error) {
 	if len(data) == 0 {
 		return &staged{}, nil
 	}
-	index, err := ingest.IndexSmallPack(ctx, d.store, data, d.host.exclusive)
+	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.draft.host.exclusive)
 	switch {
 	case errors.Is(err, ingest.ErrNeedsExclusive):
 		return nil, checkExclusive(false, err.Error())
 	case errors.Is(err, pack.ErrInvalid):
 		return newRejectedPack(err), nil
-	default:
-		return &staged{Pack: &layer.Pack{Data: data, Index: index}}, err
+	case err != nil:
+		return nil, err
 	}
+	p.store = extended
+	return &staged{Pack: &layer.Pack{Data: data, Index: index}}, nil
 }
 
 func (p *push) rejectPack(work *staged) model.PushResult {

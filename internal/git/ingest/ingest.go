@@ -32,16 +32,17 @@ const (
 	exclusiveMemoryBytes = 24 << 20
 	maxWorkerCount       = 4
 	// maxCachedBytes limits what one push adds to the object cache.
-	maxCachedBytes = 256 << 10
+	maxCachedBytes   = 256 << 10
+	usualObjectCount = 12
 )
 
 // ErrNeedsExclusive reports a small pack that exceeds the budget of a shared worker.
 var ErrNeedsExclusive = errors.New("pack exceeds the budget of a shared worker")
 
-// IndexSmallPack admits a pack that is in memory and returns its encoded index. Unless
-// exclusive is set, it uses no temporary files and may fail with ErrNeedsExclusive.
-// It caches the pack's trees and blobs, which are the likely bases of the next push.
-func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusive bool) (encodedIndex []byte, err error) {
+// IndexSmallPack admits a pack that is in memory. It returns the pack's encoded index, and store
+// with the pack. Unless exclusive is set, it uses no temporary files and may fail with
+// ErrNeedsExclusive. It caches the pack's trees and blobs, the likely bases of the next push.
+func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusive bool) (encodedIndex []byte, extended *odb.Store, err error) {
 	config := newConfig(store, bytes.NewReader(data), pack.Bytes(data))
 	if !exclusive {
 		config.MaxWorkBytes = sharedWorkBytes
@@ -49,7 +50,7 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusiv
 	}
 	checker := newChecker(store, &config)
 	defer checker.release()
-	var candidates cacheCandidates
+	candidates := cacheCandidates{objects: make([]cacheCandidate, 0, usualObjectCount)}
 	config.VisitObject = func(worker int, visited pack.Object) error {
 		candidates.collectObject(&visited)
 		return checker.visitObject(worker, visited)
@@ -58,20 +59,34 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusiv
 		if err := checker.verifyLinks(index); err != nil {
 			return err
 		}
-		for _, candidate := range candidates.objects {
-			store.GetCache().Add(index.GetKey(), candidate.position, candidate.content)
-		}
 		encodedIndex = index.Encode()
-		if revwalk.IsCommitDiff(store.WithPack(odb.NewPack(index, pack.Bytes(data)))) {
-			pack.MarkCommitDiff(encodedIndex)
-		}
-		store.EvictBases(index)
 		return nil
 	})
 	if !exclusive && (errors.Is(err, pack.ErrOverBudget) || errors.Is(err, spill.ErrExhausted)) {
-		return nil, ErrNeedsExclusive
+		return nil, nil, ErrNeedsExclusive
 	}
-	return encodedIndex, classifyError(err)
+	if err != nil {
+		return nil, nil, classifyError(err)
+	}
+	extended, err = addSmallPack(store, data, encodedIndex, candidates.objects)
+	return encodedIndex, extended, err
+}
+
+// addSmallPack returns store with an accepted pack. It sets the flags of encodedIndex that depend on store.
+func addSmallPack(store *odb.Store, data, encodedIndex []byte, candidates []cacheCandidate) (*odb.Store, error) {
+	index, err := pack.ParseIndex(encodedIndex)
+	if err != nil {
+		return nil, err
+	}
+	for _, candidate := range candidates {
+		store.GetCache().Add(index.GetKey(), candidate.position, candidate.content)
+	}
+	extended := store.WithPack(odb.NewPack(index, pack.Bytes(data)))
+	if revwalk.IsCommitDiff(extended) {
+		index.MarkCommitDiff(encodedIndex)
+	}
+	store.EvictBases(index)
+	return extended, nil
 }
 
 // IndexLargePack admits a pack of any size in bounded memory and writes its index. It reads

@@ -71,7 +71,7 @@ func TestIndexSmallPack_NeedsExclusiveForLargeResultsAndBases(t *testing.T) {
 
 	store := newStore(t, object.SHA1)
 	for _, data := range [][]byte{first.Encode(), second.Encode()} {
-		_, err := ingest.IndexSmallPack(t.Context(), store, data, false)
+		_, _, err := ingest.IndexSmallPack(t.Context(), store, data, false)
 		require.ErrorIs(t, err, ingest.ErrNeedsExclusive)
 		store = gittest.PushPack(t, store, data)
 	}
@@ -87,7 +87,7 @@ func TestIndexSmallPack_ChargesTheStoredChainOfASmallBase(t *testing.T) {
 	}
 	stored.AddOffsetDelta(gittest.EncodeDelta(size+depth, 0, "small"))
 	thin.AddRefDelta(gittest.NewBlob([]byte("small")).ID, gittest.EncodeDelta(5, 1, "!"))
-	_, err := ingest.IndexSmallPack(t.Context(), pushLargePack(t, newStore(t, object.SHA1), stored.Encode()), thin.Encode(), false)
+	_, _, err := ingest.IndexSmallPack(t.Context(), pushLargePack(t, newStore(t, object.SHA1), stored.Encode()), thin.Encode(), false)
 	require.ErrorIs(t, err, ingest.ErrNeedsExclusive)
 }
 
@@ -134,7 +134,7 @@ func BenchmarkIndexSmallPack(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for number := 0; b.Loop(); number = (number + 1) % pushCount {
-		_, err := ingest.IndexSmallPack(b.Context(), stores[number], packs[number], false)
+		_, _, err := ingest.IndexSmallPack(b.Context(), stores[number], packs[number], false)
 		require.NoError(b, err)
 	}
 }

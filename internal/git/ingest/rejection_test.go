@@ -29,7 +29,7 @@ func encodeTree(mode object.Mode, name string, id object.ID) []byte {
 
 func requireRejection(t *testing.T, store *odb.Store, data []byte, reason string) {
 	t.Helper()
-	_, err := ingest.IndexSmallPack(t.Context(), store, data, true)
+	_, _, err := ingest.IndexSmallPack(t.Context(), store, data, true)
 	require.ErrorIs(t, err, pack.ErrInvalid)
 	require.ErrorContains(t, err, reason)
 	require.NotContains(t, err.Error(), "\n")
@@ -140,7 +140,7 @@ func FuzzIndexSmallPack(f *testing.F) {
 	f.Add(sample[:len(sample)-object.SHA1.Size()])
 	f.Fuzz(func(t *testing.T, entries []byte) {
 		data := pack.AppendChecksum(bytes.Clone(entries), object.SHA1)
-		index, err := ingest.IndexSmallPack(t.Context(), store, data, false)
+		index, _, err := ingest.IndexSmallPack(t.Context(), store, data, false)
 		if errors.Is(err, pack.ErrInvalid) || errors.Is(err, ingest.ErrNeedsExclusive) {
 			return
 		}

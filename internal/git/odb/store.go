@@ -6,6 +6,7 @@
 package odb
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -67,23 +68,32 @@ type Store struct {
 	packs     []*Pack
 	filters   []filter
 	isVisible func(Location) bool
+	sequence  *packSequence
 }
 
 // NewStore returns a view of packs, oldest first. The caller must not modify packs afterwards.
 func NewStore(format object.Format, cache *Cache, packs []*Pack) *Store {
-	s := &Store{format: format, cache: cache, packs: packs, filters: make([]filter, len(packs))}
+	s := &Store{format: format, cache: cache, packs: packs, filters: make([]filter, len(packs), len(packs)+1), sequence: newPackSequence(len(packs))}
 	for index, p := range packs {
 		s.filters[index] = p.filter
 	}
 	return s
 }
 
-// WithPack returns a view that also contains newest.
+// WithPack returns a view that also contains newest. The first call on a view is the cheapest.
 func (s *Store) WithPack(newest *Pack) *Store {
 	extended := *s
 	extended.packs = slices.Concat(s.packs, []*Pack{newest})
-	extended.filters = slices.Concat(s.filters, []filter{newest.filter})
+	if !s.sequence.tryExtend(len(s.packs)) {
+		extended.detachSequence()
+	}
+	extended.filters = append(extended.filters, newest.filter)
 	return &extended
+}
+
+// detachSequence ends the sharing between a new view and the one that it was copied from.
+func (s *Store) detachSequence() {
+	s.sequence, s.filters = newPackSequence(len(s.packs)), slices.Clip(s.filters)
 }
 
 // WithVisibility returns a view whose lookups skip the copies for which isVisible is false;
@@ -92,6 +102,7 @@ func (s *Store) WithPack(newest *Pack) *Store {
 func (s *Store) WithVisibility(isVisible func(Location) bool) *Store {
 	restricted := *s
 	restricted.isVisible = isVisible
+	restricted.detachSequence()
 	return &restricted
 }
 
@@ -114,7 +125,18 @@ func (s *Store) Find(id object.ID) (Location, bool) { return s.FindHash(id[:s.fo
 
 // FindHash is Find for a binary id.
 func (s *Store) FindHash(hash []byte) (Location, bool) {
-	return s.findOldest(hash, len(s.packs), s.isVisible)
+	if location, found := s.sequence.getHint(hash); found && s.hasHashAt(location, hash) {
+		return location, true
+	}
+	location, found := s.findOldest(hash, s.isVisible)
+	if found {
+		s.sequence.setHint(hash, location)
+	}
+	return location, found
+}
+
+func (s *Store) hasHashAt(location Location, hash []byte) bool {
+	return location.Pack < len(s.packs) && bytes.Equal(s.packs[location.Pack].Index.GetHash(location.Position), hash)
 }
 
 // Locate is Find with an error that wraps ErrNotFound.
@@ -126,9 +148,9 @@ func (s *Store) Locate(id object.ID) (Location, error) {
 	return location, nil
 }
 
-func (s *Store) findOldest(hash []byte, packCount int, isVisible func(Location) bool) (Location, bool) {
+func (s *Store) findOldest(hash []byte, isVisible func(Location) bool) (Location, bool) {
 	word, mask := getFilterBits(hash)
-	for index := range s.filters[:packCount] {
+	for index := range s.filters {
 		if s.filters[index][word]&mask != mask {
 			continue
 		}
@@ -167,9 +189,17 @@ func (s *Store) FindBase(location Location) (Location, error) {
 	if !index.IsExternal(link) {
 		return Location{location.Pack, link}, nil
 	}
-	base, found := s.findOldest(index.GetHash(link), location.Pack, nil)
-	if !found {
+	base, found := s.findOldestCopy(index.GetHash(link))
+	if !found || base.Pack >= location.Pack {
 		return base, fmt.Errorf("delta base %s of object %s is in no older pack", index.GetID(link), s.GetID(location))
 	}
 	return base, nil
+}
+
+// findOldestCopy is FindHash that includes hidden copies.
+func (s *Store) findOldestCopy(hash []byte) (Location, bool) {
+	if s.isVisible == nil {
+		return s.FindHash(hash)
+	}
+	return s.findOldest(hash, nil)
 }

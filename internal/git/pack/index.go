@@ -161,8 +161,12 @@ func (x *Index) GetKey() Key { return x.key }
 // such a pack verbatim.
 func (x *Index) IsCommitDiff() bool { return x.flags&commitDiffFlag != 0 }
 
-// MarkCommitDiff makes IsCommitDiff true for later parses of encodedIndex.
-func MarkCommitDiff(encodedIndex []byte) { encodedIndex[flagsField] |= commitDiffFlag }
+// MarkCommitDiff makes IsCommitDiff true for x and for later parses of encodedIndex, its encoding.
+// It must precede sharing the index.
+func (x *Index) MarkCommitDiff(encodedIndex []byte) {
+	x.flags |= commitDiffFlag
+	encodedIndex[flagsField] = x.flags
+}
 
 // IsConnected reports whether the pack's commits are known to reach each of its trees and
 // blobs that has no older visible copy.
