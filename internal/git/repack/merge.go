@@ -42,6 +42,7 @@ type merger struct {
 	starts []int
 	// table has two words per source entry: the state, and offset << 8 | depth once written.
 	table   []uint64
+	input   sourceWindow
 	output  *packWriter
 	builder *pack.IndexBuilder
 
@@ -140,8 +141,11 @@ func (m *merger) findBase(location odb.Location) (base odb.Location, found bool)
 	if !entry.Kind.IsDelta() {
 		return base, false
 	}
+	if base = (odb.Location{Pack: location.Pack, Position: entry.Base}); !index.IsExternal(entry.Base) && m.getRow(base)[0] != dropped {
+		return base, true
+	}
 	base, found = m.store.FindHash(index.GetHash(entry.Base))
-	return base, found && (base.Pack < location.Pack || base == odb.Location{Pack: location.Pack, Position: entry.Base})
+	return base, found && base.Pack < location.Pack
 }
 
 // writeEntries keeps the source order, except that a base is written before its deltas.
@@ -196,7 +200,7 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	m.recordEntry(location, &entry)
 
 	if source.Kind.IsDelta() == entry.Kind.IsDelta() {
-		return m.output.copyData(m.store.ListPacks()[location.Pack].Data, source)
+		return m.input.copyRange(m.output, m.store.ListPacks()[location.Pack], source.Offset+int64(source.HeaderLength), source.Offset+source.Length)
 	}
 	content, err := m.store.Open(location)
 	if err != nil {

@@ -38,17 +38,6 @@ func (w *packWriter) writeHeader(header pack.EntryHeader) (length int) {
 	return len(encoded)
 }
 
-// copyData copies the zlib stream of an entry of source.
-func (w *packWriter) copyData(source io.ReaderAt, entry pack.Entry) error {
-	size := entry.Length - int64(entry.HeaderLength)
-	copied, err := w.buffered.ReadFrom(io.NewSectionReader(source, entry.Offset+int64(entry.HeaderLength), size))
-	w.offset += copied
-	if err == nil && copied < size {
-		return io.ErrUnexpectedEOF
-	}
-	return err
-}
-
 // finish appends the checksum, which offset does not count.
 func (w *packWriter) finish() error {
 	if err := w.buffered.Flush(); err != nil {

@@ -2,6 +2,7 @@ package revwalk
 
 import (
 	"errors"
+	"sync"
 
 	"gitfleet/internal/git/odb"
 )
@@ -24,7 +25,9 @@ func IsCommitDiff(store *odb.Store) bool {
 	if canonical, _ := store.FindHash(index.GetHash(commit.Position)); canonical != commit {
 		return false
 	}
-	diff, err := NewWalker(store, rejectLongTraversal).selectCommitDiff(commit)
+	diff := commitDiffPool.Get().(*Selection)
+	defer commitDiffPool.Put(diff)
+	err := NewWalker(store, rejectLongTraversal).selectCommitDiff(diff, commit)
 	if err != nil || diff.Objects.Len() != int(index.Len()) {
 		return false
 	}
@@ -42,18 +45,22 @@ func IsCommitDiff(store *odb.Store) bool {
 	return true
 }
 
-func (w *Walker) selectCommitDiff(commit odb.Location) (*Selection, error) {
+var commitDiffPool = sync.Pool{New: func() any { return new(Selection) }}
+
+// selectCommitDiff replaces the content of diff.
+func (w *Walker) selectCommitDiff(diff *Selection, commit odb.Location) error {
 	parents, err := w.AppendParents(make([]odb.Location, 0, maxBaseTrees), commit)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	diff := &Selection{}
+	diff.Objects.Clear()
+	diff.Bases.Clear()
 	diff.Objects.Add(commit)
 	for _, parent := range parents {
 		diff.Bases.Add(parent)
 	}
 	collector := treeCollector{walker: w, objects: &diff.Objects, replaced: &diff.Bases}
-	return diff, collector.addCommitTree(commit, parents)
+	return collector.addCommitTree(commit, parents)
 }
 
 // isVisibleCommitDiff reports whether IsCommitDiff was true for a pack and its objects are
