@@ -56,7 +56,7 @@ func (p *Pacer) RecordLatency(start time.Time) {
 }
 
 // RunWrite calls write, which must wait for nothing but the local disk. If isContended is set,
-// write must leave no data that the next sync of the log would have to wait for.
+// write must leave no I/O queued on the device.
 func (p *Pacer) RunWrite(write func(isContended bool)) {
 	p.writeLock <- struct{}{}
 	defer func() { <-p.writeLock }()

@@ -8,8 +8,8 @@ import (
 const (
 	// A ratio is the length of a pause divided by that of the write before it.
 	minPauseRatio     = 0.5
-	initialPauseRatio = 3
-	maxPauseRatio     = 8
+	initialPauseRatio = 2
+	maxPauseRatio     = 4
 	// The ratio is stable when one push in 23 is slow.
 	slowPushFactor = 1.25
 	fastPushFactor = 0.99

@@ -41,7 +41,7 @@ func (g *Growing) Inode() uint64 { return g.writer.inode }
 func (g *Growing) Write(data []byte) (written int, err error) {
 	previousCount := len(g.writer.checksums)
 	bulk.Writes.RunWrite(func(isContended bool) {
-		g.writer.syncsChunks = isContended
+		g.writer.isContended = isContended
 		written, err = g.writer.Write(data)
 	})
 	if err != nil {

@@ -17,6 +17,8 @@ const (
 	// writebackBytes is the unit of writeback. At most two units of a file are queued on
 	// the device, which bounds the delay that it adds to the fsync of another file.
 	writebackBytes = 2 << 20
+	// After maxDirtyAge a writer catches up, because the kernel flushes a file in one burst after 30 s.
+	maxDirtyAge = 10 * time.Second
 	// abandonedAge covers the time between the creation of a file and its lock.
 	abandonedAge = 10 * time.Second
 )
@@ -33,9 +35,10 @@ type Writer struct {
 	checksums       []uint32
 	dirtyBytes      int64
 	writebackOffset int64
-	// syncsChunks replaces background writeback by a sync of each chunk. That leaves nothing in
-	// the page cache or in the device's cache for a sync of the log to wait for.
-	syncsChunks bool
+	createdAt       time.Time
+	// isContended makes the writeback of each chunk synchronous, so that a sync of the log
+	// finds at most two chunks of this process in the device's queue.
+	isContended bool
 	// err is permanent: the kernel reports a failed writeback only once.
 	err error
 }
@@ -60,7 +63,7 @@ func NewWriter(directory string, dirtyBytes int64) (*Writer, error) {
 		file.Close()
 		return nil, err
 	}
-	w := &Writer{file: file, inode: GetInode(info), table: tableBuffer{directory: directory}, dirtyBytes: dirtyBytes}
+	w := &Writer{file: file, inode: GetInode(info), table: tableBuffer{directory: directory}, dirtyBytes: dirtyBytes, createdAt: time.Now()}
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
 		w.Close()
 		return nil, os.NewSyscallError("flock", err)
@@ -107,11 +110,16 @@ func (w *Writer) endChunk() error {
 }
 
 func (w *Writer) startWriteback() error {
-	if w.syncsChunks {
-		w.writebackOffset = w.size
-		return os.NewSyscallError("fdatasync", unix.Fdatasync(int(w.file.Fd())))
+	if time.Since(w.createdAt) > maxDirtyAge {
+		w.dirtyBytes = 0
 	}
-	if w.size-w.writebackOffset < w.dirtyBytes+writebackBytes {
+	excessBytes := w.size - w.writebackOffset - w.dirtyBytes
+	if w.isContended && excessBytes > 0 {
+		length := min(excessBytes, 2*ChunkBytes)
+		w.writebackOffset += length
+		return syncRange(w.file, w.writebackOffset-length, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}
+	if excessBytes < writebackBytes {
 		return nil
 	}
 	start := w.writebackOffset

@@ -18,8 +18,9 @@ const (
 	writeBlockShift = 17
 	// maxGrowthBytes is the size at which a buffer of unknown final size spills.
 	maxGrowthBytes = 1 << 20
-	// writebackBytes is the amount that is appended to a file between two writeback starts.
-	writebackBytes = 4 << 20
+	// writebackBytes is the most that a buffer queues on the device while it is appended to.
+	// A sync of the node's log waits for that much of every worker.
+	writebackBytes = 256 << 10
 )
 
 var blockPools [maxBlockShift + 1]sync.Pool
@@ -34,8 +35,9 @@ func getBlock(shift int) *[]byte {
 // Buffer is written sequentially and then accessed as one slice. It is not safe for
 // concurrent use. The first error is kept and returned by Write and Map.
 type Buffer struct {
-	space *Space
-	block *[]byte
+	space        *Space
+	expectedSize int64
+	block        *[]byte
 	// data is the used part of block: the content that follows the file's, if any.
 	data        []byte
 	memoryBytes int64
@@ -47,7 +49,7 @@ type Buffer struct {
 
 // NewBuffer returns an empty buffer for expectedSize bytes; 0 means an unknown size.
 func (s *Space) NewBuffer(expectedSize int64) *Buffer {
-	b := &Buffer{space: s}
+	b := &Buffer{space: s, expectedSize: expectedSize}
 	if expectedSize > 0 && !b.growInMemory(expectedSize) {
 		b.err = b.moveToFile(expectedSize)
 	}
@@ -107,8 +109,9 @@ func (b *Buffer) flush() error {
 	b.fileBytes += size
 	_, err := b.file.Write(b.data)
 	b.data = b.data[:0]
-	if b.fileBytes%writebackBytes < size {
-		b.space.limitDirtyPages(b.file)
+	if b.fileBytes%writebackBytes < size && max(b.expectedSize, b.space.diskBytes.Load()) > maxDirtyBytes {
+		// A write error resurfaces when the page is next used.
+		_ = unix.SyncFileRange(int(b.file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
 	}
 	return err
 }
