@@ -24,6 +24,7 @@ func configureRuntime(config *Config) {
 		debug.SetGCPercent(garbageCollectionPercent)
 		heapBallast = make([]byte, heapBallastBytes)
 		runtime.KeepAlive(heapBallast)
+		newHeapHeadroom().watchNextCollection()
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(config.HeapBytes)

@@ -8,6 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
+//msgp:ignore ID
 
 // Format is the hash function of a repository.
 type Format uint8

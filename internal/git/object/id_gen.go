@@ -33,27 +33,3 @@ func (z Format) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendBytes(o, (z)[:])
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	bts, err = msgp.ReadExactBytes(bts, (z)[:])
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ID) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (33 * (msgp.ByteSize))
-	return
-}

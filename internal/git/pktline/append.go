@@ -60,6 +60,7 @@ func AppendDelimiter(buffer []byte) []byte { return append(buffer, DelimiterPack
 
 // AppendBand appends data on band, in as many packets as it needs.
 func AppendBand(buffer []byte, band Band, data []byte) []byte {
+	buffer = slices.Grow(buffer, len(data)+(len(data)/MaxBandPayload+1)*len("0000\x01")+len(FlushPacket))
 	for chunk := range slices.Chunk(data, MaxBandPayload) {
 		var start int
 		buffer, start = Begin(buffer)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"gitfleet/internal/git/object"
@@ -97,6 +98,10 @@ func (r *PushRequest) parseLine(line []byte) error {
 	if oldErr != nil || newErr != nil || len(name) == 0 || len(name) > pktline.MaxPayload-2*maxMessageBytes {
 		return status.Errorf(status.Invalid, "push command %.200q is not OLD NEW REF", command)
 	}
+	if len(r.Updates) == cap(r.Updates) {
+		// append grows a large slice by a quarter, which allocates five times its final size.
+		r.Updates = append(make([]model.RefUpdate, 0, max(2*len(r.Updates), 1)), r.Updates...)
+	}
 	r.Updates = append(r.Updates, model.RefUpdate{Name: string(name), Old: oldID, New: newID})
 	return nil
 }
@@ -148,10 +153,20 @@ func AppendPushReport(buffer []byte, request *PushRequest, result *model.PushRes
 	return pktline.AppendFlush(pktline.AppendBand(buffer, pktline.DataBand, report))
 }
 
+// measureAcceptedReport returns the size of the status lines if every update is accepted.
+func measureAcceptedReport(request *PushRequest) int {
+	size := len("0000unpack ok\n0000")
+	for index := range request.Updates {
+		size += len("0000ok \n") + len(request.Updates[index].Name)
+	}
+	return size
+}
+
 func appendStatusLines(buffer []byte, request *PushRequest, result *model.PushResult) []byte {
 	if !request.ReportStatus {
 		return buffer
 	}
+	buffer = slices.Grow(buffer, measureAcceptedReport(request))
 	if result.UnpackError == "" {
 		buffer = pktline.AppendLine(buffer, "unpack ok")
 	} else {
