@@ -127,6 +127,7 @@ func (l *Layer) ApplyEncodedDelta(encoded []byte) (*Layer, error) {
 	if err := Decode(encoded, &delta); err != nil {
 		return nil, err
 	}
+	CopyPacks(delta.AddedPacks)
 	return l.ApplyDelta(&delta)
 }
 

@@ -5,19 +5,12 @@
 package layer
 
 import (
-	"fmt"
-
-	"github.com/tinylib/msgp/msgp"
-
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:tuple RefEntry RefChange Pack OrdinalRange Totals Effect Summary Contents
-
-// FormatVersion is the first byte of every value that Encode produces.
-const FormatVersion = 1
 
 // RefEntry is one layer's value of a ref. A zero ID means that the ref does not exist.
 type RefEntry struct {
@@ -39,8 +32,8 @@ type RefChange struct {
 type Pack struct {
 	// Ordinal orders the packs of a layer, oldest first.
 	Ordinal   int64
-	Data      []byte
-	Index     []byte
+	Data      []byte `msg:",zerocopy"`
+	Index     []byte `msg:",zerocopy"`
 	DataBlob  *model.Blob
 	IndexBlob *model.Blob
 }
@@ -129,33 +122,4 @@ type Contents struct {
 	// Refs is sorted by name and Packs by ordinal.
 	Refs  []RefEntry
 	Packs []*Pack
-}
-
-// Encode returns FormatVersion followed by value.
-func Encode(value msgp.MarshalSizer) []byte {
-	buffer := append(make([]byte, 0, 1+value.Msgsize()), FormatVersion)
-	encoded, _ := value.MarshalMsg(buffer) // Only interface and extension fields can fail.
-	return encoded
-}
-
-// Decode reverses Encode. The value does not alias data.
-func Decode(data []byte, value msgp.Unmarshaler) error {
-	if len(data) == 0 || data[0] != FormatVersion {
-		return fmt.Errorf("decode %T: format version %v is not %d", value, data[:min(1, len(data))], FormatVersion)
-	}
-	if _, err := value.UnmarshalMsg(data[1:]); err != nil {
-		return fmt.Errorf("decode %T: %w", value, err)
-	}
-	return nil
-}
-
-// DecodeEffects decodes a list of effects.
-func DecodeEffects(encoded [][]byte) ([]Effect, error) {
-	effects := make([]Effect, len(encoded))
-	for index := range encoded {
-		if err := Decode(encoded[index], &effects[index]); err != nil {
-			return nil, err
-		}
-	}
-	return effects, nil
 }

@@ -24,8 +24,11 @@ func Load(dataDirectory string, snapshot model.Snapshot, requiredSeq uint64) (lo
 			return err
 		}
 		effects, err := r.decodeJournalEffects(snapshot.Seq)
-		if len(effects) > 0 {
-			loaded, err = loaded.Apply(effects)
+		if err != nil {
+			return err
+		}
+		if loaded, err = loaded.Apply(effects); err == nil {
+			layer.CopyPacks(loaded.Packs)
 		}
 		return err
 	})

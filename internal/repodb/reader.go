@@ -17,7 +17,10 @@ import (
 // prefixBytes of a file are read with one system call. Most files are smaller.
 const prefixBytes = 256 << 10
 
-var prefixPool = sync.Pool{New: func() any { return new([prefixBytes]byte) }}
+// buffers holds the prefix of a file and the records that were assembled from its pages.
+type buffers struct{ prefix, records [prefixBytes]byte }
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
 // reader reads the tables and the journal of one database file without SQLite. It is unaffected
 // by later appends and by the replacement of the file.
@@ -29,6 +32,8 @@ type reader struct {
 	tableVersion version
 	journal      [][]byte
 	journalSize  int
+	// records is the unused space for copyRecord.
+	records []byte
 }
 
 var errUnreadable = errors.New("the device cannot read the file")
@@ -61,10 +66,10 @@ func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use
 		return classifyError(repo, os.NewSyscallError("open", err))
 	}
 	defer func() { _ = unix.Close(opened) }()
-	prefix := prefixPool.Get().(*[prefixBytes]byte)
-	defer prefixPool.Put(prefix)
-	r := &reader{checksumSeed: computeChecksumSeed(repo), source: descriptor(opened)}
-	if err = r.openPages(prefix[:]); err == nil {
+	pooled := bufferPool.Get().(*buffers)
+	defer bufferPool.Put(pooled)
+	r := &reader{checksumSeed: computeChecksumSeed(repo), source: descriptor(opened), records: pooled.records[:]}
+	if err = r.openPages(pooled.prefix[:]); err == nil {
 		err = r.readJournal(requiredSeq)
 	}
 	if err == nil {
@@ -109,11 +114,20 @@ func (r *reader) readJournal(requiredSeq uint64) error {
 	return nil
 }
 
+// copyRecord returns a copy that is valid for as long as the reader.
+func (r *reader) copyRecord(record []byte) (copied []byte) {
+	if len(record) <= len(r.records) {
+		copied, r.records = r.records[:0], r.records[len(record):]
+	}
+	return append(copied, record...)
+}
+
 func (r *reader) getTableSeq() uint64 { return r.tableVersion.Summary.Seq }
 
 func (r *reader) getLastSeq() uint64 { return r.getTableSeq() + uint64(len(r.journal)) }
 
 // decodeJournalEffects returns the effects of the journal whose seq is at most untilSeq.
+// Their packs are slices of the file.
 func (r *reader) decodeJournalEffects(untilSeq uint64) ([]layer.Effect, error) {
-	return layer.DecodeEffects(r.journal[:min(max(untilSeq, r.getTableSeq()), r.getLastSeq())-r.getTableSeq()])
+	return layer.DecodeEffectsInPlace(r.journal[:min(max(untilSeq, r.getTableSeq()), r.getLastSeq())-r.getTableSeq()])
 }

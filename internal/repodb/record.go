@@ -50,8 +50,8 @@ func (s checksumSeed) decodeRecord(record []byte, value msgp.Unmarshaler) error 
 
 // decodePack also checks the key of the row, because a checkpoint would have failed to
 // retire a row with a damaged key.
-func (s checksumSeed) decodePack(row *sqlitefile.Row, pack *layer.Pack) error {
-	err := s.decodeRecord(row.ReadBlob(recordColumn), pack)
+func (r *reader) decodePack(row *sqlitefile.Row, pack *layer.Pack) error {
+	err := r.decodeRecord(r.copyRecord(row.ReadBlob(recordColumn)), pack)
 	if ordinal := row.ReadInteger(keyColumn); err == nil && ordinal != pack.Ordinal {
 		err = status.Errorf(status.Corrupt, "pack %d is stored under ordinal %d", pack.Ordinal, ordinal)
 	}
@@ -59,8 +59,8 @@ func (s checksumSeed) decodePack(row *sqlitefile.Row, pack *layer.Pack) error {
 }
 
 // decodeRef is like decodePack.
-func (s checksumSeed) decodeRef(row *sqlitefile.Row, entry *layer.RefEntry) error {
-	err := s.decodeRecord(row.ReadBlob(recordColumn), entry)
+func (r *reader) decodeRef(row *sqlitefile.Row, entry *layer.RefEntry) error {
+	err := r.decodeRecord(row.ReadBlob(recordColumn), entry)
 	if name := row.ReadBlob(keyColumn); err == nil && string(name) != entry.Ref.Name {
 		err = status.Errorf(status.Corrupt, "ref %q is stored under name %.200q", entry.Ref.Name, name)
 	}
