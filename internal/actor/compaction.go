@@ -33,7 +33,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return nil, err
 	}
 	defer runtime.KeepAlive(committed)
-	input, first, end := planCompaction(committed)
+	input, first, end := planCompaction(committed, request.IsMajor)
 	if input == nil {
 		return &actorapi.StageResponse{}, nil
 	}
@@ -61,16 +61,16 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 }
 
 // planCompaction chooses the range of the store's packs to merge. input is nil if there is nothing to do.
-func planCompaction(committed *version) (input *compaction, first, end int) {
+func planCompaction(committed *version, isMajor bool) (input *compaction, first, end int) {
 	inherited := committed.inherited
-	if ancestorCount := len(inherited.layers); ancestorCount > actorapi.MaxAncestors {
+	if ancestorCount := len(inherited.layers); ancestorCount > actorapi.MaxAncestors && !isMajor {
 		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: countKeptAncestors(inherited.layers)}
 		return input, inherited.countPacks(input.KeptAncestorCount), len(inherited.packs)
 	}
-	if !needsCompaction(committed.own) {
+	chosen, isDue := planMerge(committed.own.Packs, isMajor)
+	if !isDue {
 		return nil, 0, 0
 	}
-	chosen, _ := chooseMergeRange(committed.own.Packs)
 	first, end = len(inherited.packs)+chosen.first, len(inherited.packs)+chosen.end
 	return &compaction{
 		FirstOrdinal: committed.own.Packs[chosen.first].Ordinal,

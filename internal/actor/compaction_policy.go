@@ -1,12 +1,16 @@
 package actor
 
-import "gitfleet/internal/layer"
+import (
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/layer"
+)
 
 // See journal/compaction-and-flattening.md.
 const (
 	// Compaction starts at either threshold. An agent session of 54 pushes reaches neither.
 	compactionPackCount   = 128
 	compactionInlineBytes = 2 << 20
+	inlineBytesPerWeight  = compactionInlineBytes / compactionPackCount
 	// blobPackWeight is the number of inline packs that one mergeable blob pack counts as.
 	blobPackWeight = 8
 
@@ -14,6 +18,8 @@ const (
 	backlogPackCount   = 4096
 	backlogInlineBytes = 12 << 20
 
+	// majorPackBytes is the size from which only a major compaction rewrites a pack.
+	majorPackBytes = 1 << 20
 	// sealedBytes is the size from which a pack or a layer is no longer rewritten.
 	sealedBytes = 32 << 20
 	// maxMergeBytes ends a merge, so that one cannot delay the next for long.
@@ -28,15 +34,25 @@ const (
 	maxKeptAncestors = 12
 )
 
-func needsCompaction(own *layer.Layer) bool {
-	if own.InlineBytes >= compactionInlineBytes {
-		return true
+// planMerge returns the range of packs that a minor or a major compaction has to merge now.
+// A minor one considers the packs after the newest one of majorPackBytes, and a major one
+// the others, so they can run concurrently.
+func planMerge(packs []*layer.Pack, isMajor bool) (chosen mergeRange, isDue bool) {
+	first, end := len(packs), len(packs)
+	for first > 0 && packs[first-1].GetSize() < majorPackBytes {
+		first--
 	}
-	if len(own.Packs)*blobPackWeight < compactionPackCount {
-		return false
+	if isMajor {
+		first, end = 0, first
 	}
-	_, totalWeight := chooseMergeRange(own.Packs)
-	return totalWeight >= compactionPackCount
+	chosen, totalWeight := chooseMergeRange(packs[first:end])
+	return mergeRange{first + chosen.first, first + chosen.end, chosen.weight}, totalWeight >= compactionPackCount
+}
+
+// requestCompactions asks the node for the compactions that are due in own.
+func requestCompactions(response *actorapi.PrepareResponse, own *layer.Layer) {
+	_, response.NeedsMinorCompaction = planMerge(own.Packs, false)
+	_, response.NeedsMajorCompaction = planMerge(own.Packs, true)
 }
 
 func isBacklogged(own *layer.Layer) bool {
@@ -84,7 +100,7 @@ func extendMergeRange(packs []*layer.Pack, end int) mergeRange {
 	if candidate.end-candidate.first == 1 && inlineBytes == 0 {
 		candidate.weight = 0
 	}
-	candidate.weight = max(candidate.weight, int(inlineBytes*compactionPackCount/compactionInlineBytes))
+	candidate.weight = max(candidate.weight, int((inlineBytes+inlineBytesPerWeight-1)/inlineBytesPerWeight))
 	return candidate
 }
 

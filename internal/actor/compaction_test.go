@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 )
 
-func TestChooseMergeRange_boundsPacksAndRewrites(t *testing.T) {
+func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
 	newBlobPack := func(size int64) *layer.Pack { return &layer.Pack{DataBlob: &model.Blob{Size: size}} }
 	content := make([]byte, model.MaxInlinePackBytes)
 	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 18, "mixed": 27} {
@@ -29,17 +30,20 @@ func TestChooseMergeRange_boundsPacksAndRewrites(t *testing.T) {
 				pushed = &layer.Pack{Data: content[:size]}
 			}
 			pushedBytes += pushed.GetSize()
-			for own = layer.New(&layer.Contents{Packs: append(own.Packs, pushed)}); needsCompaction(own); {
-				chosen, _ := chooseMergeRange(own.Packs)
-				merged := newBlobPack(0)
-				for _, input := range own.Packs[chosen.first:chosen.end] {
-					merged.DataBlob.Size += input.GetSize()
+			packs := append(slices.Clip(own.Packs), pushed)
+			for _, isMajor := range []bool{false, true} {
+				for chosen, isDue := planMerge(packs, isMajor); isDue; chosen, isDue = planMerge(packs, isMajor) {
+					merged := newBlobPack(0)
+					for _, input := range packs[chosen.first:chosen.end] {
+						merged.DataBlob.Size += input.GetSize()
+					}
+					rewrittenBytes += merged.GetSize()
+					packs = slices.Replace(packs, chosen.first, chosen.end, merged)
 				}
-				rewrittenBytes += merged.GetSize()
-				own = layer.New(&layer.Contents{Packs: slices.Replace(own.Packs, chosen.first, chosen.end, merged)})
 			}
-			require.Less(t, int64(len(own.Packs)), compactionPackCount+16+3*pushedBytes/sealedBytes, name)
-			require.Less(t, own.InlineBytes, int64(compactionInlineBytes), name)
+			own = layer.New(&layer.Contents{Packs: packs})
+			require.Less(t, int64(len(own.Packs)), 2*compactionPackCount+16+3*pushedBytes/sealedBytes, name)
+			require.Less(t, own.InlineBytes, int64(2*compactionInlineBytes), name)
 		}
 		t.Logf("%s: %d MB pushed, %d packs, each byte rewritten %.1f times", name, pushedBytes>>20, len(own.Packs), float64(rewrittenBytes)/float64(pushedBytes))
 		require.Less(t, rewrittenBytes, 10*pushedBytes, name)
@@ -61,7 +65,7 @@ func TestHost_Compact_keepsConcurrentPushesAndIgnoresStaleResult(t *testing.T) {
 	pushCommits(200)
 	response := r.push(first, second)
 	require.Len(t, response.Change.AddedBlobs, 2)
-	require.True(t, response.NeedsCompaction)
+	require.True(t, response.NeedsMinorCompaction)
 	require.Nil(t, r.push(second).Effect)
 	require.Len(t, r.compact().Change.RetiredBlobs, 2)
 
@@ -75,6 +79,38 @@ func TestHost_Compact_keepsConcurrentPushesAndIgnoresStaleResult(t *testing.T) {
 	}
 }
 
+func TestHost_Compact_majorAndMinorCommitInEitherOrder(t *testing.T) {
+	for first := range 2 {
+		r := newTestNode(t).createRepository()
+		var commits []object.ID
+		for number := range 2 * compactionPackCount {
+			if commits = append(commits, r.pushCommit(mainBranch)); number == compactionPackCount-1 {
+				content := make([]byte, majorPackBytes)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+				var builder gittest.PackBuilder
+				large := builder.AddCommit(content)
+				r.pushLarge(builder.Encode(), model.RefUpdate{Name: "refs/heads/large", New: large})
+			}
+		}
+		request := r.newStageRequest()
+		request.IsMajor = true
+		compactions := []actorapi.Mutation{{Staged: callHost(r.node, (*Host).Compact, request).Staged}, r.stageCompaction()}
+		response := r.push(compactions[first])
+		require.Equal(t, first == 1, response.NeedsMajorCompaction)
+		require.Equal(t, first == 0, response.NeedsMinorCompaction)
+		r.push(compactions[1-first])
+
+		r.checkpoint()
+		r.node.restartHosts()
+		view := r.openView()
+		require.Len(t, view.Store.ListPacks(), 2)
+		for _, id := range commits {
+			_, _, err := view.Store.ReadObject(id)
+			require.NoError(t, err)
+		}
+	}
+}
+
 func TestHost_Prepare_waitsForCompactionWhenBacklogged(t *testing.T) {
 	r := newTestNode(t).createRepository()
 	var mutations []actorapi.Mutation
@@ -83,7 +119,7 @@ func TestHost_Prepare_waitsForCompactionWhenBacklogged(t *testing.T) {
 		mutations = append(mutations, newMutation(data, newUpdate(fmt.Sprint("heads/", index), object.ID{}, id)))
 	}
 	r.push(mutations[1:]...)
-	require.Equal(t, &actorapi.PrepareResponse{Backlogged: true, NeedsCompaction: true}, r.push(mutations[0]))
+	require.Equal(t, &actorapi.PrepareResponse{Backlogged: true, NeedsMinorCompaction: true}, r.push(mutations[0]))
 	require.Equal(t, make([]model.PushResult, 2), r.push(mutations[0], r.stageCompaction()).Results)
 	require.Equal(t, len(mutations), r.openView().Refs.Len())
 }

@@ -53,7 +53,9 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		return nil, err
 	}
 	if d.isEmpty() && isBacklogged(d.base) {
-		return &actorapi.PrepareResponse{Backlogged: true, NeedsCompaction: true}, nil
+		response := &actorapi.PrepareResponse{Backlogged: true}
+		requestCompactions(response, d.base)
+		return response, nil
 	}
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
 	for index := range request.Mutations {
@@ -68,7 +70,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		}
 		h.setPrepared(request.Repo.ID, active, result)
 		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs
-		response.NeedsCompaction = needsCompaction(result.own)
+		requestCompactions(response, result.own)
 	}
 	if result.refs.Len() <= actorapi.MaxCachedRefs {
 		response.Refs = result.listRefs()

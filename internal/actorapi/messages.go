@@ -75,8 +75,8 @@ type PrepareResponse struct {
 	Refs *model.RefList
 	// CommitDiffs describes some of the packs that Effect stores, oldest first.
 	CommitDiffs []CommitDiff
-	// NeedsCompaction asks the node to run Compact after Effect has committed.
-	NeedsCompaction bool
+	// NeedsMinorCompaction and NeedsMajorCompaction ask the node to run Compact after Effect has committed.
+	NeedsMinorCompaction, NeedsMajorCompaction bool
 	// Backlogged reports that nothing was decided, and Results is empty, because too
 	// many packs await compaction. A batch that contains the compaction is never refused.
 	Backlogged bool
@@ -96,6 +96,8 @@ type CommitDiff struct {
 type StageRequest struct {
 	Repo  model.RepoState
 	Stage model.Stage
+	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.
+	IsMajor bool
 }
 
 // StageResponse describes blobs that are durable on this node and not yet published.

@@ -1332,9 +1332,9 @@ func (z *PrepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Results"
-	o = append(o, 0x87, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = append(o, 0x88, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -1382,9 +1382,12 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "NeedsCompaction"
-	o = append(o, 0xaf, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendBool(o, z.NeedsCompaction)
+	// string "NeedsMinorCompaction"
+	o = append(o, 0xb4, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4d, 0x69, 0x6e, 0x6f, 0x72, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendBool(o, z.NeedsMinorCompaction)
+	// string "NeedsMajorCompaction"
+	o = append(o, 0xb4, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendBool(o, z.NeedsMajorCompaction)
 	// string "Backlogged"
 	o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67, 0x67, 0x65, 0x64)
 	o = msgp.AppendBool(o, z.Backlogged)
@@ -1496,10 +1499,16 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "NeedsCompaction":
-			z.NeedsCompaction, bts, err = msgp.ReadBoolBytes(bts)
+		case "NeedsMinorCompaction":
+			z.NeedsMinorCompaction, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "NeedsCompaction")
+				err = msgp.WrapError(err, "NeedsMinorCompaction")
+				return
+			}
+		case "NeedsMajorCompaction":
+			z.NeedsMajorCompaction, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NeedsMajorCompaction")
 				return
 			}
 		case "Backlogged":
@@ -1536,16 +1545,16 @@ func (z *PrepareResponse) Msgsize() (s int) {
 	for za0002 := range z.CommitDiffs {
 		s += 1 + msgp.IntSize + z.CommitDiffs[za0002].Commit.Msgsize() + z.CommitDiffs[za0002].Parent.Msgsize()
 	}
-	s += 16 + msgp.BoolSize + 11 + msgp.BoolSize
+	s += 21 + msgp.BoolSize + 21 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Repo"
-	o = append(o, 0x82, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -1558,6 +1567,9 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stage")
 		return
 	}
+	// string "IsMajor"
+	o = append(o, 0xa7, 0x49, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72)
+	o = msgp.AppendBool(o, z.IsMajor)
 	return
 }
 
@@ -1591,6 +1603,12 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stage")
 				return
 			}
+		case "IsMajor":
+			z.IsMajor, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsMajor")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1605,7 +1623,7 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize()
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 8 + msgp.BoolSize
 	return
 }
 

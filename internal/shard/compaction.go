@@ -10,20 +10,38 @@ import (
 	"gitfleet/internal/status"
 )
 
-// startCompaction compacts and flattens a repository, unless that is already running.
+// compactionKind separates the compactions of one repository that may run concurrently.
+type compactionKind string
+
+const (
+	// minorCompaction flattens a repository or merges its newest packs.
+	minorCompaction compactionKind = "minor"
+	majorCompaction compactionKind = "major"
+)
+
+func (l leader) startDueCompactions(id model.RepoID, prepared *actorapi.PrepareResponse) {
+	if prepared.NeedsMinorCompaction {
+		l.startCompaction(id, minorCompaction)
+	}
+	if prepared.NeedsMajorCompaction {
+		l.startCompaction(id, majorCompaction)
+	}
+}
+
+// startCompaction compacts a repository, unless a compaction of that kind is already running.
 // The returned channel reports the end.
-func (l leader) startCompaction(id model.RepoID) <-chan singleflight.Result {
-	return l.compactions.DoChan(string(id[:]), func() (any, error) {
-		err := l.compactRepository(id)
+func (l leader) startCompaction(id model.RepoID, kind compactionKind) <-chan singleflight.Result {
+	return l.compactions.DoChan(string(id[:])+string(kind), func() (any, error) {
+		err := l.compactRepository(id, kind)
 		compactionCounter.WithLabelValues(getResultLabel(err)).Inc()
 		if err != nil && status.GetCode(err) != status.NotFound {
-			slog.Warn("compaction failed", "repository_id", id, "error", err)
+			slog.Warn("compaction failed", "repository_id", id, "kind", kind, "error", err)
 		}
 		return nil, err
 	})
 }
 
-func (l leader) compactRepository(id model.RepoID) error {
+func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 	if err := l.compactionSlots.Acquire(l.ctx, 1); err != nil {
 		return err
 	}
@@ -41,7 +59,7 @@ func (l leader) compactRepository(id model.RepoID) error {
 		if err != nil {
 			return nil, err
 		}
-		return callActor(l.ctx, l.replica, id, actorapi.Compact, &actorapi.StageRequest{Repo: repository.State, Stage: s.id})
+		return callActor(l.ctx, l.replica, id, actorapi.Compact, &actorapi.StageRequest{Repo: repository.State, Stage: s.id, IsMajor: kind == majorCompaction})
 	})
 	if err != nil || len(response.Staged) == 0 {
 		return err

@@ -73,7 +73,7 @@ func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinRes
 	if ancestorCount > actorapi.MaxAncestors {
 		// If flattening fails, the fork is still correct and has a longer lineage.
 		select {
-		case <-l.startCompaction(pins.Parent):
+		case <-l.startCompaction(pins.Parent, minorCompaction):
 		case <-ctx.Done():
 		}
 	}

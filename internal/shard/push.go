@@ -85,7 +85,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 		return err
 	}
 	if prepared.Backlogged {
-		l.startCompaction(id)
+		l.startDueCompactions(id, prepared)
 		return &status.Error{Code: status.Unavailable, Message: "the repository's compaction is behind its pushes", Leader: uint64(l.config.Network.Self())}
 	}
 	command, err := newCommitCommand(&request.Repo, batch, prepared)
@@ -172,8 +172,6 @@ func (l leader) commitEffect(command *catalog.Command, batch []*queuedWrite, pre
 	if prepared.Refs != nil {
 		l.refs.Set(commit.Repo, cachedRefs{seq: commit.ExpectedSeq + 1, list: prepared.Refs})
 	}
-	if prepared.NeedsCompaction {
-		l.startCompaction(commit.Repo)
-	}
+	l.startDueCompactions(commit.Repo, prepared)
 	return outcome.Index, nil
 }

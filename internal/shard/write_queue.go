@@ -79,10 +79,24 @@ func (q *writeQueues) takeBatch(id model.RepoID) []*queuedWrite {
 		delete(q.waiting, id)
 		return nil
 	}
-	count := 0
-	for byteCount := 0; count < min(len(waiting), maxBatchWrites) && byteCount < maxBatchBytes; count++ {
-		byteCount += waiting[count].mutation.Msgsize()
-	}
+	count := countBatchWrites(waiting)
 	q.waiting[id] = waiting[count:]
 	return waiting[:count:count]
+}
+
+// countBatchWrites returns how many of waiting form the next batch. An effect holds only one
+// compaction, so a second one starts another batch.
+func countBatchWrites(waiting []*queuedWrite) (count int) {
+	hasCompaction := false
+	for byteCount := 0; count < min(len(waiting), maxBatchWrites) && byteCount < maxBatchBytes; count++ {
+		write := waiting[count]
+		if write.call == nil && write.stage != nil {
+			if hasCompaction {
+				break
+			}
+			hasCompaction = true
+		}
+		byteCount += write.mutation.Msgsize()
+	}
+	return count
 }

@@ -44,3 +44,8 @@ func TestWriteQueues_BatchWaitingWritesAndRefuseOverflow(t *testing.T) {
 		require.Empty(t, queues.waiting)
 	})
 }
+
+func TestCountBatchWrites_StopsBeforeSecondCompaction(t *testing.T) {
+	push, compaction := &queuedWrite{call: new(shardapi.PushCall)}, &queuedWrite{stage: new(stage)}
+	require.Equal(t, 3, countBatchWrites([]*queuedWrite{push, compaction, push, compaction, push}))
+}
