@@ -108,20 +108,32 @@ func (b *IndexBuilder) buildLookup() error {
 		return err
 	}
 
-	fanout, lookup, fanoutBits := b.newBuffer(), b.newBuffer(), getFanoutBits(x.count)
-	var scratch [lookupRowSize]byte
-	rank := 0
-	for bucket := range uint64(1)<<fanoutBits + 1 {
-		fanout.Append(byteOrder.AppendUint32(scratch[:0], uint32(rank)))
-		for ; rank < len(rows) && rows[rank]>>(64-fanoutBits) == bucket; rank++ {
-			lookup.Append(byteOrder.AppendUint64(scratch[:0], rows[rank]))
-		}
-	}
+	fanout, lookup := b.newBuffer(), b.newBuffer()
+	encodeLookup(fanout, lookup, rows)
 	if x.fanout, err = fanout.Map(); err != nil {
 		return err
 	}
 	x.lookup, err = lookup.Map()
 	return err
+}
+
+// encodeLookup writes the fanout and lookup sections for the sorted rows.
+func encodeLookup(fanout, lookup *spill.Buffer, rows []uint64) {
+	var scratch [bucketSize]byte
+	rank, fanoutBits := 0, getFanoutBits(uint32(len(rows)))
+	for bucket := range uint64(1) << fanoutBits {
+		firstRank, filter := rank, bucketFilter{}
+		for ; rank < len(rows) && rows[rank]>>(64-fanoutBits) == bucket; rank++ {
+			filter.add(uint32(rows[rank] >> 32))
+			lookup.Append(byteOrder.AppendUint64(scratch[:0], rows[rank]))
+		}
+		record := byteOrder.AppendUint32(scratch[:0], uint32(firstRank))
+		for _, word := range filter {
+			record = byteOrder.AppendUint32(record, word)
+		}
+		fanout.Append(record)
+	}
+	fanout.Append(byteOrder.AppendUint32(scratch[:0], uint32(rank)))
 }
 
 // sortEqualPrefixes orders each run of rows with one prefix by full id and rejects duplicates.

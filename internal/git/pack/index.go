@@ -20,7 +20,7 @@ import (
 //	externals  the ids of delta bases, trees and parents that are outside the pack
 //	entries    a record for each entry, in pack order; see encodeEntry
 //	commits    for each commit: tree link u32, generation u32, time u64, parent count u32, parent links u32
-//	fanout     for each value of the leading id bits, the first lookup row u32; then the object count
+//	fanout     for each value of the leading id bits, the first lookup row u32 and a bucketFilter; then the object count
 //	lookup     for each entry, in id order: first four id bytes << 32 | position, u64
 const (
 	// IndexVersion is the version of the index format.
@@ -30,6 +30,7 @@ const (
 	indexHeaderSize  = 44
 	entryRecordSize  = 24
 	commitRecordSize = 20
+	bucketSize       = 16
 	lookupRowSize    = 8
 	wordSize         = 4
 
@@ -106,7 +107,7 @@ func ParseIndex(data []byte) (*Index, error) {
 	count, externalCount, commitWords := int(x.count), int(byteOrder.Uint32(data[12:])), int(byteOrder.Uint32(data[16:]))
 	sizes := [...]int{
 		count * x.format.Size(), externalCount * x.format.Size(), count * entryRecordSize,
-		commitWords * wordSize, (1<<getFanoutBits(x.count) + 1) * wordSize, count * lookupRowSize,
+		commitWords * wordSize, bucketSize<<getFanoutBits(x.count) + wordSize, count * lookupRowSize,
 	}
 	end := indexHeaderSize
 	for number, section := range x.listSections() {

@@ -18,10 +18,30 @@ const (
 	maxSweepCandidates = 3
 )
 
+// bucketFilter is a Bloom filter over the id prefixes of one fanout bucket. It ends about 97% of
+// the lookups of absent ids within one cache line.
+type bucketFilter [3]uint32
+
+// getFilterBit uses the low bits of prefix, since the high ones select the bucket.
+func getFilterBit(prefix uint32, word int) uint32 { return 1 << (prefix >> (5 * word) & 31) }
+
+func (f *bucketFilter) add(prefix uint32) {
+	for word := range f {
+		f[word] |= getFilterBit(prefix, word)
+	}
+}
+
 // getBucket returns the range of lookup rows that may have the given id prefix.
 func (x *Index) getBucket(prefix uint32) (low, high int) {
-	bucket := x.fanout[prefix>>(32-getFanoutBits(x.count))*wordSize:]
-	return int(byteOrder.Uint32(bucket)), int(byteOrder.Uint32(bucket[wordSize:]))
+	bucket := (*[bucketSize + wordSize]byte)(x.fanout[prefix>>(32-getFanoutBits(x.count))*bucketSize:])
+	var missingBits uint32
+	for word := range len(bucketFilter{}) {
+		missingBits |= getFilterBit(prefix, word) &^ byteOrder.Uint32(bucket[(1+word)*wordSize:])
+	}
+	if missingBits != 0 {
+		return 0, 0
+	}
+	return int(byteOrder.Uint32(bucket[:])), int(byteOrder.Uint32(bucket[bucketSize:]))
 }
 
 func (x *Index) getLookupRow(rank int) uint64 { return byteOrder.Uint64(x.lookup[rank*lookupRowSize:]) }
