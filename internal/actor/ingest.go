@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/failpoint"
 	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/layer"
@@ -63,6 +64,7 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 	const readLimit = 2 * pack.MaxPackBytes
 	stream := &io.LimitedReader{R: file, N: readLimit}
 	index, err := h.writeBlob(ctx, request.Stage.NewBlobID(indexOrdinal), func(output io.Writer) error {
+		defer failpoint.WaitIfHeld(failpoint.Indexing)
 		return ingest.IndexLargePack(ctx, view.Store, stream, file, output)
 	})
 	return &layer.Pack{DataBlob: &model.Blob{ID: packID, Size: readLimit - stream.N}, IndexBlob: &index}, err

@@ -26,6 +26,10 @@ const (
 	immediateRetryCount = 2
 	retryDelayStep      = 5 * time.Millisecond
 	maxRetryDelay       = 80 * time.Millisecond
+
+	// A try that fails after longTryDuration, such as an upload, restarts the failover timeout.
+	longTryDuration = failoverTimeout / 2
+	maxLongTryCount = 3
 )
 
 var retryCounter = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -90,8 +94,9 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 	node := r.getPresumedLeader(shard, route)
 	var firstFailure time.Time
 	var cause error
-	var previousCode status.Code
+	longTryCount := 0
 	for retryCount := 0; ; retryCount++ {
+		start := time.Now()
 		err := try(shard, node)
 		failure := getRetryableFailure(err)
 		if failure == nil {
@@ -100,14 +105,14 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		}
 		if retryCount == 0 {
 			firstFailure = time.Now()
+		} else if time.Since(start) > longTryDuration && longTryCount < maxLongTryCount {
+			firstFailure = time.Now()
+			longTryCount++
 		}
 		if cause == nil || failure.Code != status.NotLeader { // A follower's redirect would hide the leader's reason.
 			cause = err
 		}
-		// An attempt can expire during an upload of any duration, so it is always renewed once.
-		isRenewal := failure.Code == status.AttemptExpired && previousCode != status.AttemptExpired
-		previousCode = failure.Code
-		if !isRenewal && time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, retryCount) {
+		if time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, retryCount) {
 			return status.Errorf(status.Unavailable, "shard %d is unavailable: %v", shard, cause)
 		}
 		retryCounter.WithLabelValues(string(failure.Code)).Inc()

@@ -90,23 +90,24 @@ func TestRevokeToken_RefusesOnlyIfNothingWasApplied(t *testing.T) {
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1)))
 }
 
-func TestTryLeader_RenewsAttemptThatExpiredDuringLongUpload(t *testing.T) {
-	for lastCode, expectedCode := range map[status.Code]status.Code{"": "", status.AttemptExpired: status.Unavailable} {
-		synctest.Test(t, func(t *testing.T) {
-			router := New(nil, &transporttest.Cluster{Replicas: []model.NodeID{1, 2}})
-			codes := []status.Code{status.NotLeader, status.AttemptExpired, lastCode}
-			err := router.tryLeader(t.Context(), new(shardapi.Target).FindShard, func(model.ShardID, model.NodeID) error {
-				code := codes[0]
-				if codes = codes[1:]; code == "" {
-					return nil
-				}
-				if code == status.AttemptExpired {
+func TestTryLeader_RetriesAfterBoundedNumberOfLongUploads(t *testing.T) {
+	for _, code := range []status.Code{status.AttemptExpired, status.Unavailable} {
+		for failedUploadCount, expectedCode := range map[int]status.Code{maxLongTryCount: "", maxLongTryCount + 1: status.Unavailable} {
+			synctest.Test(t, func(t *testing.T) {
+				router := New(nil, &transporttest.Cluster{Replicas: []model.NodeID{1, 2}})
+				tryCount := 0
+				err := router.tryLeader(t.Context(), new(shardapi.Target).FindShard, func(model.ShardID, model.NodeID) error {
+					switch tryCount++; {
+					case tryCount == 1:
+						return status.Errorf(status.NotLeader, "redirected")
+					case tryCount > 1+failedUploadCount:
+						return nil
+					}
 					time.Sleep(2 * failoverTimeout) // The upload, in virtual time.
-				}
-				return status.Errorf(code, "refused")
+					return status.Errorf(code, "refused")
+				})
+				require.Equal(t, expectedCode, status.GetCode(err))
 			})
-			require.Equal(t, expectedCode, status.GetCode(err))
-			require.Empty(t, codes)
-		})
+		}
 	}
 }

@@ -36,15 +36,9 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		mutation: actorapi.Mutation{Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack},
 	}
 	if call.Upload != 0 {
-		var err error
-		if write.stage, err = l.claimUpload(call.Upload, repository.State.ID); err != nil {
-			return nil, err
-		}
-		defer write.stage.release()
-		write.mutation.Staged = write.stage.staged
-	} else {
-		defer bulk.Writes.RecordLatency(time.Now())
+		return l.publishUpload(repository.State.ID, write)
 	}
+	defer bulk.Writes.RecordLatency(time.Now())
 	return l.writes.submit(repository.State.ID, write, l.runBatch)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/catalog"
+	"gitfleet/internal/failpoint"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 )
@@ -67,6 +68,7 @@ func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build 
 	}
 	s.blobs, s.staged = response.Blobs, response.Staged
 	s.holders.Store(self, nil)
+	failpoint.WaitIfHeld(failpoint.Replicating)
 	close(s.built)
 
 	var failures error

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/failpoint"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
@@ -39,6 +40,7 @@ func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 		s.release()
 		return &shardapi.UploadResponse{UnpackError: response.UnpackError}, nil
 	}
+	failpoint.WaitIfHeld(failpoint.Synced)
 	s.awaitingPush.Store(true)
 	time.AfterFunc(uploadClaimTimeout, func() {
 		if s.awaitingPush.CompareAndSwap(true, false) {
@@ -67,6 +69,19 @@ func (l leader) ingestSpool(ctx context.Context, spool model.Blob, request *acto
 	}
 	if ctx.Err() != nil {
 		return nil, status.Errorf(status.Unavailable, "store the pack: %v", context.Cause(ctx))
+	}
+	return response, err
+}
+
+// publishUpload commits a write whose pack has been uploaded.
+func (l leader) publishUpload(repo model.RepoID, write *queuedWrite) (response *shardapi.WriteResponse, err error) {
+	if write.stage, err = l.claimUpload(write.call.Upload, repo); err != nil {
+		return nil, err
+	}
+	defer write.stage.release()
+	write.mutation.Staged = write.stage.staged
+	if response, err = l.writes.submit(repo, write, l.runBatch); err == nil {
+		failpoint.WaitIfHeld(failpoint.Published)
 	}
 	return response, err
 }

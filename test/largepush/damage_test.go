@@ -42,8 +42,7 @@ func TestDamageToBlobsInUse_IsRepaired(t *testing.T) {
 	report, err := sendPush(t.Context(), cluster.Nodes[0], repositoryName, bytes.NewReader(body))
 	require.NoError(t, err)
 	require.Contains(t, report, "ok refs/tags/pushed")
-	waitForBlobCount(t, 2, cluster.Nodes...)
-	waitForStoredBytes(t, cluster, blobSize, blobSize+blobSize/100)
+	waitForOnePack(t, cluster)
 	owner := cluster.GetOwner(repositoryName)
 	require.Contains(t, cloneAndListRefs(t, owner, repositoryName), id.String())
 

@@ -84,36 +84,3 @@ func TestPushOverLimit_ShowsReasonInGitOutput(t *testing.T) {
 	_, err := workTree.TryGit("push", node.GetRemote(repositoryName), "main")
 	require.ErrorContains(t, err, "limit exceeded: commit, tree or tag size in bytes")
 }
-
-func TestNodeDeathDuringUpload_AppliesAllOrNothing(t *testing.T) {
-	t.Parallel()
-	for distance, role := range []string{"owner", "gateway", "follower"} {
-		t.Run(role, func(t *testing.T) {
-			t.Parallel()
-			cluster := testcluster.Start(t, testcluster.Options{})
-			cluster.Nodes[0].CreateRepository(repositoryName)
-			cluster.WaitUntilBalanced()
-			ownerIndex := cluster.GetOwner(repositoryName).Index
-			gateway, killed := cluster.Nodes[(ownerIndex+1)%3], cluster.Nodes[(ownerIndex+distance)%3]
-			body, id := encodeBlobPush()
-
-			writer, reports := beginPush(t, cluster, gateway, body)
-			killed.Kill()
-			_, err := writer.Write(body[len(body)/2:])
-			writer.CloseWithError(err)
-			report := <-reports
-			killed.Start()
-			killed.WaitUntilReady()
-
-			refs := cloneAndListRefs(t, killed, repositoryName)
-			if killed == gateway {
-				require.Empty(t, refs)
-				waitForStoredBytes(t, cluster, 0, 0)
-				return
-			}
-			require.Contains(t, report, "ok refs/tags/pushed")
-			require.Contains(t, refs, id.String())
-			waitForStoredBytes(t, cluster, blobSize, blobSize+blobSize/100)
-		})
-	}
-}

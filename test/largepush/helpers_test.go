@@ -72,13 +72,13 @@ func waitForStoredBytes(t *testing.T, cluster *testcluster.Cluster, minBytes, ma
 	}
 }
 
-// waitForBlobCount waits until each node has synced at least minCount blobs.
-func waitForBlobCount(t *testing.T, minCount int, nodes ...*testcluster.Node) {
+// waitForOnePack waits until the only files of every node are a synced pack and its index.
+func waitForOnePack(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
-	for _, node := range nodes {
+	for _, node := range cluster.Nodes {
 		testcluster.WaitUntil(t, func() error {
-			if count := len(listBlobPaths(node)); count < minCount {
-				return fmt.Errorf("node %d has %d blobs, expected at least %d", node.Index, count, minCount)
+			if files := node.ListFiles("blobs", "spill"); len(files) != 2 || len(listBlobPaths(node)) != 2 {
+				return fmt.Errorf("node %d has the files %v, expected one pack and one index", node.Index, files)
 			}
 			return nil
 		})

@@ -91,12 +91,15 @@ func (e *exchange) serveSpooledPush(ctx context.Context, commands *protocol.Push
 	defer spool.Remove()
 	request := e.newPushRequest(commands)
 	request.Spool = new(spool.Blob())
+	ctx, cancelPush := context.WithCancel(ctx)
+	defer cancelPush()
 	push := startPush(ctx, e.Backend, request)
 	uploadErr := fillSpool(spool, packStart, body, push.done)
 	spool.Finish(uploadErr)
 	if uploadErr == nil {
 		return e.awaitPush(commands, push)
 	}
+	cancelPush() // Otherwise the failed spool would be offered to the owner until the failover timeout.
 	<-push.done
 	// No replica can complete its copy of a failed spool, so the push was not applied.
 	if !errors.Is(uploadErr, errPushEnded) {

@@ -1,0 +1,47 @@
+// Package failpoint lets a test hold real processes at a named step, so that it can kill a node
+// at exactly that step. It does nothing unless DirectoryVariable is set.
+package failpoint
+
+import (
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Name identifies a step.
+type Name string
+
+// The steps of a large push, in their order.
+const (
+	// Indexing is reached when the owner's worker has read the pack and has not stored its index.
+	Indexing Name = "indexing"
+	// Replicating is reached when only the owner has stored the index.
+	Replicating Name = "replicating"
+	// Synced is reached when a quorum has stored pack and index and no entry has published them.
+	Synced Name = "synced"
+	// Published is reached when the entry has committed and the owner has not answered.
+	Published Name = "published"
+)
+
+const (
+	// DirectoryVariable is the environment variable that names the directory of the control files.
+	DirectoryVariable = "GITFLEET_FAILPOINT_DIRECTORY"
+	// ReachedSuffix extends a step's name to that of the file that reports a waiting process.
+	ReachedSuffix = ".reached"
+	pollInterval  = 10 * time.Millisecond
+)
+
+var directory = os.Getenv(DirectoryVariable)
+
+// WaitIfHeld blocks for as long as the directory has a file with the step's name.
+func WaitIfHeld(step Name) {
+	if directory == "" {
+		return
+	}
+	for path := filepath.Join(directory, string(step)); ; time.Sleep(pollInterval) {
+		if _, err := os.Stat(path); err != nil {
+			return
+		}
+		_ = os.WriteFile(path+ReachedSuffix, nil, 0o600) // The next iteration repeats a failed write.
+	}
+}
