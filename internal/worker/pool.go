@@ -89,7 +89,8 @@ func NewPool(config Config) (*Pool, error) {
 	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base}
 	p.exclusive.settings.Exclusive, p.exclusive.settings.MaxActors = true, 1
 
-	sharedCount := cmp.Or(config.WorkerCount, min(max(coreCount, 2), maxDefaultSharedWorkerCount))
+	// Workers use less than half of the CPU time of a node, and fewer of them batch more calls.
+	sharedCount := cmp.Or(config.WorkerCount, min(max(coreCount/2, 2), maxDefaultSharedWorkerCount))
 	if config.ActorsPerWorker == 1 {
 		p.dedicated = newDedicatedWorkers(p.supervisor, base, cmp.Or(config.WorkerCount, defaultDedicatedWorkerCount))
 		sharedCount = heavyCallCount
