@@ -5,7 +5,7 @@ import "slices"
 const (
 	// RecentVersionCount is the number of newest versions that stay readable without a pin,
 	// for requests that were routed before the checkpoint began.
-	RecentVersionCount = 64
+	RecentVersionCount = 16
 	// RetainedEventCount is the number of newest effects whose ref events are kept.
 	RetainedEventCount = 10_000
 )
