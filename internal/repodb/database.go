@@ -31,8 +31,8 @@ import (
 // SchemaVersion is the user_version of a database.
 const SchemaVersion = 1
 
-// pageSize is small because a typical pack row fills just over half of a 4 KiB page.
-const pageSize = 1024
+// pageSize is small because a typical pack row fills about half of a 4 KiB page.
+const pageSize = 2048
 
 // A visible row has the largest retired_seq, so retiring it never enlarges it.
 const schema = `CREATE TABLE versions(seq INTEGER PRIMARY KEY, record);

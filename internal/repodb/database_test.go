@@ -27,13 +27,13 @@ type history struct {
 	layers    []*layer.Layer // by seq
 }
 
-// newHistory merges packs in one of mergeInterval effects.
+// newHistory adds packs of packBytes on average, and merges packs in one of mergeInterval effects.
 func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval int) *history {
 	h := &history{t: t, directory: filepath.Join(t.TempDir(), "data ?#%41"), repo: model.NewRepoID(1), layers: []*layer.Layer{{}}}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for seq := range uint64(effectCount) {
 		current := h.layers[seq]
-		added := &layer.Pack{Ordinal: int64(seq), Data: bytes.Repeat([]byte{byte(seq)}, packBytes), Index: []byte{1}}
+		added := &layer.Pack{Ordinal: int64(seq), Data: bytes.Repeat([]byte{byte(seq)}, packBytes*int(3+seq*7%5)/5), Index: []byte{1}}
 		entry := layer.RefEntry{Ref: model.Ref{Name: fmt.Sprint("refs/heads/", random.IntN(5))}}
 		if random.IntN(4) > 0 {
 			entry.Ref.ID = object.NewID(fmt.Appendf(nil, "%020d", seq))
@@ -194,28 +194,4 @@ func TestReadEvents_expiredCursorIsInvalid(t *testing.T) {
 	err := ReadEvents(h.directory, h.repo, 9, lastSeq, collect)
 	require.Equal(t, status.Invalid, status.GetCode(err))
 	require.ErrorContains(t, err, "the oldest retained cursor is 10")
-}
-
-func BenchmarkLoad(b *testing.B) {
-	h := newHistory(b, 1, 30, 2500, 1000)
-	require.NoError(b, h.checkpoint(1, 30))
-	for b.Loop() {
-		_, err := Load(h.directory, model.Snapshot{Repo: h.repo, Seq: 30}, 30)
-		require.NoError(b, err)
-	}
-}
-
-func BenchmarkCheckpoint(b *testing.B) {
-	h := newHistory(b, 1, 30, 2500, 1000)
-	b.Run("create", func(b *testing.B) {
-		for b.Loop() {
-			h.repo = model.NewRepoID(1)
-			require.NoError(b, h.checkpoint(1, 30))
-		}
-	})
-	b.Run("replace", func(b *testing.B) {
-		for b.Loop() {
-			require.NoError(b, h.checkpoint(1, 30))
-		}
-	})
 }

@@ -86,6 +86,27 @@ func TestAppendEffects_requiresFileThatEndsBeforeFirstSeq(t *testing.T) {
 	require.NoError(t, h.compareVersion(8), "a repeated older checkpoint keeps the later effects")
 }
 
+func TestCreateWithJournal_createsOnlyAMissingDatabaseFromFirstSeq(t *testing.T) {
+	h := newHistory(t, 1, 40, 2500, 100)
+	require.NoError(t, CreateShardDirectory(GetShardDirectory(h.directory, h.repo.Shard())))
+	createDatabase := func(firstSeq, lastSeq uint64) bool {
+		isCreated, err := CreateWithJournal(h.directory, h.newRequest(firstSeq, lastSeq))
+		require.NoError(t, err)
+		return isCreated
+	}
+	require.False(t, createDatabase(2, 3))
+	require.False(t, createDatabase(1, 40))
+	require.True(t, createDatabase(1, 3))
+	require.False(t, createDatabase(1, 2))
+	require.True(t, h.appendEffects(4, 5))
+	require.NoError(t, h.verify(5))
+	require.NoError(t, h.compareVersion(2))
+	require.Equal(t, []uint64{1, 2, 3, 4}, h.listEventSeqs(0, 4, 10))
+	require.NoError(t, h.checkpoint(6, 40))
+	require.NoError(t, h.compareVersion(2))
+	require.NoError(t, h.compareVersion(40))
+}
+
 func TestPreserveEffects_keepsEffectsAndFileStaysDamaged(t *testing.T) {
 	h := newHistory(t, 1, 10, 20, 5)
 	require.NoError(t, PreserveEffects(h.directory, h.newRequest(4, 8)))

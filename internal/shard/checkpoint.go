@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/catalog"
+	"gitfleet/internal/durable"
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft"
 	"gitfleet/internal/repodb"
@@ -17,7 +18,15 @@ import (
 	"gitfleet/internal/worker"
 )
 
-const maxEffectBatchBytes = 4 << 20
+const (
+	maxEffectBatchBytes = 4 << 20
+	// A checkpoint of more than largeCheckpointDatabaseCount databases also defers the first
+	// effects of a repository to the journal, so that it keeps up with a burst of new repositories.
+	largeCheckpointDatabaseCount = 32
+)
+
+// journalWriter is repodb.AppendEffects or repodb.CreateWithJournal.
+type journalWriter func(dataDirectory string, request *actorapi.CheckpointRequest) (isWritten bool, err error)
 
 // BeginCheckpoint implements multiraft.StateMachine.
 func (r *replica) BeginCheckpoint(position multiraft.Position) func(context.Context) error {
@@ -49,19 +58,7 @@ func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 			return err
 		}
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for _, update := range checkpoint.Databases {
-		if r.databaseWriteSlots.Acquire(groupContext, 1) != nil {
-			break
-		}
-		group.Go(func() error {
-			defer r.databaseWriteSlots.Release(1)
-			err := r.updateDatabase(groupContext, update)
-			databaseCounter.WithLabelValues(getResultLabel(err)).Inc()
-			return err
-		})
-	}
-	if err := cmp.Or(group.Wait(), ctx.Err(), r.disk.checkFreeBytes(minFreeBytesForCheckpoints)); err != nil {
+	if err := cmp.Or(r.updateDatabases(ctx, checkpoint.Databases), ctx.Err(), r.disk.checkFreeBytes(minFreeBytesForCheckpoints)); err != nil {
 		return err
 	}
 	if err := r.rows.Write(position, checkpoint.ListRows()); err != nil {
@@ -74,10 +71,37 @@ func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 	return nil
 }
 
+// updateDatabases may stop early without an error if ctx ends.
+func (r *replica) updateDatabases(ctx context.Context, updates []catalog.DatabaseUpdate) error {
+	if len(updates) == 0 {
+		return nil
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, update := range updates {
+		if r.databaseWriteSlots.Acquire(groupContext, 1) != nil {
+			break
+		}
+		writeJournal := repodb.AppendEffects
+		if update.Effects.FirstSeq == 1 && len(updates) > largeCheckpointDatabaseCount {
+			writeJournal = repodb.CreateWithJournal
+		}
+		group.Go(func() error {
+			defer r.databaseWriteSlots.Release(1)
+			err := r.updateDatabase(groupContext, update, writeJournal)
+			databaseCounter.WithLabelValues(getResultLabel(err)).Inc()
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
+}
+
 // updateDatabase makes the effects of update independent of the log. A database that is damaged
 // on every replica fails only its own repository: no replay could restore it, so the log need not wait.
-func (r *replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpdate) error {
-	_, err := runWithRepair(ctx, r, update.Repo, func() (*actorapi.Empty, error) { return nil, r.writeEffects(ctx, update) })
+func (r *replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpdate, writeJournal journalWriter) error {
+	_, err := runWithRepair(ctx, r, update.Repo, func() (*actorapi.Empty, error) { return nil, r.writeEffects(ctx, update, writeJournal) })
 	if !errors.Is(err, errDatabaseLost) {
 		return err
 	}
@@ -88,12 +112,12 @@ func (r *replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpd
 	})
 }
 
-// writeEffects durably adds logged effects to a repository's database. The node appends them to
+// writeEffects durably adds logged effects to a repository's database. The node writes them to
 // the journal if it can; otherwise a worker updates the tables.
-func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate) error {
+func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate, writeJournal journalWriter) error {
 	return r.writeEffectBatches(update, func(request *actorapi.CheckpointRequest) error {
-		isAppended, err := repodb.AppendEffects(r.config.DataDirectory, request)
-		if !isAppended && err == nil {
+		isWritten, err := writeJournal(r.config.DataDirectory, request)
+		if !isWritten && err == nil {
 			_, err = worker.Call(ctx, r.config.Workers, update.Repo, actorapi.Checkpoint, request)
 		}
 		return err

@@ -146,7 +146,7 @@ func (s *Service) serveDatabase(w http.ResponseWriter, request *http.Request) er
 	}
 	// This replica does not repair here: two damaged replicas would wait for each other.
 	if update.Effects.FirstSeq <= snapshot.Seq {
-		if err := r.writeEffects(request.Context(), update); err != nil {
+		if err := r.writeEffects(request.Context(), update, repodb.AppendEffects); err != nil {
 			return err
 		}
 	}
