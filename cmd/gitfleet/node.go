@@ -33,6 +33,9 @@ func newNodeCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := raiseTimerSlack(); err != nil {
+				return err
+			}
 			options.UseCgroups = options.cgroup.value == "on"
 			slog.SetDefault(options.newLogger())
 			return node.Run(cancelOnSignal(command.Context()), options.Config)
