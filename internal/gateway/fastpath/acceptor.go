@@ -35,8 +35,10 @@ func startAcceptor(server *Server, poller *poller, listener *net.TCPListener) er
 	}
 	raw, _ := file.SyscallConn() // It fails only for a nil file.
 	// Accepted sockets inherit TCP_NODELAY. TCP_DEFER_ACCEPT makes their first read succeed.
+	// Without TCP_QUICKACK, the first response carries the acknowledgment of its request.
 	_ = raw.Control(func(descriptor uintptr) {
 		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferredAcceptSeconds))
 	})
 	if err != nil {

@@ -71,12 +71,18 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			}
 		}
 		if c.mayBlock && c.readDeadline.IsZero() {
+			c.acknowledgeInput()
 			c.readDeadline = time.Now().Add(c.poller.server.config.StallTimeout)
 		}
 		if err := c.waitForEvents(readableEvents, c.readDeadline); err != nil {
 			return 0, err
 		}
 	}
+}
+
+// acknowledgeInput sends a delayed ACK, for which a client with Nagle's algorithm may be waiting.
+func (c *connection) acknowledgeInput() {
+	_ = unix.SetsockoptInt(int(c.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // A failure costs only time.
 }
 
 // send writes all of data, with the given flags of send(2).
@@ -147,6 +153,7 @@ func (c *connection) close() {
 
 // convertToNetConn moves the socket to the runtime's poller. It closes the descriptor even if it fails.
 func (c *connection) convertToNetConn() (net.Conn, error) {
+	c.acknowledgeInput()
 	c.poller.mutex.Lock()
 	if c.poller.connections[c.descriptor] != nil {
 		_ = unix.EpollCtl(c.poller.descriptor, unix.EPOLL_CTL_DEL, int(c.descriptor), nil) // It fails only if the registration did.
