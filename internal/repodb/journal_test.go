@@ -102,7 +102,7 @@ func TestCreateWithJournal_createsOnlyAMissingDatabaseFromFirstSeq(t *testing.T)
 	require.NoError(t, h.verify(5))
 	require.NoError(t, h.compareVersion(2))
 	require.Equal(t, []uint64{1, 2, 3, 4}, h.listEventSeqs(0, 4, 10))
-	require.NoError(t, h.checkpoint(6, 40))
+	require.NoError(t, h.checkpoint(6, 40, 2))
 	require.NoError(t, h.compareVersion(2))
 	require.NoError(t, h.compareVersion(40))
 }
