@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/durable"
 	"gitfleet/internal/gateway"
+	"gitfleet/internal/gateway/fastpath"
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft"
 	"gitfleet/internal/packstream"
@@ -210,16 +210,13 @@ func (n *node) startGateway() (err error) {
 	if err != nil {
 		return err
 	}
-	// Multipath TCP adds kernel work to every accepted connection.
-	var listenConfig net.ListenConfig
-	listenConfig.SetMultipathTCP(false)
-	listener, err := listenConfig.Listen(context.Background(), "tcp", n.config.ListenAddress)
+	listener, err := fastpath.Listen(n.config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("bind client address: %w", err)
 	}
 	n.network.Serve()
 	go func() {
-		if err := n.gateway.Serve(listener.(*net.TCPListener)); err != nil {
+		if err := n.gateway.Serve(listener); err != nil {
 			n.reportFailure(err)
 		}
 	}()

@@ -22,6 +22,29 @@ const (
 	deferredAcceptSeconds = 1
 )
 
+// Listen returns a listener whose sockets need few system calls and packets.
+func Listen(address string) (*net.TCPListener, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	opened, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	listener := opened.(*net.TCPListener)
+	raw, _ := listener.SyscallConn() // It fails only for a nil listener.
+	// Accepted sockets inherit TCP_NODELAY. TCP_DEFER_ACCEPT makes their first read succeed.
+	// Without TCP_QUICKACK, the first response carries the acknowledgment of its request.
+	_ = raw.Control(func(descriptor uintptr) {
+		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferredAcceptSeconds))
+	})
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
 // acceptor accepts connections and dispatches the first request of each.
 type acceptor struct {
 	server *Server
@@ -34,16 +57,6 @@ func startAcceptor(server *Server, poller *poller, listener *net.TCPListener) er
 		return err
 	}
 	raw, _ := file.SyscallConn() // It fails only for a nil file.
-	// Accepted sockets inherit TCP_NODELAY. TCP_DEFER_ACCEPT makes their first read succeed.
-	// Without TCP_QUICKACK, the first response carries the acknowledgment of its request.
-	_ = raw.Control(func(descriptor uintptr) {
-		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
-			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferredAcceptSeconds))
-	})
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
 	server.activeCount.Add(1)
 	context.AfterFunc(server.accepting, func() { file.Close() })
 	go func() {

@@ -73,7 +73,7 @@ func NewServer(config Config) *Server {
 	return s
 }
 
-// Intercept takes over listener. It returns the listener of the connections that net/http must serve.
+// Intercept takes over a result of Listen. It returns the listener of the connections that net/http must serve.
 func (s *Server) Intercept(listener *net.TCPListener) (net.Listener, error) {
 	defer listener.Close() // Each acceptor has a duplicate.
 	s.mutex.Lock()

@@ -54,7 +54,7 @@ func startServer(t *testing.T, config Config) testServer {
 	if config.MaxConnections == 0 {
 		config.MaxConnections = 1000
 	}
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	server := testServer{Server: NewServer(config), t: t, address: listener.Addr().String()}
 	fallback, err := server.Intercept(listener)
