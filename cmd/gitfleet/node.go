@@ -49,6 +49,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.SecretFile, "secret-file", defaultSecretFile, "file with the cluster secret, outside the data directory")
 	flags.StringVar(&options.ListenAddress, "listen", ":8400", "address for Git and REST clients")
 	flags.StringVar(&options.PeerListenAddress, "peer-listen", ":8401", "address for other nodes")
+	flags.StringVar(&options.MonitorListenAddress, "monitor-listen", "", "additional plain HTTP address for /healthz, /readyz and /metrics")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "HOST:PORT at which other nodes reach this one (default --peer-listen)")
 	flags.StringSliceVar(&options.Seeds, "seeds", nil, "peer addresses of a few nodes to join through")
 	flags.AddFlagSet(options.newSharedFlags())

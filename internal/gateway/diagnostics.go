@@ -5,8 +5,24 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"gitfleet/internal/status"
 )
+
+func (s *Server) newMonitorMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("GET /healthz", serveHealth)
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	return mux
+}
+
+// NewMonitorServer returns a server of the health checks and metrics alone. On an address of its
+// own, they do not wait in the listen queue of an overloaded node.
+func (s *Server) NewMonitorServer() *http.Server {
+	return &http.Server{Handler: s.newMonitorMux(), ReadTimeout: stallTimeout, WriteTimeout: stallTimeout, MaxHeaderBytes: maxHeaderBytes}
+}
 
 func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
 

@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"gitfleet/api"
 	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
@@ -64,7 +62,7 @@ func (s *Server) listRoutes() []route {
 }
 
 func (s *Server) newMux() *http.ServeMux {
-	mux := http.NewServeMux()
+	mux := s.newMonitorMux()
 	methodsByPath := map[string][]string{}
 	profiles := route{"GET", "/debug/pprof/{profile...}", auth.Administer, s.serveProfile, nil, adminMetrics, "seconds debug gc worker"}
 	for _, route := range append(s.listRoutes(), profiles) {
@@ -86,9 +84,6 @@ func (s *Server) newMux() *http.ServeMux {
 	mux.Handle("GET /{$}", http.RedirectHandler("/status/", http.StatusFound))
 	mux.Handle("GET /status/", http.StripPrefix("/status", statuspage.NewHandler()))
 	mux.HandleFunc("GET /v1/openapi.yaml", serveOpenAPI)
-	mux.Handle("GET /metrics", promhttp.Handler())
-	mux.HandleFunc("GET /healthz", serveHealth)
-	mux.HandleFunc("GET /readyz", s.serveReadiness)
 	return mux
 }
 

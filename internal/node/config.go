@@ -22,6 +22,7 @@ type Config struct {
 	SecretFile    string
 
 	ListenAddress, PeerListenAddress, AdvertiseAddress string
+	MonitorListenAddress                               string
 	Seeds                                              []string
 	PublicURL, TLSCertificateFile, TLSKeyFile          string
 

@@ -62,7 +62,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}()
 	for _, start := range []func() error{
-		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.startReplicas, n.startGateway,
+		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.startReplicas, n.startGateway, n.startMonitor,
 	} {
 		if err := start(); err != nil {
 			return err
@@ -220,6 +220,20 @@ func (n *node) startGateway() (err error) {
 			n.reportFailure(err)
 		}
 	}()
+	return nil
+}
+
+func (n *node) startMonitor() error {
+	if n.config.MonitorListenAddress == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", n.config.MonitorListenAddress)
+	if err != nil {
+		return fmt.Errorf("bind monitor address: %w", err)
+	}
+	server := n.gateway.NewMonitorServer()
+	n.closers = append(n.closers, server.Close)
+	go func() { n.reportFailure(server.Serve(listener)) }()
 	return nil
 }
 
