@@ -1,53 +1,69 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// minSlots keeps enough requests in flight to fill the backend's batches.
-	minSlots      = 256
-	targetLatency = 100 * time.Millisecond
 	// A window ends once it has lasted windowDuration and contains windowRequestCount requests.
 	windowDuration     = 200 * time.Millisecond
 	windowRequestCount = 32
 )
 
-// adaptiveLimit finds the concurrency at which the median small request takes targetLatency.
-// The median separates overload, which slows every request, from a failed or slow node, which
-// slows only the requests for its shards (journal/admission-control.md).
-type adaptiveLimit struct {
-	maxSlots int
+// Step is the position of a request in its operation.
+type Step uint8
 
-	mutex                   sync.Mutex
-	slots                   int
-	windowStart             time.Time
-	requestCount, slowCount int
+// The steps. A first request, such as an advertisement, seldom needs a worker or the disk, so
+// it stays fast when only those are overloaded.
+const (
+	FirstStep Step = iota
+	LaterStep
+)
+
+// adaptiveLimit finds the concurrency at which the median request of each Step takes at most
+// targetLatency. The median separates overload, which slows every request, from a failed or slow
+// node, which slows only the requests for its shards (journal/admission-control.md).
+type adaptiveLimit struct {
+	minSlots, maxSlots int
+	targetLatency      time.Duration
+
+	mutex       sync.Mutex
+	slots       int
+	windowStart time.Time
+	counts      [LaterStep + 1]requestCounts
 }
 
-func newAdaptiveLimit(maxSlots int) *adaptiveLimit {
-	return &adaptiveLimit{maxSlots: maxSlots, slots: maxSlots, windowStart: time.Now()}
+type requestCounts struct{ total, slow int }
+
+func (c requestCounts) isMostlySlow() bool {
+	return 2*c.slow > max(c.total, windowRequestCount/2)
+}
+
+func newAdaptiveLimit(minSlots, maxSlots int, targetLatency time.Duration) *adaptiveLimit {
+	return &adaptiveLimit{minSlots: minSlots, maxSlots: maxSlots, targetLatency: targetLatency, slots: maxSlots, windowStart: time.Now()}
 }
 
 // recordRequest counts a request that has just ended and returns the limit.
-func (l *adaptiveLimit) recordRequest(start time.Time) (slots int, hasChanged bool) {
+func (l *adaptiveLimit) recordRequest(step Step, start time.Time) (slots int, hasChanged bool) {
 	now := time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.requestCount++
-	if now.Sub(start) > targetLatency {
-		l.slowCount++
+	l.counts[step].total++
+	if now.Sub(start) > l.targetLatency {
+		l.counts[step].slow++
 	}
-	if l.requestCount < windowRequestCount || now.Sub(l.windowStart) < windowDuration {
+	if l.counts[FirstStep].total+l.counts[LaterStep].total < windowRequestCount || now.Sub(l.windowStart) < windowDuration {
 		return l.slots, false
 	}
 	previous := l.slots
-	if 2*l.slowCount > l.requestCount {
-		l.slots = max(previous*3/4, minSlots)
+	if slices.ContainsFunc(l.counts[:], requestCounts.isMostlySlow) {
+		l.slots = max(previous*3/4, l.minSlots)
 	} else {
 		l.slots = min(previous*5/4, l.maxSlots)
 	}
-	l.windowStart, l.requestCount, l.slowCount = now, 0, 0
+	l.windowStart = now
+	clear(l.counts[:])
 	return l.slots, l.slots != previous
 }

@@ -109,15 +109,15 @@ func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 
 func TestAdaptiveLimit_fallsOnlyWhileMostRequestsAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const maxSlots = 4096
-		limit := newAdaptiveLimit(maxSlots)
+		limit := newAdaptiveLimit(minSlots, maxSlots, targetLatency)
 		for _, phase := range []struct{ slowPercent, expectedSlots int }{{40, maxSlots}, {90, minSlots}, {10, maxSlots}} {
 			for i := range 10_000 {
 				start := <-time.After(time.Millisecond)
 				if i%10 < phase.slowPercent/10 {
 					start = start.Add(-2 * targetLatency)
 				}
-				limit.recordRequest(start)
+				limit.recordRequest(LaterStep, start)
+				limit.recordRequest(FirstStep, time.Now())
 			}
 			require.Equal(t, phase.expectedSlots, limit.slots, "%d%% slow", phase.slowPercent)
 		}

@@ -1,4 +1,5 @@
-// Package admission bounds the concurrency and the buffered bytes of a gateway.
+// Package admission bounds the concurrency and the buffered bytes of a gateway, and the
+// backlog of an owner.
 //
 // Work is divided into classes with separate slots, so that bulk transfers cannot starve
 // small operations. A request is admitted before it reaches the backend, so a refusal
@@ -50,7 +51,7 @@ type Class struct {
 	mutex        sync.Mutex
 	runningCount int
 	queuedCount  int
-	runningByKey map[string]int
+	runningByKey keyCounts
 	queues       map[string]*keyQueue
 	// rotation contains every value of queues, next to be served first.
 	rotation list.List
@@ -71,7 +72,7 @@ func NewClass(name string, limits Limits) *Class {
 		runningGauge: runningGauges.WithLabelValues(name),
 		queuedGauge:  queuedGauges.WithLabelValues(name),
 		refusals:     refusalCounters.WithLabelValues(name),
-		runningByKey: map[string]int{},
+		runningByKey: keyCounts{},
 		queues:       map[string]*keyQueue{},
 	}
 }
@@ -154,15 +155,25 @@ func (c *Class) admitWaiters() {
 	}
 }
 
-// hasLongWait reports whether round robin could serve a full set of slots, or a quarter of
-// the queue's capacity, before a new request of key. The backlog of other keys counts only up to
-// that of key, so a few busy repositories cause no refusal of the others.
+// hasLongWait reports whether round robin could serve getMaxBacklog requests before a new one
+// of key. The backlog of another key counts only up to that of key, so a few busy repositories
+// cause no refusal of the others.
 func (c *Class) hasLongWait(key string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	precedingCount := min(c.queuedCount, len(c.queues)*(c.countWaiters(key)+1))
-	return precedingCount >= min(c.limits.Slots, c.limits.QueueLength/4)
+	return precedingCount >= c.getMaxBacklog()
 }
+
+// getSpareCapacity returns the number of requests of new keys after which hasLongWait is true.
+func (c *Class) getSpareCapacity() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(c.limits.Slots-c.runningCount, 0) + c.getMaxBacklog() - len(c.queues)
+}
+
+// getMaxBacklog makes the longest wait of a new operation about as long as the operation.
+func (c *Class) getMaxBacklog() int { return min(c.limits.Slots, c.limits.QueueLength/4) }
 
 func (c *Class) countWaiters(key string) int {
 	if queue := c.queues[key]; queue != nil {
@@ -184,11 +195,7 @@ func (c *Class) refuseRequest() error {
 func (c *Class) addRunning(key string, delta int) {
 	c.runningCount += delta
 	c.runningGauge.Set(float64(c.runningCount))
-	if count := c.runningByKey[key] + delta; count > 0 {
-		c.runningByKey[key] = count
-	} else {
-		delete(c.runningByKey, key)
-	}
+	c.runningByKey.addCount(key, delta)
 }
 
 func (c *Class) removeWaiter(queue *keyQueue, waiter *list.Element) chan struct{} {
@@ -199,4 +206,15 @@ func (c *Class) removeWaiter(queue *keyQueue, waiter *list.Element) chan struct{
 		delete(c.queues, queue.key)
 	}
 	return admitted
+}
+
+// keyCounts holds positive counts.
+type keyCounts map[string]int
+
+func (k keyCounts) addCount(key string, delta int) {
+	if count := k[key] + delta; count > 0 {
+		k[key] = count
+	} else {
+		delete(k, key)
+	}
 }

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -11,6 +12,11 @@ import (
 )
 
 const (
+	// minSlots keeps enough requests in flight to fill the backend's batches.
+	minSlots      = 256
+	maxSlots      = 4096
+	targetLatency = 100 * time.Millisecond
+
 	// unreservedBytes is the size up to which the slot count alone bounds a request's buffer.
 	unreservedBytes = 16 << 10
 	// smallBufferBytes separates the two byte budgets, so that a multi-megabyte reservation
@@ -39,13 +45,16 @@ type Controller struct {
 
 	limit                    *adaptiveLimit
 	smallBudget, largeBudget *semaphore.Weighted
+	// excessCount is the number of operations to refuse for the connections that a PacedListener
+	// has accepted beyond the capacity.
+	excessCount atomic.Int64
 }
 
 // NewController returns a controller sized for the cores of this process.
 func NewController() *Controller {
 	// Requests for a failed owner hold their slots until its shards have elected a leader.
 	// The slots cover that backlog, so other repositories do not queue behind it.
-	slots := min(1024*runtime.GOMAXPROCS(0), 4096)
+	slots := min(1024*runtime.GOMAXPROCS(0), maxSlots)
 	return &Controller{
 		Initial:      NewClass("initial", Limits{Slots: slots, SlotsPerKey: minSlots / 2, QueueLength: 4096, QueueTimeout: 10 * time.Second}),
 		Continuation: NewClass("continuation", Limits{Slots: slots, SlotsPerKey: 256, QueueLength: 1024, QueueTimeout: 30 * time.Second}),
@@ -53,24 +62,29 @@ func NewController() *Controller {
 		Download:     NewClass("download", Limits{Slots: 256, SlotsPerKey: 128, QueueLength: 2048, QueueTimeout: 30 * time.Second}),
 		Content:      NewClass("content", Limits{Slots: 128, SlotsPerKey: 32, QueueLength: 1024, QueueTimeout: 10 * time.Second}),
 		Feed:         NewClass("feed", Limits{Slots: 4096, SlotsPerKey: 1024}),
-		limit:        newAdaptiveLimit(slots),
+		limit:        newAdaptiveLimit(minSlots, slots, targetLatency),
 		smallBudget:  semaphore.NewWeighted(smallBudgetBytes),
 		largeBudget:  semaphore.NewWeighted(largeBudgetBytes),
 	}
 }
 
 // ErrOverloaded refuses an operation at its first request.
-var ErrOverloaded = status.Errorf(status.Overloaded, "this node is overloaded; nothing was applied, retry the command")
+var ErrOverloaded = status.Errorf(status.Overloaded, "the server is overloaded; nothing was applied, retry the command")
 
 // CheckCapacity returns ErrOverloaded if a new operation on key should not start. It reserves
 // nothing, so it can run before authentication. The queue of Initial is much longer than this
 // check allows, so the later requests of the operations that passed it find room.
 func (c *Controller) CheckCapacity(key string) error {
-	if c.Initial.hasLongWait(key) {
+	if c.takeExcessConnection() || c.Initial.hasLongWait(key) {
 		c.Initial.refusals.Inc()
 		return ErrOverloaded
 	}
 	return nil
+}
+
+func (c *Controller) takeExcessConnection() bool {
+	count := c.excessCount.Load()
+	return count > 0 && c.excessCount.CompareAndSwap(count, count-1)
 }
 
 // Ticket is what one request holds: a slot of at most one class, and reserved bytes.
@@ -130,13 +144,18 @@ func (t *Ticket) releaseSlot() {
 	}
 	t.class = nil
 	class.Release(t.key)
-	if class == c.Continuation {
+	switch class {
+	case c.Initial:
+		c.adaptSlots(FirstStep, t.enteredAt)
+	case c.Continuation:
 		c.Initial.Release(t.key)
+		c.adaptSlots(LaterStep, t.enteredAt)
 	}
-	if class == c.Continuation || class == c.Initial {
-		if slots, hasChanged := c.limit.recordRequest(t.enteredAt); hasChanged {
-			c.Initial.setSlots(slots)
-		}
+}
+
+func (c *Controller) adaptSlots(step Step, start time.Time) {
+	if slots, hasChanged := c.limit.recordRequest(step, start); hasChanged {
+		c.Initial.setSlots(slots)
 	}
 }
 

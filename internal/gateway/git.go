@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/admission"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/status"
 )
@@ -21,8 +22,11 @@ var gitMetrics = [...]*operationMetrics{
 	smarthttp.Push:           pushMetrics,
 }
 
-// The challenge answers nearly every Git command once, so it is built once.
-var challengeHeader, challengeBody = newGitError(status.Unauthenticated, smarthttp.ErrNoCredentials.Error())
+// One of these responses answers the first request of nearly every Git command, so they are built once.
+var (
+	challengeHeader, challengeBody = newGitError(status.Unauthenticated, smarthttp.ErrNoCredentials.Error())
+	refusalHeader, refusalBody     = newGitError(status.Overloaded, admission.ErrOverloaded.Error())
+)
 
 // serveGit serves a request of the fast path or of net/http, and reports its error.
 func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, response smarthttp.ResponseWriter) {
@@ -36,6 +40,12 @@ func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, respo
 	case errors.Is(err, smarthttp.ErrNoCredentials):
 		challengeCounter.Inc()
 		sendGitResponse(response, challengeHeader, challengeBody)
+	case errors.Is(err, admission.ErrOverloaded):
+		header := refusalHeader
+		header.CloseConnection = true // This saves the packets and the wake-up of the client's close.
+		sendGitResponse(response, header, refusalBody)
+		record.statusCode = header.StatusCode
+		record.recordOutcome(ctx, err)
 	case response.HasBegun():
 		record.recordOutcome(ctx, err)
 		panic(http.ErrAbortHandler)

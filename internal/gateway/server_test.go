@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -104,4 +105,35 @@ func TestOpenAPI_listsEveryRouteAndQueryParameter(t *testing.T) {
 		served[route.method+" "+strings.ReplaceAll(route.path, "...", "")] = route.parameters
 	}
 	require.Equal(t, served, documented)
+}
+
+// overloadedBackend fails a started command with NotFound, which shows that it was not refused.
+type overloadedBackend struct{ shardapi.Backend }
+
+func (overloadedBackend) IsOwnerOverloaded(string) bool { return true }
+
+func (overloadedBackend) Advertise(context.Context, shardapi.Target, bool, int) (*shardapi.Advertisement, error) {
+	return nil, status.Errorf(status.NotFound, "reason")
+}
+
+func TestServer_refusesOnlyFirstRequestOfGitCommand(t *testing.T) {
+	server := newTestServer(t, overloadedBackend{})
+	for authorization, expectedStatus := range map[string]int{
+		"":                     http.StatusTooManyRequests,
+		"Bearer " + adminToken: http.StatusTooManyRequests,
+		"Basic " + base64.StdEncoding.EncodeToString([]byte("git:"+adminToken)): http.StatusNotFound,
+	} {
+		request, response := httptest.NewRequest("GET", "/a/b.git/info/refs?service=git-upload-pack", nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", authorization)
+		server.ServeHTTP(response, request)
+		require.Equal(t, expectedStatus, response.Code)
+		require.Equal(t, expectedStatus == http.StatusTooManyRequests, response.Header().Get("Retry-After") != "")
+	}
+}
+
+func TestMonitorServer_servesOnlyHealthAndMetrics(t *testing.T) {
+	handler := newTestServer(t, nil).NewMonitorServer().Handler
+	for path, expectedStatus := range map[string]int{"/healthz": http.StatusOK, "/metrics": http.StatusOK, "/v1/repos": http.StatusNotFound} {
+		require.HTTPStatusCode(t, handler.ServeHTTP, "GET", path, nil, expectedStatus)
+	}
 }

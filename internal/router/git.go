@@ -16,6 +16,7 @@ import (
 func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
 	response, err := Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, Witness: r.findWitness(&target)})
 	if err != nil {
+		r.overloaded.recordFailure(err)
 		return nil, err
 	}
 	if forPush {

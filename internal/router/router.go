@@ -42,9 +42,10 @@ type Router struct {
 	// GetWitness returns the witness of this node's replica of a shard. Advertise and Fetch need it.
 	GetWitness func(model.ShardID) model.Witness
 
-	network   *transport.Network
-	directory model.Directory
-	routes    sync.Map // model.ShardID -> *route
+	network    *transport.Network
+	directory  model.Directory
+	routes     sync.Map // model.ShardID -> *route
+	overloaded overloadedNodes
 }
 
 // route is what this node last learned about a shard.

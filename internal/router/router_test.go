@@ -111,3 +111,16 @@ func TestTryLeader_RetriesAfterBoundedNumberOfLongUploads(t *testing.T) {
 		}
 	}
 }
+
+func TestIsOwnerOverloaded_LastsForBackoffAfterOwnersRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router := New(nil, &transporttest.Cluster{Replicas: []model.NodeID{1, 2}})
+		router.overloaded.recordFailure(status.Errorf(status.Overloaded, "the disk is full"))
+		router.overloaded.recordFailure(&status.Error{Code: status.Overloaded, Leader: 2})
+		require.False(t, router.IsOwnerOverloaded("a/b"))
+		router.overloaded.recordFailure(&status.Error{Code: status.Overloaded, Leader: 1})
+		require.True(t, router.IsOwnerOverloaded("a/b"))
+		time.Sleep(2 * overloadBackoff) // In virtual time.
+		require.False(t, router.IsOwnerOverloaded("a/b"))
+	})
+}

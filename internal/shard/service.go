@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/admission"
 	"gitfleet/internal/blobstore"
 	"gitfleet/internal/catalogdb"
 	"gitfleet/internal/chunkcache"
@@ -63,6 +64,7 @@ type Service struct {
 	disk         diskMonitor
 	requests     requestSampler
 	spooler      *responseSpooler
+	load         *admission.OwnerLoad
 
 	replaySlots        *semaphore.Weighted
 	compactionSlots    *semaphore.Weighted
@@ -87,6 +89,7 @@ func Open(config Config) (*Service, error) {
 		derived:            newDerivedCaches(),
 		disk:               diskMonitor{directory: config.DataDirectory},
 		replaySlots:        semaphore.NewWeighted(maxConcurrentReplays),
+		load:               admission.NewOwnerLoad(),
 		compactionSlots:    semaphore.NewWeighted(maxConcurrentCompactions),
 		databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
 	}, nil
@@ -100,10 +103,10 @@ func (s *Service) Start(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)
 	handleOnLeader(s, shardapi.Update, leader.updateRepository)
 	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
-	handleOnLeader(s, shardapi.Advertise, leader.advertiseRefs)
-	handleOnLeader(s, shardapi.Fetch, leader.planFetch)
+	handleOnLeader(s, shardapi.Advertise, leader.serveAdvertise)
+	handleOnLeader(s, shardapi.Fetch, leader.serveFetch)
 	handleOnLeader(s, shardapi.Upload, leader.uploadSpool)
-	handleOnLeader(s, shardapi.Push, leader.commitPush)
+	handleOnLeader(s, shardapi.Push, leader.servePush)
 	handleOnLeader(s, shardapi.Resolve, leader.resolveAttempt)
 	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)

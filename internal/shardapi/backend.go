@@ -20,6 +20,9 @@ type Backend interface {
 	// and sorts after afterName.
 	List(ctx context.Context, token model.TokenID, prefix, afterName string, limit int) (Repositories, error)
 
+	// IsOwnerOverloaded reports whether the owner of name has just refused an Advertise for
+	// overload. It does not block.
+	IsOwnerOverloaded(name string) bool
 	// Advertise lists the refs. A refLimit of 0 means no limit. With forPush it refuses a
 	// read-only repository and a full disk.
 	Advertise(ctx context.Context, target Target, forPush bool, refLimit int) (*Advertisement, error)

@@ -45,7 +45,8 @@ const (
 type Error struct {
 	Code    Code
 	Message string
-	// Leader is the node id of the presumed leader for NotLeader, or 0.
+	// Leader is the node id of the presumed leader for NotLeader, that of a leader with too
+	// many requests for Overloaded, or 0.
 	Leader uint64
 	// Index is the shard's applied index for AttemptExpired.
 	Index uint64

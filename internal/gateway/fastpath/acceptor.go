@@ -76,7 +76,7 @@ func (a *acceptor) acceptQueued(listener uintptr) (isDone bool) {
 		descriptor, address, errno := acceptSocket(listener)
 		if errno == 0 {
 			remaining--
-			a.server.dispatchConnection(newConnection(a.poller, descriptor, address))
+			a.serveConnection(newConnection(a.poller, descriptor, address))
 			continue
 		}
 		a.server.releaseConnectionSlot()
@@ -91,6 +91,16 @@ func (a *acceptor) acceptQueued(listener uintptr) (isDone bool) {
 		}
 	}
 	return false
+}
+
+// serveConnection waits for net/http if that gets every connection, so that the connections
+// which it is not ready for stay in the kernel's queue.
+func (a *acceptor) serveConnection(conn *connection) {
+	if a.server.config.Handler == nil {
+		a.server.handOverConnection(conn, nil)
+	} else {
+		a.server.dispatchConnection(conn)
+	}
 }
 
 func countQueuedConnections(listener uintptr) int {

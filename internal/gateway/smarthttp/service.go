@@ -92,6 +92,9 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	}
 	// Git sends Basic credentials only after a challenge, which has passed this check.
 	if class == s.Admission.Initial && !strings.HasPrefix(request.Authorization, "Basic ") {
+		if s.Backend.IsOwnerOverloaded(request.Name) {
+			return admission.ErrOverloaded
+		}
 		if err := s.Admission.CheckCapacity(request.Name); err != nil {
 			return err
 		}
