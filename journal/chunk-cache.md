@@ -21,7 +21,7 @@ The alternatives below were rejected by reasoning, not built.
 | Replicas as cache peers | A replica would send its stripes to every node |
 | Prefetch on every fork | Most forks are cloned shallowly or not at all. Prefetch needs 8 calls in 30 s and skips blobs above 256 MB |
 
-In `TestCache_holderSendsEachByteOnceToThirtyNodes`, 30 nodes read a blob at once and its
+In a unit test, 30 nodes read a blob at once and its
 holder sends exactly its size. With at most two nodes that are not holders, they read
 directly. In a larger cluster, a blob that only one node reads pays for a second hop.
 

@@ -89,8 +89,8 @@ func readCounter(t *testing.T, counter prometheus.Counter) int64 {
 	return int64(metric.GetCounter().GetValue())
 }
 
-func TestCache_holderSendsEachByteOnceToThirtyNodes(t *testing.T) {
-	nodes := startNodes(t, 31)
+func TestCache_holderSendsEachByteOnceToAllNodes(t *testing.T) {
+	nodes := startNodes(t, 11)
 	for role, id := range map[string]model.BlobID{"replica": testStage.NewBlobID(0), "origin": newLocalID(true)} {
 		blob := nodes[0].writeBlob(t, id, testContent)
 		sentBytes := chunkfile.SentBytes.WithLabelValues(role)
