@@ -17,10 +17,11 @@ import (
 )
 
 type largeRunner struct {
-	launcher     launcher
-	datasetNames []string
-	datasets     dataset.Cache
-	pushCount    int
+	launcher       launcher
+	datasetNames   []string
+	datasets       dataset.Cache
+	fetchDistances []int
+	pushCount      int
 }
 
 func newLargeCommand() *cobra.Command {
@@ -40,6 +41,7 @@ func newLargeCommand() *cobra.Command {
 		"datasets to measure; others are many-objects (5 million) and huge (6 GiB, needs 35 GB of disk)")
 	addDatasetFlags(flags, &r.datasets, 1)
 	addCountFlag(flags, &r.pushCount, "pushes", 1, "simultaneous pushes, each to its own repository")
+	flags.IntSliceVar(&r.fetchDistances, "fetches", nil, "also time fetches that are this many commits behind, and pushes and fetches of one commit")
 	r.launcher.addFlags(flags)
 	return command
 }
@@ -53,12 +55,19 @@ func (r *largeRunner) runDataset(ctx context.Context, name string, output io.Wri
 		if err := t.deployment.Resolve(time.Minute, nil); err != nil {
 			return err
 		}
-		run := large.Run{Deployment: t.deployment, SourceDirectory: source, CloneDirectory: filepath.Join(r.launcher.directory, "clone.git"), PushCount: r.pushCount}
-		result, err := run.Measure(ctx)
-		if err == nil {
-			fmt.Fprintln(output, result.FormatRow(name, t.name))
+		run := large.Run{
+			Deployment: t.deployment, SourceDirectory: source, CloneDirectory: filepath.Join(r.launcher.directory, "clone.git"),
+			PushCount: r.pushCount, FetchDistances: r.fetchDistances,
 		}
-		return err
+		result, err := run.Measure(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(output, result.FormatRow(name, t.name))
+		for _, increment := range result.Increments {
+			fmt.Fprintf(output, "%s: %.1f ms, server CPU %.1f ms\n", increment.Operation, increment.Elapsed.Seconds()*1e3, increment.ServerCPU.Seconds()*1e3)
+		}
+		return nil
 	})
 }
 

@@ -34,6 +34,7 @@ type Result struct {
 	// CgroupPeakBytes includes reclaimable page cache. It is 0 for stock git.
 	CgroupPeakBytes int64
 	OOMKillCount    int
+	Increments      []Increment
 }
 
 // TableHeader is the header of the rows that FormatRow returns.
@@ -56,6 +57,8 @@ type Run struct {
 	CloneDirectory string
 	// PushCount is the number of repositories that receive the source at the same time.
 	PushCount int
+	// FetchDistances selects the measurement of Result.Increments, unless it is empty.
+	FetchDistances []int
 }
 
 // Measure pushes every ref and clones the first repository through another node.
@@ -87,13 +90,16 @@ func (r Run) Measure(ctx context.Context) (*Result, error) {
 		result.CgroupPeakBytes = max(result.CgroupPeakBytes, int64(r.Deployment.SumMetrics(node, "gitfleet_worker_peak_bytes")))
 		result.OOMKillCount += int(r.Deployment.SumMetrics(node, "gitfleet_worker_oom_kills_total"))
 	}
-	return &result, r.verifyClone()
+	if err = r.verifyClone(); err == nil && len(r.FetchDistances) > 0 {
+		result.Increments, err = r.measureIncrements()
+	}
+	return &result, err
 }
 
 func (r Run) timePhase(timing *Timing, runPhase func() error) error {
 	meter, start := r.Deployment.NewCPUMeter(), time.Now()
 	err := runPhase()
-	timing.Elapsed = time.Since(start)
+	timing.Elapsed += time.Since(start)
 	for _, used := range meter.Update() {
 		timing.ServerCPU += used
 	}
