@@ -63,7 +63,7 @@ func newColdCommand() *cobra.Command {
 	return newScenarioCommand("cold", "The main job with uniform traffic, at saturation and then at 70% of it", &s, func(flags *pflag.FlagSet) {
 		addLoadFlags(flags, &s.Load, 128)
 		addShapeFlags(flags, &s.Shape)
-		addCountFlag(flags, &s.SessionCount, "sessions", 110_000, "live sessions; a worker holds about 450")
+		addCountFlag(flags, &s.SessionCount, "sessions", 55_000, "live sessions; a worker holds about 450")
 	})
 }
 
