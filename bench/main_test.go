@@ -110,3 +110,19 @@ func TestLargePushes_runsWithoutWrongAnswer(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Contains(t, output, "whole run: 0 wrong answers")
 }
+
+func runOnGitfleet(t *testing.T, arguments string) []*report.Report {
+	path := filepath.Join(t.TempDir(), "reports.json")
+	output, err := runBench(t, append(strings.Fields(arguments), "--sessions=8", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3",
+		"--json", path, "--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", testcluster.GetExecutable(t))...)
+	require.NoError(t, err, output)
+	reports, err := report.ReadFile(path)
+	require.NoError(t, err)
+	return reports
+}
+
+func TestOverload_reportsPeaksAndOpenLoop(t *testing.T) {
+	reports := runOnGitfleet(t, "overload --factor=0.5")
+	require.Len(t, reports, 3)
+	require.Contains(t, reports[2].Scenario, "overload at 0.5 times the peak")
+}

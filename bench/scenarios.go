@@ -55,6 +55,19 @@ func newSessionCommand() *cobra.Command {
 		flags.Float64Var(&s.ZipfExponent, "zipf", 0.99, "exponent of the traffic's distribution over sessions; 0 is uniform")
 		flags.IntVar(&s.FullClonePercent, "full-clone-percent", 10, "sessions that clone the whole history instead of depth 1")
 		flags.BoolVar(&s.BatchSetup, "batch-setup", false, "stagger each session with one push instead of 27 on average")
+		flags.StringVar(&s.SeparateOwner, "separate-owner", "", "report the repositories that this node owns at the start in their own rows, outside the totals and the timeline")
+	})
+}
+
+func newOverloadCommand() *cobra.Command {
+	s := scenario.Overload{Session: scenario.Session{BaselineCount: 4, FullClonePercent: 10, ZipfExponent: 0.5, BatchSetup: true}}
+	return newScenarioCommand("overload", "Sessions at their peak throughput, and then at a multiple of it", &s, func(flags *pflag.FlagSet) {
+		flags.DurationVar(&s.Warmup, "warmup", 5*time.Second, "unmeasured load before each measured window")
+		flags.DurationVar(&s.Duration, "duration", 15*time.Second, "length of each measured window")
+		flags.Float64Var(&s.Factor, "factor", 3, "offered load as a multiple of the peak")
+		addCountFlag(flags, &s.ClientCount, "clients", 8000, "limit of concurrent requests")
+		addCountFlag(flags, &s.SessionCount, "sessions", 9000, "live sessions")
+		addShapeFlags(flags, &s.Shape)
 	})
 }
 

@@ -52,6 +52,8 @@ type Run struct {
 	labelPrefix    string
 	clones         *verify.CloneChecker
 	earlierReports []*report.Report
+	// separated selects the requests that are reported in rows of their own, outside the totals.
+	separated ownedShards
 }
 
 // Execute runs scenario in a new namespace. It fails if any answer was wrong.
@@ -77,7 +79,7 @@ func (r *Run) ListReports() []*report.Report {
 func (r *Run) startNextReport(label string) {
 	previous := r.Recorder.GetReport()
 	r.earlierReports = append(r.earlierReports, previous)
-	r.Recorder, r.StartAt = report.NewRecorder(previous.Scenario+" "+label, previous.Target), time.Time{}
+	r.Recorder, r.StartAt = report.NewRecorder(r.earlierReports[0].Scenario+" "+label, previous.Target), time.Time{}
 }
 
 func (r *Run) formatName(format string, arguments ...any) string {
@@ -155,6 +157,9 @@ func (a *attempt) recordResult(err error) error {
 	}
 	if network, ok := errors.AsType[*net.OpError](err); ok && network.Op == "dial" {
 		a.node.Exclude()
+	}
+	if separated := &a.run.separated; separated.hasRepository(a.Repository) {
+		a.Operation, a.IsAuxiliary = separated.node+": "+a.Operation, true
 	}
 	a.run.Recorder.AddRequest(a.Request)
 	return err

@@ -31,6 +31,8 @@ type Session struct {
 	FullClonePercent int
 	// BatchSetup pushes a session's earlier commits together during setup, instead of one by one.
 	BatchSetup bool
+	// SeparateOwner names a node whose repositories are reported apart from the others, or is empty.
+	SeparateOwner string
 }
 
 // sessionSlot holds successive sessions of the same popularity.
@@ -72,6 +74,9 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 	if err := runTasks(ctx, s.SessionCount, setupClients, r.staggerSlot); err != nil {
 		return err
 	}
+	if err := r.separateOwner(); err != nil {
+		return err
+	}
 	if err := measure(r, load); err != nil {
 		return err
 	}
@@ -81,6 +86,20 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 	return runTasks(ctx, s.BaselineCount, 1, func(ctx context.Context, index int) error {
 		return run.cleanUpRepository(ctx, r.parents[index])
 	})
+}
+
+func (r *sessionRun) separateOwner() (err error) {
+	if r.SeparateOwner == "" {
+		return nil
+	}
+	var names []string
+	for index := range r.slots {
+		if a := &r.slots[index].agent; sessionSteps[a.stepIndex] != stepFork {
+			names = append(names, a.ref.repository.name)
+		}
+	}
+	r.run.separated, err = r.run.findOwnedShards(r.SeparateOwner, names)
+	return err
 }
 
 func computeZipfWeights(count int, exponent float64) []float64 {

@@ -123,7 +123,7 @@ func TestServer_refusesOnlyFirstRequestOfGitCommand(t *testing.T) {
 		"Bearer " + adminToken: http.StatusTooManyRequests,
 		"Basic " + base64.StdEncoding.EncodeToString([]byte("git:"+adminToken)): http.StatusNotFound,
 	} {
-		request, response := httptest.NewRequest("GET", "/a/b.git/info/refs?service=git-upload-pack", nil), httptest.NewRecorder()
+		request, response := httptest.NewRequest(http.MethodGet, "/a/b.git/info/refs?service=git-upload-pack", nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", authorization)
 		server.ServeHTTP(response, request)
 		require.Equal(t, expectedStatus, response.Code)
