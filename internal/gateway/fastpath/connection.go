@@ -39,6 +39,8 @@ type connection struct {
 
 	// poller.mutex guards the remaining fields.
 	registeredEvents uint32
+	// generation distinguishes the events of this connection from those of others with its descriptor.
+	generation int32
 	// idleSince is zero while the connection has an owner.
 	idleSince time.Time
 	// eventSignal is nil until the owner has to wait.

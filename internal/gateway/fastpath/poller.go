@@ -26,8 +26,9 @@ type poller struct {
 	// mutex also guards the shared fields of the connections.
 	mutex sync.Mutex
 	// connections holds the registered ones, whose descriptors are open. It is nil after close.
-	connections map[uintptr]*connection
-	sweepTimer  *time.Timer
+	connections    map[uintptr]*connection
+	sweepTimer     *time.Timer
+	lastGeneration int32
 }
 
 func startPoller(server *Server) (*poller, error) {
@@ -62,12 +63,12 @@ func (p *poller) handleEvents(descriptor uintptr) (isDone bool) {
 }
 
 // recordEvent returns the event's connection if that was idle; the caller then owns it.
-// An event may be meant for an earlier user of the descriptor, which costs one failed read.
+// It drops an event of an earlier user of the descriptor, because a hang-up is never cleared.
 func (p *poller) recordEvent(event unix.EpollEvent) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	conn := p.connections[uintptr(event.Fd)]
-	if conn == nil {
+	if conn == nil || conn.generation != event.Pad {
 		return nil
 	}
 	conn.events.Or(event.Events)
@@ -90,11 +91,12 @@ func (p *poller) registerLocked(conn *connection, events uint32) error {
 	operation := unix.EPOLL_CTL_MOD
 	if conn.registeredEvents == 0 {
 		operation = unix.EPOLL_CTL_ADD
-		p.connections[conn.descriptor] = conn
+		p.lastGeneration++
+		p.connections[conn.descriptor], conn.generation = conn, p.lastGeneration
 		p.scheduleSweepLocked()
 	}
 	conn.registeredEvents |= events | unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
-	event := unix.EpollEvent{Events: conn.registeredEvents, Fd: int32(conn.descriptor)}
+	event := unix.EpollEvent{Events: conn.registeredEvents, Fd: int32(conn.descriptor), Pad: conn.generation}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.descriptor, operation, int(conn.descriptor), &event))
 }
 
