@@ -76,7 +76,7 @@ func TestSoak_writesItsResults(t *testing.T) {
 
 func TestCold_reportsActorsOfBothLoops(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "reports.json")
-	output, err := runBench(t, "cold", "--sessions=4", "--clients=2", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3",
+	output, err := runBench(t, "cold", "--sessions=4", "--clients=2", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3", "--seed=1",
 		"--json", path, "--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", testcluster.GetExecutable(t))
 	require.NoError(t, err, output)
 	reports, err := report.ReadFile(path)
@@ -105,7 +105,7 @@ func TestRootCommand_rejectsInvalidInput(t *testing.T) {
 
 func TestLargePushes_runsWithoutWrongAnswer(t *testing.T) {
 	output, err := runBench(t, "large-pushes", "--pushes=2", "--rounds=1", "--scale=0.002", "--sessions=4", "--rate=50", "--warmup=0s",
-		"--duration=100ms", "--files=48", "--commits=3", "--dataset-dir", t.TempDir(), "--data-dir", t.TempDir(),
+		"--duration=100ms", "--files=48", "--commits=3", "--seed=1", "--dataset-dir", t.TempDir(), "--data-dir", t.TempDir(),
 		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--targets", testcluster.GetExecutable(t))
 	require.NoError(t, err, output)
 	require.Contains(t, output, "whole run: 0 wrong answers")

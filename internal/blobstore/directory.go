@@ -48,7 +48,7 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 // syncPaths syncs directories and regular files, which need the same system calls.
 func syncPaths(paths ...string) error {
 	for _, path := range paths {
-		if err := durable.SyncDirectory(path); err != nil {
+		if err := durable.SyncFile(path); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/propertytest"
 )
 
 // findByScan is the specification of Store.Find.
@@ -35,7 +36,7 @@ func TestStore_Find_IsUnaffectedByRelatedStores(t *testing.T) {
 		}
 		packs = append(packs, gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), builder.Encode()).ListPacks()[0])
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		stores := []*odb.Store{odb.NewStore(object.SHA1, nil, nil)}
 		drawStore := func(t *rapid.T) *odb.Store { return stores[rapid.IntRange(0, len(stores)-1).Draw(t, "store")] }
 		t.Repeat(map[string]func(*rapid.T){

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
+	"gitfleet/internal/propertytest"
 )
 
 // newPushedServer returns a server with a baseline and the returned pushes of one commit each.
@@ -57,7 +58,7 @@ func (s *server) requireEqualPacks(t require.TestingT, expected, actual *model.P
 
 func TestServeStoredPushes_equalsServe(t *testing.T) {
 	s, pushes := newPushedServer(t)
-	rapid.Check(t, func(t *rapid.T) {
+	propertytest.Check(t, func(t *rapid.T) {
 		body, protocolV2 := drawFetchRequest(t, pushes)
 		actual, isServed := uploadpack.ServeStoredPushes(pushes, object.SHA1, body, protocolV2)
 		if !isServed {
