@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -10,8 +11,12 @@ import (
 	"gitfleet/internal/placement/plan"
 )
 
-// downNodeTimeout bounds the wait for a node that the map already lists as down.
-const downNodeTimeout = 250 * time.Millisecond
+const (
+	// downNodeTimeout bounds the wait for a node that the map already lists as down.
+	downNodeTimeout = 250 * time.Millisecond
+	// leaderRecheckDelay is longer than the election that ends a leadership transfer.
+	leaderRecheckDelay = 100 * time.Millisecond
+)
 
 // observation is what a set of nodes answered just now.
 type observation struct {
@@ -48,6 +53,23 @@ func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.N
 	}
 	calls.Wait()
 	return observed
+}
+
+// recheckLeaderless replaces the replicas of each leaderless shard with a later observation of the
+// nodes that responded. Nodes answer at different moments, so a shard whose leadership is being
+// transferred can appear leaderless although its requests succeed.
+func (o *observation) recheckLeaderless(observe func([]model.NodeID) *observation) {
+	var later *observation
+	for shard, replicas := range o.replicas {
+		if findLeader(replicas) != nil {
+			continue
+		}
+		if later == nil {
+			time.Sleep(leaderRecheckDelay)
+			later = observe(slices.Collect(maps.Keys(o.responded)))
+		}
+		o.replicas[shard] = later.replicas[shard]
+	}
 }
 
 func (s *Service) handleDescribe(context.Context, *empty) (*description, error) {

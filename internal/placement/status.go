@@ -66,7 +66,9 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 			members = append(members, node.ID)
 		}
 	}
-	cache.cluster = summarizeCluster(view.Map, members, s.observeNodes(ctx, view.Map, members))
+	observed := s.observeNodes(ctx, view.Map, members)
+	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeNodes(ctx, view.Map, nodes) })
+	cache.cluster = summarizeCluster(view.Map, members, observed)
 	cache.cluster.Recovery.Balanced = cache.cluster.Recovery.Balanced && s.leader.balancedVersion.Load() == view.Version
 	return cache.cluster
 }
