@@ -62,7 +62,8 @@ type Host struct {
 	log          *wal.Log
 	storedShards []model.ShardID
 	environment  *environment
-	syncSignal   wait.Signal
+
+	syncSignal, releaseSignal wait.Signal
 
 	executor executor
 	// node and isActive belong to the executor. isActive is set between Start and Close.
@@ -95,7 +96,7 @@ func Open(config Config) (*Host, error) {
 		return nil, fmt.Errorf("open Raft log: %w", err)
 	}
 	h := &Host{config: config, log: log, storedShards: replay.ListShards(),
-		environment: newEnvironment(config), syncSignal: wait.NewSignal()}
+		environment: newEnvironment(config), syncSignal: wait.NewSignal(), releaseSignal: wait.NewSignal()}
 	_, endOffset := log.GetRange()
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,

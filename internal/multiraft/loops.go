@@ -11,7 +11,6 @@ import (
 
 const (
 	syncRetryInterval = 250 * time.Millisecond
-	releaseInterval   = time.Second
 
 	// A sync that minPacedGroupCount groups waited for is followed by the next no sooner than
 	// pacedSyncInterval after its start, so that independent callers share its CPU cost. One caller,
@@ -43,18 +42,24 @@ func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
 
 // runTickLoop waits for each tick to run, so a node that is starved or paused skips ticks.
 // Heartbeats are aligned to the wall clock: those of peers with similar clocks then arrive
-// together and share one wake-up, which lowers the CPU of an idle node.
+// together and share one wake-up, and an idle node skips the ticks between them.
 func (h *Host) runTickLoop() {
 	var lastHeartbeatTime time.Time
-	for wait.Sleep(h.ctx, getTickDelay(time.Now())) {
-		heartbeatTime := time.Now().Round(core.TickInterval).Truncate(core.HeartbeatTicks * core.TickInterval)
+	skippedCount := 0
+	for wait.Sleep(h.ctx, getTickDelay(time.Now())+time.Duration(skippedCount)*core.TickInterval) {
+		tickTime := time.Now().Round(core.TickInterval)
+		heartbeatTime := tickTime.Truncate(core.HeartbeatTicks * core.TickInterval)
 		h.executor.submitAndWait(func() {
 			if !heartbeatTime.Equal(lastHeartbeatTime) {
 				lastHeartbeatTime = heartbeatTime
 				h.node.RequestHeartbeat()
+				h.releaseSignal.Notify()
 			}
 			if h.isActive {
 				h.node.Tick()
+			}
+			if skippedCount = 0; h.isActive && tickTime.Equal(heartbeatTime) {
+				skippedCount = h.node.SkipIdleTicks()
 			}
 		})
 	}
@@ -91,8 +96,9 @@ func (h *Host) runSyncLoop() {
 	}
 }
 
+// runReleaseLoop runs with each heartbeat, because a timer of its own would wake an idle process again.
 func (h *Host) runReleaseLoop() {
-	for wait.Sleep(h.ctx, releaseInterval) {
+	for h.releaseSignal.Wait(h.ctx) {
 		if err := h.log.ReleaseSegments(); err != nil {
 			slog.Warn("cannot free truncated log segments", "error", err)
 		}

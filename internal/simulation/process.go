@@ -63,7 +63,7 @@ func (s *simulation) startProcess(n *node) {
 			p.openReplica(shard, nil)
 		}
 	})
-	p.scheduleTick()
+	p.scheduleTick(0)
 	p.scheduleReconciliation()
 }
 
@@ -101,10 +101,10 @@ func (p *process) scheduleTask(delay time.Duration, task func()) {
 	p.schedule(delay, func() { p.runTask(task) })
 }
 
-func (p *process) scheduleTick() {
-	p.scheduleTask(p.node.tickInterval, func() {
+func (p *process) scheduleTick(skippedCount int) {
+	p.scheduleTask(time.Duration(1+skippedCount)*p.node.tickInterval, func() {
 		p.core.Tick()
-		p.scheduleTick()
+		p.scheduleTick(p.core.SkipIdleTicks())
 	})
 }
 

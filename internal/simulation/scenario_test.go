@@ -123,6 +123,25 @@ func TestFailover_TakesAtMostTwoVirtualSeconds(t *testing.T) {
 	}
 }
 
+func TestIdleNode_SkipsTicksAndStillFailsOver(t *testing.T) {
+	var durations []time.Duration
+	for seed := range uint64(20) {
+		s := startScenario(t, seed)
+		term := s.getStatus(s.leader).Term
+		s.runFor(time.Minute)
+		require.Equal(t, term, s.getStatus(s.leader).Term)
+		s.leader.process.core.Tick()
+		require.Equal(t, core.HeartbeatTicks-1, s.leader.process.core.SkipIdleTicks())
+
+		s.leader.process = nil
+		startTime := s.now
+		s.waitUntil(func() bool { return s.isLeader(s.first) || s.isLeader(s.second) })
+		durations = append(durations, s.now-startTime)
+	}
+	t.Logf("minimum %v, maximum %v", slices.Min(durations), slices.Max(durations))
+	require.LessOrEqual(t, slices.Max(durations), 2*time.Second)
+}
+
 func TestLeader_KeepsItsTerm(t *testing.T) {
 	for name, injectFault := range map[string]func(*scenario){
 		"partial partition": func(s *scenario) { s.dropLinks(s.leader, s.first) },
