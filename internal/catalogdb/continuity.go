@@ -6,8 +6,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"gitfleet/internal/model"
 )
 
 // Pebble takes a damaged end of its manifest for a torn write, and opens without the tables that
@@ -46,17 +44,4 @@ func (db *DB) checkContinuity() error {
 		}
 	}
 	return nil
-}
-
-// ListShards returns the shards that have rows, in ascending order.
-func (db *DB) ListShards() (shards []model.ShardID) {
-	rows, err := db.pebble.NewIter(nil)
-	exitOnReadError(err)
-	for valid := rows.First(); valid; {
-		id := model.ShardID(binary.BigEndian.Uint32(rows.Key()))
-		shards = append(shards, id)
-		valid = rows.SeekGE(getPrefixEnd(db.GetShard(id).prefix))
-	}
-	exitOnReadError(rows.Close())
-	return shards
 }

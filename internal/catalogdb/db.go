@@ -25,6 +25,7 @@ const (
 type DB struct {
 	directory string
 	pebble    *pebble.DB
+	shardList shardList
 }
 
 // Open opens the catalog database in dataDirectory. A damaged one is set aside and replaced
@@ -62,9 +63,13 @@ func (db *DB) openPebble() (err error) {
 		}},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The default scheduler wakes an idle process every 100 ms to notice changes of the compaction
+	// concurrency, which is constant here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if db.pebble, err = pebble.Open(db.directory, options); err != nil {
 		return fmt.Errorf("open the catalog in %s: %w", db.directory, err)
 	}
+	db.shardList.invalidate() // It may describe a damaged database that was set aside.
 	if err := db.checkContinuity(); err != nil {
 		return errors.Join(err, db.Close())
 	}

@@ -19,13 +19,14 @@ const positionKey = "\x00"
 
 // Shard is the catalog.Store of one shard. Its keys are prefixed with the shard id.
 type Shard struct {
-	pebble *pebble.DB
-	prefix string
+	pebble    *pebble.DB
+	shardList *shardList
+	prefix    string
 }
 
 // GetShard returns the rows of shard.
 func (db *DB) GetShard(shard model.ShardID) *Shard {
-	return &Shard{pebble: db.pebble, prefix: string(binary.BigEndian.AppendUint32(nil, uint32(shard)))}
+	return &Shard{pebble: db.pebble, shardList: &db.shardList, prefix: string(binary.BigEndian.AppendUint32(nil, uint32(shard)))}
 }
 
 // Get implements catalog.Store.
@@ -103,10 +104,12 @@ func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte
 	if err != nil {
 		return err
 	}
+	defer s.shardList.invalidate()
 	return batch.Commit(pebble.Sync)
 }
 
 // Remove durably deletes every row of the shard.
 func (s *Shard) Remove() error {
+	defer s.shardList.invalidate()
 	return s.pebble.DeleteRange([]byte(s.prefix), getPrefixEnd(s.prefix), pebble.Sync)
 }

@@ -25,13 +25,14 @@ func (s *Shard) Export(w io.Writer) error {
 
 // Import is another replica's checkpoint, held in memory until Commit.
 type Import struct {
-	Position multiraft.Position
-	batch    *pebble.Batch
+	shardList *shardList
+	Position  multiraft.Position
+	batch     *pebble.Batch
 }
 
 // ReadExport reads the output of Export and calls visit for each catalog row.
 func (s *Shard) ReadExport(r io.Reader, visit func(key string, value []byte)) (*Import, error) {
-	imported := &Import{batch: s.pebble.NewBatch()}
+	imported := &Import{shardList: s.shardList, batch: s.pebble.NewBatch()}
 	reader := msgp.NewReader(r)
 	var key string
 	var value []byte
@@ -56,4 +57,7 @@ func (s *Shard) ReadExport(r io.Reader, visit func(key string, value []byte)) (*
 }
 
 // Commit atomically and durably replaces the shard's rows.
-func (i *Import) Commit() error { return errors.Join(i.batch.Commit(pebble.Sync), i.batch.Close()) }
+func (i *Import) Commit() error {
+	defer i.shardList.invalidate()
+	return errors.Join(i.batch.Commit(pebble.Sync), i.batch.Close())
+}
