@@ -74,7 +74,9 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	if response := l.recentPushes.serveFetch(request); response != nil {
 		return response, nil
 	}
-	return callActor(ctx, l.replica, repository.State.ID, actorapi.Fetch, request)
+	return l.fetches.planFetch(ctx, request, func() (*actorapi.FetchResponse, error) {
+		return callActor(ctx, l.replica, repository.State.ID, actorapi.Fetch, request)
+	})
 }
 
 func (l leader) getPlacement(ctx context.Context, target *shardapi.Target) (*shardapi.Placement, error) {

@@ -58,6 +58,7 @@ type Service struct {
 
 	refs         *otter.Cache[model.RepoID, cachedRefs]
 	recentPushes *recentPushCache
+	fetches      sharedFetches
 	layers       *layerCache
 	exports      *layerCache
 	derived      derivedCaches
