@@ -121,6 +121,9 @@ func (w *entryWriter) rebuildEntry(output io.Writer, location odb.Location, entr
 	if err := writeHeader(output, pack.EntryHeader{Kind: pack.Kind(entry.Type), DataSize: entry.Size}); err != nil {
 		return err
 	}
+	if w.allowsThin { // Only an incremental fetch is thin.
+		return pack.DeflateFast(output, content)
+	}
 	return pack.Deflate(output, content)
 }
 
