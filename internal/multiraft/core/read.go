@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 
 	"gitfleet/internal/model"
@@ -10,8 +11,9 @@ import (
 // This file implements ReadIndex (section 6.4 of the Raft dissertation) outside the library,
 // whose rounds go to every follower and can trigger appends.
 
-// maxUnansweredReads is the number of unanswered batches after which reads avoid a peer.
-const maxUnansweredReads = 32
+// maxReadLag is how many more unanswered batches than another voter make reads avoid a peer.
+// If that peer has failed, the reads in those batches wait for the next tick.
+const maxReadLag = 3
 
 // Read receives the outcome of ConfirmLeadership, exactly once.
 type Read interface {
@@ -79,11 +81,15 @@ func (r *Replica) startReadRound() {
 // It prefers one whose node gets a batch anyway, and then the next node id in cyclic order, so
 // that the rounds of different groups share batches.
 func (r *Replica) chooseReadFollower() (chosen *follower) {
-	self := r.node.config.Self
+	self, minUnansweredCount := r.node.config.Self, math.MaxInt
+	for _, f := range r.leadership.followers {
+		if r.canConfirmRound(f) {
+			minUnansweredCount = min(minUnansweredCount, f.peer.unansweredReadCount)
+		}
+	}
 	for _, f := range r.leadership.followers {
 		switch {
-		case !f.isVoter || f.requestedRound == r.leadership.readRound:
-		case !r.isResponsive(f) || f.peer.unansweredReadCount >= maxUnansweredReads:
+		case !r.canConfirmRound(f) || f.peer.unansweredReadCount-minUnansweredCount >= maxReadLag:
 		case len(f.peer.batch) > 0:
 			return f
 		case chosen == nil || f.peer.id-self < chosen.peer.id-self:
@@ -91,6 +97,10 @@ func (r *Replica) chooseReadFollower() (chosen *follower) {
 		}
 	}
 	return chosen
+}
+
+func (r *Replica) canConfirmRound(f *follower) bool {
+	return f.isVoter && f.requestedRound != r.leadership.readRound && r.isResponsive(f)
 }
 
 // repeatReadRound sends the current round to every voter that has not answered it.
