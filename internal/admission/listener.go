@@ -76,13 +76,14 @@ func (l *PacedListener) admitConnection() bool {
 
 // RecordState is the http.Server.ConnState of the listener's server.
 func (l *PacedListener) RecordState(conn net.Conn, state http.ConnState) {
-	if state == http.StateActive || state == http.StateClosed {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		// Excess connections that started no operation must not cause refusals after the overload.
-		if excessCount := &l.controller.excessCount; excessCount.Load() > int64(len(l.pending)) {
-			excessCount.Store(int64(len(l.pending)))
-		}
-		delete(l.pending, conn)
+	if state == http.StateNew {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.pending, conn)
+	// Excess connections that started no operation must not cause refusals after the overload.
+	if excessCount := &l.controller.excessCount; state != http.StateActive && excessCount.Load() > int64(len(l.pending)) {
+		excessCount.Store(int64(len(l.pending)))
 	}
 }

@@ -37,7 +37,6 @@ func TestPacedListener_refusesBoundedExcessAndThenWaits(t *testing.T) {
 		require.Equal(t, maxAcceptDelay, acceptConnections(1))
 
 		for _, conn := range conns {
-			listener.RecordState(conn, http.StateActive)
 			listener.RecordState(conn, http.StateClosed)
 		}
 		require.NoError(t, controller.CheckCapacity("a"))
