@@ -33,3 +33,11 @@ A TTL needs a clock, and a leader whose clock jumps a year ahead would delete ev
 repository that has one. The leader therefore samples its voters' clocks every 30 s. Expiry
 times count from a value that a majority does not exceed, and are compared with one that
 a majority has reached.
+
+## Expiry has its own loop
+
+One loop expired rows and collected deleted forks. Releasing a pin in an unavailable parent shard took the router's 10 s
+timeout in every round, and so delayed every TTL of the shard. The regression test found a second defect: a round read
+only the first 256 unsettled repositories, so that many forks of an unavailable shard stopped all collection. A shorter
+timeout was rejected, because a slow disk would then prevent collection entirely. Expiry now has its own goroutine, and a
+collection round visits every repository but skips a parent shard after its first failure.

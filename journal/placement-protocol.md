@@ -58,3 +58,16 @@ Two runs of `bench session`, through one node that stayed up, had no refused, fa
 - One unanswered ping aborted `init` on 128 nodes halfway through. Both phases are idempotent and are
   now retried. A node that crashes between the phases still loses its staged map; if all three
   replicas of a shard do, the empty cluster has to be created again.
+
+## Leadership and free disk space
+
+An owner below its free-space watermark answered 429 for as long as it could write its log. There were three options:
+
+- Declare the node unable to lead in the Raft layer, as for a stalled disk. If all replicas are full, nobody campaigns,
+  and the deletions that would free space are impossible.
+- Record free space in the map. The system shard may be on the full disks.
+- Let the leader ask each voter whether it has at least 128 MiB more than itself, once it is below 1 GiB. This was chosen.
+  The preferred leader takes over again with 1,152 MiB, or with as much as the current one.
+
+With one of three nodes on a file system that was filled to 300 MB free, the leader counts went from 16, 16, 17 to
+0, 26, 23 within 3 s, 200 creations succeeded, and the counts returned within 3 s of freeing the space.
