@@ -33,11 +33,11 @@ func newNodeCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := raiseTimerSlack(); err != nil {
-				return err
-			}
 			options.UseCgroups = options.cgroup.value == "on"
 			slog.SetDefault(options.newLogger())
+			if err := raiseTimerSlack(); err != nil {
+				slog.Warn("continuing with the default timer slack", "error", err)
+			}
 			return node.Run(cancelOnSignal(command.Context()), options.Config)
 		},
 	}

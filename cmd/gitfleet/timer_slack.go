@@ -14,14 +14,15 @@ const (
 	nodeTimerSlack   = time.Millisecond
 )
 
+// main stays on the first thread, because an exec from another would lose the parent-death signal.
+func init() { runtime.LockOSThread() }
+
 // raiseTimerSlack restarts the program with nodeTimerSlack, unless the operator has chosen a slack.
 //
 // The Go runtime polls with sleeps of 3 to 20 µs, whose wake-ups cost a busy node several
 // percent of its CPU; see journal/main-job.md. A thread can set only its own slack, and the
 // runtime's threads already exist, hence the exec. Workers inherit the slack.
 func raiseTimerSlack() error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	if slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); time.Duration(slack) != kernelTimerSlack {
 		return nil
 	}
