@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -57,6 +58,10 @@ func (s *Burst) Execute(ctx context.Context, run *Run) error {
 	if err := r.prepareParent(ctx); err != nil {
 		return err
 	}
+	// The pusher shares this process with the clients. Without a thread for each, or while their
+	// buffers grow, its latency includes seconds of waiting for the generator's own scheduler.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + s.ClientCount))
+	run.clones.AllocateBuffers(s.ClientCount)
 	if err := run.waitForStart(ctx); err != nil {
 		return err
 	}

@@ -129,6 +129,18 @@ func (c *CloneChecker) BeginClone() *Clone {
 	return clone
 }
 
+// AllocateBuffers prepares the memory of cloneCount concurrent clones.
+func (c *CloneChecker) AllocateBuffers(cloneCount int) {
+	clones := make([]*Clone, cloneCount)
+	for index := range clones {
+		clones[index] = &Clone{head: bytes.Repeat([]byte{1}, c.memoryLimit)} // Writing makes the pages resident.
+	}
+	runtime.GC() // Two collections would empty the pool.
+	for _, clone := range clones {
+		clonePool.Put(clone)
+	}
+}
+
 // Write implements io.Writer.
 func (c *Clone) Write(data []byte) (_ int, err error) {
 	if !c.isLarge && len(c.head)+len(data) > c.checker.memoryLimit {
