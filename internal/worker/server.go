@@ -70,16 +70,17 @@ func Run() error {
 }
 
 func registerActorMethods(mux *transport.Mux, host *actor.Host) {
+	thread := newExtraThread()
 	registerMethod(mux, actorapi.ListRefs, host.ListRefs)
 	registerMethod(mux, actorapi.Fetch, host.Fetch)
 	registerMethod(mux, actorapi.Prepare, host.Prepare)
 	registerMethod(mux, actorapi.Ingest, host.Ingest)
-	registerMethod(mux, actorapi.Compact, addCompactionThread(host.Compact))
+	registerMethod(mux, actorapi.Compact, useExtraThread(thread, host.Compact))
 	registerMethod(mux, actorapi.ResolveForkPoint, host.ResolveForkPoint)
 	registerMethod(mux, actorapi.ExportLayer, host.ExportLayer)
 	registerMethod(mux, actorapi.Checkpoint, host.Checkpoint)
 	registerMethod(mux, actorapi.ReadEvents, host.ReadEvents)
-	registerMethod(mux, actorapi.BuildDerived, host.BuildDerived)
+	registerMethod(mux, actorapi.BuildDerived, useExtraThread(thread, host.BuildDerived))
 	registerMethod(mux, actorapi.VerifyDatabase, host.VerifyDatabase)
 }
 

@@ -10,10 +10,10 @@ import (
 	"gitfleet/internal/actorapi"
 )
 
-func TestAddCompactionThread_AddsOneThreadForOverlappingCalls(t *testing.T) {
+func TestUseExtraThread_AddsOneThreadForOverlappingCalls(t *testing.T) {
 	baseThreadCount := runtime.GOMAXPROCS(0)
-	var compact compactFunc
-	compact = addCompactionThread(func(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
+	var compact func(context.Context, *actorapi.StageRequest) (*actorapi.StageResponse, error)
+	compact = useExtraThread(newExtraThread(), func(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
 		if request != nil {
 			_, err := compact(ctx, nil)
 			require.ErrorIs(t, err, context.Canceled)
