@@ -6,6 +6,8 @@ import (
 	"hash"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"gitfleet/internal/model"
 )
 
 const (
@@ -14,17 +16,17 @@ const (
 	minCachedPackBytes = 64 << 10
 )
 
-type prefixKey [sha256.Size]byte
+type planKey [sha256.Size]byte
 
 // checksumCache maps a pack's header and its segments up to the last blob segment to the
 // hash state after them. Forks that append different inline entries to the same inherited
 // part share a state if their object counts are equal.
 type checksumCache struct {
-	states *lru.Cache[prefixKey, hash.Hash]
+	states *lru.Cache[planKey, hash.Hash]
 }
 
 func newChecksumCache() *checksumCache {
-	states, _ := lru.New[prefixKey, hash.Hash](maxCachedChecksums) // Only a size below 1 is an error.
+	states, _ := lru.New[planKey, hash.Hash](maxCachedChecksums) // Only a size below 1 is an error.
 	return &checksumCache{states: states}
 }
 
@@ -38,21 +40,20 @@ func cloneHash(state hash.Hash) hash.Hash {
 	return nil
 }
 
-func (c *checksumCache) getState(key prefixKey) hash.Hash {
+func (c *checksumCache) getState(key planKey) hash.Hash {
 	state, _ := c.states.Get(key)
 	return cloneHash(state)
 }
 
-func (c *checksumCache) addState(key prefixKey, state hash.Hash) { c.states.Add(key, cloneHash(state)) }
+func (c *checksumCache) addState(key planKey, state hash.Hash) { c.states.Add(key, cloneHash(state)) }
 
-// computePrefixKey identifies a file by its generation, so a state that was computed from
-// a chunk damaged after its verification does not survive the repair.
-func (s *Stream) computePrefixKey() (key prefixKey) {
+// computeKey identifies the pack's header followed by segments. A file is identified by its generation.
+func (s *Stream) computeKey(segments []model.Segment) (key planKey) {
 	digest := sha256.New()
 	record := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), byte(s.plan.Format)), s.plan.ObjectCount)
 	digest.Write(record)
-	for index := range s.plan.Segments[:s.prefixLength] {
-		segment := &s.plan.Segments[index]
+	for index := range segments {
+		segment := &segments[index]
 		fields := [3]uint64{0, 0, uint64(len(segment.Inline))} // No generation is 0.
 		if !isInline(segment) {
 			fields = [3]uint64{s.files[segment.BlobIndex].GetGeneration(), uint64(segment.Offset), uint64(segment.Length)}

@@ -32,10 +32,10 @@ func (s *Stream) sendPrefix(out *output) (hash.Hash, error) {
 	if err := out.writeBytes(header); err != nil {
 		return nil, err
 	}
-	var key prefixKey
+	var key planKey
 	cacheable := len(segments) > 0 && s.size >= minCachedPackBytes
 	if cacheable {
-		key = s.computePrefixKey()
+		key = s.computeKey(segments)
 		if cached := s.streamer.checksums.getState(key); cached != nil {
 			return cached, s.sendSegments(out, segments, nil)
 		}

@@ -17,11 +17,12 @@ import (
 type Streamer struct {
 	cache     *chunkcache.Cache
 	checksums *checksumCache
+	hotPacks  *hotPackCache
 }
 
 // New returns a Streamer that reads blobs through cache.
 func New(cache *chunkcache.Cache) *Streamer {
-	return &Streamer{cache: cache, checksums: newChecksumCache()}
+	return &Streamer{cache: cache, checksums: newChecksumCache(), hotPacks: newHotPackCache()}
 }
 
 // Stream is an opened plan, which can be sent once.

@@ -56,11 +56,19 @@ func TestCrash_ResumesSlowCloneFromRebuiltPack(t *testing.T) {
 	require.Positive(t, c.SumMetric("gitfleet_pack_resumes_total"))
 }
 
+func startShallowClone(t *testing.T, remote, tip string) io.Reader {
+	request := fmt.Sprintf("0032want %s\n000ddeepen 1\n00000009done\n", tip)
+	response, err := http.Post(remote+"/git-upload-pack", "application/x-git-upload-pack-request", bytes.NewBufferString(request))
+	require.NoError(t, err)
+	t.Cleanup(func() { response.Body.Close() })
+	return response.Body
+}
+
 // verifySlowClones calls restart for each other node while a gateway's client does not read.
 // A shallow clone streams a derived pack, which only the node that built it has.
 func verifySlowClones(t *testing.T, restart func(gateway, other *testcluster.Node)) *testcluster.Cluster {
 	const fileCount, fileBytes = 4000, 16 << 10
-	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2, NodeFlags: []string{"--cpus=2"}})
 	tree := testcluster.NewWorkTree(t)
 	for index := range uint64(fileCount) {
 		require.NoError(t, os.WriteFile(fmt.Sprintf("%s/%d", tree.Directory, index), testcluster.GenerateBytes(index, fileBytes), 0o644))
@@ -76,17 +84,17 @@ func verifySlowClones(t *testing.T, restart func(gateway, other *testcluster.Nod
 
 	// At least one of the two gateways is not the builder.
 	for _, gateway := range c.Nodes[:2] {
-		request := fmt.Sprintf("0032want %s\n000ddeepen 1\n00000009done\n", tip)
-		response, err := http.Post(gateway.GetRemote(name)+"/git-upload-pack", "application/x-git-upload-pack-request", bytes.NewBufferString(request))
+		response := startShallowClone(t, gateway.GetRemote(name), tip)
+		// The stalled response must not hold the node's only bulk slot.
+		_, err := io.Copy(io.Discard, startShallowClone(t, gateway.GetRemote(name), tip))
 		require.NoError(t, err)
-		defer response.Body.Close()
 		for _, node := range c.Nodes {
 			if node != gateway {
 				restart(gateway, node)
 				c.WaitUntilHealthy()
 			}
 		}
-		body, err := io.ReadAll(response.Body)
+		body, err := io.ReadAll(response)
 		require.NoError(t, err, "clone through node %s", gateway.ID)
 		require.Greater(t, len(body), fileCount*fileBytes/2)
 		pack, checksum := body[bytes.Index(body, []byte("PACK")):len(body)-sha1.Size], body[len(body)-sha1.Size:]
