@@ -8,7 +8,9 @@ import (
 
 // MarshalMsg implements msgp.Marshaler. It encodes only Bytes, because most ids in a ref update
 // are zero or have 20 bytes.
-func (id *ID) MarshalMsg(output []byte) ([]byte, error) { return msgp.AppendBytes(output, id.Bytes()), nil }
+func (id *ID) MarshalMsg(output []byte) ([]byte, error) {
+	return msgp.AppendBytes(output, id.Bytes()), nil
+}
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (id *ID) UnmarshalMsg(input []byte) ([]byte, error) {

@@ -1,16 +1,14 @@
 package odb
 
 import (
-	"math"
+	"encoding/binary"
 	"sync"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/spill"
 )
 
-// cacheEntryOverhead approximates the heap bytes of the list node and the map slot.
+// cacheEntryOverhead approximates the heap bytes of an object's slot and its map entry.
 const cacheEntryOverhead = 160
 
 // cacheKey names a copy rather than an object id, so that unrelated repositories never
@@ -19,6 +17,21 @@ type cacheKey struct {
 	pack     pack.Key
 	position uint32
 }
+
+// getDigest is uniform because pack keys are random. Of two keys with one digest, only one is cached.
+func (k cacheKey) getDigest() uint64 {
+	return binary.LittleEndian.Uint64(k.pack[:]) + uint64(k.position)<<32
+}
+
+// cacheSlot is free if its passCount is 0.
+type cacheSlot struct {
+	content []byte
+	key     cacheKey
+	// passCount is the number of passes of the CLOCK algorithm until the object is evicted.
+	passCount uint8
+}
+
+const addedPassCount, usedPassCount = 2, 3
 
 // Cache holds what the stores of one process share: recently used objects and the
 // directory for temporary files. It is safe for concurrent use.
@@ -29,13 +42,17 @@ type Cache struct {
 	mutex      sync.Mutex
 	usedBytes  int64
 	extraBytes int64
-	objects    *simplelru.LRU[cacheKey, []byte]
+	// slotIndexes maps the digest of each key to its slot.
+	slotIndexes map[uint64]uint32
+	slots       []cacheSlot
+	freeSlots   []uint32
+	// hand is the last slot that eviction has examined.
+	hand uint32
 }
 
 // NewCache returns a cache of at most maxBytes. An empty spillDirectory means os.TempDir.
 func NewCache(maxBytes int64, spillDirectory string) *Cache {
-	objects, _ := simplelru.NewLRU[cacheKey, []byte](math.MaxInt, nil) // Fails only for a size below 1.
-	return &Cache{maxBytes: maxBytes, spillDirectory: spillDirectory, objects: objects}
+	return &Cache{maxBytes: maxBytes, spillDirectory: spillDirectory, slotIndexes: make(map[uint64]uint32)}
 }
 
 // NewSpace returns a budget for one operation that spills beyond maxMemoryBytes.
@@ -55,10 +72,11 @@ func (c *Cache) Add(packKey pack.Key, position uint32, content []byte) {
 	key := cacheKey{packKey, position}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.objects.Contains(key) {
+	if _, exists := c.slotIndexes[key.getDigest()]; exists {
 		return
 	}
-	c.objects.Add(key, content)
+	index := c.allocateSlot()
+	c.slots[index], c.slotIndexes[key.getDigest()] = cacheSlot{content, key, addedPassCount}, index
 	c.usedBytes += int64(cap(content)) + cacheEntryOverhead
 	c.evictExcess()
 }
@@ -73,20 +91,56 @@ func (c *Cache) SetExtraBytes(size int64) {
 
 func (c *Cache) evictExcess() {
 	for c.usedBytes > c.maxBytes+c.extraBytes {
-		_, evicted, _ := c.objects.RemoveOldest()
-		c.usedBytes -= int64(cap(evicted)) + cacheEntryOverhead
+		c.hand = (c.hand + 1) % uint32(len(c.slots))
+		if slot := &c.slots[c.hand]; slot.passCount > 1 {
+			slot.passCount--
+		} else if slot.passCount == 1 {
+			c.releaseSlot(c.hand)
+		}
 	}
+}
+
+func (c *Cache) allocateSlot() (index uint32) {
+	if last := len(c.freeSlots) - 1; last >= 0 {
+		index, c.freeSlots = c.freeSlots[last], c.freeSlots[:last]
+		return index
+	}
+	c.slots = append(c.slots, cacheSlot{})
+	return uint32(len(c.slots) - 1)
+}
+
+func (c *Cache) releaseSlot(index uint32) (content []byte) {
+	slot := c.slots[index]
+	delete(c.slotIndexes, slot.key.getDigest())
+	c.slots[index], c.freeSlots = cacheSlot{}, append(c.freeSlots, index)
+	c.usedBytes -= int64(cap(slot.content)) + cacheEntryOverhead
+	return slot.content
+}
+
+func (c *Cache) findSlot(key cacheKey) (index uint32, found bool) {
+	index, found = c.slotIndexes[key.getDigest()]
+	return index, found && c.slots[index].key == key
+}
+
+func (c *Cache) listKeys(packs map[pack.Key]*pack.Index) (keys []cacheKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.slots {
+		if slot := &c.slots[index]; slot.passCount > 0 && packs[slot.key.pack] != nil {
+			keys = append(keys, slot.key)
+		}
+	}
+	return keys
 }
 
 func (c *Cache) removeObject(packKey pack.Key, position uint32) (content []byte, found bool) {
 	key := cacheKey{packKey, position}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if content, found = c.objects.Peek(key); found {
-		c.objects.Remove(key)
-		c.usedBytes -= int64(cap(content)) + cacheEntryOverhead
+	if index, found := c.findSlot(key); found {
+		return c.releaseSlot(index), true
 	}
-	return content, found
+	return nil, false
 }
 
 // MoveObjects makes the cached objects of the replaced packs those of merged, their
@@ -96,16 +150,9 @@ func (c *Cache) MoveObjects(replaced []*Pack, merged *pack.Index) {
 	for _, source := range replaced {
 		sources[source.Index.GetKey()] = source.Index
 	}
-	c.mutex.Lock()
-	keys := c.objects.Keys()
-	c.mutex.Unlock()
-	for _, key := range keys {
-		source := sources[key.pack]
-		if source == nil {
-			continue
-		}
+	for _, key := range c.listKeys(sources) {
 		content, wasCached := c.removeObject(key.pack, key.position)
-		if position, found := merged.FindHash(source.GetHash(key.position)); found && wasCached {
+		if position, found := merged.FindHash(sources[key.pack].GetHash(key.position)); found && wasCached {
 			c.Add(merged.GetKey(), position, content)
 		}
 	}
@@ -115,5 +162,10 @@ func (c *Cache) MoveObjects(replaced []*Pack, merged *pack.Index) {
 func (c *Cache) Get(packKey pack.Key, position uint32) ([]byte, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.objects.Get(cacheKey{packKey, position})
+	index, found := c.findSlot(cacheKey{packKey, position})
+	if !found {
+		return nil, false
+	}
+	c.slots[index].passCount = usedPassCount
+	return c.slots[index].content, true
 }

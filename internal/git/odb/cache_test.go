@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/propertytest"
 )
 
 func TestCache_EvictsLeastRecentlyUsedBytes(t *testing.T) {
@@ -25,4 +27,32 @@ func TestCache_EvictsLeastRecentlyUsedBytes(t *testing.T) {
 	require.False(t, isCached(key, 1))
 	require.False(t, isCached(key, 100))
 	require.False(t, isCached(pack.Key{2}, 99))
+}
+
+func TestCache_ReturnsOnlyWhatWasAddedWithinItsBudget(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		cache := NewCache(1000, "")
+		// Keys that differ only in their last byte have the same digest.
+		drawObject := func(t *rapid.T) (pack.Key, uint32, []byte) {
+			parts := rapid.SliceOfN(rapid.ByteMax(2), 3, 3).Draw(t, "key")
+			return pack.Key{0: parts[0], 15: parts[1]}, uint32(parts[2]), parts
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add":    func(t *rapid.T) { cache.Add(drawObject(t)) },
+			"resize": func(t *rapid.T) { cache.SetExtraBytes(rapid.Int64Range(0, 1000).Draw(t, "size")) },
+			"get and remove": func(t *rapid.T) {
+				key, position, expected := drawObject(t)
+				if actual, found := cache.Get(key, position); found {
+					require.Equal(t, expected, actual)
+				}
+				cache.removeObject(key, position)
+				_, found := cache.Get(key, position)
+				require.False(t, found)
+			},
+			"": func(t *rapid.T) {
+				require.LessOrEqual(t, cache.usedBytes, cache.maxBytes+cache.extraBytes)
+				require.Len(t, cache.slots, len(cache.slotIndexes)+len(cache.freeSlots))
+			},
+		})
+	})
 }
