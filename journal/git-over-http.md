@@ -10,7 +10,7 @@ git's behaviours also turn a small server mistake into a wrong report.
 | Question | Choice | Reason |
 | --- | --- | --- |
 | Protocol version | v0 for at most 64 refs and a resolvable HEAD, otherwise what the client asks for | It saves one request a fetch for about 4 KB at most. Only v2 names an unborn HEAD. The threshold was not tuned |
-| Dependency on net/http | `smarthttp` takes a parsed request and a three-method writer | A cheaper HTTP front could be added without moving Git logic |
+| Dependency on net/http | `smarthttp` takes a parsed request and a small writer interface | A cheaper HTTP front could be added without moving Git logic |
 | Keepalives | Only for a large push, 5 s after its upload has ended | The first one commits the status to 200, after which an unknown outcome can only abort the connection |
 | A rejected large pack | Discard the rest of the body, then report | Git reads the report only after it has sent everything |
 | Stalls | 60 s without progress, but 15 minutes before a large push's pack | Git computes the pack after it has sent a long command list, and no worker is held yet |

@@ -31,7 +31,24 @@ The fast path saves 13 to 16% of the cluster's CPU. Skipping the lookup saves 0 
 cannot tell from noise. The socket options were expected to save a wake-up and some packets on each
 connection. They gained nothing and were not committed.
 
+## Bare descriptors
+
+Connections were still a third of a node's CPU. `net.Conn` cost each one a `getsockname`, a `setsockopt`, two
+`epoll_ctl`, a timer, and a failed read before every request. A failed `accept` is expensive too, because the kernel
+allocates the socket first. The fast path now has an epoll instance of its own, nested in the runtime's.
+
+| Change | Gain by itself |
+| --- | --- |
+| Bare descriptors; the 401 is answered by the acceptor; no `http.Request` (b67593c) | About 6% of the cluster's CPU. Server CPU divided by the generator's fell from 2.31-2.45 to 2.19-2.32 |
+| The response that ends a command closes the connection, and shares a packet with the FIN (55bd7c2) | Not separable from noise by that method. Both changes together took a tenth off the node's share of the profile |
+| `TCP_QUICKACK` off until a read has to wait | 0.8%, [time-sliced](main-job.md#method), which is within the error. Kept because it saves a packet a connection, and packets dominate [on real machines](real-machines.md) |
+| Closing with a reset after the client's FIN | Not built: a client that half-closes could lose its response |
+
+Wrong guess: an event meant for an earlier user of a descriptor would cost only one failed read. A stale
+`EPOLLRDHUP` stuck to the new connection, and the poller spun on it after 56,000 connections of a stress test.
+Events now carry a generation.
+
 ## Costs
 
-There is a second HTTP parser to maintain, and its handlers are not canceled when the client leaves. TLS
-connections do not use it.
+There are a second HTTP parser and a poller to maintain, and their handlers are not canceled when the client
+leaves. TLS connections use neither: they are handed to net/http after their first read.

@@ -33,6 +33,14 @@ that caller takes 0.7 to 1.7 ms.
 That saves a third of the syncs and 1 to 2% of CPU, for about a millisecond per push. It was not
 measured at saturation.
 
+Three more were tried at saturation, [time-sliced](main-job.md#method), and not committed:
+
+| Option | CPU per operation |
+| --- | --- |
+| 8 ms between syncs instead of 4 | 2% less, but a push is slower |
+| Followers apply their entries every 50 ms, all groups together | 2% more |
+| At least 0.5 ms between two writes to a peer | No change: under load they are already further apart |
+
 ## What remains
 
 A proposal still costs twice its budget with 256 callers, and makes 130 to 200 allocations. Everything

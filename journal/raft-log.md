@@ -11,6 +11,7 @@ Pebble cost 80 µs per push, and 133 µs with its compactions. So all groups sha
 | Choice | Reason |
 | --- | --- |
 | Segments are recycled | It gives the cost of a pre-written file without writing it twice. A random salt per segment invalidates the old frames |
+| A new segment is extended with up to 512 KiB of zeros ahead of its frames | Segments are recycled only after the first truncation. Until then every sync allocated blocks. This saved 4% of the main job's CPU at 5,400 operations/s, [time-sliced](main-job.md#method) |
 | The first frame of a batch is marked | A marked frame after a damaged one proves that the damaged one was synced, which separates corruption from a torn write |
 | Replay continues after corruption | Stopping would roll back every group for one bad sector, also when a checkpoint covers the lost record |
 | An entry stores the previous entry's term | Replay can then not join two histories across a gap |
