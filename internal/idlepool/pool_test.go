@@ -1,6 +1,7 @@
 package idlepool
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-type member struct{ stopCount int }
+type member struct{ stopCount atomic.Int64 }
 
-func (m *member) Stop() { m.stopCount++ }
+func (m *member) Stop() { m.stopCount.Add(1) }
 
 func TestPool_stopsOnlyUnusedMembers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -25,13 +26,13 @@ func TestPool_stopsOnlyUnusedMembers(t *testing.T) {
 			require.Same(t, used, taken)
 			pool.Put(used)
 		}
-		require.Equal(t, []int{1, 0}, []int{unused.stopCount, used.stopCount})
+		require.Equal(t, []int64{1, 0}, []int64{unused.stopCount.Load(), used.stopCount.Load()})
 
 		time.Sleep(2 * trimInterval)
 		synctest.Wait()
 		_, found := pool.Take()
 		require.False(t, found || pool.isTrimScheduled)
-		require.Equal(t, 1, used.stopCount)
+		require.EqualValues(t, 1, used.stopCount.Load())
 	})
 }
 
@@ -42,9 +43,9 @@ func TestPool_Put_stopsMemberIfFullOrClosed(t *testing.T) {
 		for range maxIdleCount + 1 {
 			pool.Put(shared)
 		}
-		require.Equal(t, 1, shared.stopCount)
+		require.EqualValues(t, 1, shared.stopCount.Load())
 		pool.Close()
 		pool.Put(shared)
-		require.Equal(t, maxIdleCount+2, shared.stopCount)
+		require.EqualValues(t, maxIdleCount+2, shared.stopCount.Load())
 	})
 }
