@@ -83,14 +83,30 @@ func (s *soak) sampleNodes() {
 	addValues(diskUse, func(u nodeUsage) float64 { return u.diskMebibytes })
 }
 
-// sampleWitness records the details that locate a leak.
+// sampleWitness records the details that locate a leak or explain a change of latency.
 func (s *soak) sampleWitness() {
-	nodes, directory := s.run.Deployment, s.cluster.Nodes[witnessIndex].DataDirectory
-	s.history.addValue(nodeMemory, "witness heap goal", nodes.SumMetrics(nodes.Nodes[witnessIndex], "go_memstats_next_gc_bytes")/mebibyte)
-	s.history.addValue(goroutines, "witness", nodes.SumMetrics(nodes.Nodes[witnessIndex], "go_goroutines"))
+	readMetric := func(name string) float64 {
+		return s.run.Deployment.SumMetrics(s.run.Deployment.Nodes[witnessIndex], name)
+	}
+	directory := s.cluster.Nodes[witnessIndex].DataDirectory
+	syncs := syncTotals{readMetric("gitfleet_raft_log_sync_seconds_count"), readMetric("gitfleet_raft_log_sync_seconds_sum")}
+	s.history.addValue(latency, "witness log sync", s.witnessSyncs.advanceTo(syncs))
+	s.history.addValue(nodeMemory, "witness heap goal", readMetric("go_memstats_next_gc_bytes")/mebibyte)
+	s.history.addValue(goroutines, "witness", readMetric("go_goroutines"))
 	for _, name := range []string{"log", "repos", "catalog", "blobs", "cache"} {
 		s.history.addValue(diskUse, "witness "+name, measureDirectory(filepath.Join(directory, name)))
 	}
+}
+
+// syncTotals are the cumulative counters of a node's log syncs.
+type syncTotals struct{ count, seconds float64 }
+
+// advanceTo returns the mean milliseconds of the syncs up to current, or 0 if current could not be read.
+func (t *syncTotals) advanceTo(current syncTotals) (milliseconds float64) {
+	if current.count > t.count && current.seconds > t.seconds {
+		milliseconds, *t = (current.seconds-t.seconds)/(current.count-t.count)*1e3, current
+	}
+	return milliseconds
 }
 
 // listWorkers returns the other processes of the group that the node with the given pid leads.

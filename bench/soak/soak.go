@@ -50,10 +50,11 @@ type Config struct {
 
 type soak struct {
 	Config
-	cluster *localcluster.Cluster
-	run     scenario.Run
-	logger  *log.Logger
-	history history
+	cluster      *localcluster.Cluster
+	run          scenario.Run
+	logger       *log.Logger
+	history      history
+	witnessSyncs syncTotals
 	// processMutex guards the process ids of the nodes, which a restart changes.
 	processMutex sync.Mutex
 }
