@@ -76,7 +76,7 @@ func TestSoak_writesItsResults(t *testing.T) {
 
 func TestCold_reportsActorsOfBothLoops(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "reports.json")
-	output, err := runBench(t, "cold", "--sessions=4", "--clients=2", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3", "--seed=1",
+	output, err := runBench(t, "cold", "--sessions=4", "--clients=2", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3", "--seed=1", "--seed=1",
 		"--json", path, "--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", testcluster.GetExecutable(t))
 	require.NoError(t, err, output)
 	reports, err := report.ReadFile(path)

@@ -5,8 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/catalog"
@@ -23,6 +22,9 @@ const (
 	// A checkpoint of more than largeCheckpointDatabaseCount databases also defers the first
 	// effects of a repository to the journal, so that it keeps up with a burst of new repositories.
 	largeCheckpointDatabaseCount = 32
+	// A checkpoint writes one database at a time, and one more after each writerGrowthInterval.
+	// At full concurrency from the start it would delay requests. See journal/cold-repositories.md.
+	writerGrowthInterval = time.Second
 )
 
 // journalWriter is repodb.AppendEffects or repodb.CreateWithJournal.
@@ -71,28 +73,21 @@ func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 	return nil
 }
 
-// updateDatabases may stop early without an error if ctx ends.
 func (r *replica) updateDatabases(ctx context.Context, updates []catalog.DatabaseUpdate) error {
 	if len(updates) == 0 {
 		return nil
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	for _, update := range updates {
-		if r.databaseWriteSlots.Acquire(groupContext, 1) != nil {
-			break
-		}
+	ticks := time.Tick(writerGrowthInterval)
+	err := runPacedTasks(ctx, r.databaseWriteSlots, ticks, updates, func(ctx context.Context, update catalog.DatabaseUpdate) error {
 		writeJournal := repodb.AppendEffects
 		if update.Effects.FirstSeq == 1 && len(updates) > largeCheckpointDatabaseCount {
 			writeJournal = repodb.CreateWithJournal
 		}
-		group.Go(func() error {
-			defer r.databaseWriteSlots.Release(1)
-			err := r.updateDatabase(groupContext, update, writeJournal)
-			databaseCounter.WithLabelValues(getResultLabel(err)).Inc()
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+		err := r.updateDatabase(ctx, update, writeJournal)
+		databaseCounter.WithLabelValues(getResultLabel(err)).Inc()
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return durable.SyncDirectory(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
