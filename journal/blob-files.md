@@ -30,8 +30,8 @@ because one unpaced sync delays the Raft log by a small push's whole 50 ms laten
 ## Transfer
 
 The gateway writes an upload to a spool, and each replica pulls complete 512 KB chunks as
-they appear. The owner's worker reads the growing copy. The writer's CRC-32C is checked by
-the sender, by the receiver, and before local use.
+they appear. The owner's worker reads the growing copy. The writer's checksum is checked by
+the sender and by the receiver.
 
 - `BenchmarkPull_threeReplicas` (600 MB, spool and three synced copies on one disk):
   1.7-2.9 s; an earlier series took 2.4-6.5 s.
@@ -47,17 +47,4 @@ stores in one process, 192 concurrent pulls grew RSS by 131-145 MB, and with 18 
 buffers by 97-107 MB. Eight uploads (24 pulls) grow it by 41-46 MB. Each stream also has
 TLS and socket buffers, so the bound depends on the admission limit for large pushes.
 
-## Many writers at once
-
-Writeback is paced per file, so eight 150 MiB pushes to three nodes on one disk still queue many ranges
-ahead of the log's fsync. Small pushes at 270 a second, one run each:
-
-| Pacing | Push p50 | Push p99 | Large pushes took |
-| --- | --- | --- | --- |
-| No large push | 4.9 ms | 10 ms | |
-| Two 2 MiB ranges per file | 15.9 ms | 217 ms | 4 to 5 s |
-| One range per process, under a mutex | 22.5 ms | 88 ms | 4 to 5 s |
-
-The mutex removed the fsyncs above 64 ms but raised the median and still missed 2x, so it was not kept.
-Fetches, which never sync, also went from 5 ms to about 70 ms at p99 in both runs, so the fsync is not
-the only cause. A rate limit on uploads is the next thing to try.
+Later work is in [large-push-pacing.md](large-push-pacing.md) and [blob-integrity.md](blob-integrity.md).

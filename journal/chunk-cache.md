@@ -38,9 +38,6 @@ a first dial is in progress, at the cost of up to 5 s if that node is paused.
 
 ## Limits
 
-- Local reads do not recompute checksums. A chunk is verified before its first use, and again
-  when its file is acquired more than a minute later. Bytes overwritten in between, or
-  beneath a worker's mapping, are not detected by the cache.
 - Files in use, and derived blobs used within a minute, can exceed the size limit. An evicted
   file keeps its disk space for 15 s if a worker has it open, and until `Close` if mapped.
 - A peer that exceeds a transport timeout is bypassed. On an overloaded machine with the race

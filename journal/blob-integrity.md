@@ -1,0 +1,48 @@
+# Damage to blobs
+
+## Problem
+
+A chunk was verified before its first use and in transfer. Reading the code showed three gaps:
+
+- A chunk damaged after its verification was read unchecked. A client's git notices that, but a
+  compaction copies zlib streams without inflating them. It would have stored the damage under a new,
+  valid checksum on all replicas, and retired the intact copies.
+- A worker verified a mapped index once and then kept it indefinitely.
+- A blob that nothing read could decay on one replica after another.
+
+## Reads
+
+| Option | Result |
+| --- | --- |
+| Verify the whole 512 KiB chunk on each read | Not built: many reads are a few hundred bytes |
+| Verify more often | Not built: it narrows the window and cannot close it |
+| Checksums between the blocks | Not built: an index could no longer be mapped as one slice |
+| A table of one checksum per 4 KiB after the content (kept) | 0.1% more disk; the cost is below |
+
+`BenchmarkRead` in `chunkfile`, from the page cache on a busy machine, in µs:
+
+| Read | Plain `pread` | CRC-32C, one run | CRC-32 (kept), three runs |
+| --- | --- | --- | --- |
+| 200 bytes | 1.3-1.6 | 4.1 | 3.3-4.3 |
+| 64 KB | 12-14 | 22 | 18-19 |
+
+So a clone pays about 0.1 s of CPU per GB. In return the verification at first use, its repetition every
+minute and the truncation check after each read are gone. A hole in a sparse cache file fails the same
+check as damage. The table of a 32 GiB pack has 32 MiB, so a writer spills it to a second file.
+
+## Mapped indexes
+
+An access to a mapping is a memory load, and a checksum per record would tax every lookup. A mapped
+page changes only if the kernel evicts it and reads it again, which happens mostly to idle
+repositories. So a worker verifies the whole mapping before a use, unless it did so recently, and
+always after a compaction, a large push or a derived pack has used it.
+
+A worker that finds damage exits. Values from the index may be in four caches, and the node already
+repeats the calls of a dead worker. The node repairs in place, so a mapping could be damaged, read and
+repaired between two checks. The worker therefore also compares the file's modification time.
+
+## Scrub
+
+The scrub uses `O_DIRECT`. A buffered read would check the page cache instead of the device, and would
+evict pages that requests need. For the same reason it replaces a bad chunk without reading it again.
+Its order is random, so it needs no stored cursor.
