@@ -34,6 +34,7 @@ start_cluster() {
   for index in 0 1 2 3; do start_node $index 10.0.0.1; done
   start_node 4 10.0.0.2 unshare --net
   until grep -qs 'node started' "$directory/n4.log"; do kill -0 "${node_pids[4]}" && sleep 0.1 || exit 1; done
+  exec 3<"/proc/${node_pids[4]}/ns/net" # This keeps the namespace and its link after a kill.
   ip link add outer type veth peer name inner netns "${node_pids[4]}"
   ip address add 10.0.0.1/24 dev outer
   ip link set outer up
