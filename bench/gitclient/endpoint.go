@@ -7,12 +7,10 @@
 package gitclient
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"net/url"
 	"syscall"
 	"time"
@@ -32,7 +30,7 @@ type Endpoint struct {
 	TLS *tls.Config
 
 	host    string
-	address netip.AddrPort
+	address string
 }
 
 // NewEndpoint resolves a URL such as http://127.0.0.1:8400.
@@ -49,7 +47,7 @@ func NewEndpoint(baseURL string) (*Endpoint, error) {
 		URL:     parsed.Scheme + "://" + parsed.Host,
 		Timeout: DefaultTimeout,
 		host:    parsed.Host,
-		address: netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(resolved.Port)),
+		address: resolved.String(),
 	}
 	if parsed.Scheme == "https" {
 		endpoint.TLS = &tls.Config{ServerName: parsed.Hostname(), CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}}
@@ -59,7 +57,9 @@ func NewEndpoint(baseURL string) (*Endpoint, error) {
 
 func (e *Endpoint) dial(deadline time.Time) (net.Conn, error) {
 	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1, Control: disableTimeWait}
-	conn, err := dialer.DialTCP(context.Background(), "tcp", netip.AddrPort{}, e.address)
+	// DialTCP would call bind, which reserves the local port for all destinations and searches
+	// thousands of ports once half of the range is in use.
+	conn, err := dialer.Dial("tcp", e.address)
 	if err != nil {
 		return nil, err
 	}
