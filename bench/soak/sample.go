@@ -45,10 +45,10 @@ func (s *soak) recordSamples(ctx context.Context) error {
 		isActive = wait.Sleep(ctx, time.Until(end))
 		s.history.times = append(s.history.times, elapsed)
 		s.sampleNodes()
-		s.sampleWitness()
 		latencies := s.run.Recorder.GetLatencies(end.Add(-s.SampleInterval).Unix(), end.Unix())
 		s.history.addValue(latency, "p50", latencies.GetQuantile(0.5).Seconds()*1e3)
 		s.history.addValue(latency, "p99", latencies.GetQuantile(0.99).Seconds()*1e3)
+		s.sampleWitness()
 		if err := s.writeOutputFile("samples.csv", s.history.encodeCSV()); err != nil {
 			return err
 		}
