@@ -22,7 +22,7 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-var differentialSeedCount = flag.Int("differential-seeds", 4, "number of random histories that TestDifferential runs")
+var differentialSeedCount = flag.Int("differential-seeds", 4, "number of random histories that each differential test runs")
 
 const listStoredObjects = "cat-file --batch-all-objects --batch-check=%(objectname)"
 
@@ -37,6 +37,30 @@ func TestDifferential(t *testing.T) {
 			run := newDifferentialRun(t, cluster, seed)
 			for range stepCount {
 				chooseElement(run.random, run.extend, run.extend, run.extend, run.fork, run.clone, run.clone, run.fetch, run.fetch, run.fetch, run.fetch)()
+			}
+		})
+	}
+}
+
+// TestDifferential_frequentFetches has a full and a shallow client fetch after every push or few,
+// which the owner often answers from its recent pushes.
+func TestDifferential_frequentFetches(t *testing.T) {
+	const pushCount = 12
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for seed := range *differentialSeedCount {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			run := newDifferentialRun(t, cluster, seed)
+			run.cloneWithOptions("")
+			run.cloneWithOptions("--depth=1", "--no-single-branch")
+			for range pushCount {
+				run.history.extend(1)
+				run.push()
+				for _, pair := range run.clients {
+					if run.random.IntN(4) > 0 && run.runOnBoth(pair, "fetch --force --prune origin") {
+						run.compareClients(pair, "")
+					}
+				}
 			}
 		})
 	}
@@ -129,11 +153,15 @@ func (r *differentialRun) chooseShallowOption() string {
 }
 
 func (r *differentialRun) clone() {
-	options := []string{
+	r.cloneWithOptions(
 		r.chooseShallowOption(),
 		chooseElement(r.random, "", "", "", "", "--filter=blob:none", "--filter=blob:limit=700", "--filter=tree:0"),
 		chooseElement(r.random, "", "", "--no-single-branch", "--mirror", "--no-tags", "--single-branch --branch="+r.history.chooseBranch()),
-	}
+	)
+}
+
+// cloneWithOptions takes the shallow option, or "", first.
+func (r *differentialRun) cloneWithOptions(options ...string) {
 	pair := clientPair{testcluster.NewEmptyDirectory(r.t), testcluster.NewEmptyDirectory(r.t)}
 	if r.runOnBoth(pair, "clone --no-checkout server:repository . "+strings.Join(options, " ")) {
 		pair.requireEqualOutput(r.t, listStoredObjects)
