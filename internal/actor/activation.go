@@ -158,30 +158,41 @@ func (h *Host) loadOwnLayer(ctx context.Context, snapshot model.Snapshot, loaded
 		return nil, err
 	}
 	defer h.ownLoads.Release(1)
-	for loaded.Seq < snapshot.Seq {
-		checkpointSeq, effects, err := h.readEffects(ctx, snapshot, loaded.Seq)
+	var err error
+	for err == nil && loaded.Seq < snapshot.Seq {
+		loaded, err = h.advanceLayer(ctx, snapshot, loaded)
+	}
+	return loaded, err
+}
+
+// advanceLayer applies at least one of the effects between loaded and snapshot.
+func (h *Host) advanceLayer(ctx context.Context, snapshot model.Snapshot, loaded *layer.Layer) (*layer.Layer, error) {
+	checkpointSeq, encoded, err := h.readEffects(ctx, snapshot, loaded.Seq)
+	if err != nil {
+		return nil, err
+	}
+	if checkpointSeq > loaded.Seq {
+		h.waitForOutput()
+		if loaded, err = repodb.Load(h.dataDirectory, snapshot, checkpointSeq); err != nil {
+			return nil, err
+		}
+		encoded = encoded[min(uint64(len(encoded)), loaded.Seq-checkpointSeq):]
+	}
+	if len(encoded) == 0 {
+		return loaded, nil
+	}
+	return h.decodeLayer(ctx, sumLengths(encoded), func() (*layer.Layer, error) {
+		effects, err := layer.DecodeEffects(encoded)
 		if err != nil {
 			return nil, err
 		}
-		if checkpointSeq > loaded.Seq {
-			h.waitForOutput()
-			if loaded, err = repodb.Load(h.dataDirectory, snapshot, checkpointSeq); err != nil {
-				return nil, err
-			}
-			effects = effects[min(uint64(len(effects)), loaded.Seq-checkpointSeq):]
-		}
-		if len(effects) > 0 {
-			if loaded, err = loaded.Apply(effects); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return loaded, nil
+		return loaded.Apply(effects)
+	})
 }
 
 // readEffects locates at least one of the effects in (afterSeq, until.Seq]. Those up to
-// checkpointSeq, which is afterSeq if there are none, are in the database; effects follow.
-func (h *Host) readEffects(ctx context.Context, until model.Snapshot, afterSeq uint64) (checkpointSeq uint64, effects []layer.Effect, err error) {
+// checkpointSeq, which is afterSeq if there are none, are in the database; encoded follows.
+func (h *Host) readEffects(ctx context.Context, until model.Snapshot, afterSeq uint64) (checkpointSeq uint64, encoded [][]byte, err error) {
 	request := actorapi.EffectsRequest{Repo: until.Repo, AfterSeq: afterSeq, UntilSeq: until.Seq}
 	response, err := actorapi.ReadEffects.Call(ctx, h.node, &request)
 	if err != nil {
@@ -192,6 +203,5 @@ func (h *Host) readEffects(ctx context.Context, until model.Snapshot, afterSeq u
 			until.Repo, afterSeq, until.Seq)
 	}
 	checkpointSeq = min(response.FirstSeq-1, until.Seq)
-	effects, err = layer.DecodeEffects(response.Effects[:min(uint64(len(response.Effects)), until.Seq-checkpointSeq)])
-	return checkpointSeq, effects, err
+	return checkpointSeq, response.Effects[:min(uint64(len(response.Effects)), until.Seq-checkpointSeq)], nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/repodb"
 	"gitfleet/internal/status"
@@ -134,6 +135,17 @@ func TestHost_OpenView_needsExclusiveWhileLargeLayersAreInUse(t *testing.T) {
 	}
 	_, err := node.host.OpenView(t.Context(), &parents[1].state)
 	require.NoError(t, err)
+}
+
+func TestHost_decodeLayer_boundsInputAndDecodedBytes(t *testing.T) {
+	host := NewHost(Config{WaitForOutput: func() {}})
+	_, err := host.decodeLayer(t.Context(), maxInUseBytes, func() (*layer.Layer, error) {
+		require.False(t, host.transientBytes.TryAcquire(1))
+		return host.decodeLayer(t.Context(), minCountedLayerBytes, nil)
+	})
+	require.Equal(t, status.NeedsExclusive, status.GetCode(err))
+	require.Zero(t, host.inUse.totalBytes)
+	require.True(t, host.transientBytes.TryAcquire(maxTransientBytes))
 }
 
 func TestHost_ReadEvents_spansDatabaseAndLog(t *testing.T) {

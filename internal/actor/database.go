@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/repodb"
 )
@@ -24,11 +25,7 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	lock := &h.checkpoints[request.Repo[len(request.Repo)-1]]
 	lock.Lock()
 	defer lock.Unlock()
-	size := int64(connectionBytes)
-	for _, effect := range request.Effects {
-		size += int64(len(effect))
-	}
-	release, err := h.reserveBytes(ctx, size)
+	release, err := h.reserveBytes(ctx, connectionBytes+sumLengths(request.Effects))
 	if err != nil {
 		return nil, err
 	}
@@ -62,10 +59,14 @@ func (h *Host) ReadEvents(ctx context.Context, request *actorapi.EventsRequest) 
 	}
 	until := model.Snapshot{Repo: request.Repo.ID, Seq: request.Repo.Seq}
 	for response.LastSeq < until.Seq && hasSpace() {
-		checkpointSeq, effects, err := h.readEffects(ctx, until, response.LastSeq)
+		checkpointSeq, encoded, err := h.readEffects(ctx, until, response.LastSeq)
 		if err == nil && checkpointSeq > response.LastSeq {
 			err = repodb.ReadEvents(h.dataDirectory, until.Repo, response.LastSeq, checkpointSeq, addEvent)
 		}
+		if err != nil {
+			return nil, err
+		}
+		effects, err := layer.DecodeEffectsInPlace(encoded)
 		if err != nil {
 			return nil, err
 		}

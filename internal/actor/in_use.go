@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// maxInUseBytes bounds the layers that the running reads of a shared worker refer to.
-	// Eviction cannot free those.
+	// maxInUseBytes bounds the layers that the running reads of a shared worker refer to, and
+	// the input of its running loads. Eviction cannot free those.
 	maxInUseBytes = 16 << 20
 	// Smaller layers are not counted, so ordinary reads take no lock.
 	minCountedLayerBytes = 256 << 10
+	// Decoding and sorting refs takes up to decodedBytesFactor times their encoded size.
+	decodedBytesFactor = 8
 )
 
 // inUseSet counts each large layer once, however many reads share it.
@@ -76,4 +78,37 @@ func (s *inUseSet) addReads(layers []inUseLayer, readCount int) (totalBytes int6
 		}
 	}
 	return s.totalBytes
+}
+
+// addBytes changes the size of the input in use and returns the new total.
+func (s *inUseSet) addBytes(size int64) (totalBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.totalBytes += size
+	return s.totalBytes
+}
+
+// decodeLayer runs decode once there is memory to build a layer from inputBytes of effects or
+// deltas. It fails with status.NeedsExclusive if too much other state is in use.
+func (h *Host) decodeLayer(ctx context.Context, inputBytes int64, decode func() (*layer.Layer, error)) (*layer.Layer, error) {
+	if inputBytes < minCountedLayerBytes || h.exclusive {
+		return decode()
+	}
+	defer h.inUse.addBytes(-inputBytes)
+	if totalBytes := h.inUse.addBytes(inputBytes); totalBytes > max(maxInUseBytes, inputBytes) {
+		return nil, h.requireExclusive(fmt.Sprintf("loads and reads would hold %d bytes of refs and packs", totalBytes))
+	}
+	release, err := h.reserveBytes(ctx, decodedBytesFactor*inputBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return decode()
+}
+
+func sumLengths(inputs [][]byte) (size int64) {
+	for _, input := range inputs {
+		size += int64(len(input))
+	}
+	return size
 }

@@ -147,7 +147,8 @@ func (h *Host) loadLayer(snapshot model.Snapshot) (*sharedLayer, error) {
 		return nil, err
 	}
 	loaded := new(sharedLayer)
-	if loaded.Layer, err = base.ApplyEncodedDelta(delta.Data); err != nil {
+	applyDelta := func() (*layer.Layer, error) { return base.ApplyEncodedDelta(delta.Data) }
+	if loaded.Layer, err = h.decodeLayer(ctx, int64(len(delta.Data)), applyDelta); err != nil {
 		return nil, err
 	}
 	if loaded.openPacks, err = h.openPacks(ctx, loaded.Packs); err != nil {

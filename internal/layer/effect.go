@@ -5,6 +5,8 @@
 package layer
 
 import (
+	"slices"
+
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 )
@@ -89,9 +91,9 @@ type Effect struct {
 	AddedPacks   []*Pack
 }
 
-// ListRefEntries returns the entries that the effect writes, in order of application.
-func (e *Effect) ListRefEntries() []RefEntry {
-	entries := append(make([]RefEntry, 0, len(e.CopiedRefs)+len(e.Changes)), e.CopiedRefs...)
+// AppendRefEntries appends the entries that the effect writes, in order of application.
+func (e *Effect) AppendRefEntries(entries []RefEntry) []RefEntry {
+	entries = append(slices.Grow(entries, len(e.CopiedRefs)+len(e.Changes)), e.CopiedRefs...)
 	for index := range e.Changes {
 		entries = append(entries, e.Changes[index].Entry)
 	}

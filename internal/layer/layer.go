@@ -104,7 +104,7 @@ func (l *Layer) Apply(effects []Effect) (*Layer, error) {
 			return nil, err
 		}
 		next.applyPacks(effect)
-		entries = append(entries, effect.ListRefEntries()...)
+		entries = effect.AppendRefEntries(entries)
 	}
 	next.runs = appendRun(l.runs, entries)
 	return &next, nil

@@ -17,7 +17,7 @@ type difference struct {
 }
 
 func (d *difference) addEffect(effect *layer.Effect) {
-	entries := effect.ListRefEntries()
+	entries := effect.AppendRefEntries(nil)
 	for index := range entries {
 		d.refs[entries[index].Ref.Name] = &entries[index]
 	}
