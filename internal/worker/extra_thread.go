@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// extraThread raises GOMAXPROCS by one while any long call runs, so that a merge or a derived
+// extraThread raises GOMAXPROCS by one while any long call runs, so that a merge, a checkpoint or a derived
 // pack does not take a shared worker's only thread from pushes. See journal/main-job.md.
 type extraThread struct {
 	mutex                      sync.Mutex

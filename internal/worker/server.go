@@ -78,7 +78,7 @@ func registerActorMethods(mux *transport.Mux, host *actor.Host) {
 	registerMethod(mux, actorapi.Compact, useExtraThread(thread, host.Compact))
 	registerMethod(mux, actorapi.ResolveForkPoint, host.ResolveForkPoint)
 	registerMethod(mux, actorapi.ExportLayer, host.ExportLayer)
-	registerMethod(mux, actorapi.Checkpoint, host.Checkpoint)
+	registerMethod(mux, actorapi.Checkpoint, useExtraThread(thread, host.Checkpoint))
 	registerMethod(mux, actorapi.ReadEvents, host.ReadEvents)
 	registerMethod(mux, actorapi.BuildDerived, useExtraThread(thread, host.BuildDerived))
 	registerMethod(mux, actorapi.VerifyDatabase, host.VerifyDatabase)
