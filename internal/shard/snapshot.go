@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/catalogdb"
@@ -23,6 +23,8 @@ import (
 const (
 	catalogPath             = "/catalogs/"
 	databaseCopyConcurrency = 8
+	// databaseCopyRampInterval keeps the copy of a small shard from delaying the syncs of the log.
+	databaseCopyRampInterval = time.Second
 )
 
 // serveCatalog streams the rows of a shard's last checkpoint.
@@ -100,30 +102,24 @@ func (r *replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 	if err != nil {
 		return err
 	}
-	unreferenced := make(map[string]bool, len(entries))
+	stored := make(map[string]bool, len(entries))
 	for _, entry := range entries {
-		unreferenced[filepath.Join(directory, entry.Name())] = true
+		stored[filepath.Join(directory, entry.Name())] = true
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(databaseCopyConcurrency)
-	for _, snapshot := range databases {
-		path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo)
-		exists := unreferenced[path]
-		delete(unreferenced, path)
-		group.Go(func() error {
-			if groupContext.Err() != nil {
-				return groupContext.Err()
-			}
-			if exists && r.verifyDatabase(groupContext, snapshot) == nil {
-				return durable.SyncFile(path) // An earlier process may have died before it synced an append.
-			}
-			return r.copyDatabaseLimited(groupContext, source, snapshot)
-		})
-	}
-	if err := group.Wait(); err != nil {
+	slots := semaphore.NewWeighted(databaseCopyConcurrency)
+	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, snapshot model.Snapshot) error {
+		if path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo); stored[path] && r.verifyDatabase(ctx, snapshot) == nil {
+			return durable.SyncFile(path) // An earlier process may have died before it synced an append.
+		}
+		return r.copyDatabaseLimited(ctx, source, snapshot)
+	})
+	if err != nil {
 		return err
 	}
-	for path := range unreferenced {
+	for _, snapshot := range databases {
+		delete(stored, repodb.GetPath(r.config.DataDirectory, snapshot.Repo))
+	}
+	for path := range stored {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return errors.Join(err, durable.SyncDirectory(directory))
