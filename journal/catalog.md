@@ -16,8 +16,9 @@ Every push changes its repository's sequence number on three replicas. A node ho
 ## Decision
 
 A row that is created and deleted between two checkpoints never reaches Pebble, not even
-as a tombstone. The B-tree's copy-on-write clone is the checkpoint's snapshot, so applying
-continues while databases are written. A property test compares a catalog that checkpoints
+as a tombstone. A checkpoint copies the changed rows, so applying
+continues while databases are written. Point lookups use a hash map, because in the B-tree they were 2.5%
+of the main job's CPU, and each shard caches 4,096 decoded rows of Pebble. A property test compares a catalog that checkpoints
 and restarts at random with one that never does.
 
 ## Pins are transitive

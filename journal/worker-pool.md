@@ -20,7 +20,8 @@ A call to an active actor costs 22 to 29 µs of CPU in both processes with 16 ca
 | 4 | 0.39, 0.44 |
 | 8 | 0.45, 0.57 |
 
-More workers hold more actors and batch less. The default is one per CPU, each with `GOMAXPROCS=1`.
+More workers hold more actors and batch less. The default is one for every two CPUs, each with
+`GOMAXPROCS=1`: even with uniform traffic, workers use less than half of the CPU time.
 Other values of `GOMAXPROCS` and `GOGC` were not measured.
 
 | Mode, 200 sessions | Cluster CPU per operation, µs | Worker CPU / node CPU |
