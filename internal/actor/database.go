@@ -25,7 +25,11 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	lock := &h.checkpoints[request.Repo[len(request.Repo)-1]]
 	lock.Lock()
 	defer lock.Unlock()
-	release, err := h.reserveBytes(ctx, connectionBytes+sumLengths(request.Effects))
+	maxEffectBytes := 0 // Effects are decoded one at a time.
+	for _, effect := range request.Effects {
+		maxEffectBytes = max(maxEffectBytes, len(effect))
+	}
+	release, err := h.reserveBytes(ctx, connectionBytes+sumLengths(request.Effects)+decodedBytesFactor*int64(maxEffectBytes))
 	if err != nil {
 		return nil, err
 	}
