@@ -32,26 +32,32 @@ func runBench(t *testing.T, arguments ...string) (string, error) {
 	return output.String(), err
 }
 
+// runScenario runs the space-separated arguments with small repositories on newly started targets.
+func runScenario(t *testing.T, arguments, targets string, flags ...string) (output string, reports []*report.Report) {
+	path := filepath.Join(t.TempDir(), "reports.json")
+	flags = append(flags, "--files=48", "--commits=3", "--seed=1", "--json", path,
+		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", targets)
+	output, err := runBench(t, append(strings.Fields(arguments), flags...)...)
+	require.NoError(t, err, output)
+	reports, err = report.ReadFile(path)
+	require.NoError(t, err)
+	return output, reports
+}
+
 func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 	for arguments, targetSuffix := range map[string]string{
-		"session --sessions=8 --clients=4 --baselines=2 --batch-setup --warmup=0s --duration=500ms": "",
-		"hot-repository --clients=4 --rate=50 --warmup=0s --duration=500ms":                         "+tls",
-		"hot-branch --clients=4 --warmup=0s --duration=500ms":                                       "",
-		"burst --forks=6 --clients=2 --push-to-head":                                                "",
-		"burst --forks=3 --clients=2 --clone=blobless":                                              "",
-		"populate --forks=6 --clients=2 --push":                                                     "",
-		"operations --samples=1 --large-files=100 --large-commits=5":                                "",
+		"session --sessions=8 --clients=4 --baselines=2 --batch-setup --warmup=0s --duration=2s": "",
+		"hot-repository --clients=4 --rate=50 --warmup=0s --duration=2s":                         "+tls",
+		"hot-branch --clients=4 --warmup=0s --duration=2s":                                       "",
+		"burst --forks=6 --clients=2 --push-to-head":                                             "",
+		"burst --forks=3 --clients=2 --clone=blobless":                                           "",
+		"populate --forks=6 --clients=2 --push":                                                  "",
+		"operations --samples=1 --large-files=100 --large-commits=5":                             "",
 	} {
 		t.Run(arguments, func(t *testing.T) {
 			t.Parallel()
-			path := filepath.Join(t.TempDir(), "reports.json")
-			output, err := runBench(t, append(strings.Fields(arguments), "--files=48", "--commits=3", "--seed=1", "--json", path,
-				"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(),
-				"--targets", testcluster.GetExecutable(t)+targetSuffix+",peer"+targetSuffix)...)
-			require.NoError(t, err, output)
+			output, reports := runScenario(t, arguments, testcluster.GetExecutable(t)+targetSuffix+",peer"+targetSuffix)
 			require.Contains(t, output, "per server core")
-			reports, err := report.ReadFile(path)
-			require.NoError(t, err)
 			require.Len(t, reports, 2)
 			for _, result := range reports {
 				require.Empty(t, result.Errors)
@@ -75,12 +81,7 @@ func TestSoak_writesItsResults(t *testing.T) {
 }
 
 func TestCold_reportsActorsOfBothLoops(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "reports.json")
-	output, err := runBench(t, "cold", "--sessions=4", "--clients=2", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3", "--seed=1", "--seed=1",
-		"--json", path, "--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", testcluster.GetExecutable(t))
-	require.NoError(t, err, output)
-	reports, err := report.ReadFile(path)
-	require.NoError(t, err)
+	_, reports := runScenario(t, "cold --sessions=4 --clients=2 --warmup=0s --duration=300ms", testcluster.GetExecutable(t))
 	require.Len(t, reports, 2)
 	for _, result := range reports {
 		require.Equal(t, 4, result.Actors.RepositoryCount)
@@ -104,25 +105,13 @@ func TestRootCommand_rejectsInvalidInput(t *testing.T) {
 }
 
 func TestLargePushes_runsWithoutWrongAnswer(t *testing.T) {
-	output, err := runBench(t, "large-pushes", "--pushes=2", "--rounds=1", "--scale=0.002", "--sessions=4", "--rate=50", "--warmup=0s",
-		"--duration=100ms", "--files=48", "--commits=3", "--seed=1", "--dataset-dir", t.TempDir(), "--data-dir", t.TempDir(),
-		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--targets", testcluster.GetExecutable(t))
-	require.NoError(t, err, output)
+	arguments := "large-pushes --pushes=2 --rounds=1 --scale=0.002 --sessions=4 --rate=50 --warmup=0s --duration=100ms"
+	output, _ := runScenario(t, arguments, testcluster.GetExecutable(t), "--dataset-dir", t.TempDir())
 	require.Contains(t, output, "whole run: 0 wrong answers")
 }
 
-func runOnGitfleet(t *testing.T, arguments string) []*report.Report {
-	path := filepath.Join(t.TempDir(), "reports.json")
-	output, err := runBench(t, append(strings.Fields(arguments), "--sessions=8", "--warmup=0s", "--duration=300ms", "--files=48", "--commits=3",
-		"--json", path, "--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", testcluster.GetExecutable(t))...)
-	require.NoError(t, err, output)
-	reports, err := report.ReadFile(path)
-	require.NoError(t, err)
-	return reports
-}
-
 func TestOverload_reportsPeaksAndOpenLoop(t *testing.T) {
-	reports := runOnGitfleet(t, "overload --factor=0.5")
+	_, reports := runScenario(t, "overload --factor=0.5 --sessions=8 --warmup=0s --duration=300ms", testcluster.GetExecutable(t))
 	require.Len(t, reports, 3)
 	require.Contains(t, reports[2].Scenario, "overload at 0.5 times the peak")
 }

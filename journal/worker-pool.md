@@ -53,8 +53,8 @@ The second gain is within the noise.
 | --- | --- |
 | Actors and inherited layers | 32 MB |
 | Object cache | 12 MB, plus what actors do not use |
-| Large layers held by running reads | 16 MB |
-| Traversals, ref lists, checkpoints | 24 MB |
+| Large layers held by running reads, input of large loads | 16 MB |
+| Traversals, ref lists, checkpoints, decoding of large loads | 24 MB |
 | Requests | 6 MB for actors, 6 MB for databases |
 | `GOMEMLIMIT` | 88 MB |
 
@@ -67,6 +67,18 @@ the kernel kills the worker and the node repeats its calls, after a second death
   Back-pressure from the send queue left one kill, and releasing the version before each wait still
   failed 7 of 8 runs. The cause was that a blocked read keeps an evicted layer alive. Counting the
   layers in use, and sending the excess to exclusive workers, passed 6 of 6.
+- The same test later failed 6 of 9 runs. Sixteen loads could run at once, bounded only by their number,
+  and replaying 50,000 refs from the log takes about 8 times their encoded size. Peak heap of the
+  shared worker, from `GODEBUG=gctrace=1`; the kernel kills it at about 125 MB:
+
+  | Change, each with those above it | Runs | Kills | Mean peak | Highest peak |
+  | --- | --- | --- | --- | --- |
+  | Large loads reserve their decoded size | 9 | 0 | 107 MB | 116 MB |
+  | Their waiting input counts as in use | 12 | 0 | 99 MB | 109 MB |
+  | `Layer.Apply` copies the entries once less | 27 | 0 | 97 MB | 109 MB |
+  | A checkpoint reserves the decoded size of its largest effect | 15 | 0 | 85 MB | 93 MB |
+
+  Removing a second copy, in `appendRun`, left the mean at 97 MB in 12 runs and was not kept.
 - With the data directory on tmpfs, workers were killed every few seconds: files stay charged to the
   cgroup that wrote them. The node warns about that at start.
 

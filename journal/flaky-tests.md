@@ -1,0 +1,33 @@
+# Flaky tests
+
+## Problem
+
+CI runs the tests once, and one run failed in `TestCall_hidesWorkerDeathsUpToLimit`, which had passed before.
+
+## Method
+
+Every test was read for races and timing assumptions, and then run under stress:
+
+- unit packages with `-shuffle`, with `-race`, and with `GOMAXPROCS` 1, 2 and 32, six at a time on four cores;
+- the end-to-end packages on two cores, beside the unit packages, and with `-race`;
+- the end-to-end packages with stalls of the disk:
+
+      strace -f -qq --seccomp-bpf -o /dev/null -e trace=fsync,fdatasync \
+        -e inject=fsync,fdatasync:delay_enter=2500ms:when=9+60 ./operations.test
+
+## Findings
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The crash counter was one short in 8 of 360 runs. | The first guess was that the counter is incremented later, so the test should wait. It would have waited forever: the caller stopped the dead worker before the reaper looked, and the exit counted as requested. | The product. 0 of 1,200 runs fail. |
+| A worker was killed for memory in 6 of 9 runs. | Large loads had no byte budget; see [worker-pool.md](worker-pool.md). | The product. |
+| None; found by reading. Sixteen clients that close early then hung a gateway after 56,000 connections. | The hang-up event of a closed connection reached the next one with its descriptor, and the poller spun. | The product. 570,000 connections pass. |
+| A read of a damaged blob succeeded in 1 of 9 runs. | A background copy finished before the test damaged the original. | The test damages first. |
+| The fan-out test of the chunk cache failed 1 of 9 runs, and 4 of 6 with `-race`. | Thirty nodes in one process starved each other with TLS handshakes, so peers timed out. | Ten readers, and one more chunk is allowed for each counted timeout. |
+| None; found by reading. | In-process clusters shared one secret, so a reused ephemeral port could connect two tests. | A secret for each cluster. |
+| None; found by reading. | An fsync of 1.5 s moves a leader, and the Raft tests assume that only they do. | Their logs are on tmpfs. |
+| None; found by reading. | Tags and notes of the differential test had the current time, so its object ids varied. | Fixed dates, and one pack thread. |
+
+With the injected stalls, `test/product`, `test/operations` and `test/largepush` passed. One large push of a
+benchmark's test was refused after repeated changes of leader. CI now runs one package at a time and at most
+eight tests in parallel, so that the tests do not stall each other's disk.
