@@ -36,9 +36,9 @@ sockets on the machine, and failovers under a partition measured up to 3.8 s. It
 | Bug | How it showed | Fix and regression test |
 | --- | --- | --- |
 | **A repository expired early.** A leader extrapolated the voters' time with its monotonic clock for up to 30 s. That clock stops while a machine is suspended, so new TTLs were short by the suspension. | The test machine happened to be suspended for 17 s. A fork made afterwards with a TTL of 4 s was gone after 0.4 s. | Sample again in each term and after a step of the wall clock; refuse a TTL without a majority's clocks. `TestQuorumClock_samplesAgainAfterSuspension` |
-| **A damaged catalog lost rows silently.** Pebble takes a damaged end of its manifest for a torn write, drops the table recorded there, and replays later writes. The replica then had a current Raft position on top of missing rows, so the stale-disk rule saw nothing. | Suspected while reading how the catalog opens, after the next bug. Truncating each file at six sizes reproduced it at four sizes of the manifest. No random run had shown it. | Each checkpoint replaces its predecessor's link key, and a gap sets the catalog aside. `TestOpen_NeverLoadsCheckpointWithMissingRows` |
+| **A damaged catalog lost rows silently.** Pebble takes a damaged end of its manifest for a torn write, drops the table recorded there, and replays later writes. The replica then had a current Raft position on top of missing rows, so the stale-disk rule saw nothing. | Suspected while reading how the catalog opens, after the next bug. Truncating each file at six sizes reproduced it at four sizes of the manifest. No random run had shown it. | Each checkpoint replaces its predecessor's link key, and a gap sets the catalog aside. `TestOpen_neverLoadsCheckpointWithMissingRows` |
 | **A truncated catalog table kept the node from starting.** Pebble does not mark that error as corruption. | `corrupt-catalog` | It counts as damage. Same test. |
-| **A refused revocation was applied.** A namespace token is revoked in every shard; if one was unavailable, the answer was 503. An unanswered single-shard attempt had the same flaw. | Two seeds: a token failed although every revocation so far had been refused. | 504 once any shard may have applied it. `TestRevokeToken_RefusesOnlyIfNothingWasApplied` |
+| **A refused revocation was applied.** A namespace token is revoked in every shard; if one was unavailable, the answer was 503. An unanswered single-shard attempt had the same flaw. | Two seeds: a token failed although every revocation so far had been refused. | 504 once any shard may have applied it. `TestRevokeToken_refusesOnlyIfNothingWasApplied` |
 | **Files outlived their replica.** A read of a destroyed replica's blob looked like damage and started a repair, which copied the blob back. Nothing collects a shard without a group. | Two files remained after everything was deleted. | Every 15 s such shards are opened, and then destroyed with the usual checks. `TestFilesOfUnassignedShardsAreRemoved` |
 
 A 503 also often said only "not the serving leader", because the last retry had reached a

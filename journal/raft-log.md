@@ -28,4 +28,4 @@ node sent no heartbeat. A replica now campaigns only after it has applied its ba
 ## Mistakes
 
 The retry of a failed batch read the first frame's length with the batch mark still set, and panicked.
-The first full disk would have crashed the node. `TestLog_Sync_RewritesBatchAfterFailure` found it.
+The first full disk would have crashed the node. `TestLog_Sync_rewritesBatchAfterFailure` found it.

@@ -18,7 +18,7 @@ states the rule that grew from it. This entry records what membership changes an
 | A learner that waits for every voter can never replace a dead one | A leader's report, confirmed by a majority after the request, admits a node that is not a voter. The same shortcut is unsafe for a voter: with five voters, the one node outside that majority may hold its forgotten vote |
 | N is rolled back to the membership {N, A, B}. B has been removed and answers like an empty disk, A was paused, and N and A form a majority | A removed replica leaves its last report as a tombstone |
 | An append from N's previous process arrives after the receiver has reported | Batches name both boot ids and a generation. A list of retired boot ids was rejected: one delayed batch of an unseen old process would retire the current one |
-| X does not know that its removal is committed and campaigns. N votes, forgets, and asks only the remaining voters. X's delayed request then gets a third vote of four | The request announces the voters, and whoever answers refuses votes to former ones. 15,000 random histories did not find this; `TestStaleDisk_FencesElectionOfRemovedVoter` scripts it and failed before the change |
+| X does not know that its removal is committed and campaigns. N votes, forgets, and asks only the remaining voters. X's delayed request then gets a third vote of four | The request announces the voters, and whoever answers refuses votes to former ones. 15,000 random histories did not find this; `TestStaleDisk_fencesElectionOfRemovedVoter` scripts it and failed before the change |
 | A follower pulls a snapshot from a later term and acknowledges its commit index to a deposed leader, which has another entry there | Acknowledgments carry the entry's term |
 
 Two other fixes for the removed voter were rejected because one crash would stall the group: never

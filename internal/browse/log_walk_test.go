@@ -62,7 +62,7 @@ func listPages(t require.TestingT, template logWalk, position cursor, limit int)
 	return commits, skippedCount
 }
 
-func TestLogWalk_PagesEqualOneWalkWithAnyCommitTimes(t *testing.T) {
+func TestLogWalk_pagesEqualOneWalkWithAnyCommitTimes(t *testing.T) {
 	propertytest.Check(t, func(property *rapid.T) {
 		var h history
 		h.addCommit(rapid.IntRange(0, 9).Draw(property, "time"))
@@ -79,7 +79,7 @@ func TestLogWalk_PagesEqualOneWalkWithAnyCommitTimes(t *testing.T) {
 	})
 }
 
-func TestLogWalk_SkipsOnlyWhileStateExceedsCursor(t *testing.T) {
+func TestLogWalk_skipsOnlyWhileStateExceedsCursor(t *testing.T) {
 	const trunkLength, branchCount = 2000, 150
 	var h history
 	h.addCommit(0)
@@ -100,7 +100,7 @@ func TestLogWalk_SkipsOnlyWhileStateExceedsCursor(t *testing.T) {
 	require.Equal(t, 10+20+30+40, skippedCount)
 }
 
-func TestLogWalk_RejectsCursorWithoutCommits(t *testing.T) {
+func TestLogWalk_rejectsCursorWithoutCommits(t *testing.T) {
 	var h history
 	h.addCommit(0)
 	store, start := h.openStore(t)

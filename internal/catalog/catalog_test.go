@@ -33,14 +33,14 @@ func newCatalogWithRepository(t *testing.T) (*Catalog, model.RepoID) {
 	return c, model.RepoID{1}
 }
 
-func TestCommit_RequiresExpectedSeq(t *testing.T) {
+func TestCommit_requiresExpectedSeq(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	require.NoError(t, applyNext(t, c, Command{Commit: &Commit{Repo: id}}).Err)
 	require.ErrorIs(t, applyNext(t, c, Command{Commit: &Commit{Repo: id}}).Err, ErrStale)
 	require.Equal(t, LoggedEffects{FirstSeq: 1, Indexes: []uint64{2}, uncapturedCost: effectReadCost}, c.GetLoggedEffects(c.GetRepository(id)))
 }
 
-func TestNeedsCheckpoint_CountsEffectsOfOneRepositorySinceLastCheckpointBegan(t *testing.T) {
+func TestNeedsCheckpoint_countsEffectsOfOneRepositorySinceLastCheckpointBegan(t *testing.T) {
 	c, busy := newCatalogWithRepository(t)
 	require.NoError(t, applyNext(t, c, newCreateCommand(2, "a/other", model.Live)).Err)
 	effect := Effect{Data: make([]byte, maxReplayCost/2)}
@@ -58,7 +58,7 @@ func TestNeedsCheckpoint_CountsEffectsOfOneRepositorySinceLastCheckpointBegan(t 
 	require.True(t, commitEffect(busy))
 }
 
-func TestCommit_RequiresOpenStage(t *testing.T) {
+func TestCommit_requiresOpenStage(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	stage := applyNext(t, c, Command{OpenStage: 7}).Index
 	require.Equal(t, map[uint64]uint64{stage: 7}, c.ListStages())
@@ -66,7 +66,7 @@ func TestCommit_RequiresOpenStage(t *testing.T) {
 	require.ErrorIs(t, applyNext(t, c, Command{Commit: &Commit{Repo: id, Stages: []uint64{stage}}}).Err, ErrStale)
 }
 
-func TestPin_RetainsBlobsOfItsSnapshotOnly(t *testing.T) {
+func TestPin_retainsBlobsOfItsSnapshotOnly(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	first, second := model.Blob{ID: model.BlobID{1}}, model.Blob{ID: model.BlobID{2}}
 	key := PinKey{Parent: id, Fork: model.RepoID{2}}
@@ -91,7 +91,7 @@ func TestPin_RetainsBlobsOfItsSnapshotOnly(t *testing.T) {
 	require.Equal(t, []model.RepoID{id}, c.BeginCheckpoint().Released)
 }
 
-func TestResolve_FindsResultOrAbortsAttempt(t *testing.T) {
+func TestResolve_findsResultOrAbortsAttempt(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	applied, delayed := shardapi.Attempt{Nonce: 1}, shardapi.Attempt{Nonce: 2}
 	newPush := func(attempt shardapi.Attempt) Command {
@@ -112,7 +112,7 @@ func TestResolve_FindsResultOrAbortsAttempt(t *testing.T) {
 	require.Error(t, applyNext(t, c, Command{Resolve: &applied}).Err, "a dropped result is not reported as aborted")
 }
 
-func TestAttempts_AreDroppedByAge(t *testing.T) {
+func TestAttempts_areDroppedByAge(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	recordAttempts := func(count int, now int64) (last shardapi.Attempt) {
 		for range count {
@@ -136,7 +136,7 @@ func TestAttempts_AreDroppedByAge(t *testing.T) {
 	require.Equal(t, status.AttemptExpired, status.GetCode(applyNext(t, c, Command{Resolve: &old}).Err))
 }
 
-func TestIdempotency_RepeatsFirstResultUntilExpiry(t *testing.T) {
+func TestIdempotency_repeatsFirstResultUntilExpiry(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	create := func(id, fingerprint byte) Outcome {
 		command := newCreateCommand(id, "a/b", model.Live)
@@ -151,7 +151,7 @@ func TestIdempotency_RepeatsFirstResultUntilExpiry(t *testing.T) {
 	require.Equal(t, status.NameExists, status.GetCode(create(4, 0).Err))
 }
 
-func TestExpire_HonorsChangedTTL(t *testing.T) {
+func TestExpire_honorsChangedTTL(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	for _, seconds := range []int64{1, 5} {
 		applyNext(t, c, Command{Time: 1000, Update: &Update{Repo: id, Settings: shardapi.Settings{TTLSeconds: &seconds}}})
@@ -163,7 +163,7 @@ func TestExpire_HonorsChangedTTL(t *testing.T) {
 	require.Zero(t, c.GetNextExpiry())
 }
 
-func TestListByName_StaysWithinPrefix(t *testing.T) {
+func TestListByName_staysWithinPrefix(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	for index, name := range []string{"a/1", "b/1", "b/2", "b/3", "b2/1"} {
 		applyNext(t, c, newCreateCommand(byte(index+1), name, model.Live))
@@ -176,12 +176,12 @@ func TestListByName_StaysWithinPrefix(t *testing.T) {
 	require.Equal(t, []string{"b/2", "b/3"}, names)
 }
 
-func TestDecodeCommand_RejectsUnknownVersion(t *testing.T) {
+func TestDecodeCommand_rejectsUnknownVersion(t *testing.T) {
 	_, err := DecodeCommand([]byte{FormatVersion + 1, 0x80})
 	require.ErrorContains(t, err, "format version")
 }
 
-func TestCheckCommit_RequiresUnchangedSettings(t *testing.T) {
+func TestCheckCommit_requiresUnchangedSettings(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	require.NoError(t, c.CheckCommit(&Commit{Repo: id}))
 	applyNext(t, c, Command{Update: &Update{Repo: id, Settings: shardapi.Settings{DenyForcePush: new(true)}}})
@@ -189,7 +189,7 @@ func TestCheckCommit_RequiresUnchangedSettings(t *testing.T) {
 }
 
 // A forced recovery can lose an effect and give its sequence number to another one.
-func TestPin_DistinguishesEffectsWithOneSeq(t *testing.T) {
+func TestPin_distinguishesEffectsWithOneSeq(t *testing.T) {
 	pinAfterEffect := func(effectID uint64) model.Snapshot {
 		c, id := newCatalogWithRepository(t)
 		applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{EffectID: effectID}}}})
@@ -198,7 +198,7 @@ func TestPin_DistinguishesEffectsWithOneSeq(t *testing.T) {
 	require.NotEqual(t, pinAfterEffect(1), pinAfterEffect(2))
 }
 
-func TestDelete_RefusesRepositoryTokenOnceProtected(t *testing.T) {
+func TestDelete_refusesRepositoryTokenOnceProtected(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
 	applyNext(t, c, Command{Update: &Update{Repo: id, Settings: shardapi.Settings{ReadOnly: new(true)}}})
 	require.Equal(t, status.Forbidden, status.GetCode(applyNext(t, c, Command{Delete: &id, ByRepositoryToken: true}).Err))

@@ -59,7 +59,7 @@ func writeCheckpoint(c *Catalog, checkpoint *Checkpoint) MemoryStore {
 
 // A catalog that checkpoints, abandons checkpoints and restarts behaves like one that never
 // does, and neither keeps a row once everything is deleted.
-func TestCatalog_CheckpointsAreInvisible(t *testing.T) {
+func TestCatalog_checkpointsAreInvisible(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected, actual := New(MemoryStore{}, 0, nullObserver{}), New(MemoryStore{}, 0, nullObserver{})

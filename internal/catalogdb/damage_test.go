@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCheckContinuity_FindsLostMiddleCheckpoint(t *testing.T) {
+func TestCheckContinuity_findsLostMiddleCheckpoint(t *testing.T) {
 	db := openTestDB(t)
 	shard := db.GetShard(1)
 	for _, index := range []uint64{0, 1, 1, 2, 3} {
@@ -24,7 +24,7 @@ func TestCheckContinuity_FindsLostMiddleCheckpoint(t *testing.T) {
 
 // Pebble takes a damaged end of its manifest or log for a torn write. It then opens without the
 // tables or batches that were there, and still replays later logs.
-func TestOpen_NeverLoadsCheckpointWithMissingRows(t *testing.T) {
+func TestOpen_neverLoadsCheckpointWithMissingRows(t *testing.T) {
 	original := t.TempDir()
 	for index := uint64(1); index <= 2; index++ { // Each start moves the previous log into a table.
 		db, err := Open(original)

@@ -23,7 +23,7 @@ func writeRows(t *testing.T, shard *Shard, index uint64, rows map[string][]byte)
 	require.NoError(t, shard.Write(multiraft.Position{Index: index}, maps.All(rows)))
 }
 
-func TestShard_ImportReplacesOnlyItsRows(t *testing.T) {
+func TestShard_importReplacesOnlyItsRows(t *testing.T) {
 	source, destination := openTestDB(t).GetShard(255), openTestDB(t)
 	writeRows(t, source, 9, map[string][]byte{"a\xff": []byte("new"), "b": []byte("deleted later")})
 	writeRows(t, source, 10, map[string][]byte{"b": nil})
@@ -49,7 +49,7 @@ func TestShard_ImportReplacesOnlyItsRows(t *testing.T) {
 	require.Equal(t, "kept", string(neighbor.Get("other")))
 }
 
-func TestOpen_SetsDamagedCatalogAside(t *testing.T) {
+func TestOpen_setsDamagedCatalogAside(t *testing.T) {
 	directory := t.TempDir()
 	db, err := Open(directory)
 	require.NoError(t, err)

@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-func TestDB_ListShards_FollowsEveryKindOfWrite(t *testing.T) {
+func TestDB_ListShards_followsEveryKindOfWrite(t *testing.T) {
 	db := openTestDB(t)
 	require.Empty(t, db.ListShards())
 	writeRows(t, db.GetShard(2), 1, nil)

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestReadManifest_RefusesUnknownVersion(t *testing.T) {
+func TestReadManifest_refusesUnknownVersion(t *testing.T) {
 	cluster := &Cluster{Version: manifestVersion + 1, config: Config{Directory: t.TempDir()}}
 	require.NoError(t, cluster.WriteManifest())
 	_, err := ReadManifest(cluster.GetManifestPath())

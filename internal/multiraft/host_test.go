@@ -37,7 +37,7 @@ func (c *testCluster) truncateLogs() {
 	}
 }
 
-func TestGroup_ServesOnlyOnLeader(t *testing.T) {
+func TestGroup_servesOnlyOnLeader(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.requireCompleteState(1)
 	index := c.proposeEntry([]byte("entry"))
@@ -62,7 +62,7 @@ func TestGroup_ServesOnlyOnLeader(t *testing.T) {
 	require.Equal(t, expected, c.loadCheckpoint(replicaKey{2, testShard}))
 }
 
-func TestHost_FailsOverAndReportsLiveness(t *testing.T) {
+func TestHost_failsOverAndReportsLiveness(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.requireCompleteState(1)
 	hasLiveness := func(expected bool) func() bool {
@@ -76,7 +76,7 @@ func TestHost_FailsOverAndReportsLiveness(t *testing.T) {
 	c.requireCompleteState(1)
 }
 
-func TestHost_RestartsAllNodes(t *testing.T) {
+func TestHost_restartsAllNodes(t *testing.T) {
 	for name, nodeCount := range map[string]model.NodeID{"one voter": 1, "two voters": 2, "three voters": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, nodeCount)
@@ -93,7 +93,7 @@ func TestHost_RestartsAllNodes(t *testing.T) {
 	}
 }
 
-func TestHost_RecoversLostData(t *testing.T) {
+func TestHost_recoversLostData(t *testing.T) {
 	loseLog := func(c *testCluster) { delete(c.directories, 3) }
 	loseState := func(c *testCluster) { c.checkpoints.Delete(replicaKey{3, testShard}) }
 	for name, loseData := range map[string]func(*testCluster){
@@ -113,7 +113,7 @@ func TestHost_RecoversLostData(t *testing.T) {
 	}
 }
 
-func TestGroup_ReadEntry_RebuildsReplicaAfterCorruption(t *testing.T) {
+func TestGroup_ReadEntry_rebuildsReplicaAfterCorruption(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.requireCompleteState(1)
 	index := c.proposeEntry([]byte("intact"))
@@ -134,7 +134,7 @@ func TestGroup_ReadEntry_RebuildsReplicaAfterCorruption(t *testing.T) {
 	c.requireCompleteState(1)
 }
 
-func TestGroup_ReplacesDeadVoterAndReusesItsID(t *testing.T) {
+func TestGroup_replacesDeadVoterAndReusesItsID(t *testing.T) {
 	c := startTestCluster(t, 3)
 	replaceVoter := func(removed, added model.NodeID) {
 		leader, _ := c.waitForLeader(testShard)
@@ -156,14 +156,14 @@ func TestGroup_ReplacesDeadVoterAndReusesItsID(t *testing.T) {
 	require.Equal(t, []model.NodeID{2, 3, 4}, c.hosts[3].GetGroup(testShard).GetStatus().Voters)
 }
 
-func TestHost_HandOver_MovesLeadership(t *testing.T) {
+func TestHost_HandOver_movesLeadership(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.requireCompleteState(1)
 	c.hosts[1].HandOver(t.Context())
 	require.Contains(t, []model.NodeID{2, 3}, c.hosts[1].GetGroup(testShard).GetStatus().Leader)
 }
 
-func TestHost_ForceRecover_ProceedsWithoutMissingVoters(t *testing.T) {
+func TestHost_ForceRecover_proceedsWithoutMissingVoters(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.stopNode(3)
 	c.stopNode(2)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDirectory_PersistsMapAndDiscardsCorruptFile(t *testing.T) {
+func TestDirectory_persistsMapAndDiscardsCorruptFile(t *testing.T) {
 	dataDirectory, m := t.TempDir(), createMap(3)
 	openDirectory := func() *Directory {
 		directory, err := OpenDirectory(dataDirectory, m.Nodes[0].ID)
@@ -27,7 +27,7 @@ func TestDirectory_PersistsMapAndDiscardsCorruptFile(t *testing.T) {
 	require.Zero(t, openDirectory().GetShardCount())
 }
 
-func TestDirectory_ResolveAddress_PrefersLatestProcess(t *testing.T) {
+func TestDirectory_ResolveAddress_prefersLatestProcess(t *testing.T) {
 	m := createMap(3)
 	directory, err := OpenDirectory(t.TempDir(), m.Nodes[0].ID)
 	require.NoError(t, err)

@@ -20,7 +20,7 @@ func waitUntilLeader(t *testing.T, s *Service) {
 	require.Eventually(t, func() bool { return isServingLeader(s.host.GetGroup(model.SystemShard)) }, 2*time.Minute, 5*time.Millisecond)
 }
 
-func TestService_MovesLeadershipOffFullDiskAndBack(t *testing.T) {
+func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
 	services := startSystemShard(t)
 	preference := services[0].getMap().Shards[model.SystemShard].Replicas
 	slices.SortFunc(services, func(a, b *Service) int { return slices.Index(preference, a.self) - slices.Index(preference, b.self) })

@@ -38,7 +38,7 @@ func runDetector(detector *failureDetector, m *plan.Map, reports map[model.NodeI
 	return m.Apply(m.NewUpdate(detector.listChangedNodes(m, reports, detector.startedAt.Add(elapsed), testReportTimeout), nil))
 }
 
-func TestFailureDetector_SilentNodeDiesAfterGracePeriod(t *testing.T) {
+func TestFailureDetector_silentNodeDiesAfterGracePeriod(t *testing.T) {
 	m, detector := createMap(3), newFailureDetector(1, time.Now(), testGracePeriod)
 	for _, step := range []struct {
 		elapsed   time.Duration
@@ -58,7 +58,7 @@ func TestFailureDetector_SilentNodeDiesAfterGracePeriod(t *testing.T) {
 	}
 }
 
-func TestFailureDetector_MajorityOfPeersDecides(t *testing.T) {
+func TestFailureDetector_majorityOfPeersDecides(t *testing.T) {
 	m := createMap(4)
 	reports, isolated := createReports(m.Nodes), m.Nodes[0].ID
 	for reporter, received := range reports {
@@ -75,7 +75,7 @@ func TestFailureDetector_MajorityOfPeersDecides(t *testing.T) {
 	}
 }
 
-func TestFailureDetector_RemovedNodeRejoinsOnlyAfterRestart(t *testing.T) {
+func TestFailureDetector_removedNodeRejoinsOnlyAfterRestart(t *testing.T) {
 	m, detector := createMap(4), newFailureDetector(1, time.Now(), testGracePeriod)
 	removed := m.Nodes[0]
 	removed.Draining, removed.Removed = true, true

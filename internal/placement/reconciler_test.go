@@ -67,7 +67,7 @@ func startSystemShard(t *testing.T) []*Service {
 }
 
 // A node whose cached map wrongly omits one of its replicas calls destroyReplica.
-func TestService_DestroyReplica_KeepsCommittedMember(t *testing.T) {
+func TestService_DestroyReplica_keepsCommittedMember(t *testing.T) {
 	services := startSystemShard(t)
 	for _, s := range services {
 		err := retryDuringElection(t.Context(), func(ctx context.Context) error { return s.destroyReplica(ctx, model.SystemShard) })
@@ -80,7 +80,7 @@ func TestService_DestroyReplica_KeepsCommittedMember(t *testing.T) {
 	}
 }
 
-func TestService_AdmitNode_RefusesAnotherCluster(t *testing.T) {
+func TestService_AdmitNode_refusesAnotherCluster(t *testing.T) {
 	s := startSystemShard(t)[0]
 	caller := &greeting{Identity: plan.Identity{Name: "other", Address: "other:1", StartedAt: 1}, ClusterID: "other"}
 	require.Equal(t, status.Conflict, status.GetCode(s.admitNode(t.Context(), caller)))

@@ -8,7 +8,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-func TestSummarizeCluster_CountsOnlyFullCopies(t *testing.T) {
+func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 	m := createMap(3)
 	for name, testCase := range map[string]struct {
 		change                                      func(replicas []replicaState)
@@ -43,7 +43,7 @@ func TestSummarizeCluster_CountsOnlyFullCopies(t *testing.T) {
 	}
 }
 
-func TestObservation_RecheckLeaderless_KeepsOnlyShardsThatAreLeaderlessTwice(t *testing.T) {
+func TestObservation_RecheckLeaderless_keepsOnlyShardsThatAreLeaderlessTwice(t *testing.T) {
 	led := []replicaState{{Node: 1, IsLeader: true, Voters: []model.NodeID{1}}}
 	leaderless := []replicaState{{Node: 1}}
 	observed := &observation{map[model.NodeID]bool{1: true}, [][]replicaState{led, leaderless, leaderless}}

@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/status"
 )
 
-func TestList_ReturnsFullPageFromSkewedShards(t *testing.T) {
+func TestList_returnsFullPageFromSkewedShards(t *testing.T) {
 	router, mux := startRouter(t)
 	router.directory = shardedDirectory{router.directory}
 	var all shardapi.Repositories

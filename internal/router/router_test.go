@@ -23,7 +23,7 @@ func startRouter(t *testing.T) (*Router, *transport.Mux) {
 	return New(network, cluster), network.Mux()
 }
 
-func TestPush_ResolvesUnansweredAttempt(t *testing.T) {
+func TestPush_resolvesUnansweredAttempt(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		resolution           *shardapi.WriteResponse
 		expectedAttemptCount int
@@ -63,7 +63,7 @@ type shardedDirectory struct{ model.Directory }
 
 func (shardedDirectory) GetShardCount() int { return 8 }
 
-func TestRevokeToken_RefusesOnlyIfNothingWasApplied(t *testing.T) {
+func TestRevokeToken_refusesOnlyIfNothingWasApplied(t *testing.T) {
 	for _, code := range []status.Code{status.Unavailable, status.OutcomeUnknown} {
 		router, mux := startRouter(t)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -90,7 +90,7 @@ func TestRevokeToken_RefusesOnlyIfNothingWasApplied(t *testing.T) {
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1)))
 }
 
-func TestTryLeader_RetriesAfterBoundedNumberOfLongUploads(t *testing.T) {
+func TestTryLeader_retriesAfterBoundedNumberOfLongUploads(t *testing.T) {
 	for _, code := range []status.Code{status.AttemptExpired, status.Unavailable} {
 		for failedUploadCount, expectedCode := range map[int]status.Code{maxLongTryCount: "", maxLongTryCount + 1: status.Unavailable} {
 			synctest.Test(t, func(t *testing.T) {
@@ -112,7 +112,7 @@ func TestTryLeader_RetriesAfterBoundedNumberOfLongUploads(t *testing.T) {
 	}
 }
 
-func TestIsOwnerOverloaded_LastsForBackoffAfterOwnersRefusal(t *testing.T) {
+func TestIsOwnerOverloaded_lastsForBackoffAfterOwnersRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		router := New(nil, &transporttest.Cluster{Replicas: []model.NodeID{1, 2}})
 		router.overloaded.recordFailure(status.Errorf(status.Overloaded, "the disk is full"))

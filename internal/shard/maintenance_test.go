@@ -80,7 +80,7 @@ func waitForCatalog(t *testing.T, l leader, condition func(*catalog.Catalog) boo
 	})
 }
 
-func TestExpiry_ProceedsWhileParentShardDoesNotAnswer(t *testing.T) {
+func TestExpiry_proceedsWhileParentShardDoesNotAnswer(t *testing.T) {
 	unpinStarted := wait.NewSignal()
 	l := startLeader(t, func(ctx context.Context, _ *pinCall) (*actorapi.Empty, error) {
 		unpinStarted.Notify()
@@ -96,7 +96,7 @@ func TestExpiry_ProceedsWhileParentShardDoesNotAnswer(t *testing.T) {
 	waitForCatalog(t, l, func(c *catalog.Catalog) bool { return c.FindRepository(expiring.Name) == nil })
 }
 
-func TestMaintenance_CollectsForkBehindFullBatchOfFailures(t *testing.T) {
+func TestMaintenance_collectsForkBehindFullBatchOfFailures(t *testing.T) {
 	const failingShard, workingShard = 2, 3
 	l := startLeader(t, func(_ context.Context, call *pinCall) (*actorapi.Empty, error) {
 		if call.Key.Parent.Shard() == failingShard {

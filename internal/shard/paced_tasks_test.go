@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-func TestRunPacedTasks_AddsOneConcurrentCallPerTickUpToSlotCount(t *testing.T) {
+func TestRunPacedTasks_addsOneConcurrentCallPerTickUpToSlotCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slotCount, taskCount = 3, 10
 		var startedCount atomic.Int32
@@ -41,7 +41,7 @@ func TestRunPacedTasks_AddsOneConcurrentCallPerTickUpToSlotCount(t *testing.T) {
 	})
 }
 
-func TestRunPacedTasks_FailsUnlessEveryTaskRan(t *testing.T) {
+func TestRunPacedTasks_failsUnlessEveryTaskRan(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	callCount := 0
 	runTasks := func(results ...error) error {

@@ -36,7 +36,7 @@ func newTestSpooler(directory string, maxBytes int64) *responseSpooler {
 	return &responseSpooler{directory: directory, hasSpace: func(totalBytes int64) bool { return totalBytes <= maxBytes }}
 }
 
-func TestRelayResponse_ReleasesWorkerBeforeClientReads(t *testing.T) {
+func TestRelayResponse_releasesWorkerBeforeClientReads(t *testing.T) {
 	for _, size := range []int{10, 3 << 20} {
 		expected := blobtest.GenerateContent(size)
 		body, spooler := newWorkerResponse(bytes.NewReader(expected)), newTestSpooler(t.TempDir(), maxSpooledResponseBytes)
@@ -49,7 +49,7 @@ func TestRelayResponse_ReleasesWorkerBeforeClientReads(t *testing.T) {
 	}
 }
 
-func TestRelayResponse_KeepsContentAndErrorWithAnySpace(t *testing.T) {
+func TestRelayResponse_keepsContentAndErrorWithAnySpace(t *testing.T) {
 	directory := t.TempDir()
 	propertytest.Check(t, func(t *rapid.T) {
 		sizes := rapid.Custom(func(t *rapid.T) int {
@@ -70,7 +70,7 @@ func TestRelayResponse_KeepsContentAndErrorWithAnySpace(t *testing.T) {
 	})
 }
 
-func TestRelayResponse_StopsWorkerWhenClientDisconnects(t *testing.T) {
+func TestRelayResponse_stopsWorkerWhenClientDisconnects(t *testing.T) {
 	body, worker := io.Pipe()
 	go func() { _, _ = worker.Write(blobtest.GenerateContent(2 * spoolBufferBytes)) }() // The response never ends.
 	client, output := io.Pipe()

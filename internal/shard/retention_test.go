@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-func TestWaitForChange_KeepsWatcherOnlyWhileRequestsWait(t *testing.T) {
+func TestWaitForChange_keepsWatcherOnlyWhileRequestsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &replica{ctx: t.Context(), watchers: map[model.RepoID]*watcher{}}
 		r.catalog = catalog.New(catalog.MemoryStore{}, 0, r)
@@ -40,7 +40,7 @@ func TestWaitForChange_KeepsWatcherOnlyWhileRequestsWait(t *testing.T) {
 	})
 }
 
-func TestDropCachedRefs_KeepsOtherShards(t *testing.T) {
+func TestDropCachedRefs_keepsOtherShards(t *testing.T) {
 	r := &replica{Service: &Service{refs: newRefCache()}, id: 1}
 	own, other := model.NewRepoID(1), model.NewRepoID(2)
 	for _, id := range []model.RepoID{own, other} {
@@ -50,7 +50,7 @@ func TestDropCachedRefs_KeepsOtherShards(t *testing.T) {
 	require.Equal(t, []model.RepoID{other}, slices.Collect(r.refs.Keys()))
 }
 
-func TestDerivedCaches_ExpireUnusedResults(t *testing.T) {
+func TestDerivedCaches_expireUnusedResults(t *testing.T) {
 	built := newDerivedCaches().built
 	built.Set(derivedKey{}, &actorapi.DeriveResponse{})
 	entry, found := built.GetEntry(derivedKey{})

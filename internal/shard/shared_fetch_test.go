@@ -39,7 +39,7 @@ func countPlanCalls(t *testing.T, response *actorapi.FetchResponse, planErr erro
 	return int(callCount.Load())
 }
 
-func TestSharedFetches_ShareOnlyReusableResponsesToEqualRequests(t *testing.T) {
+func TestSharedFetches_shareOnlyReusableResponsesToEqualRequests(t *testing.T) {
 	request, response := actorapi.FetchRequest{Body: []byte("have 1")}, &actorapi.FetchResponse{Plan: &model.Plan{Blobs: []model.Blob{{}}}}
 	require.Equal(t, 2, countPlanCalls(t, response, nil, request, request, request))
 	require.Equal(t, 4, countPlanCalls(t, nil, context.Canceled, request, request, request))

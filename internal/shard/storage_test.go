@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/transport/transporttest"
 )
 
-func TestOpen_RemovesUnfinishedDatabaseCopies(t *testing.T) {
+func TestOpen_removesUnfinishedDatabaseCopies(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(getCopyDirectory(directory), "unfinished")
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
@@ -24,7 +24,7 @@ func TestOpen_RemovesUnfinishedDatabaseCopies(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
-func TestIsComplete_IsFalseOnceBlobIsFoundDamaged(t *testing.T) {
+func TestIsComplete_isFalseOnceBlobIsFoundDamaged(t *testing.T) {
 	cluster, directory := new(transporttest.Cluster), t.TempDir()
 	blobs, err := blobstore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
 	require.NoError(t, err)

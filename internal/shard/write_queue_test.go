@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/status"
 )
 
-func TestWriteQueues_BatchWaitingWritesAndRefuseOverflow(t *testing.T) {
+func TestWriteQueues_batchWaitingWritesAndRefuseOverflow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queues writeQueues
 		var batchSizes []int
@@ -45,7 +45,7 @@ func TestWriteQueues_BatchWaitingWritesAndRefuseOverflow(t *testing.T) {
 	})
 }
 
-func TestCountBatchWrites_StopsBeforeSecondCompaction(t *testing.T) {
+func TestCountBatchWrites_stopsBeforeSecondCompaction(t *testing.T) {
 	push, compaction := &queuedWrite{call: new(shardapi.PushCall)}, &queuedWrite{stage: new(stage)}
 	require.Equal(t, 3, countBatchWrites([]*queuedWrite{push, compaction, push, compaction, push}))
 }

@@ -94,7 +94,7 @@ func (s *scenario) addSpareVoter() {
 	s.changeMembership(core.Promote, s.spare)
 }
 
-func TestFailover_TakesAtMostTwoVirtualSeconds(t *testing.T) {
+func TestFailover_takesAtMostTwoVirtualSeconds(t *testing.T) {
 	for name, injectFault := range map[string]func(*scenario){
 		"killed":  func(s *scenario) { s.leader.process = nil },
 		"paused":  func(s *scenario) { s.leader.process.pausedUntil = unlimited },
@@ -123,7 +123,7 @@ func TestFailover_TakesAtMostTwoVirtualSeconds(t *testing.T) {
 	}
 }
 
-func TestIdleNode_SkipsTicksAndStillFailsOver(t *testing.T) {
+func TestIdleNode_skipsTicksAndStillFailsOver(t *testing.T) {
 	var durations []time.Duration
 	for seed := range uint64(20) {
 		s := startScenario(t, seed)
@@ -142,7 +142,7 @@ func TestIdleNode_SkipsTicksAndStillFailsOver(t *testing.T) {
 	require.LessOrEqual(t, slices.Max(durations), 2*time.Second)
 }
 
-func TestLeader_KeepsItsTerm(t *testing.T) {
+func TestLeader_keepsItsTerm(t *testing.T) {
 	for name, injectFault := range map[string]func(*scenario){
 		"partial partition": func(s *scenario) { s.dropLinks(s.leader, s.first) },
 		"paused follower":   func(s *scenario) { s.first.process.pausedUntil = s.now + 5*time.Second },
@@ -172,7 +172,7 @@ func TestLeader_KeepsItsTerm(t *testing.T) {
 	}
 }
 
-func TestRequests_UseFewestBatchesAndRecords(t *testing.T) {
+func TestRequests_useFewestBatchesAndRecords(t *testing.T) {
 	s := startScenario(t, 1)
 	countBatches := func(operation func()) int {
 		// The operation falls between two heartbeats.
@@ -193,7 +193,7 @@ func TestRequests_UseFewestBatchesAndRecords(t *testing.T) {
 	require.Len(t, s.first.disk.records, recordCount+1)
 }
 
-func TestForceRecover_KeepsTheBestSurvivingLog(t *testing.T) {
+func TestForceRecover_keepsTheBestSurvivingLog(t *testing.T) {
 	s := startScenario(t, 1)
 	s.addSpareVoter()
 	s.dropLinks(s.leader, s.first)
@@ -208,7 +208,7 @@ func TestForceRecover_KeepsTheBestSurvivingLog(t *testing.T) {
 	require.ElementsMatch(t, []model.NodeID{s.first.id, s.spare.id}, s.getStatus(s.first).Voters)
 }
 
-func TestLog_IsRetainedForAbsentFollowerAndShrinksWhenIdle(t *testing.T) {
+func TestLog_isRetainedForAbsentFollowerAndShrinksWhenIdle(t *testing.T) {
 	s := startScenario(t, 1)
 	s.first.process = nil
 	s.commitEntry()
@@ -222,7 +222,7 @@ func TestLog_IsRetainedForAbsentFollowerAndShrinksWhenIdle(t *testing.T) {
 	s.waitUntil(func() bool { return s.leader.disk.startOffset >= endOffset })
 }
 
-func TestLog_IsTruncatedByAgeUnderLightLoad(t *testing.T) {
+func TestLog_isTruncatedByAgeUnderLightLoad(t *testing.T) {
 	// The seeds draw different values of CheckpointBytes, and the load never reaches the largest.
 	for seed := range uint64(4) {
 		s := startScenario(t, seed)
@@ -237,7 +237,7 @@ func TestLog_IsTruncatedByAgeUnderLightLoad(t *testing.T) {
 	}
 }
 
-func TestStaleDisk_ElectsNobodyUntilEveryVoterReports(t *testing.T) {
+func TestStaleDisk_electsNobodyUntilEveryVoterReports(t *testing.T) {
 	s := startScenario(t, 1)
 	image := s.first.disk.copyImage()
 	s.dropLinks(s.leader, s.second)
@@ -254,7 +254,7 @@ func TestStaleDisk_ElectsNobodyUntilEveryVoterReports(t *testing.T) {
 
 // Only the emptied disk knew that the removal was committed, and the destroyed replica had the
 // longest log.
-func TestStaleDisk_IgnoresLogOfDestroyedVoter(t *testing.T) {
+func TestStaleDisk_ignoresLogOfDestroyedVoter(t *testing.T) {
 	s := startScenario(t, 1)
 	s.addSpareVoter()
 	leader, endOffset := s.leader.getReplica(scenarioShard), s.spare.disk.endOffset
@@ -274,7 +274,7 @@ func TestStaleDisk_IgnoresLogOfDestroyedVoter(t *testing.T) {
 
 // A voter that does not know that its removal is committed campaigns. One vote that it receives
 // is then lost with a disk, and its other request is delayed until that disk is back in use.
-func TestStaleDisk_FencesElectionOfRemovedVoter(t *testing.T) {
+func TestStaleDisk_fencesElectionOfRemovedVoter(t *testing.T) {
 	s := startScenario(t, 1)
 	removed := s.spare
 	s.addSpareVoter()

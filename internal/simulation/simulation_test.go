@@ -13,12 +13,12 @@ import (
 )
 
 var (
-	historyCount = flag.Uint64("histories", 300, "number of histories that TestRun_KeepsPromises simulates")
+	historyCount = flag.Uint64("histories", 300, "number of histories that TestRun_keepsPromises simulates")
 	firstSeed    = flag.Uint64("seed", 1, "seed of the first history")
 	isTraced     = flag.Bool("print-events", false, "print the events of each history")
 )
 
-func TestRun_KeepsPromises(t *testing.T) {
+func TestRun_keepsPromises(t *testing.T) {
 	var mutex sync.Mutex
 	totals := Counters{}
 	var histories errgroup.Group
@@ -53,7 +53,7 @@ func TestRun_KeepsPromises(t *testing.T) {
 	}
 }
 
-func TestRun_IsDeterministic(t *testing.T) {
+func TestRun_isDeterministic(t *testing.T) {
 	for seed := range uint64(20) {
 		var traces [2]strings.Builder
 		first, err := Run(Options{Seed: seed, Trace: &traces[0]})
@@ -65,7 +65,7 @@ func TestRun_IsDeterministic(t *testing.T) {
 	}
 }
 
-func TestRun_DetectsPlantedBugs(t *testing.T) {
+func TestRun_detectsPlantedBugs(t *testing.T) {
 	const maxHistoryCount = 2000
 	for bug, promise := range map[Bug]string{
 		AcknowledgeBeforeSync: "P1", DropExpectedSeq: "P2", ReadWithoutReadIndex: "P3", ReleasePinEarly: "P5", TrustStaleDisk: "P1",

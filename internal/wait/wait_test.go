@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSignal_MergesPendingNotifications(t *testing.T) {
+func TestSignal_mergesPendingNotifications(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signal, start := NewSignal(), time.Now()
 		signal.Notify()
@@ -20,7 +20,7 @@ func TestSignal_MergesPendingNotifications(t *testing.T) {
 	})
 }
 
-func TestSleep_EndsWithContext(t *testing.T) {
+func TestSleep_endsWithContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

@@ -60,7 +60,7 @@ func (l *openedLog) requireReplay(t *testing.T, expected string, expectedCorrupt
 	return reopened
 }
 
-func TestLog_ReplaysSyncedRecordsAcrossRecycling(t *testing.T) {
+func TestLog_replaysSyncedRecordsAcrossRecycling(t *testing.T) {
 	parent := t.TempDir()
 	propertytest.Check(t, func(t *rapid.T) {
 		directory, err := os.MkdirTemp(parent, "")
@@ -106,7 +106,7 @@ func TestLog_ReplaysSyncedRecordsAcrossRecycling(t *testing.T) {
 	})
 }
 
-func TestOpen_DropsTornBatchFromFirstDamagedFrame(t *testing.T) {
+func TestOpen_dropsTornBatchFromFirstDamagedFrame(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	log.writeBatch(t, "a")
 	log.damageRecord(t, log.writeBatch(t, "b", "c", "d")[1])
@@ -115,7 +115,7 @@ func TestOpen_DropsTornBatchFromFirstDamagedFrame(t *testing.T) {
 	log.requireReplay(t, "abe", 0)
 }
 
-func TestOpen_ReportsDamageBeforeLaterBatchAsCorruption(t *testing.T) {
+func TestOpen_reportsDamageBeforeLaterBatchAsCorruption(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	damaged := log.writeBatch(t, "a", "b", "c")[1]
 	log.writeBatch(t, "d")
@@ -125,7 +125,7 @@ func TestOpen_ReportsDamageBeforeLaterBatchAsCorruption(t *testing.T) {
 	log.requireReplay(t, "ad", 1)
 }
 
-func TestOpen_ContinuesAfterMissingSegment(t *testing.T) {
+func TestOpen_continuesAfterMissingSegment(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	for _, record := range []string{"a", "b", "c"} {
 		log.Shrink()
@@ -135,7 +135,7 @@ func TestOpen_ContinuesAfterMissingSegment(t *testing.T) {
 	log.requireReplay(t, "ac", 1)
 }
 
-func TestOpen_SkipsSegmentWithDamagedHeader(t *testing.T) {
+func TestOpen_skipsSegmentWithDamagedHeader(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	log.writeBatch(t, "a")
 	require.NoError(t, log.active.writeDurably([]byte("damage"), 2))
@@ -144,7 +144,7 @@ func TestOpen_SkipsSegmentWithDamagedHeader(t *testing.T) {
 	log.requireReplay(t, "b", 0)
 }
 
-func TestOpen_RefusesUnknownVersion(t *testing.T) {
+func TestOpen_refusesUnknownVersion(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	log.writeBatch(t, "a")
 	header := log.active.encodeHeader()[:20]
@@ -155,7 +155,7 @@ func TestOpen_RefusesUnknownVersion(t *testing.T) {
 	require.ErrorContains(t, err, "format version 2, expected 1")
 }
 
-func TestLog_Sync_RewritesBatchAfterFailure(t *testing.T) {
+func TestLog_Sync_rewritesBatchAfterFailure(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	log.writeBatch(t, "a")
 	readOnly, err := os.Open(log.active.path)
@@ -174,7 +174,7 @@ func TestLog_Sync_RewritesBatchAfterFailure(t *testing.T) {
 	log.requireReplay(t, "abc", 0)
 }
 
-func TestLog_Shrink_LeavesOneSmallFile(t *testing.T) {
+func TestLog_Shrink_leavesOneSmallFile(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	for range 10 {
 		log.Truncate(log.writeBatch(t, slices.Repeat([]string{"filler"}, 1000)...)[0].Offset)
@@ -194,7 +194,7 @@ func TestLog_Shrink_LeavesOneSmallFile(t *testing.T) {
 }
 
 // A node that starts on a full disk creates a segment, fails to write to it, and calls Shrink.
-func TestLog_Shrink_KeepsRecordsAfterFailedFirstBatch(t *testing.T) {
+func TestLog_Shrink_keepsRecordsAfterFailedFirstBatch(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	failing, err := log.startSegment(0)
 	require.NoError(t, err)

@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/actorapi"
 )
 
-func TestUseExtraThread_AddsOneThreadForOverlappingCalls(t *testing.T) {
+func TestUseExtraThread_addsOneThreadForOverlappingCalls(t *testing.T) {
 	baseThreadCount := runtime.GOMAXPROCS(0)
 	var compact func(context.Context, *actorapi.StageRequest) (*actorapi.StageResponse, error)
 	compact = useExtraThread(newExtraThread(), func(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {

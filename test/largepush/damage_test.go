@@ -33,7 +33,7 @@ func damageBlob(t *testing.T, node *testcluster.Node, signature string) (checkRe
 	return nil
 }
 
-func TestDamageToBlobsInUse_IsRepaired(t *testing.T) {
+func TestDamageToBlobsInUse_isRepaired(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cluster.Nodes[0].CreateRepository(repositoryName)

@@ -41,7 +41,7 @@ func beginPush(t *testing.T, cluster *testcluster.Cluster, gateway *testcluster.
 	return writer, reports
 }
 
-func TestRejectedAndAbandonedPushes_ApplyNothingAndLeaveNoFiles(t *testing.T) {
+func TestRejectedAndAbandonedPushes_applyNothingAndLeaveNoFiles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	node := cluster.Nodes[0]
@@ -73,7 +73,7 @@ func TestRejectedAndAbandonedPushes_ApplyNothingAndLeaveNoFiles(t *testing.T) {
 	requireNoWorkerCrash(t, cluster)
 }
 
-func TestPushOverLimit_ShowsReasonInGitOutput(t *testing.T) {
+func TestPushOverLimit_showsReasonInGitOutput(t *testing.T) {
 	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{}).Nodes[0]
 	node.CreateRepository(repositoryName)

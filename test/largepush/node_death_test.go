@@ -15,7 +15,7 @@ import (
 // spooling needs no failpoint, because the client withholds half of the pack.
 const spooling failpoint.Name = "spooling"
 
-func TestNodeDeathAtEachStep_AppliesAllOrNothingAndLeavesNoGarbage(t *testing.T) {
+func TestNodeDeathAtEachStep_appliesAllOrNothingAndLeavesNoGarbage(t *testing.T) {
 	t.Parallel()
 	for _, step := range []failpoint.Name{spooling, failpoint.Indexing, failpoint.Replicating, failpoint.Synced, failpoint.Published} {
 		for distance, role := range []string{"owner", "gateway", "follower"} {

@@ -13,7 +13,7 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-func TestScaledDatasets_SurvivePushAndClone(t *testing.T) {
+func TestScaledDatasets_survivePushAndClone(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for name, scale := range map[string]float64{"blob": 0.02, "small-objects": 0.01, "delta-chain": 0.02, "history": 0.002, "refs": 0.08} {
@@ -31,7 +31,7 @@ func TestScaledDatasets_SurvivePushAndClone(t *testing.T) {
 	requireNoWorkerCrash(t, cluster)
 }
 
-func TestDeltaChain_OnBlobAboveTheMemoryLimit(t *testing.T) {
+func TestDeltaChain_onBlobAboveTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const baseSize, repeatCount = 1 << 20, 130
 	base := testcluster.GenerateBytes(1, baseSize)

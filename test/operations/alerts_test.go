@@ -11,7 +11,7 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-func TestExampleAlerts_UseExportedMetrics(t *testing.T) {
+func TestExampleAlerts_useExportedMetrics(t *testing.T) {
 	t.Parallel()
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)

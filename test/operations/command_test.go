@@ -73,7 +73,7 @@ func requireRefusal(t *testing.T, expected string, arguments ...string) {
 	require.Contains(t, string(output), expected)
 }
 
-func TestClusterCommand_WritesManifestAndWorkingExample(t *testing.T) {
+func TestClusterCommand_writesManifestAndWorkingExample(t *testing.T) {
 	t.Parallel()
 	directory, port := t.TempDir(), testcluster.ReservePorts(t)
 	p := startClusterCommand(t, directory, port, 3)
@@ -104,7 +104,7 @@ func TestClusterCommand_WritesManifestAndWorkingExample(t *testing.T) {
 }
 
 // The peer ports depend on the node count, so each run also changes every node's address.
-func TestClusterCommand_ServesSameDataWithMoreNodes(t *testing.T) {
+func TestClusterCommand_servesSameDataWithMoreNodes(t *testing.T) {
 	t.Parallel()
 	directory, port := t.TempDir(), testcluster.ReservePorts(t)
 	p := startClusterCommand(t, directory, port, 1)
@@ -124,7 +124,7 @@ func TestClusterCommand_ServesSameDataWithMoreNodes(t *testing.T) {
 	}
 }
 
-func TestInitCommand_CreatesOneCluster(t *testing.T) {
+func TestInitCommand_createsOneCluster(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	c.KillAll()
@@ -152,7 +152,7 @@ func TestInitCommand_CreatesOneCluster(t *testing.T) {
 	node.Call(http.MethodGet, "/v1/repos/init/first", nil, nil)
 }
 
-func TestNodeCommand_RefusesUnsafeConfigurations(t *testing.T) {
+func TestNodeCommand_refusesUnsafeConfigurations(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	running, stopped := c.Nodes[1], c.Nodes[2]

@@ -32,7 +32,7 @@ func waitForCheckpoint(t *testing.T, node *testcluster.Node, fillLog func()) {
 	})
 }
 
-func TestDatabaseDamagedOnEveryReplica_FailsOnlyItsRepository(t *testing.T) {
+func TestDatabaseDamagedOnEveryReplica_failsOnlyItsRepository(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--checkpoint-bytes=1MiB"}})
 	client, lostSource, intactSource := c.Nodes[0].Client, testcluster.NewWorkTree(t), testcluster.NewWorkTree(t)

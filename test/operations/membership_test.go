@@ -31,7 +31,7 @@ func waitUntilEmpty(t *testing.T, node *testcluster.Node) {
 	})
 }
 
-func TestRollingRestart_FailsNoGitCommand(t *testing.T) {
+func TestRollingRestart_failsNoGitCommand(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ShardCount: 16})
 	load := startWorkload(t, c.Nodes)
@@ -46,7 +46,7 @@ func TestRollingRestart_FailsNoGitCommand(t *testing.T) {
 	load.waitForCommands(30)
 }
 
-func TestGrowAndShrink_FailsNoGitCommand(t *testing.T) {
+func TestGrowAndShrink_failsNoGitCommand(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 17})
 	data := createDataset(t, c.Nodes[0].Client)
@@ -81,7 +81,7 @@ func TestGrowAndShrink_FailsNoGitCommand(t *testing.T) {
 	data.verifyClones(remaining[0].Client)
 }
 
-func TestDrainAndRemove_RefuseUnsafeRequests(t *testing.T) {
+func TestDrainAndRemove_refuseUnsafeRequests(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	node := c.Nodes[1]
@@ -95,7 +95,7 @@ func TestDrainAndRemove_RefuseUnsafeRequests(t *testing.T) {
 	}
 }
 
-func TestNewZone_ReceivesOneReplicaOfEveryShard(t *testing.T) {
+func TestNewZone_receivesOneReplicaOfEveryShard(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ConfigureNode: func(node *testcluster.Node) {
 		node.Command = append(node.Command, fmt.Sprintf("--zone=z%d", node.Index%2))

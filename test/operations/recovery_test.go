@@ -19,7 +19,7 @@ func getRecoveryPath(shard uint32) string {
 	return fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard)
 }
 
-func TestEmptiedDataDirectory_IsRefilledOnEveryNodeInTurn(t *testing.T) {
+func TestEmptiedDataDirectory_isRefilledOnEveryNodeInTurn(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 4})
 	data := createDataset(t, c.Nodes[0].Client)
@@ -34,7 +34,7 @@ func TestEmptiedDataDirectory_IsRefilledOnEveryNodeInTurn(t *testing.T) {
 	data.pushCommits(c.Nodes[0].Client)
 }
 
-func TestCorruptPlacementFiles_AreReplacedFromPeers(t *testing.T) {
+func TestCorruptPlacementFiles_areReplacedFromPeers(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 2, ShardCount: 1})
 	// A node that joins later has a checkpoint of the system shard, from its snapshot.
@@ -49,7 +49,7 @@ func TestCorruptPlacementFiles_AreReplacedFromPeers(t *testing.T) {
 	require.Equal(t, 6, c.WaitUntilHealthy().Recovery.FullReplicas)
 }
 
-func TestRolledBackDataDirectory_LosesNoAcknowledgedPush(t *testing.T) {
+func TestRolledBackDataDirectory_losesNoAcknowledgedPush(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 4})
 	current, rolledBack, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
@@ -77,7 +77,7 @@ func TestRolledBackDataDirectory_LosesNoAcknowledgedPush(t *testing.T) {
 	data.verifyClones(rolledBack.Client)
 }
 
-func TestDeadNodes_AreReplacedAutomatically(t *testing.T) {
+func TestDeadNodes_areReplacedAutomatically(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 5, NodeFlags: []string{"--grace-period=1s"}})
 	data := createDataset(t, c.Nodes[0].Client)
@@ -103,7 +103,7 @@ func TestDeadNodes_AreReplacedAutomatically(t *testing.T) {
 	data.verifyClones(killed[0].Client)
 }
 
-func TestDataShards_ServeWithoutPlacementLeader(t *testing.T) {
+func TestDataShards_serveWithoutPlacementLeader(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: 1})
 	data := createDataset(t, c.Nodes[0].Client)
@@ -122,7 +122,7 @@ func TestDataShards_ServeWithoutPlacementLeader(t *testing.T) {
 	data.verifyClones(node.Client)
 }
 
-func TestForceRecover_RestoresShardsFromOneSurvivor(t *testing.T) {
+func TestForceRecover_restoresShardsFromOneSurvivor(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
 	remainingNode, lost := c.Nodes[0], c.Nodes[1:]

@@ -17,7 +17,7 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-func TestShutdownDelay_ServesGitWithoutLeadership(t *testing.T) {
+func TestShutdownDelay_servesGitWithoutLeadership(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ShardCount: 2, NodeFlags: []string{"--shutdown-delay=1h"}})
 	node := c.Nodes[0]
@@ -33,13 +33,13 @@ func TestShutdownDelay_ServesGitWithoutLeadership(t *testing.T) {
 	createDataset(t, node.Client).verifyClones(node.Client)
 }
 
-func TestRestart_KeepsSlowCloneThroughAnotherNodeRunning(t *testing.T) {
+func TestRestart_keepsSlowCloneThroughAnotherNodeRunning(t *testing.T) {
 	t.Parallel()
 	verifySlowClones(t, func(_, other *testcluster.Node) { other.Restart() })
 }
 
 // Truncating the gateway's cache has the effect of a crash before it has copied the derived pack.
-func TestCrash_ResumesSlowCloneFromRebuiltPack(t *testing.T) {
+func TestCrash_resumesSlowCloneFromRebuiltPack(t *testing.T) {
 	t.Parallel()
 	c := verifySlowClones(t, func(gateway, other *testcluster.Node) {
 		other.Kill()

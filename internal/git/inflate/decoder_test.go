@@ -51,7 +51,7 @@ func generateContent(random *rand.Rand, size int) []byte {
 	return content[:size]
 }
 
-func TestDecoder_DecodesConsecutiveStreams(t *testing.T) {
+func TestDecoder_decodesConsecutiveStreams(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var streams []byte
 	var contents [][]byte
@@ -95,7 +95,7 @@ func requireSameResultAsStandardLibrary(t *testing.T, decoder *Decoder, input *I
 	require.EqualValues(t, len(stream)-source.Len(), input.GetOffset())
 }
 
-func TestDecoder_RejectsDamagedStreams(t *testing.T) {
+func TestDecoder_rejectsDamagedStreams(t *testing.T) {
 	random, input, decoder := rand.New(rand.NewPCG(2, 2)), new(Input), new(Decoder)
 	for range 50 {
 		stream := encodeStream(t, generateContent(random, random.IntN(1<<random.IntN(12))), random.IntN(10))

@@ -30,7 +30,7 @@ func pushLargePack(t testing.TB, store *odb.Store, data []byte) *odb.Store {
 	return store.WithPack(gittest.OpenPack(t, index.Bytes(), data))
 }
 
-func TestIndexPack_MatchesGit(t *testing.T) {
+func TestIndexPack_matchesGit(t *testing.T) {
 	paths := map[string]func(testing.TB, *odb.Store, []byte) *odb.Store{"small": gittest.PushPack, "large": pushLargePack}
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		repository := gittest.NewRepository(t, format)
@@ -52,7 +52,7 @@ func TestIndexPack_MatchesGit(t *testing.T) {
 	}
 }
 
-func TestIndexPack_ResolvesDeltasThatPrecedeTheirBase(t *testing.T) {
+func TestIndexPack_resolvesDeltasThatPrecedeTheirBase(t *testing.T) {
 	var builder gittest.PackBuilder
 	builder.AddRefDelta(gittest.ComputeID(object.TypeBlob, []byte("ab")), gittest.EncodeDelta(2, 1, "c"))
 	builder.AddOffsetDelta(gittest.EncodeDelta(3, 1, "d"))
@@ -62,7 +62,7 @@ func TestIndexPack_ResolvesDeltasThatPrecedeTheirBase(t *testing.T) {
 	gittest.RequireObjects(t, store, []gittest.Object{gittest.NewBlob([]byte("abcd"))})
 }
 
-func TestIndexSmallPack_NeedsExclusiveForLargeResultsAndBases(t *testing.T) {
+func TestIndexSmallPack_needsExclusiveForLargeResultsAndBases(t *testing.T) {
 	base := bytes.Repeat([]byte("0123456789"), 100_000)
 	result := gittest.NewBlob(append(bytes.Repeat(base, 12), 'x'))
 	var first, second gittest.PackBuilder
@@ -78,7 +78,7 @@ func TestIndexSmallPack_NeedsExclusiveForLargeResultsAndBases(t *testing.T) {
 	gittest.RequireObjects(t, store, []gittest.Object{result, gittest.NewBlob([]byte("small"))})
 }
 
-func TestIndexSmallPack_ChargesTheStoredChainOfASmallBase(t *testing.T) {
+func TestIndexSmallPack_chargesTheStoredChainOfASmallBase(t *testing.T) {
 	const size, depth = 1 << 20, 100
 	var stored, thin gittest.PackBuilder
 	stored.AddObject(object.TypeBlob, make([]byte, size))
@@ -91,7 +91,7 @@ func TestIndexSmallPack_ChargesTheStoredChainOfASmallBase(t *testing.T) {
 	require.ErrorIs(t, err, ingest.ErrNeedsExclusive)
 }
 
-func TestIndexLargePack_SpillsTablesOfManyObjects(t *testing.T) {
+func TestIndexLargePack_spillsTablesOfManyObjects(t *testing.T) {
 	var builder gittest.PackBuilder
 	var expected []gittest.Object
 	for number := range 27_000 {
@@ -104,7 +104,7 @@ func TestIndexLargePack_SpillsTablesOfManyObjects(t *testing.T) {
 	gittest.RequireObjects(t, pushLargePack(t, newStore(t, object.SHA1), builder.Encode()), expected)
 }
 
-func TestIndexLargePack_DoesNotAttributeFailuresToThePack(t *testing.T) {
+func TestIndexLargePack_doesNotAttributeFailuresToThePack(t *testing.T) {
 	var builder gittest.PackBuilder
 	builder.AddObject(object.TypeBlob, []byte("content"))
 	data, store := builder.Encode(), newStore(t, object.SHA1)

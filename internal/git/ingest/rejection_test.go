@@ -35,7 +35,7 @@ func requireRejection(t *testing.T, store *odb.Store, data []byte, reason string
 	require.NotContains(t, err.Error(), "\n")
 }
 
-func TestIndexSmallPack_RejectsInvalidObjectsAndLinks(t *testing.T) {
+func TestIndexSmallPack_rejectsInvalidObjectsAndLinks(t *testing.T) {
 	var stored gittest.PackBuilder
 	blob := stored.AddObject(object.TypeBlob, []byte("stored"))
 	treeContent := encodeTree(object.ModeFile, "a", blob)
@@ -83,14 +83,14 @@ func TestIndexSmallPack_RejectsInvalidObjectsAndLinks(t *testing.T) {
 	}
 }
 
-func TestIndexSmallPack_AcceptsAbsentSubmoduleCommit(t *testing.T) {
+func TestIndexSmallPack_acceptsAbsentSubmoduleCommit(t *testing.T) {
 	var builder gittest.PackBuilder
 	tree := builder.AddObject(object.TypeTree, encodeTree(object.ModeSubmodule, "module", gittest.ComputeID(object.TypeCommit, nil)))
 	_, found := gittest.PushPack(t, newStore(t, object.SHA1), builder.Encode()).Find(tree)
 	require.True(t, found)
 }
 
-func TestIndexSmallPack_TreatsHiddenObjectsAsAbsent(t *testing.T) {
+func TestIndexSmallPack_treatsHiddenObjectsAsAbsent(t *testing.T) {
 	var stored, linking, thin, child gittest.PackBuilder
 	blob := stored.AddObject(object.TypeBlob, []byte("solution"))
 	commit := stored.AddObject(object.TypeCommit, encodeCommit(stored.AddObject(object.TypeTree, nil)))
@@ -116,7 +116,7 @@ func encodeSamplePack() []byte {
 	return builder.Encode()
 }
 
-func TestIndexSmallPack_RejectsDamagedPacks(t *testing.T) {
+func TestIndexSmallPack_rejectsDamagedPacks(t *testing.T) {
 	data, store := encodeSamplePack(), newStore(t, object.SHA1)
 	for offset := range data {
 		requireRejection(t, store, data[:offset], "invalid pack")
@@ -127,7 +127,7 @@ func TestIndexSmallPack_RejectsDamagedPacks(t *testing.T) {
 	requireRejection(t, store, append(data, 0), "data follows the checksum")
 }
 
-func TestIndexSmallPack_RejectsBombs(t *testing.T) {
+func TestIndexSmallPack_rejectsBombs(t *testing.T) {
 	store := newStore(t, object.SHA1)
 	requireRejection(t, store, gittest.EncodeDeltaBomb(make([]byte, 1<<20)), "inflated size in bytes")
 	requireRejection(t, store, pack.AppendHeader(nil, pack.MaxObjectCount+1), "object count")

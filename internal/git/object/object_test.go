@@ -22,7 +22,7 @@ var (
 	sampleTag = "object " + firstID.String() + "\ntype commit\ntag v0.99\n\nNo tagger\n"
 )
 
-func TestComputeID_MatchesGit(t *testing.T) {
+func TestComputeID_matchesGit(t *testing.T) {
 	for format, expected := range map[Format]string{
 		SHA1:   "4b825dc642cb6eb9a060e54bf8d69288fbee4904",
 		SHA256: "6ef19b41225c5369f1c104d45d8d85efa9b057b53b14b4b9b939dd74decc5321",
@@ -35,7 +35,7 @@ func TestComputeID_MatchesGit(t *testing.T) {
 
 // No colliding pair of Git objects is known, so the test hashes the published
 // collisions, which the sha1cd module ships, without an object header.
-func TestHasher_Finish_DetectsCollisions(t *testing.T) {
+func TestHasher_Finish_detectsCollisions(t *testing.T) {
 	directory, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/pjbgf/sha1cd").Output()
 	require.NoError(t, err)
 	for _, name := range []string{"shattered-1.pdf", "sha-mbles-1.bin"} {
@@ -49,7 +49,7 @@ func TestHasher_Finish_DetectsCollisions(t *testing.T) {
 	}
 }
 
-func TestParseCommit_AcceptsIrregularHeadersWithoutAllocating(t *testing.T) {
+func TestParseCommit_acceptsIrregularHeadersWithoutAllocating(t *testing.T) {
 	content := []byte(sampleCommit)
 	commit, err := SHA1.ParseCommit(content)
 	require.NoError(t, err)
@@ -63,7 +63,7 @@ func TestParseCommit_AcceptsIrregularHeadersWithoutAllocating(t *testing.T) {
 	require.Zero(t, testing.AllocsPerRun(10, func() { commit, err = SHA1.ParseCommit(content) }))
 }
 
-func TestParseCommit_RejectsMalformedHeaders(t *testing.T) {
+func TestParseCommit_rejectsMalformedHeaders(t *testing.T) {
 	for original, replacement := range map[string]string{
 		"tree ": "tre ", "parent 22": "parent 2", "author ": "writer ", "committer ": "writer ", "gpgsig": "gpg\x00",
 		secondID.String(): strings.Repeat("0", 40),
@@ -73,7 +73,7 @@ func TestParseCommit_RejectsMalformedHeaders(t *testing.T) {
 	}
 }
 
-func TestParseTag_AcceptsMissingTagger(t *testing.T) {
+func TestParseTag_acceptsMissingTagger(t *testing.T) {
 	tag, err := SHA1.ParseTag([]byte(sampleTag))
 	require.NoError(t, err)
 	require.Equal(t, Tag{Target: firstID, TargetType: TypeCommit, Name: []byte("v0.99"), Message: []byte("No tagger\n")}, tag)
@@ -89,7 +89,7 @@ func listNewEntries(tree, base []byte) (entries []string, err error) {
 	return entries, validator.Err()
 }
 
-func TestValidateTree_ChecksNamesAndModes(t *testing.T) {
+func TestValidateTree_checksNamesAndModes(t *testing.T) {
 	validateEntry := func(modeAndName string) error {
 		_, err := listNewEntries(append([]byte(modeAndName+"\x00"), firstID.Bytes()...), nil)
 		return err
@@ -134,7 +134,7 @@ func encodeEntries(entries []TreeEntry) (encoded []string, isValid bool) {
 	return encoded, len(names) == len(entries) && slices.IsSortedFunc(entries, compareByPath)
 }
 
-func TestValidateTree_MatchesSetDifference(t *testing.T) {
+func TestValidateTree_matchesSetDifference(t *testing.T) {
 	property := rapid.Custom(func(t *rapid.T) bool {
 		entries, isValid := encodeEntries(drawEntries(t))
 		base, isBaseValid := encodeEntries(drawEntries(t))

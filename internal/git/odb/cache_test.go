@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/propertytest"
 )
 
-func TestCache_EvictsLeastRecentlyUsedBytes(t *testing.T) {
+func TestCache_evictsLeastRecentlyUsedBytes(t *testing.T) {
 	const maxBytes = 100_000
 	cache, key := NewCache(maxBytes, ""), pack.Key{1}
 	isCached := func(packKey pack.Key, position uint32) bool {
@@ -29,7 +29,7 @@ func TestCache_EvictsLeastRecentlyUsedBytes(t *testing.T) {
 	require.False(t, isCached(pack.Key{2}, 99))
 }
 
-func TestCache_ReturnsOnlyWhatWasAddedWithinItsBudget(t *testing.T) {
+func TestCache_returnsOnlyWhatWasAddedWithinItsBudget(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		cache := NewCache(1000, "")
 		// Keys that differ only in their last byte have the same digest.

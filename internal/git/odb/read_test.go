@@ -17,7 +17,7 @@ func openStore(t *testing.T, data []byte) *odb.Store {
 	return gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), data)
 }
 
-func TestStore_Open_StreamsDeltaChainAboveTheReadLimit(t *testing.T) {
+func TestStore_Open_streamsDeltaChainAboveTheReadLimit(t *testing.T) {
 	const baseSize, repeatCount = 9_000_001, 3
 	var builder gittest.PackBuilder
 	builder.AddObject(object.TypeBlob, bytes.Repeat([]byte("abc"), 1000))
@@ -36,7 +36,7 @@ func TestStore_Open_StreamsDeltaChainAboveTheReadLimit(t *testing.T) {
 	require.True(t, bytes.Equal(append(bytes.Repeat(base, repeatCount), 'y'), actual))
 }
 
-func TestStore_Read_ReportsDamageAsServerError(t *testing.T) {
+func TestStore_Read_reportsDamageAsServerError(t *testing.T) {
 	var builder gittest.PackBuilder
 	id := builder.AddObject(object.TypeBlob, []byte("content"))
 	data := builder.Encode()

@@ -25,7 +25,7 @@ func findByScan(store *odb.Store, id object.ID) (odb.Location, bool) {
 	return odb.Location{}, false
 }
 
-func TestStore_Find_IsUnaffectedByRelatedStores(t *testing.T) {
+func TestStore_Find_isUnaffectedByRelatedStores(t *testing.T) {
 	const objectCount = 5
 	var packs []*odb.Pack
 	ids := make([]object.ID, objectCount)

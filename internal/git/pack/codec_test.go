@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/git/object"
 )
 
-func TestEntryHeader_RoundTrips(t *testing.T) {
+func TestEntryHeader_roundTrips(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
 		expected := EntryHeader{Kind: []Kind{1, 2, 3, 4, OffsetDelta, RefDelta}[random.IntN(6)], DataSize: random.Int64N(1 << random.IntN(40))}
@@ -32,7 +32,7 @@ func TestEntryHeader_RoundTrips(t *testing.T) {
 	}
 }
 
-func TestOpenEntry_RequiresTheDeclaredSize(t *testing.T) {
+func TestOpenEntry_requiresTheDeclaredSize(t *testing.T) {
 	for _, size := range []int64{0, 1, 96 << 10, 100_000} {
 		var stream bytes.Buffer
 		require.NoError(t, Deflate(&stream, bytes.NewReader(make([]byte, size))))
@@ -55,7 +55,7 @@ func encodeDelta(baseSize, resultSize uint64, instructions ...byte) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(nil, baseSize), resultSize), instructions...)
 }
 
-func TestApplyDelta_DecodesSparseOperands(t *testing.T) {
+func TestApplyDelta_decodesSparseOperands(t *testing.T) {
 	base := make([]byte, 0x20000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(base)
 	var result bytes.Buffer
@@ -63,7 +63,7 @@ func TestApplyDelta_DecodesSparseOperands(t *testing.T) {
 	require.Equal(t, string(base[0x100:0x10100])+"x"+string(base[0x10003:0x10203]), result.String())
 }
 
-func TestApplyDelta_RejectsMalformedDeltas(t *testing.T) {
+func TestApplyDelta_rejectsMalformedDeltas(t *testing.T) {
 	for name, delta := range map[string][]byte{
 		"no header":         {},
 		"wrong base size":   encodeDelta(5, 0),

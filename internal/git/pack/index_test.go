@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/git/spill"
 )
 
-func TestIndex_RoundTripsInMemoryAndSpilled(t *testing.T) {
+func TestIndex_roundTripsInMemoryAndSpilled(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	// The prefixes that the lookup rows hold are unique, shared by a few ids, or shared by many.

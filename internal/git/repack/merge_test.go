@@ -24,7 +24,7 @@ func mergePacks(t *testing.T, store *odb.Store, first, end int) *odb.Store {
 	return odb.NewStore(store.GetFormat(), store.GetCache(), slices.Replace(slices.Clone(store.ListPacks()), first, end, merged))
 }
 
-func TestMerge_RandomRangesOfOverlappingPacksStayValidForGit(t *testing.T) {
+func TestMerge_randomRangesOfOverlappingPacksStayValidForGit(t *testing.T) {
 	const commitCount = 60
 	for _, format := range []object.Format{object.SHA1, object.SHA256} {
 		random := rand.New(rand.NewPCG(1, uint64(format)))
@@ -50,7 +50,7 @@ func TestMerge_RandomRangesOfOverlappingPacksStayValidForGit(t *testing.T) {
 	}
 }
 
-func TestMerge_BoundsDeltaDepthAcrossPacks(t *testing.T) {
+func TestMerge_boundsDeltaDepthAcrossPacks(t *testing.T) {
 	versions := []gittest.Object{gittest.NewBlob([]byte("x"))}
 	var initial gittest.PackBuilder
 	initial.AddObject(object.TypeBlob, versions[0].Content)
@@ -77,7 +77,7 @@ func TestMerge_BoundsDeltaDepthAcrossPacks(t *testing.T) {
 	require.Equal(t, repack.MaxDepth, maxDepth)
 }
 
-func TestMerge_OmitsHiddenObjectsWithoutCreatingCycles(t *testing.T) {
+func TestMerge_omitsHiddenObjectsWithoutCreatingCycles(t *testing.T) {
 	base, visible := gittest.NewBlob([]byte("base")), gittest.NewBlob([]byte("base+"))
 	var inherited, pushed gittest.PackBuilder
 	inherited.AddObject(object.TypeBlob, base.Content)

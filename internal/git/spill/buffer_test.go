@@ -20,7 +20,7 @@ func requireUnused(t *testing.T, space *Space) {
 	require.Empty(t, files)
 }
 
-func TestBuffer_KeepsContentWithinTheMemoryBudget(t *testing.T) {
+func TestBuffer_keepsContentWithinTheMemoryBudget(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	for range 200 {
@@ -41,7 +41,7 @@ func TestBuffer_KeepsContentWithinTheMemoryBudget(t *testing.T) {
 	}
 }
 
-func TestBuffer_FailsBeyondTheDiskBudget(t *testing.T) {
+func TestBuffer_failsBeyondTheDiskBudget(t *testing.T) {
 	space := &Space{Directory: t.TempDir(), MaxMemoryBytes: 1024, MaxDiskBytes: 1 << 20}
 	for _, expectedSize := range []int64{0, 2 << 20} {
 		buffer := space.NewBuffer(expectedSize)
@@ -55,7 +55,7 @@ func TestBuffer_FailsBeyondTheDiskBudget(t *testing.T) {
 	}
 }
 
-func TestNewArray_IsZeroedAfterReuse(t *testing.T) {
+func TestNewArray_isZeroedAfterReuse(t *testing.T) {
 	for _, memoryBytes := range []int64{0, 1 << 20, 1 << 20} {
 		space := &Space{Directory: t.TempDir(), MaxMemoryBytes: memoryBytes, MaxDiskBytes: 1 << 20}
 		array, buffer, err := NewArray[uint32](space, 1000)

@@ -31,7 +31,7 @@ func takeBatch(from *Node, to model.NodeID) []byte {
 	return from.config.Environment.(*recordingEnvironment).batch
 }
 
-func TestRaftMessage_RoundTripsAndRejectsTruncation(t *testing.T) {
+func TestRaftMessage_roundTripsAndRejectsTruncation(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		drawInteger := func() uint64 { return rapid.Uint64().Draw(t, "integer") }
 		sent := newRaftMessage(raftpb.MsgApp, 1, 2, drawInteger())
@@ -57,7 +57,7 @@ func TestRaftMessage_RoundTripsAndRejectsTruncation(t *testing.T) {
 	})
 }
 
-func TestNode_Receive_AcceptsOnlyNewBatchesOfTheCurrentProcess(t *testing.T) {
+func TestNode_Receive_acceptsOnlyNewBatchesOfTheCurrentProcess(t *testing.T) {
 	receiver := newEmptyNode(1, 1)
 	isAccepted := func(batch []byte) bool {
 		receiver.getPeer(2).lastHeardTick = 0

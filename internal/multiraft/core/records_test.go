@@ -23,7 +23,7 @@ func (l *memoryLog) Append(header, data []byte) wal.Location {
 	return wal.Location{Offset: uint64(len(l.records) - 1), Size: 1}
 }
 
-func TestReplay_YieldsPartOfOneHistoryDespiteGaps(t *testing.T) {
+func TestReplay_yieldsPartOfOneHistoryDespiteGaps(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		stored := &memoryLog{}
 		written := &replicaLog{shard: 1, shared: &sharedLog{Log: stored}, term: 1}
@@ -65,7 +65,7 @@ func TestReplay_YieldsPartOfOneHistoryDespiteGaps(t *testing.T) {
 	})
 }
 
-func TestReplay_AddRecord_RejectsInvalidRecords(t *testing.T) {
+func TestReplay_AddRecord_rejectsInvalidRecords(t *testing.T) {
 	require.ErrorContains(t, NewReplay().AddRecord(wal.Location{}, []byte{99, 1}), "unknown record kind 99")
 	require.ErrorIs(t, NewReplay().AddRecord(wal.Location{}, []byte{recordEntry, 1, 5}), errMalformed)
 }

@@ -96,7 +96,7 @@ func (s summary) String() string {
 		slices.Max(s.leaderCounts), slices.Min(s.peerCounts), slices.Max(s.peerCounts), s.zoneConflictCount)
 }
 
-func TestPlanMoves_RandomMembershipChangesConverge(t *testing.T) {
+func TestPlanMoves_randomMembershipChangesConverge(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		zoneCount := rapid.IntRange(0, 4).Draw(t, "zoneCount")
 		nodes := createNodes(0, rapid.IntRange(1, 12).Draw(t, "nodeCount"), zoneCount)
@@ -158,7 +158,7 @@ func requireBalanced(t *testing.T, m *Map) {
 	require.Zero(t, s.zoneConflictCount)
 }
 
-func TestPlanMoves_ThousandNodesNeedFewMoves(t *testing.T) {
+func TestPlanMoves_thousandNodesNeedFewMoves(t *testing.T) {
 	m := NewMap("test", createNodes(0, 999, 3), 16000)
 	requireBalanced(t, m)
 	require.Empty(t, PlanMoves(m, testMaxMoves))
@@ -179,7 +179,7 @@ func TestPlanMoves_ThousandNodesNeedFewMoves(t *testing.T) {
 	require.Equal(t, replicaCount, moveCount)
 }
 
-func TestMap_Apply_IgnoresInapplicableUpdates(t *testing.T) {
+func TestMap_Apply_ignoresInapplicableUpdates(t *testing.T) {
 	first := NewMap("test", createNodes(0, 3, 0), 4)
 	second := updateNodes(first, createNodes(3, 1, 0)...)
 	require.Same(t, first, first.Apply(second.NewUpdate(nil, nil)), "update after a gap")
@@ -188,7 +188,7 @@ func TestMap_Apply_IgnoresInapplicableUpdates(t *testing.T) {
 	require.Same(t, first, first.Apply(other.GetChanges(0)), "update of another cluster")
 }
 
-func TestMap_NewEpoch_ReplacesDivergedMap(t *testing.T) {
+func TestMap_NewEpoch_replacesDivergedMap(t *testing.T) {
 	surviving := updateNodes(NewMap("test", createNodes(0, 3, 0), 8), createNodes(3, 2, 0)...)
 	lost, _ := runPlanner(t, surviving)
 	recovered := surviving.Apply(surviving.NewEpoch())

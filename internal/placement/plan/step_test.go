@@ -40,7 +40,7 @@ func countFullCopies(group Group) int {
 	return len(group.Voters) - len(subtractNodes(group.Voters, group.CaughtUp...))
 }
 
-func TestFindNextStep_ReachesTargetWithoutLosingCopies(t *testing.T) {
+func TestFindNextStep_reachesTargetWithoutLosingCopies(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		target, voters := drawNodes(t, 1, 3, "target"), drawNodes(t, 1, 5, "voters")
 		group := Group{Leader: voters[0], Voters: voters, Learners: subtractNodes(drawNodes(t, 0, 2, "learners"), voters...)}
