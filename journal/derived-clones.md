@@ -34,3 +34,16 @@ Sending the baseline's derived pack plus the new objects is valid, but leaves da
 | depth 1, after 54 pushes | 2583, 1264, 941 | 5687, 5499, 5502 | 3948, 1181, 580 |
 
 The wrong guess was that the walk dominates after pushes. After 54 pushes, rebuilding the pushed deltas does. Each worker now keeps 4 MiB of rebuilt entries. They help the forks of a moving parent, but not the first clone of a fork's own pushes. What remains after one push is a scan of the index entries, which reads no tree.
+
+## Losing a derived pack during a clone
+
+Only its builder has a derived pack, so that node's crash aborted the clones that were streaming it.
+
+| Option | Outcome |
+| --- | --- |
+| Readers copy the whole pack at once, and a stopping builder waits for them | Kept. It shortens the window but does not cover a crash inside it, or a lost cache file. |
+| Replicate the pack before its first use | Not built. It delays every first clone and still depends on caches. |
+| Rebuild the blob and substitute it in the old plan | Not built. Nothing proves that the unread bytes are equal, and the pack's checksum would cover whatever was sent. |
+| Plan the request again and skip the bytes already sent | Chosen. The gateway keeps a CRC-32 of what it sent, and continues only if the new pack has the same size and the same beginning. The response is then exactly the new pack. |
+
+Planning is deterministic: a depth-1 clone (7.7 MB) and a full clone (976 MB) of `HEAD~20000` of the 1.6 GiB history were byte-identical after each of two cluster restarts. A compaction between the two plans can change the bytes. The clone is then aborted, which is why the first option stays.

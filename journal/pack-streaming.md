@@ -36,3 +36,17 @@ Selecting Reno instead of BBR for the socket lowered the kept variant from 4.5 t
 A 3 KB inline plan takes 2.5-2.6 µs and two allocations. The first stream of an 8 MB remote
 blob takes 21-25 ms, including TLS handshakes. `go test -run '^$' -bench . ./internal/packstream`
 times the inline plan and the kept variant.
+
+## Hot packs in memory
+
+Verifying every read and keeping a CRC for [resumption](derived-clones.md) made reading and checksums 40% of a
+stream's CPU. A response of up to 128 MB is now copied to memory, already framed, at its eighth request.
+Server CPU for one fork and its depth-1 clone in ms, three alternating runs on two vCPUs of a busy machine:
+
+| Tip | From the file | From memory |
+| --- | --- | --- |
+| 5.6 MB | 8.0, 8.3, 8.2 | 5.5, 6.4, 6.8 |
+| 100 MB | 68, 73, 70 | 53, 50, 56 |
+
+It costs up to 256 MB of heap, until 30 s after the last use. One `sendfile` of a framed file was not tried,
+because it would send bytes that no checksum has verified.
