@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"gitfleet/internal/model"
 )
@@ -23,6 +25,9 @@ type planKey [sha256.Size]byte
 // part share a state if their object counts are equal.
 type checksumCache struct {
 	states *lru.Cache[planKey, hash.Hash]
+	// hashing has the key of each prefix that a stream is hashing as it sends it.
+	hashing sync.Map
+	rereads singleflight.Group
 }
 
 func newChecksumCache() *checksumCache {
@@ -45,7 +50,14 @@ func (c *checksumCache) getState(key planKey) hash.Hash {
 	return cloneHash(state)
 }
 
-func (c *checksumCache) addState(key planKey, state hash.Hash) { c.states.Add(key, cloneHash(state)) }
+// loadState returns the result of compute and caches a copy.
+func (c *checksumCache) loadState(key planKey, compute func() (hash.Hash, error)) (hash.Hash, error) {
+	state, err := compute()
+	if err == nil {
+		c.states.Add(key, cloneHash(state))
+	}
+	return state, err
+}
 
 // computeKey identifies the pack's header followed by segments. A file is identified by its generation.
 func (s *Stream) computeKey(segments []model.Segment) (key planKey) {

@@ -70,9 +70,8 @@ func (s *Stream) findHotPack(sideBand bool) []byte {
 
 func (s *Stream) copyToMemory(sideBand bool) ([]byte, error) {
 	buffer := bytes.NewBuffer(make([]byte, 0, s.Size(sideBand)))
-	out := newOutput(buffer, s.size)
+	out := newLocalOutput(buffer)
 	defer out.release()
-	out.slot = new(bulk.Slot)
 	trial := *s // It consumes the load schedule.
 	err := trial.sendPack(out, sideBand)
 	return buffer.Bytes(), err

@@ -41,6 +41,13 @@ func newOutput(writer io.Writer, packSize int64) *output {
 	return o
 }
 
+// newLocalOutput returns the output of a large pack to a writer that never blocks.
+func newLocalOutput(writer io.Writer) *output {
+	o := newOutput(writer, 0)
+	o.slot = new(bulk.Slot)
+	return o
+}
+
 // beginAttempt returns to the start of the pack.
 func (o *output) beginAttempt(packSize int64, sideBand bool) {
 	o.buffer, o.writer.written = o.buffer[:0], digest{}

@@ -1,7 +1,9 @@
 package packstream
 
 import (
+	"context"
 	"hash"
+	"io"
 
 	"gitfleet/internal/blobstore/chunkfile"
 	"gitfleet/internal/git/pack"
@@ -32,23 +34,49 @@ func (s *Stream) sendPrefix(out *output) (hash.Hash, error) {
 	if err := out.writeBytes(header); err != nil {
 		return nil, err
 	}
-	var key planKey
-	cacheable := len(segments) > 0 && s.size >= minCachedPackBytes
-	if cacheable {
-		key = s.computeKey(segments)
-		if cached := s.streamer.checksums.getState(key); cached != nil {
-			return cached, s.sendSegments(out, segments, nil)
-		}
+	if len(segments) == 0 || s.size < minCachedPackBytes {
+		return s.hashPrefix(out, header)
 	}
-	checksum := s.plan.Format.NewChecksum()
-	checksum.Write(header)
-	if err := s.sendSegments(out, segments, checksum); err != nil {
+	checksums, key := s.streamer.checksums, s.computeKey(segments)
+	if cached := checksums.getState(key); cached != nil {
+		return cached, s.sendSegments(out, segments, nil)
+	}
+	if _, isHashing := checksums.hashing.LoadOrStore(key, nil); isHashing {
+		return s.sendSharedPrefix(out, header, key)
+	}
+	defer checksums.hashing.Delete(key)
+	return checksums.loadState(key, func() (hash.Hash, error) { return s.hashPrefix(out, header) })
+}
+
+// sendSharedPrefix leaves the hashing to another stream. If that has not finished by the end of
+// the prefix, one of the waiting streams reads it again, so a slow client delays no other.
+func (s *Stream) sendSharedPrefix(out *output, header []byte, key planKey) (hash.Hash, error) {
+	checksums, unread := s.streamer.checksums, *s // Sending consumes the load schedule.
+	if err := s.sendSegments(out, s.plan.Segments[:s.prefixLength], nil); err != nil {
 		return nil, err
 	}
-	if cacheable {
-		s.streamer.checksums.addState(key, checksum)
+	out.slot.Release()
+	unread.ctx = context.WithoutCancel(s.ctx)
+	state, err, _ := checksums.rereads.Do(string(key[:]), func() (any, error) {
+		if cached := checksums.getState(key); cached != nil {
+			return cached, nil
+		}
+		discarded := newLocalOutput(io.Discard)
+		defer discarded.release()
+		discarded.beginAttempt(s.size, false)
+		return checksums.loadState(key, func() (hash.Hash, error) { return unread.hashPrefix(discarded, header) })
+	})
+	if err != nil {
+		return nil, err
 	}
-	return checksum, nil
+	return cloneHash(state.(hash.Hash)), nil
+}
+
+// hashPrefix sends the prefix's segments and returns the hash state after header and them.
+func (s *Stream) hashPrefix(out *output, header []byte) (hash.Hash, error) {
+	checksum := s.plan.Format.NewChecksum()
+	checksum.Write(header)
+	return checksum, s.sendSegments(out, s.plan.Segments[:s.prefixLength], checksum)
 }
 
 // sendSegments also writes the segments to checksum, unless that is nil.
