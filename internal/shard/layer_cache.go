@@ -166,3 +166,12 @@ func (c *layerCache) encodeDelta(ctx context.Context, request *actorapi.LayerReq
 	}
 	return &actorapi.Payload{Data: layer.Encode(requested.ComputeDelta(base))}, nil
 }
+
+// loadBaseAndEncodeDelta is encodeDelta for a replica. The caller's base is often from another
+// replica, because it asks the next one whenever one has not applied a snapshot yet.
+func (c *layerCache) loadBaseAndEncodeDelta(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
+	if request.Base.Seq > 0 {
+		_, _ = c.getLayer(ctx, request.Base) // A base that is no longer pinned may be gone.
+	}
+	return c.encodeDelta(ctx, request)
+}

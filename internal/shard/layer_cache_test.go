@@ -85,3 +85,18 @@ func TestLayerVersions_addVersion_boundsReachableBytes(t *testing.T) {
 		require.LessOrEqual(t, reachableBytes, int64(layerCacheBytes))
 	}
 }
+
+func TestLayerCache_loadBaseAndEncodeDelta_sendsWholeLayerOnlyForLostBase(t *testing.T) {
+	lost, kept, shared := newTestSnapshot(1), newTestSnapshot(2), &layer.Pack{Data: make([]byte, 1000)}
+	cache := newLayerCache(func(_ context.Context, snapshot model.Snapshot, _ *layer.Layer) (*layer.Layer, error) {
+		if snapshot == lost {
+			return nil, errors.New("the version was pruned")
+		}
+		return newTestLayer(snapshot, shared), nil
+	})
+	for _, base := range []model.Snapshot{lost, kept} {
+		delta, err := cache.loadBaseAndEncodeDelta(t.Context(), &actorapi.LayerRequest{Snapshot: newTestSnapshot(3), Base: base})
+		require.NoError(t, err)
+		require.Equal(t, base == lost, len(delta.Data) > len(shared.Data), "base %v", base)
+	}
+}

@@ -22,22 +22,24 @@ const maxConcurrentReplays = 4
 
 type layerMethod = transport.Method[actorapi.LayerRequest, actorapi.Payload]
 
+type layerHandler = func(context.Context, *actorapi.LayerRequest) (*actorapi.Payload, error)
+
 func (s *Service) serveLayers() {
 	s.layers, s.exports = newLayerCache(s.fetchLayer), newLayerCache(s.exportLayer)
 	actorapi.GetLayer.Handle(s.config.WorkerMux, s.layers.encodeDelta)
-	s.serveLayerCache(exportLayerMethod, s.exports, "replica")
-	s.serveLayerCache(getCachedLayerMethod, s.layers, "cache_peer")
+	exportLayerMethod.Handle(s.config.Network.Mux(), countSentBytes("replica", s.exports.loadBaseAndEncodeDelta))
+	getCachedLayerMethod.Handle(s.config.Network.Mux(), countSentBytes("cache_peer", s.layers.encodeDelta))
 }
 
-func (s *Service) serveLayerCache(method layerMethod, cache *layerCache, role string) {
+func countSentBytes(role string, handle layerHandler) layerHandler {
 	sentBytes := layerSentBytes.WithLabelValues(role)
-	method.Handle(s.config.Network.Mux(), func(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
-		delta, err := cache.encodeDelta(ctx, request)
+	return func(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
+		delta, err := handle(ctx, request)
 		if err == nil {
 			sentBytes.Add(float64(len(delta.Data)))
 		}
 		return delta, err
-	})
+	}
 }
 
 // fetchLayer tries this node's replica or else the cache peer, and then the other replicas.
