@@ -45,3 +45,13 @@ flight, and pins that had to wait start at most every 10 ms. An uncontended fork
 | The owner's excess, s | 3.34 | 2.34 |
 
 What remains is an RPC for each pin, the pushes, and a third of the index that the nodes cache.
+
+## On 110 machines
+
+At 10 pushes/s the replicas sent 42 MB of RPCs, and the owner used 2.1 times the median node's CPU. Its profile is
+flat: socket reads and writes and the scheduler take over half, and the pin's own code 5 to 8%. A longer batch interval
+was not tried, because fork p99 was already 99 ms. Collecting pins on other nodes first would cut the owner's RPCs.
+
+At 30 pushes/s, two replicas sent 67 MB of layers while the median node received 5 MB. The likely cause: when one
+follower had not applied a snapshot yet, the peer asked the other, which lacked the base and sent the whole layer.
+A replica now rebuilds a base that it has not cached. That was not measured again on separate machines.

@@ -50,3 +50,10 @@ Server CPU for one fork and its depth-1 clone in ms, three alternating runs on t
 
 It costs up to 256 MB of heap, until 30 s after the last use. One `sendfile` of a framed file was not tried,
 because it would send bytes that no checksum has verified.
+
+## One checksum for concurrent first clones
+
+The checksum was cached only when a clone ended, so every clone that started earlier computed it too. Now the
+first one hashes as it sends. A later one takes the cached state at its end; if the first is slower, one stream
+reads the pack again for all that wait. Six simultaneous full clones of 1.7 GB through one node, alternating
+runs on two vCPUs of a busy machine, cost the nodes 11.5, 12.9 and 11.5 CPU seconds before, and 8.8, 7.3 and 7.8 after.
