@@ -13,13 +13,15 @@ copy of an object stays the oldest, and takes in an older pack only if that is a
 size of the newer ones together. A pack of 32 MB is never rewritten, which bounds the time of a merge
 and keeps a large push from being copied. Pushes wait at 4,096 packs or 12 MB inline.
 
-The policy alone, simulated in `TestChooseMergeRange_boundsPacksAndRewrites`:
+The policy alone, simulated in `TestPlanMerge_boundsPacksAndRewrites`:
 
 | Pushes | Pushed | Packs at the end | Rewrites per byte |
 | --- | --- | --- | --- |
-| 50,000 of up to 8 KB | 42 MB | 57 | 6.0 |
-| 50,000 of up to 256 KB | 676 MB | 116 | 3.7 |
-| Up to 128 MB each | 8 GB | 327 | 0.4 |
+| 50,000 of up to 8 KB | 42 MB | 28 | 4.6 |
+| 50,000 of up to 256 KB | 676 MB | 140 | 2.5 |
+| Up to 128 MB each | 8 GB | 319 | 0.4 |
+
+Before packs from 1 MB had [a compaction of their own](hot-repository.md), the rewrites were 6.0, 3.7 and 0.4.
 
 The object cache is keyed by pack, so at first each merge emptied the cache of a busy repository.
 Moving the entries to the merged pack took `bench hot-repository` from 1,330 to 724 µs of cluster CPU

@@ -20,8 +20,8 @@ Most have only one side built. Where the reason is a share of the profile, that 
 | Shared workers or one actor each | Both: 551 against 696 µs with 300 sessions, one run side by side; see also [worker-pool.md](worker-pool.md) | |
 | Answering v0 for small ref sets | Built; saves one request a fetch. Not measured by itself | |
 | Advertisements from the node's cached refs | Built; saves a worker call an operation. Not measured by itself | |
-| A stored push as the fetch response | A pack that is exactly a commit's diff is selected without comparing trees; see [object-selection.md](object-selection.md) | For any push: it gives wrong answers |
-| Checking only changed tree entries | Not measured by itself. All checking of pushes is 13% of CPU | |
+| A stored push as the fetch response | Both: sending it from the leader saves 5.7% of server CPU; see [worker-cpu.md](worker-cpu.md) | For any push: it gives wrong answers |
+| Checking only changed tree entries | Both: it saves 14% of worker CPU; see [worker-cpu.md](worker-cpu.md) | |
 | Batched frames or gRPC | Frames: 5.6 against 60 µs a call in a standalone experiment; see [transport.md](transport.md) | gRPC inside the product |
 | Follower reads for a hot repository | | In `hot-branch` the busiest node uses 1.8 cores, so its CPU is not the limit |
 
@@ -34,15 +34,7 @@ guess: 733 and 657 µs per operation, against 649 and 588 for the default beside
 
 ## One hot repository
 
-The worker's only thread was 81% busy, and a quarter of that was compaction. Cells are pushes/s.
-
-| Option | Before | After | Outcome |
-| --- | --- | --- | --- |
-| Compact at 512 packs instead of 128 | 2,499; 2,392 with 256 clients | 2,570; 2,278 | No gain; not committed |
-| **One more thread while a compaction runs** (7f669cb), alternating runs | 2,157, 2,404, 2,519 | 2,842, 2,672, 3,071 | Kept. CPU per push did not change |
-
-The main job never compacts, so it keeps one thread. The next term is the object lookup across all packs,
-a fifth of the worker's CPU.
+See [hot-repository.md](hot-repository.md).
 
 ## Open
 

@@ -50,7 +50,7 @@ looked up. A base in the same pack needs no special case, because the pack is re
 
 A commit that edits three of 3,000 files takes 84 µs with its bases cached
 (`go test ./internal/git/ingest -bench . -cpu 2`). Hashing is the largest part at 22%; inflating
-each delta twice, once per pass, costs about 5% and was left.
+each delta twice, once per pass, cost about 5%. [worker-cpu.md](worker-cpu.md) has the later changes.
 
 ## Bombs
 
