@@ -129,7 +129,8 @@ func (r *replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 }
 
 // serveDatabase sends a verified database file that contains the requested snapshot.
-// It answers NotFound only if the repository is released or not yet known here.
+// It answers NotFound only if the repository is released or not yet known here, and Corrupt
+// only if the file lacks something that this replica has applied.
 func (s *Service) serveDatabase(w http.ResponseWriter, request *http.Request) error {
 	var snapshot model.Snapshot
 	if err := decodeBody(request, &snapshot); err != nil {
@@ -143,6 +144,9 @@ func (s *Service) serveDatabase(w http.ResponseWriter, request *http.Request) er
 	err = r.viewUnreleased(snapshot.Repo, func(c *catalog.Catalog, repository *model.Repository) { update = c.GetDatabaseUpdate(repository) })
 	if err != nil {
 		return err
+	}
+	if appliedSeq := update.Effects.FirstSeq - 1 + uint64(len(update.Effects.Indexes)); appliedSeq < snapshot.Seq {
+		return status.Errorf(status.Unavailable, "the replica has applied seq %d of repository %s, expected %d", appliedSeq, snapshot.Repo, snapshot.Seq)
 	}
 	// This replica does not repair here: two damaged replicas would wait for each other.
 	if update.Effects.FirstSeq <= snapshot.Seq {
