@@ -58,7 +58,7 @@ three generators. One machine's steal varied from 0.36 to 1.13 cores, which move
 | Default again | 43 to 61 | 135 to 162 | 1.02 |
 
 None was adopted. Smaller machines did not help either. Push p99 was under 50 ms only on 1-core machines with at
-most 33 operations/s each, at which the peak would need 3,400 of them. 2-core machines gave 52 ms at 50 operations/s
+most 33 operations/s each and a 64-file baseline; the peak would need 3,400 of them. 2-core machines gave 52 ms at 50 operations/s
 and 73 to 84 ms at 200. 8-core machines were not compared.
 
 What did help was distance from saturation. With 111 machines instead of 100, and 1.09 ms of CPU for an operation
