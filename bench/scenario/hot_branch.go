@@ -6,6 +6,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/bench/gitclient"
@@ -21,12 +23,27 @@ type HotBranch struct {
 	Shape workload.Shape
 }
 
+// sharedCommits gives a writer the tree of the tip that it fetched, as a rebase would.
+type sharedCommits struct {
+	branch     *workload.Branch
+	lastNumber atomic.Int64
+	changes    sync.Map // object.ID -> *workload.Change, for the commits that have won or still may
+}
+
+func (s *sharedCommits) prepareChange(tip object.ID) *workload.Change {
+	value, _ := s.changes.Load(tip)
+	parent, _ := value.(*workload.Change)
+	change := s.branch.PrepareChangeOnto(parent, int(s.lastNumber.Add(1)))
+	s.changes.Store(change.New, change)
+	return change
+}
+
 // branchWriter is one client of HotBranch.
 type branchWriter struct {
 	run     *Run
 	target  repository
 	history *refHistory
-	branch  *workload.Branch
+	commits *sharedCommits
 	// tips are the newest values of the ref that the client has, newest first.
 	tips []object.ID
 	pack bytes.Buffer
@@ -40,9 +57,9 @@ func (s *HotBranch) Execute(ctx context.Context, run *Run) error {
 		return err
 	}
 	history, writers := newRefHistory(baseline.GetTip()), make([]branchWriter, s.ClientCount)
+	commits := &sharedCommits{branch: baseline.NewBranch(run.Seed)}
 	for index := range writers {
-		branch := baseline.NewBranch(workload.DeriveSeed(run.Seed, uint64(index)))
-		writers[index] = branchWriter{run: run, target: target, history: history, branch: branch, tips: []object.ID{baseline.GetTip()}}
+		writers[index] = branchWriter{run: run, target: target, history: history, commits: commits, tips: []object.ID{baseline.GetTip()}}
 	}
 	err = run.applyLoad(ctx, s.Load, func(index int, start time.Time) error {
 		if err := writers[index].fetchTip(start); err != nil {
@@ -70,7 +87,7 @@ func (r *branchWriter) addTip(tip object.ID) {
 	r.tips = slices.Insert(r.tips[:min(len(r.tips), gitclient.MaxHaves-1)], 0, tip)
 }
 
-// fetchTip checks only the checksum of the pack: a branchWriter cannot regenerate the others' commits.
+// fetchTip checks only the checksum of the pack. The final clone verifies the objects.
 func (r *branchWriter) fetchTip(start time.Time) error {
 	a := r.run.beginAttempt("fetch", r.target.name, start)
 	a.IsAuxiliary = true
@@ -89,7 +106,7 @@ func (r *branchWriter) fetchTip(start time.Time) error {
 }
 
 func (r *branchWriter) pushCommit() error {
-	change := r.branch.PrepareChangeOnto(r.tips[0], 1)
+	change := r.commits.prepareChange(r.tips[0])
 	r.history.beginPush(change.Old, change.New)
 	a := r.run.beginAttempt("push won", r.target.name, time.Now())
 	updates := []gitclient.Update{{Ref: mainRef, Old: change.Old, New: change.New}}
@@ -98,12 +115,14 @@ func (r *branchWriter) pushCommit() error {
 	case violation != nil:
 		err = violation
 	case err == nil:
-		r.branch.AcceptChange(change)
 		r.addTip(change.New)
 	case errors.Is(err, gitclient.ErrStale):
 		a.Operation, a.IsAuxiliary, err = "push lost at the advertisement", true, nil
 	case gitclient.IsRejection(err):
 		a.Operation, a.IsAuxiliary, err = "push lost at the server", true, nil
+	}
+	if a.IsAuxiliary {
+		r.commits.changes.Delete(change.New)
 	}
 	return a.recordResult(err)
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"gitfleet/internal/git/object"
@@ -65,14 +66,18 @@ type Change struct {
 
 // PrepareChange generates the next commitCount commits without adding them to b.
 func (b *Branch) PrepareChange(commitCount int) *Change {
-	return b.PrepareChangeOnto(b.GetTip(), commitCount)
+	return b.prepareCommits(&Change{New: b.GetTip(), tree: b.tree}, len(b.commits)+1, commitCount)
 }
 
-// PrepareChangeOnto is PrepareChange with any commit as the first parent. ListObjects does not
-// support a branch that has accepted a change onto a commit other than its tip.
-func (b *Branch) PrepareChangeOnto(parent object.ID, commitCount int) *Change {
+// PrepareChangeOnto generates one commit on top of parent, or of the baseline if that is nil.
+// Each number gives another commit. It is safe for concurrent use, and its result is not for AcceptChange.
+func (b *Branch) PrepareChangeOnto(parent *Change, number int) *Change {
+	return b.prepareCommits(cmp.Or(parent, &Change{New: b.baseline.GetTip()}), number, 1)
+}
+
+func (b *Branch) prepareCommits(parent *Change, firstNumber, commitCount int) *Change {
 	const typicalEntryBytes, typicalEntryCount = 2048, 13
-	change := &Change{Old: parent, tree: b.tree, Entries: make([][]byte, 0, typicalEntryCount)}
+	change := &Change{Old: parent.New, tree: parent.tree, Entries: make([][]byte, 0, typicalEntryCount)}
 	buffer := make([]byte, 0, typicalEntryBytes)
 	addEntry := func(added *revision) {
 		start := len(buffer)
@@ -80,9 +85,9 @@ func (b *Branch) PrepareChangeOnto(parent object.ID, commitCount int) *Change {
 		change.Entries = append(change.Entries, buffer[start:])
 	}
 	var tip hash
-	copy(tip[:], parent.Bytes())
+	copy(tip[:], parent.New.Bytes())
 	for index := range commitCount {
-		tip = b.applyCommit(&change.tree, len(b.commits)+index+1, tip, addEntry)
+		tip = b.applyCommit(&change.tree, firstNumber+index, tip, addEntry)
 		change.commits = append(change.commits, tip)
 	}
 	// Git writes the commit first and each tree before its children.
