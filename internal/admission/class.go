@@ -165,13 +165,6 @@ func (c *Class) hasLongWait(key string) bool {
 	return precedingCount >= c.getMaxBacklog()
 }
 
-// getSpareCapacity returns the number of requests of new keys after which hasLongWait is true.
-func (c *Class) getSpareCapacity() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return max(c.limits.Slots-c.runningCount, 0) + c.getMaxBacklog() - len(c.queues)
-}
-
 // getMaxBacklog makes the longest wait of a new operation about as long as the operation.
 func (c *Class) getMaxBacklog() int { return min(c.limits.Slots, c.limits.QueueLength/4) }
 

@@ -3,7 +3,6 @@ package admission
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -45,9 +44,6 @@ type Controller struct {
 
 	limit                    *adaptiveLimit
 	smallBudget, largeBudget *semaphore.Weighted
-	// excessCount is the number of operations to refuse for the connections that a PacedListener
-	// has accepted beyond the capacity.
-	excessCount atomic.Int64
 }
 
 // NewController returns a controller sized for the cores of this process.
@@ -75,16 +71,11 @@ var ErrOverloaded = status.Errorf(status.Overloaded, "the server is overloaded; 
 // nothing, so it can run before authentication. The queue of Initial is much longer than this
 // check allows, so the later requests of the operations that passed it find room.
 func (c *Controller) CheckCapacity(key string) error {
-	if c.takeExcessConnection() || c.Initial.hasLongWait(key) {
+	if c.Initial.hasLongWait(key) {
 		c.Initial.refusals.Inc()
 		return ErrOverloaded
 	}
 	return nil
-}
-
-func (c *Controller) takeExcessConnection() bool {
-	count := c.excessCount.Load()
-	return count > 0 && c.excessCount.CompareAndSwap(count, count-1)
 }
 
 // Ticket is what one request holds: a slot of at most one class, and reserved bytes.

@@ -114,8 +114,7 @@ func (s *Server) Serve(tcpListener *net.TCPListener) error {
 		return fmt.Errorf("accept client connections: %w", err)
 	}
 	if s.tlsConfig != nil {
-		paced := s.admission.NewPacedListener(tls.NewListener(listener, s.tlsConfig))
-		listener, s.http.ConnState = paced, paced.RecordState
+		listener = tls.NewListener(listener, s.tlsConfig)
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -94,7 +94,8 @@ func (a *acceptor) acceptQueued(listener uintptr) (isDone bool) {
 }
 
 // serveConnection waits for net/http if that gets every connection, so that the connections
-// which it is not ready for stay in the kernel's queue.
+// which it is not ready for stay in the kernel's queue. That keeps the TLS handshakes of refused
+// commands from taking the CPU of an overloaded node (journal/admission-control.md).
 func (a *acceptor) serveConnection(conn *connection) {
 	if a.server.config.Handler == nil {
 		a.server.handOverConnection(conn, nil)
