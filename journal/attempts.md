@@ -12,7 +12,7 @@ transmission can never be applied, and the records that prove this must be bound
 | Resend and let compare-and-swap reject the duplicate | Reports an applied push as rejected. |
 | Keep results for a fixed time | Makes a gateway with a wrong clock unusable, or unsafe. |
 | A catalog row per attempt | One more row to write, flush and expire for every push, read only after a failure. |
-| A ring of the last 16,384 results per shard, aged by log index | Chosen. It costs 24 bytes a push and is stored as one row. |
+| A ring of the last 16,384 results per shard, aged by log index | Chosen. It costs 24 bytes a push and is stored as one row. Old records beyond the last 1,280 also leave by time; see [soak.md](soak.md). |
 
 ## Decision
 

@@ -58,16 +58,6 @@ power losses did drop data. [The figures](../docs/guarantees.md#separate-machine
   repository accepted almost no push for the 10 s of the fault although both other replicas had
   space. Placement would have to know each node's free space. That is not built.
 
-## Soak
-
-[The 53-minute run](../docs/guarantees.md#soak) was too short for its load. A node wrote 14 MiB of log
-a minute, and nothing is truncated until every group has had its first checkpoint, at about 768 MiB.
-The log, its segment descriptors and its in-memory index therefore grew throughout. With a 32 MiB
-checkpoint size, the log and the descriptors were flat from minute 3, but node memory still grew by
-about 2.5 MiB a minute. Heap profiles of the long run at minute 18 showed the log index and the
-attempt records, and a goroutine profile showed idle pools. All three have limits in the code, but no
-run reached them, and the kills reset memory. A leak is not excluded: that needs hours without restarts.
-
 ## Wrong guesses
 
 - **The first violations were the checker's.** It did not know the origin or the refs of a fork

@@ -1,0 +1,68 @@
+# Keeping resource use level
+
+## Problem
+
+The first soak, a shell script, ran 53 minutes. Node memory grew from 112 to 240 MiB, descriptors from
+83 to 102, and the log to 751 MiB. With 32 MiB checkpoints, memory still grew 2.5 MiB a minute. Every
+node was killed now and then, which reset its memory, so a leak could be neither shown nor excluded.
+
+## What grew
+
+`bench soak` never restarts one node, and adds forks of forks and short-lived baselines, because
+forks of four permanent baselines never make a layer or a blob obsolete. These are that node's
+differences between minutes 4.5 and 13.5, before any fix. A node's collector lets the heap reach three
+times the live data, so each live megabyte costs three.
+
+| What | Growth in 9 minutes | Cause | Fix |
+| --- | --- | --- | --- |
+| Attempt records | 4.3 MB | A ring of 16,384 for each of 48 replicas takes hours to fill | Drop by age too |
+| Changed catalog rows | About 5 MB | No checkpoint before 256 MiB of log | Checkpoint by age too |
+| Log index; log | 2.2 MB; 14 MiB a minute | No truncation before about 768 MiB | The same |
+| Idle goroutines | 97, to 862 | Two pools kept the peak of every burst, up to 512 each | One `idlepool`, trimmed every 10 s |
+| Layers in a worker | 9 MB, taken from the object cache | Only the owner's worker is told of a deletion | Evict idle entries |
+
+Nothing was unbounded: each limit was merely hours away. The worker's memory even looked flat, because
+dead layers displaced cached objects. They also keep deleted pack indexes mapped, which `du` does not see.
+
+Reading the code found three more. A feed's watcher stayed until its repository changed, without any
+limit. Cached refs stayed when their replica moved away or skipped the deletion through a snapshot. The
+layer and derived caches dropped nothing until they were full.
+
+The fixes were measured together. With all of them, the live heap changed by -3.3 MB between minutes 9
+and 21, and the log stayed at 128 MiB from minute 8. [docs/soak.md](../docs/soak.md) has the full hour.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A smaller default `--checkpoint-bytes` | Levels the log by minute 3, but a busy node would write databases 16 times as often |
+| Lower the size target to the bytes of the last 5 minutes | Not built: after a quiet period the target is tiny, and a surge would checkpoint without pause |
+| Pace checkpoints by time with the rule that paces them by bytes | Chosen. It changes nothing above 1.7 MiB of log a second |
+| A time in every attempt record | Not built: a third more memory. Two marks for each shard give an age between one and two periods |
+| Expire attempts by age alone | Not built: a leader with a wrong clock would drop the records of running writes, and their failovers would end in 504. The last 1,280 always stay |
+| Tell every node of a deletion | Not built: a broadcast for each repository, and a node that is down misses it. Idle timeouts need no message |
+
+The shorter ring has a cost. A gateway whose last write to a shard is over a minute and 1,280 results
+old cannot resolve an unanswered REST write, and answers 504. That used to take 16,384 results.
+
+## A stall of all writes
+
+One early benchmark on a busy machine stalled all writes for 19 s and left no evidence. Its nodes shared
+one disk. A node gives up its leaderships after 1.5 s without a completed sync, so the guess was that a
+short disk stall on all nodes sets off a long series of elections. `strace` delayed every sync of three
+nodes at 100 operations a second:
+
+| Injected | Slowest request | Latency normal again |
+| --- | --- | --- |
+| One stall of 3 s | 3.0 s | In the next second |
+| One stall of 19 s | 19.0 s | In the next second |
+| 2 s for every sync, during 19 s | 14.8 s | In the next second |
+
+The guess was wrong: nothing outlasts the disk. A disk stall of 19 s fits the symptom, but is not proven.
+The soak now samples the duration of syncs and saves all stacks during a stall.
+
+## Wrong guesses
+
+- The ref cache was the first suspect. Every replica already removed a deleted repository from it.
+- The rehearsals shared two cores with builds, and their p50 moved between 6 ms and 8 s. Only the
+  memory figures of those runs mean anything.
