@@ -30,6 +30,7 @@ var faults = map[string]func(*harness){
 	"kill-workers":        (*harness).killWorkers,
 	"interrupt-huge-push": (*harness).interruptHugePush,
 	"worker-oom":          (*harness).exhaustWorkerMemory,
+	"overload":            (*harness).overloadGateway,
 	"restart":             (*harness).restartGracefully,
 	"pause-owner":         (*harness).pauseOwner,
 	"replace-node":        (*harness).replaceNode,

@@ -29,6 +29,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range []struct{ name, fault, expectedCheck string }{
 		{"no-read-index", "deposed-owner", checker.Linearizability},
+		{"skip-journal-append", "kill-all", checker.Content},
+		{"omit-stored-push", "kill-workers", checker.Content},
 		{"no-expected-seq", "kill-workers", checker.SingleWinner},
 		{"trust-stale-disk", "old-disk", checker.Linearizability},
 		{"early-unpin", "kill-all", checker.Content},

@@ -62,6 +62,12 @@ func (h *harness) killDuringRepair() {
 	h.startNodes(dead)
 }
 
+func (h *harness) overloadGateway() {
+	refusedCount, err := h.load.SendBursts(h.t.Context(), h.pickNode(h.damaged).URL)
+	require.NoError(h.t, err)
+	h.logf("  %d pushes were refused", refusedCount)
+}
+
 func (h *harness) restartGracefully() {
 	node := h.pickNode(h.damaged)
 	h.logf("  stop %s", node.ID)

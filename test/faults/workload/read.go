@@ -38,6 +38,13 @@ func (s *session) readRefs(kind history.Kind, target *repository, endpoint *gitc
 	return refs, s.recordOperation(operation, err)
 }
 
+func (s *session) readUntilAnswered(kind history.Kind, target *repository) *history.Operation {
+	return s.repeatUntilAnswered(func() *history.Operation {
+		_, read := s.readRefs(kind, target, s.pickEndpoint())
+		return read
+	})
+}
+
 // readTip returns the commit of the main branch, or nil.
 func (s *session) readTip(target *repository, endpoint *gitclient.Endpoint) *commit {
 	refs, _ := s.readRefs(history.Read, target, endpoint)
@@ -85,21 +92,23 @@ func (s *session) probeRelative() {
 			source = relative
 		}
 	}
-	probed := source.sent.pickRecent(s.random, 1<<s.random.IntN(9))
-	if probed == nil {
-		return
+	if probed := source.sent.pickRecent(s.random, 1<<s.random.IntN(9)); probed != nil {
+		s.probeCommit(target, probed.id)
 	}
+}
+
+func (s *session) probeCommit(target *repository, id object.ID) *history.Operation {
 	endpoint := s.pickEndpoint()
 	operation := s.beginOperation(history.Probe, target, endpoint)
 	probe := probeByFetch
 	if s.random.IntN(4) == 0 {
 		probe = probeByPush
 	}
-	refs, err := probe(target.getRemote(endpoint), probed.id)
-	if operation.Commit, operation.Refs = probed.id.String(), convertRefs(refs); err != nil && missingPattern.MatchString(err.Error()) {
+	refs, err := probe(target.getRemote(endpoint), id)
+	if operation.Commit, operation.Refs = id.String(), convertRefs(refs); err != nil && missingPattern.MatchString(err.Error()) {
 		operation.Outcome = history.MissingObject
 	}
-	s.recordOperation(operation, err)
+	return s.recordOperation(operation, err)
 }
 
 func probeByFetch(remote gitclient.Remote, id object.ID) (gitclient.Refs, error) {

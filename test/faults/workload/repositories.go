@@ -110,10 +110,7 @@ func (s *session) createRepository(template history.Operation) (*repository, *hi
 	operation := s.sendMutation(s.buildCreation(template), &result)
 	created := &repository{name: result.Name, id: result.ID, token: result.Token, hasTTL: template.TTL > 0}
 	if operation.Outcome == history.OK && template.Kind == history.Fork {
-		operation = s.repeatUntilAnswered(func() *history.Operation {
-			_, snapshot := s.readRefs(history.Snapshot, created, s.pickEndpoint())
-			return snapshot
-		})
+		operation = s.readUntilAnswered(history.Snapshot, created)
 	}
 	if operation.Outcome != history.OK {
 		return nil, operation
@@ -188,9 +185,12 @@ func (s *session) deleteSurplusRepository() {
 	}
 }
 
-// deleteRepository reads the refs first, so that the deletion cannot hide a lost push.
+// deleteRepository reads the refs first, so that the deletion cannot hide a lost push. It leaves
+// a repository that stays unreadable to the audit.
 func (s *session) deleteRepository(target *repository) {
-	s.readRefs(history.Read, target, s.pickEndpoint())
+	if s.readUntilAnswered(history.Read, target).IsTransient() {
+		return
+	}
 	template := history.Operation{Kind: history.Delete, Name: target.name, Repo: target.id}
 	if !s.sendMutation(request{template, http.MethodDelete, "/v1/repos/" + target.name, target.token, nil}, nil).IsTransient() {
 		s.forgetRepository(target)
@@ -202,10 +202,14 @@ func (s *session) lookUpName(name string) *history.Operation {
 	return s.sendRequest(request{template, http.MethodGet, "/v1/repos/" + name, s.config.AdminToken, nil}, new(api.Repository))
 }
 
+func (w *Workload) getSharedName(index int) string {
+	return fmt.Sprintf("%s/shared-%d", w.namespace, index)
+}
+
 // useSharedName races on a few names that are deleted and reused. Some requests are sent once
 // and without a key, so that a refusal is final.
 func (s *session) useSharedName() {
-	pickName := func() string { return fmt.Sprintf("%s/shared-%d", s.namespace, s.random.IntN(sharedNameCount)) }
+	pickName := func() string { return s.getSharedName(s.random.IntN(sharedNameCount)) }
 	name, parent := pickName(), s.permanent[s.random.IntN(len(s.permanent))]
 	deletion := request{history.Operation{Kind: history.Delete, Name: name}, http.MethodDelete, "/v1/repos/" + name, s.config.AdminToken, nil}
 	switch s.random.IntN(8) {

@@ -130,6 +130,11 @@ func (w *Workload) Run(ctx context.Context) {
 		groups[index].SetLimit(action.maxConcurrency)
 		weighted = append(weighted, slices.Repeat([]int{index}, action.weight)...)
 	}
+	var listers sync.WaitGroup
+	defer listers.Wait()
+	for range listerCount {
+		listers.Go(w.newSession(ctx).runListings)
+	}
 	random := rand.New(rand.NewPCG(w.config.Seed, 0))
 	for ticks := time.Tick(time.Second / time.Duration(w.config.ActionsPerSecond)); ctx.Err() == nil; <-ticks {
 		index := weighted[random.IntN(len(weighted))]
@@ -171,6 +176,9 @@ func (s *session) pickEndpoint() *gitclient.Endpoint {
 func (w *Workload) recordOperation(operation history.Operation, err error) *history.Operation {
 	if operation.End = w.getTime(); err != nil {
 		operation.Error = err.Error()
+	}
+	if errors.Is(err, gitclient.ErrProtocol) {
+		operation.Defect = "the response is complete but malformed"
 	}
 	if operation.Outcome == "" {
 		operation.Outcome = classifyError(err)
