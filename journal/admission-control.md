@@ -6,7 +6,7 @@ At three times capacity, goodput should stay above 80% of the peak, with bounded
 needless refusal is a failed command, and refusing the last request of an operation wastes the earlier ones. Requests
 also accumulate for a second or two during a failover, which must not look like overload.
 
-## Design
+## First design
 
 - Small requests, uploads, downloads, content reads and ref feeds have separate slots. Waiting repositories are served
   in round-robin order, and each has a limited share of slots and queue.
@@ -18,7 +18,7 @@ also accumulate for a second or two during a failover, which must not look like 
 The first version had fixed limits, sized for a failover. Under overload it admitted so many operations that their
 POSTs overflowed their own queue and were refused after the advertisement had been paid for.
 
-## Measurements
+### Measurements
 
 Three nodes on a shared 32-vCPU guest whose load average was between 20 and 260. Capacity itself varied twofold between
 runs, so **these figures are weak evidence**. "Peak" is a closed loop with 512 clients, run just before.
@@ -54,9 +54,66 @@ Adaptive, behind the cheaper HTTP front, for 12 s at exactly three times the pre
 No run had a wrong answer. Pausing one of three nodes at 1,500 operations a second caused no refusal and no failure,
 and the slowest operation took 2.4 s.
 
-## Result
+### Result
 
-**The 80% target is not met.** The likely cause, which was not profiled, is that a refusal still costs a TCP connection.
-If it costs the fraction r of an operation, goodput at three times capacity is (1 - 3r) / (1 - r), so 80% needs r below
-0.09. The next thing to try is to stop accepting for a moment while the queue is full, which leaves the excess in the
-kernel. It would also delay the second connection of a push that has started.
+On a quiet machine this design reached 51%. The guess was the cost of a refusal: if that is the fraction r of an operation,
+goodput at three times capacity is (1 - 3r) / (1 - r), so 80% needs r below 0.09.
+
+## Second design
+
+### What the profile showed
+
+- **The guess was wrong for plain HTTP.** A refusal that the accept loop answers itself, with the FIN in the same packet,
+  costs 26 to 35 µs, and an operation 350 to 800 µs. With TLS it costs about 390 µs, and r is 0.3.
+- **The generator did not offer the rate.** Refusals began only at a full queue, so most of its clients waited there, and it
+  sent under half of the schedule. It also called `bind` for each connection. When runs side by side had many thousand
+  connections open, it used all its CPUs while the servers were half idle, and every build appeared to reach 32 to 77% without TLS.
+- **The median hid overloaded workers and owners.** Over half of the requests are advertisements, which need no worker, and
+  one slow owner delays only a third. With one owner short of CPU, the push p99 was 16 s.
+- **Two busy repositories could fill the queue**, after which every repository was refused.
+
+### Changes
+
+- A new operation is refused if round robin would serve a full set of slots before it. The queue is much longer than that,
+  so the request after a challenge is not refused. A client that sends Basic credentials without a challenge looks like such
+  a request, and is limited only by the queue.
+- The slot count follows the medians of first and of later requests separately.
+- An owner limits the repositories that have a running request, and refuses only advertisements. Gateways then refuse that
+  owner's commands themselves for 50 ms. A hint without the refusal was rejected: in a large cluster, each gateway sends an
+  owner too few requests to act on it.
+- With TLS, the accept loop waits until net/http has taken each connection. On a saturated node that takes one round of the
+  scheduler, so the excess stays in the kernel's listen queue.
+
+### Measurements
+
+`bench overload` on 3 vCPUs, on a contended host. Each figure is one run. The three runs of the second design include the new
+accept loop, which was not measured separately.
+
+| Variant | Goodput as a share of the peak | Push p50, s | Node memory, MiB |
+| --- | --- | --- | --- |
+| First design, with the corrected generator | 71% | 4.7 | 334 |
+| Second design | 84%, 87%, 81% | 4.5, 6.1, 1.6 | 258 to 297 |
+| The same, at most 2,000 refusals a second and node, beside the first two of those runs | 92% | 7.6 | 272 |
+| TLS, accepting at once | 18% | 10 | 667 |
+| TLS, waiting for net/http (chosen) | 94% | 12 | 279 |
+| TLS, and a listener that allowed one refusal for four admissions | 94% | 12 | 263 |
+
+The bound on plain refusals was not adopted. It buys about 6 points, but the excess then waits in the listen queue together
+with health checks, whose median rose from about 0.3 to 0.6 s, and with the second connection of every push. The TLS listener
+gained nothing; it was added in `c8b7965` and removed in `05bc615`.
+
+For the owner's limit, the workers of one of three nodes shared a CPU with 20 busy loops, at 2,000 operations/s:
+
+| One run each, busy guest | Completed/s | Push p99, s | Fetch p99, s |
+| --- | --- | --- | --- |
+| No limit | 1,686 | 11.9 | 6.2 |
+| At least 128 repositories, target 500 ms (chosen) | 1,786 | 6.4 | 2.3 |
+
+A minimum of 512 repositories gained nothing in a similar experiment, because the slow owner then held every slot of both gateways.
+
+### What remains
+
+The margin is small, and shrinks as operations get cheaper: nothing bounds the CPU time of plain refusals, so goodput keeps
+falling beyond three times capacity. Latency is seconds. A node with one CPU holds 512 admitted operations, and its accept
+loop runs once in each round of the scheduler, so hundreds of connections wait in the listen queue. The limits also need
+two seconds to fall, which is the price of not refusing during a failover.

@@ -71,3 +71,16 @@ An owner below its free-space watermark answered 429 for as long as it could wri
 
 With one of three nodes on a file system that was filled to 300 MB free, the leader counts went from 16, 16, 17 to
 0, 26, 23 within 3 s, 200 creations succeeded, and the counts returned within 3 s of freeing the space.
+
+## The latency of other repositories during a failure
+
+`bench/failover.sh` reports the failed node's repositories apart from the others, which exposed two effects. The figures are
+single runs of five nodes on 3 vCPUs of a busy guest at 1,000 operations/s, where the usual p99 of a second is 10 to 20 ms.
+
+- A leader confirms a read with one follower, and avoided a silent one only after 32 unanswered batches. Those reads waited
+  for the next tick, and the p99 of the fault's first second was 130 ms. A follower is now avoided once it is 3 batches
+  behind another, and that second has 15 to 18 ms.
+- Re-replication raised the p99 to 63 to 79 ms for three seconds. Each of eight moving shards copied eight databases at once.
+  A shard now starts with one copy and adds one each second. That gave 37 to 86 ms for seven seconds, so no gain where the CPU
+  is the limit. It was not compared on a machine with spare CPUs. `--max-moves 1` kept the p99 within 1.7 times on 12 vCPUs,
+  and took 24 s instead of 4.

@@ -37,3 +37,7 @@ The call for each node and the new merge were not measured separately.
 About 11 µs of CPU remain for each shard. In a profile with 768 shards, reading the catalogs took 33% (15% in Pebble
 iterators), the Raft executor 20% and finding the replicas 10%. A list still needs two network round trips where the
 peer reads one directory.
+
+In `bench operations`, which lists two repositories on an idle cluster, three runs of 7 samples for each size gave 1.9 to
+2.4 ms before and 1.8 to 2.4 ms after, against the peer's 0.6 to 0.9 ms. Server CPU fell from 3.8 to 5.0 ms to 2.7 to 3.0 ms.
+So the table's ratio hardly improved: getting one repository, with the same two round trips, takes 1.4 to 1.6 ms.
