@@ -38,13 +38,14 @@ type testNode struct {
 // four copies of testContent.
 func startNodes(t *testing.T, nodeCount int) []testNode {
 	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
+	fileBytes := chunkfile.GetTableEnd(int64(len(testContent)))
 	var nodes []testNode
 	for index := range nodeCount {
 		network := cluster.StartNetwork(t, model.NodeID(index+1))
 		store, err := blobstore.Open(t.TempDir(), network, cluster)
 		require.NoError(t, err)
 		t.Cleanup(store.Close)
-		cache, err := Open(Config{Directory: t.TempDir(), MaxBytes: int64(4 * len(testContent)), Store: store, Network: network, Nodes: cluster})
+		cache, err := Open(Config{Directory: t.TempDir(), MaxBytes: 4 * fileBytes, Store: store, Network: network, Nodes: cluster})
 		require.NoError(t, err)
 		t.Cleanup(cache.Close)
 		mux := transport.NewMux()
@@ -249,6 +250,19 @@ func TestCache_evictsLeastRecentlyUsedThenIdleFiles(t *testing.T) {
 	acquired.Release()
 	nodes[1].evictFiles(time.Now().Add(idleRetention))
 	require.Zero(t, nodes[1].countFiles())
+}
+
+func TestCache_countsBlockTablesAgainstMaxBytes(t *testing.T) {
+	nodes := startNodes(t, 2)
+	blob := nodes[0].writeBlob(t, testStage.NewBlobID(0), make([]byte, nodes[1].config.MaxBytes))
+	acquired, err := nodes[1].Acquire(blob)
+	require.NoError(t, err)
+	require.NoError(t, acquired.Load(t.Context(), 0, chunkfile.CountChunks(blob.Size)))
+	acquired.Release()
+	require.Eventually(t, func() bool { // A finished load may still hold its reference.
+		nodes[1].evictFiles(time.Now())
+		return nodes[1].countFiles() == 0
+	}, time.Minute, time.Millisecond)
 }
 
 func TestCache_acquiredBlobRenewsItsOriginal(t *testing.T) {

@@ -67,14 +67,14 @@ func (c *Cache) evictFiles(now time.Time) {
 	slices.SortFunc(entries, func(a, b entry) int { return a.LastUse.Compare(b.LastUse) })
 	fileCount, totalBytes := len(entries), int64(0)
 	for _, entry := range entries {
-		totalBytes += entry.StoredBytes
+		totalBytes += entry.DiskBytes
 	}
 	for _, entry := range entries {
 		overLimit := totalBytes > c.config.MaxBytes || fileCount > maxFileCount
 		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.blob, overLimit)) {
 			c.removeFile(entry.blob, entry.file)
 			fileCount--
-			totalBytes -= entry.StoredBytes
+			totalBytes -= entry.DiskBytes
 		}
 	}
 	c.estimatedBytes.Add(totalBytes - previousEstimate)

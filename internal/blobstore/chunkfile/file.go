@@ -137,6 +137,8 @@ func (f *File) GetLoaded() ChunkSet {
 // Usage is the input of eviction decisions.
 type Usage struct {
 	StoredBytes int64
+	// DiskBytes is StoredBytes with an upper bound of the block table and the trailer.
+	DiskBytes int64
 	// InUse is set if there are references besides the first one.
 	InUse   bool
 	LastUse time.Time
@@ -151,7 +153,9 @@ func (u Usage) IsIdle(now time.Time, period time.Duration) bool {
 func (f *File) GetUsage() Usage {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return Usage{StoredBytes: f.storedBytes, InUse: f.references > 1, LastUse: f.lastUse}
+	// In a sparse file, a chunk's table spans up to two blocks and its content may end inside one.
+	diskBytes := min(f.storedBytes+int64(CountChunks(f.storedBytes))*3*blockBytes, f.fileSize)
+	return Usage{StoredBytes: f.storedBytes, DiskBytes: diskBytes, InUse: f.references > 1, LastUse: f.lastUse}
 }
 
 // Retain adds a reference. The caller ensures that another reference exists meanwhile.
