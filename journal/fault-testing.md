@@ -40,6 +40,8 @@ sockets on the machine, and failovers under a partition measured up to 3.8 s. It
 | **A truncated catalog table kept the node from starting.** Pebble does not mark that error as corruption. | `corrupt-catalog` | It counts as damage. Same test. |
 | **A refused revocation was applied.** A namespace token is revoked in every shard; if one was unavailable, the answer was 503. An unanswered single-shard attempt had the same flaw. | Two seeds: a token failed although every revocation so far had been refused. | 504 once any shard may have applied it. `TestRevokeToken_refusesOnlyIfNothingWasApplied` |
 | **Files outlived their replica.** A read of a destroyed replica's blob looked like damage and started a repair, which copied the blob back. Nothing collects a shard without a group. | Two files remained after everything was deleted. | Every 15 s such shards are opened, and then destroyed with the usual checks. `TestFilesOfUnassignedShardsAreRemoved` |
+| **A lagging replica reported damage.** Asked for a database at a seq that it had not applied, it answered `Corrupt`. One damaged copy and two lagging peers then counted as a loss on every replica, and a snapshot could be installed without the database. | Reading the code. No run showed it. | It answers `Unavailable`. `TestService_serveDatabase_reportsNoDamageWhileLagging` |
+| **The chunk cache exceeded its limit.** Eviction did not count the files' block tables. | One run of 36 partitions ended 23 KB above 64 MiB. | They are counted. `TestCache_countsBlockTablesAgainstMaxBytes` |
 
 A 503 also often said only "not the serving leader", because the last retry had reached a
 follower. The router now reports the last error that is not a redirect.
@@ -48,7 +50,7 @@ follower. The router now reports the last error that is not a redirect.
 
 Power loss, partitions, clock jumps and full file systems on five virtual machines, alone and
 overlapping, caused no violation. A build without `fdatasync` in the log caused 424 in 45 s, so the
-power losses did drop data. [The figures](../docs/guarantees.md#separate-machines) are in the docs.
+power losses did drop data. [The latest figures](../docs/guarantees.md#separate-machines) are in the docs.
 
 - **A missing sync was found by reading, and has no test.** These machines save all directory
   changes at any fsync, so I read the code that creates directories. A snapshot or repair created
@@ -83,8 +85,19 @@ power losses did drop data. [The figures](../docs/guarantees.md#separate-machine
   is legal at any one moment. Only the final audit, with its deadline, turns that into a violation.
 - **One failover took 42.65 s.** The machine was suspended in the middle of it and was slow for
   half a minute afterwards. Two other test clusters acknowledged no push in the same period.
+- **A malformed response counted as an outage.** `omit-stored-push` produced hundreds of invalid `ACK`
+  lines and survived 20 faults. A complete but malformed response is now a violation.
+- **A deletion hid lost data.** With `no-journal-fsync`, the nodes logged databases that were damaged on
+  every replica, and the checker passed. The workload deleted a repository even if the preceding read
+  had failed. It now leaves that repository to the audit, and the same seed gave 6 violations.
+- **`deposed-owner` does not test the read witness.** The isolated owner receives no request from another
+  gateway, so `ignore-witness-term` survived 20 of them. The simulation catches it.
+- **A patch that applies may not compile.** `early-unpin` called a method that had been renamed.
+- **One gateway took 6.4 s to follow a failover,** a second after a split had healed. That equals the
+  transport's silence timeout plus its handshake timeout, so I suspect a stalled handshake with the new
+  owner. 108 more cut-offs among splits, with a trace of the router's tries, did not reproduce it.
 
 ## Not covered
 
-Torn blocks and lost directory entries in a power loss, overload at several times the capacity,
+Torn blocks and lost directory entries in a power loss, sustained overload,
 SHA-256 repositories, `PATCH`, `force-recover`, and corruption while a node is running.
