@@ -98,6 +98,8 @@ accept loop, which was not measured separately.
 | TLS, waiting for net/http (chosen) | 94% | 12 | 279 |
 | TLS, and a listener that allowed one refusal for four admissions | 94% | 12 | 263 |
 
+On an uncontended host the second design gave 72%, 72% and 102%, so it does not reliably reach 80%.
+
 The bound on plain refusals was not adopted. It buys about 6 points, but the excess then waits in the listen queue together
 with health checks, whose median rose from about 0.3 to 0.6 s, and with the second connection of every push. The TLS listener
 gained nothing; it was added in `c8b7965` and removed in `05bc615`.

@@ -59,3 +59,12 @@ order showed no difference: 136 against 132.
 A later measurement on 16 vCPUs, with both kept options, was spoiled by contention on the host: the peer fell to
 between 5.1 and 8.0, and gitfleet to between 91 and 166. A build without stored pushes, in calmer moments of that
 measurement, reached 191, 225 and 242. The same contention took separate branches to 1,851, 2,513 and 3,833 pushes/s.
+
+### The benchmark did not rebase
+
+Each writer committed its own tree on the fetched parent, which discarded the rivals' work and made a fetch 19 KB instead
+of 1.3 KB. Writers now build on the winner's tree, as after `git pull --rebase`, so the figures above are for a different
+workload than those in [performance.md](../docs/performance.md#one-hot-repository). The target is still missed.
+
+Confirming a rejected batch outside the repository's write queue was expected to let the next winner start sooner. In 12
+alternating runs on a busy guest the median was 167 winners/s against 185, so it was not committed.

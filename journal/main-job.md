@@ -3,9 +3,34 @@
 ## Problem
 
 The target is 40 times the peer's throughput per core, which was expected to be about 2,000 operations/s.
-gitfleet reaches 1,961. But the peer does 70 on a quiet guest, not the assumed 50, so the ratio is 28. Reaching
-40 needs 357 µs per operation instead of 510. [performance.md](../docs/performance.md) has the budget. Its
-largest term is client connections, at 39%; all Git work in the workers is 18%.
+At 338a78e gitfleet reached 1,961, or 510 µs per operation, but the peer did 70, so the ratio was 28. Client connections
+were the largest term, at 39%. [performance.md](../docs/performance.md) has the current budget.
+
+That peer figure was flattering: it came from `--batch-setup`, which gitfleet's runs did not use. With the same
+setup for both, the peer does 56 to 58 and 338a78e 1,855 to 1,942, a ratio of 32 to 35. The rest of the way to 49 is gain.
+
+## Method
+
+On a shared guest, identical runs differ by 10 to 20%, and dividing by the generator's CPU still left 5 to 10%.
+**Time-sliced** figures come from up to five clusters on the same 4 vCPUs, each with its own generator. All generators
+but one are stopped with SIGSTOP, in turns of 0.3 s. Two identical builds then differed by 0.8%, although one change
+varied by several points between experiments.
+
+| Change, by itself | CPU per operation | Outcome |
+| --- | --- | --- |
+| [Bare descriptors for clients](http-fast-path.md), not time-sliced | About -6% | Kept |
+| [The gateway as witness of a read](read-witness.md) | -3.6% | Kept |
+| [Zeros ahead of the log](raft-log.md) | -4.0% | Kept. `/proc/PID/io` now counts a whole large folio for each sync; the device does not write it |
+| Timer slack of 1 ms for nodes and workers | -5.5%, twice | Kept. The runtime's monitor thread slept 1.4 times an operation. Median latency at 500 operations/s did not change |
+| Timer slack of 0.2 and 0.5 ms; 1 ms for only the monitor thread | -2.6%, -0.3%; -2 to -3% | The last needs a capability |
+| One worker a node | -3.4 to -4.5% | The default became half the CPUs |
+| `SCHED_BATCH` | -5.8%, -1.7%, -1.1%, on ever later builds | Dropped: a small request could not preempt bulk work |
+| One thread a node; also pinned | -2.2%; -4.3% | Dropped: throughput fell by 7 to 9% |
+| Pinning each node to its own CPUs | +2.4% | Dropped |
+| Profile-guided compilation | +1.9% | Dropped. Wrong guess; presumably cache misses, not calls, are the cost |
+| No stack shrinking; `GOGC=1200` | 0%; +5.7% | Dropped |
+
+[worker-cpu.md](worker-cpu.md) has the changes that took the workers from about 120 to 75 µs.
 
 ## Trade-offs
 
@@ -13,11 +38,9 @@ Most have only one side built. Where the reason is a share of the profile, that 
 
 | Trade-off | Built and measured | Not built, and why |
 | --- | --- | --- |
-| Lazy or eager apply on followers | Lazy: in one run a node updated 831 databases for 271,000 pushes | Eager: it would update one for every push |
-| Files or stored images for small databases | Files; see [repository-database.md](repository-database.md) | Images: no time. They matter for uniform traffic, where loading databases was 39% of a worker's CPU and opening SQLite alone 22% |
+| Lazy or eager apply; files or stored images; page sizes; journal modes | See [cold-repositories.md](cold-repositories.md) | Another SQLite driver: SQLite runs only in checkpoints |
 | Append-only log or Pebble | The log: 9 µs a record against 80 to 133 in standalone experiments; see [raft-log.md](raft-log.md) | Pebble inside the product: the log is 4% of CPU |
-| SQLite driver, page size, journal mode | One driver, and files replaced without a journal | Other drivers and page sizes: SQLite runs only in checkpoints and activations |
-| Shared workers or one actor each | Both: 551 against 696 µs with 300 sessions, one run side by side; see also [worker-pool.md](worker-pool.md) | |
+| Shared workers or one actor each | Both: 335 against 414 µs with 300 sessions, one run each; see also [worker-pool.md](worker-pool.md) | |
 | Answering v0 for small ref sets | Built; saves one request a fetch. Not measured by itself | |
 | Advertisements from the node's cached refs | Built; saves a worker call an operation. Not measured by itself | |
 | A stored push as the fetch response | Both: sending it from the leader saves 5.7% of server CPU; see [worker-cpu.md](worker-cpu.md) | For any push: it gives wrong answers |
@@ -27,21 +50,12 @@ Most have only one side built. Where the reason is a share of the profile, that 
 
 [http-fast-path.md](http-fast-path.md) and [raft-batching.md](raft-batching.md) have the other measured changes.
 
-## One thread a node
-
-Thread wake-ups lead the kernel's profile, so three nodes on 3 vCPUs were tried with `--cpus 1`. That was a wrong
-guess: 733 and 657 µs per operation, against 649 and 588 for the default beside it.
-
 ## One hot repository
 
 See [hot-repository.md](hot-repository.md).
 
 ## Open
 
-- Uniform traffic is the largest gap: 2,620 µs per operation with 1 repository in 15 in memory. That run was not
-  profiled, and checkpoints left by its setup may be part of it. In a profile at 1 in 7, 58% of the operations
-  activated an actor, workers used 47% of the CPU instead of 24%, and Pebble lookups were 12% of a node's.
-- Skipping the second ReadIndex of a fetch was not tried.
 - One run on a busy guest stalled all writes for 19 s. It did not recur in five minutes of the main job on a quiet one.
-- Four of seven long runs had a slowest request of 1.02 to 1.05 s. That matches TCP's SYN retransmission timeout,
-  but no packets were captured.
+- At 338a78e, four of seven long runs had a slowest request of 1.02 to 1.05 s. That matches TCP's SYN retransmission timeout,
+  but no packets were captured. It did not occur in six long runs with the new accept loop.
