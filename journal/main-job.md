@@ -58,4 +58,4 @@ See [hot-repository.md](hot-repository.md).
 
 - One run on a busy guest stalled all writes for 19 s. It did not recur in five minutes of the main job on a quiet one.
 - At 338a78e, four of seven long runs had a slowest request of 1.02 to 1.05 s. That matches TCP's SYN retransmission timeout,
-  but no packets were captured. It did not occur in six long runs with the new accept loop.
+  but no packets were captured. It did not occur in three open-loop runs of 60 s with the new accept loop.
