@@ -31,6 +31,9 @@ layer and derived caches dropped nothing until they were full.
 The fixes were measured together. With all of them, the live heap changed by -3.3 MB between minutes 9
 and 21, and the log stayed at 128 MiB from minute 8. [docs/soak.md](../docs/soak.md) has the full hour.
 
+In that hour the live heap stayed at 64 to 67 MiB, but resident memory rose from 198 to 219 MiB. The soak
+does not sample Pebble's block cache, the likely cause. A run of several hours would show whether it levels off.
+
 ## Options
 
 | Option | Outcome |
@@ -59,7 +62,8 @@ nodes at 100 operations a second:
 | 2 s for every sync, during 19 s | 14.8 s | In the next second |
 
 The guess was wrong: nothing outlasts the disk. A disk stall of 19 s fits the symptom, but is not proven.
-The soak now samples the duration of syncs and saves all stacks during a stall.
+The soak now samples the duration of syncs and saves all stacks during a stall. Four runs, two hours in
+all, had none.
 
 ## Wrong guesses
 
