@@ -6,8 +6,9 @@ The target is 40 times the peer's throughput per core, which was expected to be 
 At 338a78e gitfleet reached 1,961, or 510 µs per operation, but the peer did 70, so the ratio was 28. Client connections
 were the largest term, at 39%. [performance.md](../docs/performance.md) has the current budget.
 
-That peer figure was flattering: it came from `--batch-setup`, which gitfleet's runs did not use. With the same
-setup for both, the peer does 56 to 58 and 338a78e 1,855 to 1,942, a ratio of 32 to 35. The rest of the way to 49 is gain.
+The peer varies between guests, from 55 to 72. Beside a peer that did 56 to 58, 338a78e did 1,855 to 1,942, a ratio of
+32 to 35, so only the step from there to 49 is gain. Wrong guess: that `--batch-setup` had made the peer faster. On one
+guest it did 63.2 with it and 63.4 without.
 
 ## Method
 
@@ -56,6 +57,7 @@ See [hot-repository.md](hot-repository.md).
 
 ## Open
 
+- One of two runs of `cold` missed the p99 limits.
 - One run on a busy guest stalled all writes for 19 s. It did not recur in five minutes of the main job on a quiet one.
 - At 338a78e, four of seven long runs had a slowest request of 1.02 to 1.05 s. That matches TCP's SYN retransmission timeout,
   but no packets were captured. It did not occur in three open-loop runs of 60 s with the new accept loop.
