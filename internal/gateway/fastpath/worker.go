@@ -82,9 +82,7 @@ func (w *worker) readRequest() (hasRequest bool) {
 		w.conn.close()
 		return false
 	}
-	if w.headSize = 0; w.server.config.Handler != nil {
-		w.headSize = parseHead(w.getBuffered(), &w.request)
-	}
+	w.headSize = parseHead(w.getBuffered(), &w.request)
 	return true
 }
 
