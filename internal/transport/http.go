@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/socket"
 	"gitfleet/internal/status"
 )
 
@@ -26,13 +27,13 @@ type streamService struct {
 	mux      *http.ServeMux
 	server   *http.Server
 	client   *http.Transport
-	listener *streamListener
+	listener *socket.ChannelListener
 }
 
 func newStreamService(n *Network) *streamService {
 	s := &streamService{
 		mux:      http.NewServeMux(),
-		listener: &streamListener{address: n.listener.Addr(), conns: make(chan net.Conn), closed: n.lifetime.Done()},
+		listener: socket.NewChannelListener(n.lifetime, n.listener.Addr()),
 		client: &http.Transport{
 			DialContext:         n.dialStream,
 			DisableCompression:  true,
@@ -58,7 +59,7 @@ func (n *Network) dialStream(ctx context.Context, _, host string) (net.Conn, err
 	}
 	if node == n.config.Self {
 		client, server := net.Pipe()
-		return client, n.streams.listener.deliver(server)
+		return client, n.streams.serveConnection(server)
 	}
 	stream, err := n.dial(ctx, node, "", protocolHTTP)
 	if err != nil {
@@ -165,32 +166,10 @@ func ReadError(response *http.Response) error {
 	return decodeResult(kindError, body, nil)
 }
 
-// streamListener passes established connections to the HTTP server.
-type streamListener struct {
-	address net.Addr
-	conns   chan net.Conn
-	closed  <-chan struct{}
-}
-
-func (l *streamListener) deliver(conn net.Conn) error {
-	select {
-	case l.conns <- conn:
-		return nil
-	case <-l.closed:
+// serveConnection passes an established connection to the HTTP server.
+func (s *streamService) serveConnection(conn net.Conn) error {
+	if !s.listener.Deliver(conn) {
 		return status.Errorf(status.Unavailable, "network is closed")
 	}
+	return nil
 }
-
-func (l *streamListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-// Close has no effect: the listener closes with the network.
-func (l *streamListener) Close() error { return nil }
-
-func (l *streamListener) Addr() net.Addr { return l.address }

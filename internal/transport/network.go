@@ -222,7 +222,7 @@ func (n *Network) admitConnection(accepted net.Conn) error {
 		return err
 	}
 	if state.NegotiatedProtocol == protocolHTTP {
-		return n.streams.listener.deliver(stream)
+		return n.streams.serveConnection(stream)
 	}
 	remote, err := parseHostName(state.PeerCertificates[0].Subject.CommonName)
 	if err != nil {

@@ -19,39 +19,9 @@ func (s *Server) handOverConnection(conn *connection, unread []byte) {
 	}
 	replayed := &replayConn{Conn: socket.Wrap(converted), unread: unread, releaseSlot: sync.OnceFunc(s.releaseConnectionSlot)}
 	replayed.StallTimeout, replayed.remoteAddress = s.config.StallTimeout, net.TCPAddrFromAddrPort(conn.remoteAddress)
-	select {
-	case s.fallback.conns <- replayed:
-	case <-s.fallback.closed:
+	if !s.fallback.Deliver(replayed) {
 		replayed.Close()
 	}
-}
-
-// fallbackListener is the listener of net/http.
-type fallbackListener struct {
-	address   net.Addr
-	conns     chan net.Conn
-	closed    chan struct{}
-	closeOnce sync.Once
-}
-
-func newFallbackListener(address net.Addr) *fallbackListener {
-	return &fallbackListener{address: address, conns: make(chan net.Conn), closed: make(chan struct{})}
-}
-
-func (l *fallbackListener) Addr() net.Addr { return l.address }
-
-func (l *fallbackListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *fallbackListener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
-	return nil
 }
 
 // replayConn is a connection whose first bytes were already read.

@@ -20,6 +20,7 @@ import (
 
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/idlepool"
+	"gitfleet/internal/socket"
 	"gitfleet/internal/wait"
 )
 
@@ -50,7 +51,7 @@ type Config struct {
 // Server serves the connections of one listener.
 type Server struct {
 	config   Config
-	fallback *fallbackListener
+	fallback *socket.ChannelListener
 	// connectionSlots has an element for each open connection.
 	connectionSlots chan struct{}
 	// activeCount counts the running acceptors, and the connections that net/http has not taken.
@@ -78,7 +79,7 @@ func (s *Server) Intercept(listener *net.TCPListener) (net.Listener, error) {
 	defer listener.Close() // Each acceptor has a duplicate.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.fallback = newFallbackListener(listener.Addr())
+	s.fallback = socket.NewChannelListener(context.Background(), listener.Addr())
 	for len(s.pollers)*processorsPerPoller < runtime.GOMAXPROCS(0) && s.accepting.Err() == nil {
 		p, err := startPoller(s)
 		if err != nil {
