@@ -80,6 +80,24 @@ func newColdCommand() *cobra.Command {
 	})
 }
 
+func newFleetCommand() *cobra.Command {
+	s := scenario.Cold{Session: scenario.Session{BaselineCount: 4, FullClonePercent: 10}}
+	command := newScenarioCommand("fleet", "The main job on 12 nodes with client TLS, at saturation and then at 70% of it", &s, func(flags *pflag.FlagSet) {
+		addLoadFlags(flags, &s.Load, 256)
+		addShapeFlags(flags, &s.Shape)
+		addCountFlag(flags, &s.SessionCount, "sessions", 30_000, "live sessions")
+		flags.BoolVar(&s.SkipOpenLoop, "saturation-only", false, "omit the window at 70% of saturation")
+	})
+	for name, value := range map[string]string{"duration": "330s", "nodes": "12", "server-cpus": "0-11"} {
+		flag := command.Flag(name)
+		flag.DefValue, _ = value, flag.Value.Set(value) // The values are valid.
+	}
+	targets := command.Flag("targets")
+	_ = targets.Value.(pflag.SliceValue).Replace([]string{"gitfleet+tls"}) // Any string is valid.
+	targets.DefValue = targets.Value.String()
+	return command
+}
+
 func newHotRepositoryCommand() *cobra.Command {
 	var s scenario.HotRepository
 	return newScenarioCommand("hot-repository", "Writers on separate branches of one repository", &s, func(flags *pflag.FlagSet) {

@@ -16,12 +16,16 @@ const (
 
 // Cold is the main job with uniform traffic over more sessions than the workers hold. It reports
 // a closed loop, and then an open loop on the same sessions at 70% of that throughput.
-type Cold struct{ Session }
+type Cold struct {
+	Session
+	// SkipOpenLoop ends the scenario after the closed loop.
+	SkipOpenLoop bool
+}
 
 // Execute implements Scenario.
 func (s *Cold) Execute(ctx context.Context, run *Run) error {
 	return s.runSessions(ctx, run, func(sessions *sessionRun, load Load) error {
-		if err := s.measureActivations(ctx, sessions, load); err != nil {
+		if err := s.measureActivations(ctx, sessions, load); err != nil || s.SkipOpenLoop {
 			return err
 		}
 		load.Rate = coldLoadFraction * run.Recorder.GetReport().GetThroughput()
