@@ -19,6 +19,8 @@ type Cluster struct {
 	ID              string `json:"id"`
 	MapVersion      uint64 `json:"map_version"`
 	PlacementLeader string `json:"placement_leader"`
+	// ClusterVersion selects the formats that nodes write. It rises once every node supports a higher one.
+	ClusterVersion int `json:"cluster_version"`
 	// ShardCount is the number of data shards. The other counts include the system shard.
 	ShardCount int    `json:"shard_count"`
 	Nodes      []Node `json:"nodes"`
@@ -45,6 +47,8 @@ type Node struct {
 	State        string `json:"state"`
 	LeaderCount  int    `json:"leader_count"`
 	ReplicaCount int    `json:"replica_count"`
+	// SupportedVersion is the highest cluster version of the node's release, or 0 if it is unknown.
+	SupportedVersion int `json:"supported_version"`
 }
 
 // Recovery is the progress of re-replication and rebalancing.

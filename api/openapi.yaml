@@ -619,10 +619,11 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [id, map_version, placement_leader, shard_count, nodes, leaderless_shards, under_replicated_shards, replication_factor, recovery, unhealthy_shards]
+      required: [id, map_version, cluster_version, placement_leader, shard_count, nodes, leaderless_shards, under_replicated_shards, replication_factor, recovery, unhealthy_shards]
       properties:
         id: { type: string }
         map_version: { type: integer, format: int64 }
+        cluster_version: { type: integer, description: Selects the formats that nodes write. It rises once every node supports a higher one. }
         placement_leader: { type: string }
         shard_count: { type: integer }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
@@ -634,7 +635,7 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [id, url, address, zone, state, leader_count, replica_count]
+      required: [id, url, address, zone, state, leader_count, replica_count, supported_version]
       properties:
         id: { type: string }
         url: { type: string }
@@ -643,6 +644,7 @@ components:
         state: { type: string, enum: [live, draining, drained, down, dead] }
         leader_count: { type: integer }
         replica_count: { type: integer }
+        supported_version: { type: integer, description: "The highest cluster version of the node's release, or 0 if it is unknown." }
     Recovery:
       type: object
       additionalProperties: false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,9 +28,11 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 		cluster.ShardCount, cluster.LeaderlessShards, cluster.UnderReplicatedShards, recovery.MovingShards)
 	fmt.Fprintf(table, "replicas\t%d of %d full\n", recovery.FullReplicas, recovery.ExpectedReplicas)
 	fmt.Fprintf(table, "placement leader\t%s\n", cmp.Or(cluster.PlacementLeader, "none"))
-	fmt.Fprintln(table, "\nNODE\tSTATE\tZONE\tLEADERS\tREPLICAS\tURL")
+	fmt.Fprintf(table, "cluster version\t%s\n", formatVersion(cluster.ClusterVersion))
+	fmt.Fprintln(table, "\nNODE\tSTATE\tZONE\tLEADERS\tREPLICAS\tURL\tVERSION")
 	for _, node := range cluster.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", node.ID, node.State, cmp.Or(node.Zone, "-"), node.LeaderCount, node.ReplicaCount, node.URL)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
+			node.ID, node.State, cmp.Or(node.Zone, "-"), node.LeaderCount, node.ReplicaCount, node.URL, formatVersion(node.SupportedVersion))
 	}
 	if len(cluster.UnhealthyShards) > 0 {
 		fmt.Fprintln(table, "\nUNHEALTHY SHARD\tLEADER\tREPLICAS\tFULL REPLICAS")
@@ -37,4 +40,11 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 	for _, shard := range cluster.UnhealthyShards {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", shard.Shard, cmp.Or(shard.Leader, "none"), strings.Join(shard.Replicas, ","), strings.Join(shard.FullReplicas, ","))
 	}
+}
+
+func formatVersion(version int) string {
+	if version == 0 {
+		return "-"
+	}
+	return strconv.Itoa(version)
 }

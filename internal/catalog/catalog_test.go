@@ -177,7 +177,7 @@ func TestListByName_staysWithinPrefix(t *testing.T) {
 }
 
 func TestDecodeCommand_rejectsUnknownVersion(t *testing.T) {
-	_, err := DecodeCommand([]byte{FormatVersion + 1, 0x80})
+	_, err := DecodeCommand([]byte{byte(model.SupportedClusterVersion) + 1, 0x80})
 	require.ErrorContains(t, err, "format version")
 }
 

@@ -10,11 +10,14 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 
-// FormatVersion is the version of log commands and catalog rows.
+// FormatVersion is the version of catalog rows.
 const FormatVersion = 1
 
 // Command is one log entry. Exactly one of the operation fields is set.
 type Command struct {
+	// Version is the cluster version at which the command was proposed, and the first byte of its
+	// entry. Apply branches on it, never on a node's own version, so that replicas agree.
+	Version model.ClusterVersion `msg:"-"`
 	// Time is the proposer's clock in Unix milliseconds.
 	Time int64 `msg:"t,omitempty"`
 	// Attempts lists the client requests that the command carries out.
@@ -115,15 +118,15 @@ type Revocation struct {
 
 // Encode returns the command as log entry data.
 func (c *Command) Encode() []byte {
-	return appendValue(append(make([]byte, 0, 1+c.Msgsize()), FormatVersion), c)
+	return appendValue(append(make([]byte, 0, 1+c.Msgsize()), byte(c.Version.Normalize())), c)
 }
 
 // DecodeCommand parses log entry data.
 func DecodeCommand(data []byte) (*Command, error) {
-	if len(data) == 0 || data[0] != FormatVersion {
-		return nil, fmt.Errorf("log command starts with %#x, expected format version %d", data[:min(len(data), 1)], FormatVersion)
+	if len(data) == 0 || data[0] == 0 || data[0] > byte(model.SupportedClusterVersion) {
+		return nil, fmt.Errorf("log command starts with %#x, expected format version 1 to %d", data[:min(len(data), 1)], model.SupportedClusterVersion)
 	}
-	command := new(Command)
+	command := &Command{Version: model.ClusterVersion(data[0])}
 	if _, err := command.UnmarshalMsg(data[1:]); err != nil {
 		return nil, fmt.Errorf("decode log command: %w", err)
 	}

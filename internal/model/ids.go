@@ -122,4 +122,10 @@ type Directory interface {
 	GetNodeName(node NodeID) string
 	// ListLiveNodes returns the nodes believed to be running, in ascending order.
 	ListLiveNodes() []NodeID
+	// GetClusterVersion returns the version whose formats this node may write. It never decreases.
+	// Nodes learn of a rise at different moments, so readers accept every supported format.
+	GetClusterVersion() ClusterVersion
+	// RaiseClusterVersion records that the cluster has reached version. Unlike the other methods it
+	// blocks, once per version, until the record is durable.
+	RaiseClusterVersion(version ClusterVersion) error
 }

@@ -1,31 +1,19 @@
 package node
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
 	"time"
-
-	"gitfleet/internal/durable"
 )
 
 const (
-	dataFormatVersion = 1
 	// lockTimeout lets a killed predecessor finish exiting.
 	lockTimeout       = 2 * time.Second
 	lockRetryInterval = 20 * time.Millisecond
 )
-
-// dataFormat is the content of format.json in the data directory.
-type dataFormat struct {
-	Version  int    `json:"version"`
-	NodeName string `json:"node_name"`
-}
 
 // LockDirectory creates the directory at path if necessary and locks it against other
 // processes until the result is closed or this process exits.
@@ -47,29 +35,4 @@ func LockDirectory(path string) (io.Closer, error) {
 		return nil, fmt.Errorf("directory %s is in use by another gitfleet process", path)
 	}
 	return nil, fmt.Errorf("lock directory %s: %w", path, err)
-}
-
-// checkDataFormat records the format version and nodeName in a new data directory, and verifies
-// them in an existing one. Another node's directory would bring that node's Raft votes with it.
-func checkDataFormat(directory, nodeName string) error {
-	path := filepath.Join(directory, "format.json")
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if data, err = json.Marshal(dataFormat{dataFormatVersion, nodeName}); err == nil {
-			err = durable.WriteFile(path, data)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	var format dataFormat
-	switch err := json.Unmarshal(data, &format); {
-	case err != nil:
-		return fmt.Errorf("decode %s: %w", path, err)
-	case format.Version != dataFormatVersion:
-		return fmt.Errorf("data directory %s has format version %d, but this release reads version %d", directory, format.Version, dataFormatVersion)
-	case format.NodeName != nodeName:
-		return fmt.Errorf("data directory %s belongs to node %q, but --name is %q", directory, format.NodeName, nodeName)
-	}
-	return nil
 }

@@ -26,6 +26,7 @@ import (
 	"gitfleet/internal/router"
 	"gitfleet/internal/shard"
 	"gitfleet/internal/transport"
+	"gitfleet/internal/versiongate"
 	"gitfleet/internal/worker"
 )
 
@@ -40,17 +41,18 @@ type node struct {
 	// closers run in reverse order.
 	closers []func() error
 
-	identity  plan.Identity
-	directory *placement.Directory
-	network   *transport.Network
-	blobs     *blobstore.Store
-	cache     *chunkcache.Cache
-	workerMux *transport.Mux
-	workers   *worker.Pool
-	shards    *shard.Service
-	host      *multiraft.Host
-	placement *placement.Service
-	gateway   *gateway.Server
+	identity    plan.Identity
+	versionGate *versiongate.Gate
+	directory   *placement.Directory
+	network     *transport.Network
+	blobs       *blobstore.Store
+	cache       *chunkcache.Cache
+	workerMux   *transport.Mux
+	workers     *worker.Pool
+	shards      *shard.Service
+	host        *multiraft.Host
+	placement   *placement.Service
+	gateway     *gateway.Server
 }
 
 // Run serves until ctx ends or a component fails. It then hands leadership over, finishes the
@@ -109,16 +111,18 @@ func (n *node) openDataDirectory() error {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
-	return checkDataFormat(n.config.DataDirectory, n.config.Name)
+	n.versionGate, err = versiongate.Open(n.config.DataDirectory, n.config.Name)
+	return err
 }
 
 func (n *node) openNetwork() (err error) {
 	self := model.NewNodeID(n.config.Name)
-	if n.directory, err = placement.OpenDirectory(n.config.DataDirectory, self); err != nil {
+	if n.directory, err = placement.OpenDirectory(n.config.DataDirectory, self, n.versionGate); err != nil {
 		return err
 	}
 	n.network, err = transport.NewNetwork(transport.Config{
 		Self: self, Secret: n.secret, ListenAddress: n.config.PeerListenAddress, Resolve: n.directory.ResolveAddress,
+		GetClusterVersion: n.directory.GetClusterVersion,
 	})
 	if err == nil {
 		n.addCloser(n.network.Close)

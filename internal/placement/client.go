@@ -65,36 +65,39 @@ func (c *Client) Initialize(ctx context.Context, shardCount int) (clusterID stri
 			len(c.addresses), shardCount, maxShardCount)
 	}
 	clusterID = strings.ToLower(rand.Text())
-	nodes, err := c.listEmptyNodes(ctx)
+	nodes, version, err := c.listEmptyNodes(ctx)
 	if err != nil {
 		return "", err
 	}
 	initial := plan.NewMap(clusterID, nodes, shardCount)
+	initial.ClusterVersion = version
 	if err := callAll(ctx, c, stageMapMethod, initial); err != nil {
 		return "", err
 	}
 	return clusterID, callAll(ctx, c, activateMapMethod, &activateRequest{clusterID})
 }
 
-func (c *Client) listEmptyNodes(ctx context.Context) ([]plan.Node, error) {
-	var nodes []plan.Node
+// listEmptyNodes also returns the highest cluster version that all the nodes support.
+func (c *Client) listEmptyNodes(ctx context.Context) (nodes []plan.Node, version model.ClusterVersion, err error) {
+	version = model.SupportedClusterVersion
 	addressByName := map[string]string{}
 	for _, address := range c.addresses {
 		described, err := retryUntilSuccess(ctx, func() (*description, error) { return c.describeNode(ctx, address) })
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if err := described.checkEmpty(); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		identity := described.Greeting.Identity
 		if other, found := addressByName[identity.Name]; found {
-			return nil, status.Errorf(status.Invalid, "the nodes at %s and %s are both named %s", other, address, identity.Name)
+			return nil, 0, status.Errorf(status.Invalid, "the nodes at %s and %s are both named %s", other, address, identity.Name)
 		}
 		addressByName[identity.Name] = address
 		nodes = append(nodes, plan.NewNode(identity))
+		version = min(version, described.Greeting.SupportedVersion)
 	}
-	return nodes, nil
+	return nodes, version, nil
 }
 
 func (c *Client) describeNode(ctx context.Context, address string) (*description, error) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -11,12 +12,14 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/placement/plan"
+	"gitfleet/internal/versiongate"
 )
 
 // Directory is a node's cached copy of the placement map. It is persisted, so that a restarted
 // node finds its peers and routes requests while the system shard has no leader.
 // No safety property depends on its age.
 type Directory struct {
+	*versiongate.Gate
 	// rootDirectory holds the cached map and the system shard's checkpoint.
 	rootDirectory string
 	self          model.NodeID
@@ -42,8 +45,9 @@ type mapView struct {
 }
 
 // OpenDirectory loads the map that node self cached in dataDirectory, if any.
-func OpenDirectory(dataDirectory string, self model.NodeID) (*Directory, error) {
+func OpenDirectory(dataDirectory string, self model.NodeID, gate *versiongate.Gate) (*Directory, error) {
 	d := &Directory{
+		Gate:          gate,
 		rootDirectory: filepath.Join(dataDirectory, "placement"),
 		self:          self,
 		announced:     map[model.NodeID]plan.Identity{},
@@ -143,6 +147,10 @@ func (d *Directory) applyUpdate(update *plan.Update) (affectsSelf bool) {
 }
 
 func (d *Directory) setMap(m *plan.Map) {
+	// The version rises before m routes a request. After a failure, saveMap repeats the attempt.
+	if err := d.RaiseClusterVersion(m.ClusterVersion); err != nil {
+		slog.Error("cannot raise the cluster version", "error", err)
+	}
 	view := &mapView{Map: m}
 	for i := range m.Nodes {
 		if m.Nodes[i].IsEligible() {
@@ -166,6 +174,9 @@ func (d *Directory) saveMap() error {
 	d.saveMutex.Lock()
 	defer d.saveMutex.Unlock()
 	view := d.view.Load()
+	if err := d.RaiseClusterVersion(view.ClusterVersion); err != nil {
+		return err
+	}
 	if view.Version == d.savedVersion {
 		return nil
 	}

@@ -5,14 +5,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/versiongate"
 )
+
+func openTestDirectory(t *testing.T, dataDirectory string, self model.NodeID) *Directory {
+	gate, err := versiongate.Open(dataDirectory, "test")
+	require.NoError(t, err)
+	directory, err := OpenDirectory(dataDirectory, self, gate)
+	require.NoError(t, err)
+	return directory
+}
 
 func TestDirectory_persistsMapAndDiscardsCorruptFile(t *testing.T) {
 	dataDirectory, m := t.TempDir(), createMap(3)
 	openDirectory := func() *Directory {
-		directory, err := OpenDirectory(dataDirectory, m.Nodes[0].ID)
-		require.NoError(t, err)
-		return directory
+		return openTestDirectory(t, dataDirectory, m.Nodes[0].ID)
 	}
 	directory := openDirectory()
 	require.Nil(t, directory.GetReplicas(1))
@@ -29,8 +38,7 @@ func TestDirectory_persistsMapAndDiscardsCorruptFile(t *testing.T) {
 
 func TestDirectory_ResolveAddress_prefersLatestProcess(t *testing.T) {
 	m := createMap(3)
-	directory, err := OpenDirectory(t.TempDir(), m.Nodes[0].ID)
-	require.NoError(t, err)
+	directory := openTestDirectory(t, t.TempDir(), m.Nodes[0].ID)
 	directory.applyUpdate(m.GetChanges(0))
 	node := m.Nodes[1]
 	for _, announcement := range []struct {

@@ -101,7 +101,7 @@ func (s *Service) updateMap(build func(current *plan.Map, term uint64) (*plan.Up
 		if update == nil {
 			return nil
 		}
-		entry, err := update.MarshalMsg([]byte{entryVersion})
+		entry, err := update.MarshalMsg([]byte{byte(update.ClusterVersion.Normalize())})
 		if err != nil {
 			return err
 		}
@@ -137,10 +137,13 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true))
 	}
 	shards := listCompletedMoves(current, reports)
-	if len(nodes)+len(shards) == 0 {
+	update := current.NewUpdate(nodes, shards)
+	if version := computeClusterVersion(current, reports); version > current.ClusterVersion.Normalize() {
+		update.ClusterVersion = version
+	} else if len(nodes)+len(shards) == 0 {
 		return nil, nil
 	}
-	return current.NewUpdate(nodes, shards), nil
+	return update, nil
 }
 
 func listCompletedMoves(current *plan.Map, reports map[model.NodeID]*report) []plan.Shard {

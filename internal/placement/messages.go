@@ -10,6 +10,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:replace model.NodeID with:uint64
 //msgp:replace model.ShardID with:uint32
+//msgp:replace model.ClusterVersion with:uint8
 
 // Methods that any node serves.
 var (
@@ -41,6 +42,10 @@ type greeting struct {
 	Identity   plan.Identity `msg:"i"`
 	ClusterID  string        `msg:"c"`
 	MapVersion uint64        `msg:"v"`
+	// ClusterVersion is the version that the caller has stored, and SupportedVersion the highest one
+	// that its release reads. A release that supports only version 1 omits both.
+	ClusterVersion   model.ClusterVersion `msg:"cv"`
+	SupportedVersion model.ClusterVersion `msg:"sv"`
 }
 
 type discoverResponse struct {

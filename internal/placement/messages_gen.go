@@ -67,20 +67,11 @@ func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 4
 	// string "g"
 	o = append(o, 0x84, 0xa1, 0x67)
-	// map header, size 3
-	// string "i"
-	o = append(o, 0x83, 0xa1, 0x69)
-	o, err = z.Greeting.Identity.MarshalMsg(o)
+	o, err = z.Greeting.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Greeting", "Identity")
+		err = msgp.WrapError(err, "Greeting")
 		return
 	}
-	// string "c"
-	o = append(o, 0xa1, 0x63)
-	o = msgp.AppendString(o, z.Greeting.ClusterID)
-	// string "v"
-	o = append(o, 0xa1, 0x76)
-	o = msgp.AppendUint64(o, z.Greeting.MapVersion)
 	// string "r"
 	o = append(o, 0xa1, 0x72)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
@@ -119,57 +110,22 @@ func (z *description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "g":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Greeting.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Greeting")
 				return
 			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Greeting")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "i":
-					bts, err = z.Greeting.Identity.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting", "Identity")
-						return
-					}
-				case "c":
-					z.Greeting.ClusterID, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting", "ClusterID")
-						return
-					}
-				case "v":
-					z.Greeting.MapVersion, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting", "MapVersion")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting")
-						return
-					}
-				}
-			}
 		case "r":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Replicas")
 				return
 			}
-			if cap(z.Replicas) >= int(zb0003) {
-				z.Replicas = (z.Replicas)[:zb0003]
+			if cap(z.Replicas) >= int(zb0002) {
+				z.Replicas = (z.Replicas)[:zb0002]
 			} else {
-				z.Replicas = make([]replicaState, zb0003)
+				z.Replicas = make([]replicaState, zb0002)
 			}
 			for za0001 := range z.Replicas {
 				bts, err = z.Replicas[za0001].UnmarshalMsg(bts)
@@ -204,7 +160,7 @@ func (z *description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *description) Msgsize() (s int) {
-	s = 1 + 2 + 1 + 2 + z.Greeting.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Greeting.ClusterID) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
@@ -369,9 +325,9 @@ func (z empty) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "i"
-	o = append(o, 0x83, 0xa1, 0x69)
+	o = append(o, 0x85, 0xa1, 0x69)
 	o, err = z.Identity.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Identity")
@@ -383,6 +339,12 @@ func (z *greeting) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "v"
 	o = append(o, 0xa1, 0x76)
 	o = msgp.AppendUint64(o, z.MapVersion)
+	// string "cv"
+	o = append(o, 0xa2, 0x63, 0x76)
+	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+	// string "sv"
+	o = append(o, 0xa2, 0x73, 0x76)
+	o = msgp.AppendUint8(o, uint8(z.SupportedVersion))
 	return
 }
 
@@ -422,6 +384,26 @@ func (z *greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MapVersion")
 				return
 			}
+		case "cv":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClusterVersion")
+					return
+				}
+				z.ClusterVersion = model.ClusterVersion(zb0002)
+			}
+		case "sv":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SupportedVersion")
+					return
+				}
+				z.SupportedVersion = model.ClusterVersion(zb0003)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -436,7 +418,7 @@ func (z *greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *greeting) Msgsize() (s int) {
-	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size
+	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size
 	return
 }
 
@@ -811,20 +793,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 4
 	// string "g"
 	o = append(o, 0x84, 0xa1, 0x67)
-	// map header, size 3
-	// string "i"
-	o = append(o, 0x83, 0xa1, 0x69)
-	o, err = z.Greeting.Identity.MarshalMsg(o)
+	o, err = z.Greeting.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Greeting", "Identity")
+		err = msgp.WrapError(err, "Greeting")
 		return
 	}
-	// string "c"
-	o = append(o, 0xa1, 0x63)
-	o = msgp.AppendString(o, z.Greeting.ClusterID)
-	// string "v"
-	o = append(o, 0xa1, 0x76)
-	o = msgp.AppendUint64(o, z.Greeting.MapVersion)
 	// string "r"
 	o = append(o, 0xa1, 0x72)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
@@ -871,113 +844,78 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "g":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Greeting.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Greeting")
 				return
 			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Greeting")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "i":
-					bts, err = z.Greeting.Identity.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting", "Identity")
-						return
-					}
-				case "c":
-					z.Greeting.ClusterID, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting", "ClusterID")
-						return
-					}
-				case "v":
-					z.Greeting.MapVersion, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting", "MapVersion")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Greeting")
-						return
-					}
-				}
-			}
 		case "r":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reachable")
 				return
 			}
-			if cap(z.Reachable) >= int(zb0003) {
-				z.Reachable = (z.Reachable)[:zb0003]
+			if cap(z.Reachable) >= int(zb0002) {
+				z.Reachable = (z.Reachable)[:zb0002]
 			} else {
-				z.Reachable = make([]model.NodeID, zb0003)
+				z.Reachable = make([]model.NodeID, zb0002)
 			}
 			for za0001 := range z.Reachable {
 				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0003 uint64
+					zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Reachable", za0001)
 						return
 					}
-					z.Reachable[za0001] = model.NodeID(zb0004)
+					z.Reachable[za0001] = model.NodeID(zb0003)
 				}
 			}
 		case "u":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unreachable")
 				return
 			}
-			if cap(z.Unreachable) >= int(zb0005) {
-				z.Unreachable = (z.Unreachable)[:zb0005]
+			if cap(z.Unreachable) >= int(zb0004) {
+				z.Unreachable = (z.Unreachable)[:zb0004]
 			} else {
-				z.Unreachable = make([]model.NodeID, zb0005)
+				z.Unreachable = make([]model.NodeID, zb0004)
 			}
 			for za0002 := range z.Unreachable {
 				{
-					var zb0006 uint64
-					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Unreachable", za0002)
 						return
 					}
-					z.Unreachable[za0002] = model.NodeID(zb0006)
+					z.Unreachable[za0002] = model.NodeID(zb0005)
 				}
 			}
 		case "m":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CompletedMoves")
 				return
 			}
-			if cap(z.CompletedMoves) >= int(zb0007) {
-				z.CompletedMoves = (z.CompletedMoves)[:zb0007]
+			if cap(z.CompletedMoves) >= int(zb0006) {
+				z.CompletedMoves = (z.CompletedMoves)[:zb0006]
 			} else {
-				z.CompletedMoves = make([]shardVersion, zb0007)
+				z.CompletedMoves = make([]shardVersion, zb0006)
 			}
 			for za0003 := range z.CompletedMoves {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CompletedMoves", za0003)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "CompletedMoves", za0003)
@@ -986,13 +924,13 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					switch msgp.UnsafeString(field) {
 					case "s":
 						{
-							var zb0009 uint32
-							zb0009, bts, err = msgp.ReadUint32Bytes(bts)
+							var zb0008 uint32
+							zb0008, bts, err = msgp.ReadUint32Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "CompletedMoves", za0003, "Shard")
 								return
 							}
-							z.CompletedMoves[za0003].Shard = model.ShardID(zb0009)
+							z.CompletedMoves[za0003].Shard = model.ShardID(zb0008)
 						}
 					case "v":
 						z.CompletedMoves[za0003].Version, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1023,7 +961,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + 1 + 2 + z.Greeting.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Greeting.ClusterID) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size))
+	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size))
 	return
 }
 

@@ -21,13 +21,18 @@ const (
 // observation is what a set of nodes answered just now.
 type observation struct {
 	responded map[model.NodeID]bool
+	// supportedVersions has an entry for each node that responded.
+	supportedVersions map[model.NodeID]model.ClusterVersion
 	// replicas is indexed by shard id.
 	replicas [][]replicaState
 }
 
 // observeNodes asks nodes, which must be in m, for the state of their replicas.
 func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) *observation {
-	observed := &observation{responded: map[model.NodeID]bool{}, replicas: make([][]replicaState, len(m.Shards))}
+	observed := &observation{
+		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{},
+		replicas: make([][]replicaState, len(m.Shards)),
+	}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range nodes {
@@ -46,6 +51,7 @@ func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.N
 			mutex.Lock()
 			defer mutex.Unlock()
 			observed.responded[node] = true
+			observed.supportedVersions[node] = described.Greeting.SupportedVersion.Normalize()
 			for _, replica := range described.Replicas {
 				observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
 			}

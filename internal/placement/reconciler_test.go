@@ -20,8 +20,7 @@ import (
 // startService runs a node that can hold only the system shard.
 func startService(t *testing.T, name string) *Service {
 	self, dataDirectory := model.NewNodeID(name), t.TempDir()
-	directory, err := OpenDirectory(dataDirectory, self)
-	require.NoError(t, err)
+	directory := openTestDirectory(t, dataDirectory, self)
 	network, err := transport.NewNetwork(transport.Config{
 		Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: directory.ResolveAddress,
 	})

@@ -44,7 +44,8 @@ type Config struct {
 	GracePeriod time.Duration
 	// MaxMovesPerNode bounds the moving shards that one node holds or receives.
 	MaxMovesPerNode int
-	// OnRejected is called if another running node has Identity.Name. The node must then stop.
+	// OnRejected is called if another running node has Identity.Name, or the cluster version is
+	// above the supported one. The node must then stop.
 	OnRejected func(error)
 }
 
@@ -122,7 +123,10 @@ func (s *Service) getMap() *mapView { return s.Directory.view.Load() }
 
 func (s *Service) getGreeting() greeting {
 	view := s.getMap()
-	return greeting{Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version}
+	return greeting{
+		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version,
+		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion,
+	}
 }
 
 func (s *Service) applyUpdate(update *plan.Update) {

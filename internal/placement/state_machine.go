@@ -12,9 +12,6 @@ import (
 	"gitfleet/internal/status"
 )
 
-// entryVersion is the first byte of a system shard log entry. A plan.Update follows.
-const entryVersion = 1
-
 // stateMachine is the local replica of the system shard.
 type stateMachine struct {
 	service *Service
@@ -40,13 +37,13 @@ func (s *Service) OpenStateMachine() (multiraft.StateMachine, error) {
 func (m *stateMachine) GetCheckpoint() multiraft.Position { return m.checkpoint.Load().Position }
 
 // Apply returns whether the entry changed the map. An update is a compare-and-swap on the
-// version that it was planned from.
+// version that it was planned from. An entry is the cluster version as one byte, and a plan.Update.
 func (m *stateMachine) Apply(index uint64, data []byte) any {
 	if len(data) == 0 {
 		return false
 	}
-	if data[0] != entryVersion {
-		panic(fmt.Sprintf("system shard entry %d has format version %d, expected %d", index, data[0], entryVersion))
+	if data[0] == 0 || data[0] > byte(model.SupportedClusterVersion) {
+		panic(fmt.Sprintf("system shard entry %d has format version %d, expected 1 to %d", index, data[0], model.SupportedClusterVersion))
 	}
 	var update plan.Update
 	if _, err := update.UnmarshalMsg(data[1:]); err != nil {

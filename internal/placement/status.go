@@ -35,7 +35,8 @@ func (s *Service) GetStatus(ctx context.Context) (*api.Cluster, error) {
 	if err != nil {
 		return s.collectStatus(ctx), nil
 	}
-	cluster := &api.Cluster{}
+	// A leader that supports only version 1 omits the field.
+	cluster := &api.Cluster{ClusterVersion: int(model.ClusterVersion1)}
 	return cluster, json.Unmarshal(response.JSON, cluster)
 }
 
@@ -75,7 +76,7 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 
 func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation) *api.Cluster {
 	cluster := &api.Cluster{
-		ID: m.ClusterID, MapVersion: m.Version, ShardCount: len(m.Shards) - 1,
+		ID: m.ClusterID, MapVersion: m.Version, ClusterVersion: int(m.ClusterVersion.Normalize()), ShardCount: len(m.Shards) - 1,
 		ReplicationFactor: min(plan.ReplicationFactor, len(members)),
 		Recovery:          api.Recovery{MovingShards: m.CountMovingShards(), Balanced: true},
 	}
@@ -135,6 +136,7 @@ func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, 
 			ID: node.Name, URL: node.URL, Address: node.Address, Zone: node.Zone,
 			State:       getNodeState(&node, replicaCounts[id] > 0),
 			LeaderCount: leaderCounts[node.Name], ReplicaCount: replicaCounts[id],
+			SupportedVersion: int(observed.supportedVersions[id]),
 		}
 	}
 	// Ordering by length first puts n2 before n10.

@@ -46,7 +46,7 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 func TestObservation_RecheckLeaderless_keepsOnlyShardsThatAreLeaderlessTwice(t *testing.T) {
 	led := []replicaState{{Node: 1, IsLeader: true, Voters: []model.NodeID{1}}}
 	leaderless := []replicaState{{Node: 1}}
-	observed := &observation{map[model.NodeID]bool{1: true}, [][]replicaState{led, leaderless, leaderless}}
+	observed := &observation{responded: map[model.NodeID]bool{1: true}, replicas: [][]replicaState{led, leaderless, leaderless}}
 	observed.recheckLeaderless(func(nodes []model.NodeID) *observation {
 		require.Equal(t, []model.NodeID{1}, nodes)
 		return &observation{replicas: [][]replicaState{leaderless, led, leaderless}}

@@ -154,6 +154,9 @@ func (s *Service) admitNode(ctx context.Context, caller *greeting) error {
 		return status.Errorf(status.Conflict, "node %s belongs to cluster %s, but node %s belongs to cluster %s",
 			identity.Name, caller.ClusterID, s.Identity.Name, clusterID)
 	}
+	if err := s.checkVersions(caller); err != nil {
+		return err
+	}
 	if known, found := s.Directory.getIdentity(model.NewNodeID(identity.Name)); found && known.Address != identity.Address {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout/3)
 		defer cancel()

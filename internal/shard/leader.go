@@ -43,6 +43,9 @@ func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
 	if command.Time == 0 {
 		command.Time = time.Now().UnixMilli()
 	}
+	if err := command.SetVersion(l.config.Directory.GetClusterVersion()); err != nil {
+		return catalog.Outcome{}, err
+	}
 	result, err := l.group.Propose(l.term, command.Encode())
 	if err != nil {
 		return catalog.Outcome{}, err

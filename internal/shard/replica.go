@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -136,6 +137,13 @@ func (r *replica) Apply(index uint64, data []byte) any {
 		var err error
 		if command, err = catalog.DecodeCommand(data); err != nil {
 			panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.id, err))
+		}
+		// An entry can arrive before the placement map that announces its version. After a failure
+		// the next entry or map repeats the attempt.
+		if command.Version > model.ClusterVersion1 {
+			if err := r.config.Directory.RaiseClusterVersion(command.Version); err != nil {
+				slog.Error("cannot raise the cluster version", "error", err)
+			}
 		}
 		if command.Commit != nil && len(command.Commit.Stages) == 0 {
 			bulk.Writes.RecordSmallPush()

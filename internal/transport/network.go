@@ -35,6 +35,8 @@ type Config struct {
 	ListenAddress string
 	// Resolve returns a node's current address. It is called for every dial.
 	Resolve func(model.NodeID) (address string, ok bool)
+	// GetClusterVersion, if not nil, returns the version that the release of a peer must support.
+	GetClusterVersion func() model.ClusterVersion
 }
 
 // Network connects a node to the others through one port with mutual TLS.
@@ -184,6 +186,7 @@ func (n *Network) dial(ctx context.Context, node model.NodeID, seedAddress, prot
 		}
 		config.ServerName = formatHostName(node)
 	}
+	config.VerifyConnection = n.verifyPeerVersion
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -191,6 +194,18 @@ func (n *Network) dial(ctx context.Context, node model.NodeID, seedAddress, prot
 	}
 	stream, _, err := performHandshake(ctx, conn, config, tls.Client)
 	return stream, err
+}
+
+// verifyPeerVersion keeps a release that cannot read the cluster's formats from voting, copying
+// data or routing requests, whatever its data directory holds.
+func (n *Network) verifyPeerVersion(state tls.ConnectionState) error {
+	if n.config.GetClusterVersion == nil {
+		return nil
+	}
+	if supported, version := state.PeerCertificates[0].SerialNumber.Int64(), n.config.GetClusterVersion(); supported < int64(version) {
+		return fmt.Errorf("the peer supports cluster version %d, but the cluster is at version %d", supported, version)
+	}
+	return nil
 }
 
 func (n *Network) acceptConnections() {
@@ -219,6 +234,10 @@ func (n *Network) acceptConnections() {
 func (n *Network) admitConnection(accepted net.Conn) error {
 	stream, state, err := performHandshake(n.lifetime, accepted, n.tlsConfig, tls.Server)
 	if err != nil {
+		return err
+	}
+	// A caller that dials a seed is admitted, so that placement can tell it why it must stop.
+	if err := n.verifyPeerVersion(state); err != nil && state.ServerName != clusterHostName {
 		return err
 	}
 	if state.NegotiatedProtocol == protocolHTTP {

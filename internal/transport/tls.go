@@ -73,7 +73,8 @@ func deriveAuthority(secret []byte) (*x509.Certificate, ed25519.PrivateKey, erro
 	return authority, key, err
 }
 
-// newTLSConfig returns a mutual TLS configuration with a new certificate that names self.
+// newTLSConfig returns a mutual TLS configuration with a new certificate that names self. Its serial
+// number is the supported cluster version.
 func newTLSConfig(secret []byte, self model.NodeID) (*tls.Config, error) {
 	authority, authorityKey, err := deriveAuthority(secret)
 	if err != nil {
@@ -84,6 +85,7 @@ func newTLSConfig(secret []byte, self model.NodeID) (*tls.Config, error) {
 		return nil, fmt.Errorf("generate node key: %w", err)
 	}
 	template := newCertificateTemplate(formatHostName(self))
+	template.SerialNumber = big.NewInt(int64(model.SupportedClusterVersion))
 	template.DNSNames = []string{formatHostName(self), clusterHostName}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}

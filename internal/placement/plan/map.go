@@ -13,6 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:replace model.NodeID with:uint64
 //msgp:replace model.ShardID with:uint32
+//msgp:replace model.ClusterVersion with:uint8
 
 // ReplicationFactor is the number of voters of a shard in a cluster of that size or more.
 const ReplicationFactor = 3
@@ -96,6 +97,8 @@ func (s *Shard) CompleteMove() Shard { return Shard{ID: s.ID, Replicas: s.Replic
 type Map struct {
 	ClusterID string `msg:"c"`
 	Version   uint64 `msg:"v"`
+	// ClusterVersion never decreases. It is zero until the first rise.
+	ClusterVersion model.ClusterVersion `msg:"cv,omitempty"`
 	// Nodes is in ascending order of ID.
 	Nodes []Node `msg:"n"`
 	// Shards is indexed by shard id and includes the system shard.
@@ -109,6 +112,8 @@ type Update struct {
 	Version     uint64  `msg:"v"`
 	Nodes       []Node  `msg:"n"`
 	Shards      []Shard `msg:"s"`
+	// ClusterVersion is that of the resulting map.
+	ClusterVersion model.ClusterVersion `msg:"cv,omitempty"`
 }
 
 // GetNode returns the record of id, or nil. The caller must not modify it.
@@ -152,7 +157,7 @@ func (m *Map) NewEpoch() *Update { return m.newUpdateTo(m.Version+1<<32, m.Nodes
 
 func (m *Map) newUpdateTo(version uint64, nodes []Node, shards []Shard) *Update {
 	update := &Update{
-		ClusterID: m.ClusterID, BaseVersion: m.Version, Version: version,
+		ClusterID: m.ClusterID, BaseVersion: m.Version, Version: version, ClusterVersion: m.ClusterVersion,
 		Nodes: slices.Clone(nodes), Shards: slices.Clone(shards),
 	}
 	for i := range update.Nodes {
@@ -170,7 +175,7 @@ func (m *Map) GetChanges(baseVersion uint64) *Update {
 	if m.Version <= baseVersion {
 		return nil
 	}
-	update := &Update{ClusterID: m.ClusterID, BaseVersion: baseVersion, Version: m.Version}
+	update := &Update{ClusterID: m.ClusterID, BaseVersion: baseVersion, Version: m.Version, ClusterVersion: m.ClusterVersion}
 	for i := range m.Nodes {
 		if m.Nodes[i].Version > baseVersion {
 			update.Nodes = append(update.Nodes, m.Nodes[i])
@@ -192,7 +197,7 @@ func (m *Map) Apply(update *Update) *Map {
 		return m
 	}
 	next := &Map{
-		ClusterID: update.ClusterID, Version: update.Version,
+		ClusterID: update.ClusterID, Version: update.Version, ClusterVersion: max(m.ClusterVersion, update.ClusterVersion),
 		Nodes: slices.Clone(m.Nodes), Shards: m.Shards,
 	}
 	for _, node := range update.Nodes {

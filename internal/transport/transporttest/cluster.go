@@ -83,3 +83,9 @@ func (c *Cluster) ListLiveNodes() []model.NodeID {
 	defer c.mutex.Unlock()
 	return slices.Sorted(maps.Keys(c.addresses))
 }
+
+// GetClusterVersion returns the version of a new cluster.
+func (c *Cluster) GetClusterVersion() model.ClusterVersion { return model.SupportedClusterVersion }
+
+// RaiseClusterVersion does nothing, because the version is the highest one.
+func (c *Cluster) RaiseClusterVersion(model.ClusterVersion) error { return nil }

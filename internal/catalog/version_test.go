@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+func TestCommand_SetVersion_isTheFirstByte(t *testing.T) {
+	for _, version := range []model.ClusterVersion{model.ClusterVersion1, model.ClusterVersion2} {
+		command := &Command{Commit: &Commit{ExpectedSeq: 1, Pushes: []Push{{Result: []byte{1}}}}}
+		require.NoError(t, command.SetVersion(version))
+		require.EqualValues(t, version, command.Encode()[0])
+		decoded, err := DecodeCommand(command.Encode())
+		require.NoError(t, err)
+		require.Equal(t, version, decoded.Version)
+	}
+}
+
+func TestFindVersion2Key_findsNestedKeyOnlyIfSet(t *testing.T) {
+	type push struct {
+		Result []byte `msg:"r"`
+		Added  int    `msg:"added,omitempty"`
+	}
+	type commit struct {
+		Pushes []push `msg:"p"`
+	}
+	command := struct {
+		Commit *commit `msg:"co"`
+	}{&commit{[]push{{Result: []byte{1}}, {}}}}
+	require.Empty(t, findVersion2Key(reflect.ValueOf(command), ""))
+	command.Commit.Pushes[1].Added = 1
+	require.Equal(t, "co.p.added", findVersion2Key(reflect.ValueOf(command), ""))
+}

@@ -1,0 +1,17 @@
+package model
+
+// ClusterVersion names the formats that every node of a cluster can read. A node reads the formats
+// of every version up to SupportedClusterVersion, and writes those of the cluster's version.
+type ClusterVersion uint8
+
+const (
+	// ClusterVersion1 is the version of release 0b2bdf3, which omits it from every message.
+	ClusterVersion1 ClusterVersion = 1
+	// ClusterVersion2 is described in docs/formats.md.
+	ClusterVersion2 ClusterVersion = 2
+	// SupportedClusterVersion is the highest version that this release reads.
+	SupportedClusterVersion = ClusterVersion2
+)
+
+// Normalize returns ClusterVersion1 for the zero value of an omitted field, and otherwise v.
+func (v ClusterVersion) Normalize() ClusterVersion { return max(v, ClusterVersion1) }

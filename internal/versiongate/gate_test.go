@@ -1,0 +1,37 @@
+package versiongate
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+func TestGate_RaiseClusterVersion_isDurableAndMonotonic(t *testing.T) {
+	directory := t.TempDir()
+	gate, err := Open(directory, "n1")
+	require.NoError(t, err)
+	require.Equal(t, model.ClusterVersion1, gate.GetClusterVersion())
+	require.NoError(t, gate.RaiseClusterVersion(model.ClusterVersion2))
+	require.NoError(t, gate.RaiseClusterVersion(model.ClusterVersion1))
+	require.Error(t, gate.RaiseClusterVersion(model.SupportedClusterVersion+1))
+	gate, err = Open(directory, "n1")
+	require.NoError(t, err)
+	require.Equal(t, model.ClusterVersion2, gate.GetClusterVersion())
+}
+
+func TestOpen_refusesForeignDirectory(t *testing.T) {
+	for content, expectedError := range map[string]string{
+		`{"version":258,"node_name":"n1"}`: "format.json has format version 258",
+		`{"node_name":"n1"}`:               "format.json has format version 0",
+		`{"version":1,"node_name":"n2"}`:   `belongs to node "n2"`,
+	} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "format.json"), []byte(content), 0o600))
+		_, err := Open(directory, "n1")
+		require.ErrorContains(t, err, expectedError)
+	}
+}
