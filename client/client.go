@@ -25,6 +25,8 @@ import (
 // DefaultRetryTimeout is the default of Config.RetryTimeout.
 const DefaultRetryTimeout = 30 * time.Second
 
+const jsonType = "application/json"
+
 // Config configures a Client.
 type Config struct {
 	// URLs lists base URLs of nodes or load balancers. The client moves to the next after a failure.
@@ -33,6 +35,7 @@ type Config struct {
 	// RetryTimeout is the time after which a call starts no further attempt.
 	RetryTimeout time.Duration
 	// HTTPClient is optional. Its Timeout must be 0 if ref feeds or archives are streamed.
+	// Its CheckRedirect is ignored: a redirect is an error.
 	HTTPClient *http.Client
 }
 
@@ -64,6 +67,10 @@ func New(config Config) (*Client, error) {
 		transport.ResponseHeaderTimeout = 20 * time.Second
 		config.HTTPClient = &http.Client{Transport: transport}
 	}
+	// Following a redirect can turn a mutation into a GET, or send the token over plain HTTP.
+	httpClient := *config.HTTPClient
+	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	config.HTTPClient = &httpClient
 	return &Client{config: config, urlIndex: new(atomic.Uint32)}, nil
 }
 
@@ -88,9 +95,11 @@ type request struct {
 	query        url.Values
 	body         []byte
 	key          string
+	// mediaTypes lists the types of a successful response. It is empty if that has no body.
+	mediaTypes []string
 }
 
-// sendOnce makes one attempt. A status of 400 or above is returned as an *Error.
+// sendOnce makes one attempt. Any response but a node's success is returned as an *Error.
 func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*http.Response, error) {
 	// The server removes an empty segment, which would turn the path into another endpoint's.
 	if strings.Contains(r.path+"/", "//") {
@@ -103,44 +112,47 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 	httpRequest.URL.RawQuery = r.query.Encode()
 	httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
 	if r.body != nil {
-		httpRequest.Header.Set("Content-Type", "application/json")
+		httpRequest.Header.Set("Content-Type", jsonType)
 	}
 	if r.key != "" {
 		httpRequest.Header.Set(api.IdempotencyKeyHeader, r.key)
 	}
 	response, err := c.config.HTTPClient.Do(httpRequest)
-	if err != nil || response.StatusCode < http.StatusBadRequest {
-		return response, err
+	if err != nil {
+		return nil, err
 	}
-	defer response.Body.Close()
-	return nil, readError(response)
+	if err := checkResponse(response, r.mediaTypes); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
 }
 
 // exchangeJSON sends r until it succeeds, and decodes the response into output unless that is nil.
 func (c *Client) exchangeJSON(ctx context.Context, r *request, output any) error {
-	var body []byte
-	err := c.retryAttempts(ctx, r.key != "", func(baseURL string) error {
+	return c.retryAttempts(ctx, r.key != "", func(baseURL string) error {
 		response, err := c.sendOnce(ctx, baseURL, r)
 		if err != nil {
 			return err
 		}
 		defer response.Body.Close()
-		body, err = io.ReadAll(response.Body)
-		return err
+		body, err := io.ReadAll(response.Body)
+		if err != nil || output == nil {
+			return err
+		}
+		// A proxy can end a truncated body cleanly, so invalid JSON is a lost response.
+		if err := json.Unmarshal(body, output); err != nil {
+			return fmt.Errorf("decode response of %s %s: %w", r.method, r.path, err)
+		}
+		secureRemotes(output, baseURL)
+		return nil
 	})
-	if err != nil || output == nil {
-		return err
-	}
-	if err := json.Unmarshal(body, output); err != nil {
-		return fmt.Errorf("decode response of %s %s: %w", r.method, r.path, err)
-	}
-	return nil
 }
 
 // openStream retries until a response begins. The caller closes it.
-func (c *Client) openStream(ctx context.Context, path string, query url.Values) (body io.ReadCloser, err error) {
+func (c *Client) openStream(ctx context.Context, path string, query url.Values, mediaTypes ...string) (body io.ReadCloser, err error) {
 	err = c.retryAttempts(ctx, false, func(baseURL string) error {
-		response, err := c.sendOnce(ctx, baseURL, &request{method: http.MethodGet, path: path, query: query})
+		response, err := c.sendOnce(ctx, baseURL, &request{method: http.MethodGet, path: path, query: query, mediaTypes: mediaTypes})
 		if err == nil {
 			body = response.Body
 		}
@@ -151,7 +163,7 @@ func (c *Client) openStream(ctx context.Context, path string, query url.Values) 
 
 func getJSON[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
 	output := new(T)
-	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, path: path, query: query}, output); err != nil {
+	if err := c.exchangeJSON(ctx, &request{method: http.MethodGet, path: path, query: query, mediaTypes: []string{jsonType}}, output); err != nil {
 		return nil, err
 	}
 	return output, nil
@@ -161,6 +173,9 @@ func getJSON[T any](ctx context.Context, c *Client, path string, query url.Value
 func (c *Client) sendMutation(ctx context.Context, method, path string, input, output any) (err error) {
 	key, _ := ctx.Value(idempotencyKey{}).(string)
 	r := &request{method: method, path: path, key: cmp.Or(key, rand.Text())}
+	if output != nil {
+		r.mediaTypes = []string{jsonType}
+	}
 	if input != nil {
 		if r.body, err = json.Marshal(input); err != nil {
 			return err

@@ -34,8 +34,12 @@ func (s *scriptedTransport) RoundTrip(request *http.Request) (*http.Response, er
 	if next.statusCode == 0 {
 		return nil, io.ErrUnexpectedEOF
 	}
+	header := http.Header{"Retry-After": {"3"}, api.RequestIDHeader: {"1"}, "Content-Type": {jsonType}}
+	if strings.HasSuffix(request.URL.Path, "/events") {
+		header.Set("Content-Type", "text/event-stream")
+	}
 	return &http.Response{
-		StatusCode: next.statusCode, Header: http.Header{"Retry-After": {"3"}}, Body: io.NopCloser(strings.NewReader(next.body)), Request: request,
+		StatusCode: next.statusCode, Header: header, Body: io.NopCloser(strings.NewReader(next.body)), Request: request,
 	}, nil
 }
 
@@ -49,7 +53,7 @@ func runScript(t *testing.T, replies []reply, test func(*testing.T, *Client, *sc
 }
 
 func TestClient_retriesMutationWithOneKeyOnNextNode(t *testing.T) {
-	runScript(t, []reply{{}, refusal, {http.StatusCreated, `{"name": "a/b"}`}}, func(t *testing.T, c *Client, transport *scriptedTransport) {
+	runScript(t, []reply{{}, refusal, {http.StatusCreated, `{"name": "a/b"}`}, {http.StatusNoContent, ""}}, func(t *testing.T, c *Client, transport *scriptedTransport) {
 		start := time.Now()
 		created, err := c.CreateRepository(t.Context(), api.CreateRequest{Name: "a/b"})
 		require.NoError(t, err)
@@ -118,5 +122,43 @@ func TestClient_WatchRefs_resumesAfterLastCompleteEvent(t *testing.T) {
 		require.Equal(t, []string{"r-5", CodeNotFound}, received)
 		require.Equal(t, "cursor=r-4", transport.requests[1].URL.RawQuery)
 		require.Equal(t, "cursor=r-5", transport.requests[2].URL.RawQuery)
+	})
+}
+
+func TestClient_responseOfAnotherServerIsNeitherSuccessNorRejection(t *testing.T) {
+	for _, test := range []struct {
+		replies      []reply
+		expectedCode string
+	}{
+		{[]reply{{http.StatusOK, "<html>"}}, CodeOutcomeUnknown},
+		{[]reply{{http.StatusInternalServerError, "<html>"}}, CodeOutcomeUnknown},
+		{[]reply{{http.StatusMovedPermanently, ""}}, ""},
+		{[]reply{{}, {http.StatusMovedPermanently, ""}}, CodeOutcomeUnknown},
+		{[]reply{{}, {http.StatusNotFound, "<html>"}}, CodeOutcomeUnknown},
+	} {
+		runScript(t, test.replies, func(t *testing.T, c *Client, transport *scriptedTransport) {
+			err := c.DeleteRepository(t.Context(), "a/b")
+			require.Error(t, err)
+			require.Equal(t, test.expectedCode, GetCode(err))
+			require.Len(t, transport.requests, len(test.replies))
+		})
+	}
+}
+
+func TestClient_retriesTruncatedJSON(t *testing.T) {
+	replies := []reply{{http.StatusCreated, ""}, {http.StatusCreated, `{"name": "a`}, {http.StatusCreated, `{"name": "a/b"}`}}
+	runScript(t, replies, func(t *testing.T, c *Client, _ *scriptedTransport) {
+		created, err := c.CreateRepository(t.Context(), api.CreateRequest{Name: "a/b"})
+		require.NoError(t, err)
+		require.Equal(t, "a/b", created.Name)
+	})
+}
+
+func TestClient_rejectsStreamOfUnexpectedType(t *testing.T) {
+	runScript(t, []reply{{http.StatusOK, "{}"}}, func(t *testing.T, c *Client, _ *scriptedTransport) {
+		_, err := c.OpenFile(t.Context(), "a/b", "", "README")
+		require.ErrorContains(t, err, "not a gitfleet response")
+		_, err = c.OpenArchive(t.Context(), "a/b", "", "")
+		require.ErrorContains(t, err, "not a gitfleet response")
 	})
 }

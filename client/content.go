@@ -50,10 +50,10 @@ func (c *Client) ListChangedFiles(ctx context.Context, name, base, head string) 
 
 // OpenFile streams the file at path. The caller closes it. A truncated stream is a read error.
 func (c *Client) OpenFile(ctx context.Context, name, revision, path string) (io.ReadCloser, error) {
-	return c.openStream(ctx, buildRepositoryPath(name)+"/raw", buildQuery("ref", revision, "path", path))
+	return c.openStream(ctx, buildRepositoryPath(name)+"/raw", buildQuery("ref", revision, "path", path), "text/plain", "application/octet-stream")
 }
 
 // OpenArchive streams the directory at path as tar.gz. The caller closes it.
 func (c *Client) OpenArchive(ctx context.Context, name, revision, path string) (io.ReadCloser, error) {
-	return c.openStream(ctx, buildRepositoryPath(name)+"/archive", buildQuery("ref", revision, "path", path))
+	return c.openStream(ctx, buildRepositoryPath(name)+"/archive", buildQuery("ref", revision, "path", path), "application/gzip")
 }

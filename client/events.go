@@ -47,7 +47,7 @@ type refFeed struct {
 func (f *refFeed) readConnection(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	body, err := f.client.openStream(ctx, f.path, buildQuery("cursor", f.cursor))
+	body, err := f.client.openStream(ctx, f.path, buildQuery("cursor", f.cursor), "text/event-stream")
 	if err != nil {
 		return err
 	}

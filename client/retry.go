@@ -21,9 +21,12 @@ type failureKind int
 const (
 	// rejected is a final answer.
 	rejected failureKind = iota
-	// unauthenticated is final, but precedes the lookup of the idempotency key, so it says
+	// unprocessed is final, but precedes the lookup of the idempotency key, so it says
 	// nothing about earlier attempts.
-	unauthenticated
+	unprocessed
+	// unverified is final: a success or a server error that no node is known to have sent.
+	// A mutation may have been applied.
+	unverified
 	// refused is transient, and nothing was applied.
 	refused
 	// unanswered is transient, and a mutation may have been applied.
@@ -34,7 +37,7 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 	if failure, ok := errors.AsType[*Error](err); ok {
 		switch failure.StatusCode {
 		case http.StatusUnauthorized:
-			return unauthenticated, 0
+			return unprocessed, 0
 		case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout:
 			if !failure.Retryable {
 				return unanswered, failure.retryAfter
@@ -43,10 +46,16 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 		if failure.Retryable {
 			return refused, failure.retryAfter
 		}
-		return rejected, 0
+		switch class := failure.StatusCode / 100; {
+		case failure.Code != "":
+			return rejected, 0
+		case class == 3 || class == 4:
+			return unprocessed, 0
+		}
+		return unverified, 0
 	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok || errors.Is(err, http.ErrSchemeMismatch) {
-		return unauthenticated, 0
+		return unprocessed, 0
 	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return refused, 0
@@ -62,7 +71,7 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 	mayBeApplied := false
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		index := c.urlIndex.Load()
-		err := attempt(c.config.URLs[int(index)%len(c.config.URLs)])
+		err := attempt(c.getBaseURL(index))
 		if err == nil {
 			return nil
 		}
@@ -70,8 +79,8 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 		if kind == rejected {
 			return err
 		}
-		mayBeApplied = mayBeApplied || isMutation && kind == unanswered
-		if kind == unauthenticated {
+		mayBeApplied = mayBeApplied || isMutation && (kind == unanswered || kind == unverified)
+		if kind == unprocessed || kind == unverified {
 			return describeOutcome(err, mayBeApplied)
 		}
 		c.urlIndex.CompareAndSwap(index, index+1)
@@ -83,6 +92,8 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 		return describeOutcome(err, mayBeApplied)
 	}
 }
+
+func (c *Client) getBaseURL(index uint32) string { return c.config.URLs[int(index)%len(c.config.URLs)] }
 
 // describeOutcome returns the error of a call whose last attempt failed with err.
 func describeOutcome(err error, mayBeApplied bool) error {

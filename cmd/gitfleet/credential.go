@@ -29,8 +29,10 @@ func newCredentialCommand() *cobra.Command {
 }
 
 func (s *session) isServer(scheme, host string) bool {
+	defaultPort := map[string]string{"http": ":80", "https": ":443"}[scheme]
 	for _, text := range s.config.URLs {
-		if parsed, err := url.Parse(strings.TrimSpace(text)); err == nil && parsed.Scheme == scheme && strings.EqualFold(parsed.Host, host) {
+		if parsed, err := url.Parse(strings.TrimSpace(text)); err == nil && parsed.Scheme == scheme &&
+			strings.EqualFold(strings.TrimSuffix(parsed.Host, defaultPort), strings.TrimSuffix(host, defaultPort)) {
 			return true
 		}
 	}

@@ -176,7 +176,11 @@ func (s *session) printRepository(r *api.Repository, err error) error {
 func parseRepositoryName(text string) (string, error) {
 	text = strings.TrimSpace(text)
 	if parsed, err := url.Parse(text); err == nil && parsed.Host != "" {
-		text = parsed.Path
+		text = strings.Trim(parsed.Path, "/")
+		// The remote of a cluster behind a proxy can have a path prefix.
+		if segments := strings.Split(text, "/"); len(segments) > 2 && strings.HasSuffix(text, ".git") {
+			text = strings.Join(segments[len(segments)-2:], "/")
+		}
 	}
 	name := strings.TrimSuffix(strings.Trim(text, "/"), ".git")
 	return name, api.ValidateName(name)

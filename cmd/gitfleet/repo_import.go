@@ -1,12 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"os"
-	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -16,102 +15,98 @@ import (
 	"gitfleet/client"
 )
 
-var importedRefPrefixes = []string{"refs/heads/", "refs/tags/", "refs/notes/"}
+// importOptions holds the arguments and flags of `repo import`.
+type importOptions struct {
+	api.CreateRequest
+	allowsLFSPointers bool
+}
 
 func newRepoImportCommand() *cobra.Command {
-	var input api.CreateRequest
+	var options importOptions
 	command := newClientCommand("import SOURCE NAMESPACE/NAME", "Create a repository from a Git URL or a local repository", func(s *session, arguments []string) (err error) {
-		if input.Name, err = parseRepositoryName(arguments[1]); err != nil {
+		if options.Name, err = parseRepositoryName(arguments[1]); err != nil {
 			return err
 		}
 		// Fail before a long download if the name is taken or the token is wrong.
-		if _, err := s.client.GetRepository(s.ctx, input.Name); err == nil {
-			return fmt.Errorf("repository %q already exists", input.Name)
+		if _, err := s.client.GetRepository(s.ctx, options.Name); err == nil {
+			return fmt.Errorf("repository %q already exists", options.Name)
 		} else if client.GetCode(err) != client.CodeNotFound {
 			return err
 		}
 		source := arguments[0]
 		if info, err := os.Stat(source); err == nil && info.IsDir() {
-			return s.printRepository(s.importDirectory(source, input))
+			return s.printRepository(s.importDirectory(source, options))
 		}
-		return s.printRepository(s.importURL(source, input))
+		return s.printRepository(s.importURL(source, options))
 	})
 	command.Long = command.Short + ".\nIt runs git on this machine, with your credentials for SOURCE, and copies branches, tags and notes."
-	command.Flags().Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
-	command.Flags().StringVar(&input.DefaultBranch, "default-branch", "", "the branch that a clone checks out (default: HEAD of SOURCE)")
+	flags := command.Flags()
+	flags.Var((*ttlSeconds)(&options.TTLSeconds), "ttl", ttlHelp)
+	flags.StringVar(&options.DefaultBranch, "default-branch", "", "the branch that a clone checks out (default: HEAD of SOURCE)")
+	flags.BoolVar(&options.allowsLFSPointers, "allow-lfs-pointers", false, "import Git LFS pointer files without their content")
 	return command
 }
 
-func (s *session) importURL(source string, input api.CreateRequest) (*api.Repository, error) {
+func (s *session) importURL(source string, options importOptions) (*api.Repository, error) {
 	directory, err := os.MkdirTemp("", "gitfleet-import-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	if _, err := s.runGit(".", nil, "clone", "--bare", "--config=remote.origin.fetch=+refs/notes/*:refs/notes/*", "--", source, directory); err != nil {
+	if _, err := s.runGit(".", nil, "clone", "--bare", "--origin=origin", "--config=remote.origin.fetch=+refs/notes/*:refs/notes/*", "--", source, directory); err != nil {
 		return nil, err
 	}
-	return s.importDirectory(directory, input)
+	return s.importDirectory(directory, options)
 }
 
 // importDirectory creates the repository and pushes to it. A failed import leaves no repository.
-func (s *session) importDirectory(directory string, input api.CreateRequest) (*api.Repository, error) {
-	if err := s.inspectSource(directory, &input); err != nil {
+func (s *session) importDirectory(directory string, options importOptions) (*api.Repository, error) {
+	source, err := s.inspectSource(directory, options)
+	if err != nil {
 		return nil, err
 	}
-	created, err := s.client.CreateRepository(s.ctx, input)
+	options.ObjectFormat, options.DefaultBranch = source.objectFormat, source.defaultBranch
+	// A signal must not lose the response, without which the repository cannot be deleted.
+	uninterrupted := context.WithoutCancel(s.ctx)
+	created, err := s.client.CreateRepository(uninterrupted, options.CreateRequest)
 	if err != nil {
 		return nil, err
 	}
 	// The repository's own token cannot address another repository that takes its name.
 	owner := s.client.WithToken(created.Token)
-	if err := s.pushRefs(directory, created); err != nil {
-		return nil, errors.Join(err, owner.DeleteRepository(context.WithoutCancel(s.ctx), created.Name))
+	var imported *api.Repository
+	if err = s.pushRefs(source, created); err == nil {
+		imported, err = s.verifyImport(owner, source, created.Name)
 	}
-	imported, err := owner.GetRepository(s.ctx, created.Name)
 	if err == nil {
 		imported.Token, imported.TokenExpiresAt = created.Token, created.TokenExpiresAt
+		return imported, nil
 	}
-	return imported, err
+	if deleteErr := owner.DeleteRepository(uninterrupted, created.Name); deleteErr != nil {
+		return nil, fmt.Errorf("%w\nthe incomplete repository may remain, so run `gitfleet repo delete %s`: %w", err, created.Name, deleteErr)
+	}
+	return nil, err
 }
 
-// inspectSource completes input with the object format and default branch of the source.
-func (s *session) inspectSource(directory string, input *api.CreateRequest) error {
-	properties, err := s.runGit(directory, nil, "rev-parse", "--show-object-format", "--is-shallow-repository", "--show-cdup")
-	if err != nil {
-		return err
+// pushRefs sends the token only to the configured URL: not to the remote in a response, and not
+// to the target of a redirect.
+func (s *session) pushRefs(source *importSource, destination *api.Repository) error {
+	if len(source.refs) == 0 {
+		return nil
 	}
-	switch fields := strings.Fields(properties); {
-	case len(fields) != 2:
-		return fmt.Errorf("%s is a subdirectory of a Git repository: pass the repository's top directory", directory)
-	case fields[1] == "true":
-		return errors.New("the source is a shallow clone: run `git fetch --unshallow` in it, or import the URL of its origin")
-	default:
-		input.ObjectFormat = fields[0]
-	}
-	branch, err := s.runGit(directory, nil, "branch", "--show-current")
-	input.DefaultBranch = cmp.Or(input.DefaultBranch, branch)
-	return err
-}
-
-func (s *session) pushRefs(directory string, destination *api.Repository) error {
-	firstRef, err := s.runGit(directory, nil, append([]string{"for-each-ref", "--count=1"}, importedRefPrefixes...)...)
-	if err != nil || firstRef == "" {
-		return err
-	}
-	arguments := []string{"push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", destination.Remote}
-	for _, prefix := range importedRefPrefixes {
-		arguments = append(arguments, prefix+"*:"+prefix+"*")
-	}
+	remote := s.client.GetRemote(destination.Name)
+	arguments := append([]string{"push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", remote}, source.refspecs...)
 	// The environment keeps the token out of the process list.
 	index, _ := strconv.Atoi(os.Getenv("GIT_CONFIG_COUNT")) // An unset count is 0.
 	environment := []string{
-		fmt.Sprintf("GIT_CONFIG_COUNT=%d", index+1),
-		fmt.Sprintf("GIT_CONFIG_KEY_%d=http.%s.extraHeader", index, destination.Remote),
+		fmt.Sprintf("GIT_CONFIG_COUNT=%d", index+2),
+		fmt.Sprintf("GIT_CONFIG_KEY_%d=http.%s.extraHeader", index, remote),
 		fmt.Sprintf("GIT_CONFIG_VALUE_%d=Authorization: Bearer %s", index, destination.Token),
+		fmt.Sprintf("GIT_CONFIG_KEY_%d=http.%s.followRedirects", index+1, remote),
+		fmt.Sprintf("GIT_CONFIG_VALUE_%d=false", index+1),
 	}
-	s.printProgress("Pushing to %s", destination.Remote)
-	report, err := s.runGit(directory, environment, arguments...)
+	s.printProgress("Pushing to %s", remote)
+	report, err := s.runGit(source.directory, environment, arguments...)
 	if _, rejections, found := strings.Cut(report, "\n!\t"); err != nil && found {
 		first, _, _ := strings.Cut(rejections, "\n")
 		return fmt.Errorf("%w: %s", err, first)
@@ -119,13 +114,21 @@ func (s *session) pushRefs(directory string, destination *api.Repository) error 
 	return err
 }
 
-// runGit returns git's standard output. Git prints its own progress and errors.
-func (s *session) runGit(directory string, environment []string, arguments ...string) (string, error) {
-	command := exec.CommandContext(s.ctx, "git", arguments...)
-	command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), environment...), s.diagnostics
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("git %s: %w", arguments[0], err)
+// verifyImport returns the repository name if it has every ref of source. The exit status of
+// git does not prove that: its configuration can send a push to another URL.
+func (s *session) verifyImport(owner *client.Client, source *importSource, name string) (*api.Repository, error) {
+	missing := maps.Clone(source.refs)
+	for ref, err := range owner.ListRefs(s.ctx, name, "") {
+		if err != nil {
+			return nil, err
+		}
+		// JSON replaces the bytes of a name that are not UTF-8, as the keys of source.refs do.
+		if missing[ref.Name] == ref.ID {
+			delete(missing, ref.Name)
+		}
 	}
-	return strings.TrimSpace(string(output)), err
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("after the push, %d refs are missing or differ from the source, such as %s", len(missing), slices.Min(slices.Collect(maps.Keys(missing))))
+	}
+	return owner.GetRepository(s.ctx, name)
 }

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"strings"
+
+	"gitfleet/api"
+)
+
+// GetRemote returns the Git URL of the repository name under the configured URL that the client
+// currently uses. Unlike api.Repository.Remote, it does not depend on a response.
+func (c *Client) GetRemote(name string) string {
+	return formatRemote(c.getBaseURL(c.urlIndex.Load()), name)
+}
+
+func formatRemote(baseURL, name string) string { return baseURL + "/" + name + ".git" }
+
+// secureRemotes replaces each plain-HTTP remote in output, a decoded response, if baseURL is
+// HTTPS. A node cannot detect a proxy that terminates TLS and sets no forwarding header.
+func secureRemotes(output any, baseURL string) {
+	switch output := output.(type) {
+	case *api.Repository:
+		if isHTTPS(baseURL) && !isHTTPS(output.Remote) {
+			output.Remote = formatRemote(baseURL, output.Name)
+		}
+	case *api.RepositoryList:
+		for index := range output.Repos {
+			secureRemotes(&output.Repos[index], baseURL)
+		}
+	}
+}
+
+func isHTTPS(url string) bool { return strings.HasPrefix(strings.ToLower(url), "https://") }
