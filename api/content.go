@@ -81,7 +81,8 @@ type FileChange struct {
 	Content       *string `json:"content,omitempty"`
 	ContentBase64 []byte  `json:"content_base64,omitzero"`
 	Delete        bool    `json:"delete,omitempty"`
-	// Mode is "100644", "100755" or "120000". By default an executable file stays executable.
+	// Mode is "100644", "100755" or "120000". By default a file keeps its mode and a new one has
+	// "100644". It is required to replace a symbolic link or a submodule.
 	Mode string `json:"mode,omitempty"`
 }
 
@@ -90,11 +91,13 @@ type CommitRequest struct {
 	// Branch defaults to the repository's default branch.
 	Branch string `json:"branch,omitempty"`
 	// ExpectedParent is a full commit id. If it is empty, the commit has no parent and
-	// Branch must not exist.
+	// Branch must not exist; unless Orphan is set, the repository must also have no ref.
 	ExpectedParent string `json:"expected_parent,omitempty"`
 	// CreateBranch starts Branch, which must not exist, from ExpectedParent.
-	CreateBranch bool         `json:"create_branch,omitempty"`
-	Message      string       `json:"message"`
-	Author       Signature    `json:"author"`
-	Changes      []FileChange `json:"changes"`
+	CreateBranch bool `json:"create_branch,omitempty"`
+	// Orphan starts Branch, which must not exist, with a commit that has no parent.
+	Orphan  bool         `json:"orphan,omitempty"`
+	Message string       `json:"message"`
+	Author  Signature    `json:"author"`
+	Changes []FileChange `json:"changes"`
 }

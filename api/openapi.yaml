@@ -453,7 +453,7 @@ components:
       properties:
         name: { type: string, description: "namespace/name" }
         ttl_seconds: { type: integer, format: int64 }
-        ref: { type: string, description: "Keep only this ref and its history." }
+        ref: { type: string, description: "Keep only this revision and its history; an ambiguous name is refused. With commit, the name of the ref to create." }
         commit: { type: string, description: "Keep only this commit and its history." }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
@@ -588,15 +588,16 @@ components:
         content: { type: string, description: "Exactly one of content, content_base64 and delete is required." }
         content_base64: { type: string, format: byte }
         delete: { type: boolean }
-        mode: { type: string, enum: ["100644", "100755", "120000"] }
+        mode: { type: string, enum: ["100644", "100755", "120000"], description: "By default, the mode of the existing file, or 100644. Required to replace a symbolic link or a submodule." }
     CommitRequest:
       type: object
       additionalProperties: false
       required: [message, author, changes]
       properties:
         branch: { type: string, description: "By default, the default branch." }
-        expected_parent: { type: string, description: "A full commit id. Without it, the branch must not exist." }
+        expected_parent: { type: string, description: "A full commit id. Without it, the branch must not exist, and the repository must have no ref unless orphan is set." }
         create_branch: { type: boolean, description: "Start a new branch from expected_parent." }
+        orphan: { type: boolean, description: "Start a new branch with a commit that has no parent." }
         message: { type: string }
         author: { $ref: "#/components/schemas/Signature" }
         changes: { type: array, items: { $ref: "#/components/schemas/FileChange" } }

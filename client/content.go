@@ -10,8 +10,8 @@ import (
 	"gitfleet/api"
 )
 
-// In these methods, a revision is a branch, a tag, a full ref name or a commit id.
-// The empty revision is the default branch.
+// In these methods, a revision is a branch, a tag, a full ref name or an object id, in Git's
+// order of precedence. The empty revision is the default branch.
 
 // ListRefs yields the refs whose full name starts with prefix, in byte order.
 func (c *Client) ListRefs(ctx context.Context, name, prefix string) iter.Seq2[api.Ref, error] {

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revision"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
@@ -50,27 +51,38 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 
 // findStartRef returns the one ref from which everything in the fork is reachable.
 func (v *version) findStartRef(request *actorapi.ForkPointRequest) (model.Ref, error) {
-	name := cmp.Or(request.Ref, request.Repo.DefaultBranch)
-	if request.Commit == "" {
-		for _, prefix := range [...]string{"", protocol.BranchPrefix, protocol.TagPrefix} {
-			if ref, found := v.refs.Find(prefix + name); found {
-				return ref, nil
-			}
+	if request.Commit != "" {
+		id, err := request.Repo.Format.ParseID([]byte(request.Commit))
+		if err != nil {
+			return model.Ref{}, status.Errorf(status.Invalid, "commit: %v", err)
 		}
-		return model.Ref{}, status.Errorf(status.Invalid, "ref %.200q does not exist in the parent repository", name)
+		return v.newStartRef(cmp.Or(request.Ref, protocol.BranchPrefix+request.Repo.DefaultBranch), id)
 	}
+	resolver := revision.Resolver{Store: v.store, Refs: v.refs, DefaultBranch: request.Repo.DefaultBranch}
+	ref, err := resolver.ResolveUnambiguous(request.Ref)
+	if err != nil {
+		return ref, status.Errorf(status.Invalid, "ref: %v", err)
+	}
+	if ref.Name == "" {
+		return v.newStartRef(protocol.BranchPrefix+request.Repo.DefaultBranch, ref.ID)
+	}
+	return ref, nil
+}
+
+// newStartRef returns a ref at the commit id. As in `git branch NAME COMMIT`, name is created
+// and not looked up, so the parent's refs cannot change its meaning.
+func (v *version) newStartRef(name string, id object.ID) (model.Ref, error) {
 	if !strings.HasPrefix(name, "refs/") {
 		name = protocol.BranchPrefix + name
 	}
 	if name == protocol.BranchPrefix+"HEAD" {
-		return model.Ref{}, status.Errorf(status.Invalid, "ref %q is not a branch name: omit ref to use the default branch", request.Ref)
+		return model.Ref{}, status.Errorf(status.Invalid, "ref HEAD is not a branch name: omit ref to use the default branch")
 	}
-	id, err := request.Repo.Format.ParseID([]byte(request.Commit))
-	if err = cmp.Or(err, protocol.ValidateRefName(name)); err != nil {
+	if err := protocol.ValidateRefName(name); err != nil {
 		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)
 	}
 	if !v.hasCommit(id) {
-		return model.Ref{}, status.Errorf(status.Invalid, "commit %s does not exist in the parent repository", request.Commit)
+		return model.Ref{}, status.Errorf(status.Invalid, "%s is not a commit of the parent repository", v.store.GetFormat().AppendHex(nil, id))
 	}
 	return model.Ref{Name: name, ID: id}, nil
 }

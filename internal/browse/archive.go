@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/status"
 )
 
@@ -20,9 +21,9 @@ const (
 	tarBlockBytes         = 512
 )
 
-// sendArchive streams a directory of a commit as tar.gz. Equal requests give equal bytes.
+// sendArchive streams a directory as tar.gz. Equal requests give equal bytes.
 func (r *request) sendArchive() error {
-	commit, root, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeTree)
+	source, root, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeTree)
 	if err != nil {
 		return err
 	}
@@ -33,14 +34,20 @@ func (r *request) sendArchive() error {
 	}
 	output := bufio.NewWriterSize(r, archiveBufferBytes)
 	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // The level is valid.
-	archive := archiveWriter{
-		request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes),
-		modifiedAt: time.Unix(r.store.GetCommit(commit).Time, 0),
-	}
+	archive := archiveWriter{request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes), modifiedAt: r.getModificationTime(source)}
 	if err := r.walkTree("", root, archive.writeNode); err != nil {
 		return err
 	}
 	return errors.Join(archive.tar.Close(), compressor.Close(), output.Flush())
+}
+
+// getModificationTime returns the committer time of source. For a tree, Git uses the current
+// time, which would make equal requests differ.
+func (r *request) getModificationTime(source odb.Location) time.Time {
+	if r.store.GetType(source) != object.TypeCommit {
+		return time.Unix(0, 0)
+	}
+	return time.Unix(r.store.GetCommit(source).Time, 0)
 }
 
 // checkArchiveSize adds up sizes from the pack indexes and stops at the shared worker's limit.
@@ -107,7 +114,7 @@ func (a *archiveWriter) writeNode(path string, child node) error {
 		return a.tar.WriteHeader(header)
 	}
 	header.Size = size
-	if child.mode&0o100 == 0 {
+	if child.mode == object.ModeFile {
 		header.Mode = 0o644
 	}
 	if err := a.tar.WriteHeader(header); err != nil {

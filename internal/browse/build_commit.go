@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/status"
 )
 
@@ -59,6 +61,8 @@ func validateCommitRequest(input *api.CommitRequest) error {
 		return status.Errorf(status.Invalid, "author.name and author.email are required and must not contain '<', '>', a newline or NUL")
 	case !author.Time.IsZero() && author.Time.Unix() < 0:
 		return status.Errorf(status.Invalid, "author.time %s is before 1970", author.Time.Format(time.RFC3339))
+	case input.Orphan && input.ExpectedParent != "":
+		return status.Errorf(status.Invalid, "orphan and expected_parent exclude each other: an orphan commit has no parent")
 	case len(input.Changes) == 0:
 		return status.Errorf(status.Invalid, "changes is empty: expected at least one file change")
 	}
@@ -76,7 +80,9 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 		if err != nil {
 			return api.Commit{}, status.Errorf(status.Invalid, "expected_parent: %v", err)
 		}
-		parentID, treeID = b.store.GetID(parent), b.getTreeID(parent)
+		parentID, treeID = b.store.GetID(parent), b.getRootNode(parent).id
+	} else if err := b.checkRootCommit(input); err != nil {
+		return api.Commit{}, err
 	}
 	if treeID, err = b.editTree(treeID, "", edits); err == nil && treeID.IsZero() {
 		treeID, err = b.addObject(object.TypeTree, nil)
@@ -90,6 +96,17 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 		return api.Commit{}, err
 	}
 	return b.describeCommit(id, content)
+}
+
+// checkRootCommit refuses to start a second history unless input asks for it, because the usual
+// cause is a mistyped branch.
+func (b *commitBuilder) checkRootCommit(input *api.CommitRequest) error {
+	branch := cmp.Or(strings.TrimPrefix(input.Branch, protocol.BranchPrefix), b.view.State.DefaultBranch)
+	// For an existing branch, the compare-and-swap of the push reports the conflict.
+	if _, exists := b.view.Refs.Find(protocol.BranchPrefix + branch); !exists && !input.Orphan && b.view.Refs.Len() > 0 {
+		return status.Errorf(status.Invalid, "branch %q does not exist: set expected_parent and create_branch to start it from a commit, or orphan to start an unrelated history", branch)
+	}
+	return nil
 }
 
 // encodeCommit uses the author as the committer, so a request with author.time has a reproducible id.

@@ -30,13 +30,13 @@ func (r *request) sendComparison() error {
 	if baseRevision == "" {
 		return status.Errorf(status.Invalid, "the query parameter base is required")
 	}
-	base, baseErr := r.resolveCommit(baseRevision)
-	head, headErr := r.resolveCommit(cmp.Or(position.Commit, r.query.Get("head")))
+	base, baseErr := r.resolveTreeish(baseRevision)
+	head, headErr := r.resolveTreeish(cmp.Or(position.Commit, r.query.Get("head")))
 	if err := cmp.Or(baseErr, headErr); err != nil {
 		return err
 	}
 	c := comparison{request: r, afterPath: string(position.After), files: []api.ChangedFile{}}
-	err = c.compareTrees("", r.getTreeID(base), r.getTreeID(head))
+	err = c.compareTrees("", r.getRootNode(base).id, r.getRootNode(head).id)
 	page := api.Comparison{Base: r.store.GetID(base).String(), Head: r.store.GetID(head).String(), Files: c.files}
 	if errors.Is(err, errPageFull) {
 		page.NextCursor = cursor{Base: page.Base, Commit: page.Head, After: []byte(c.files[r.limit-1].Path)}.encode()

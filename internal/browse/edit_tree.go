@@ -1,6 +1,7 @@
 package browse
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -96,12 +97,10 @@ func (b *commitBuilder) editFile(current node, change *api.FileChange) (edited n
 		}
 		return node{}, err
 	}
-	edited.mode = object.ModeFile
-	if change.Mode != "" {
-		edited.mode = fileModes[change.Mode]
-	} else if current.mode == object.ModeExecutable {
-		edited.mode = current.mode
+	if change.Mode == "" && (current.mode == object.ModeSymlink || current.mode == object.ModeSubmodule) {
+		return node{}, status.Errorf(status.Invalid, "path %.300q is a %s: set mode to the type that replaces it (100644, 100755 or 120000)", change.Path, current.describeKind())
 	}
+	edited.mode = cmp.Or(fileModes[change.Mode], current.mode, object.ModeFile)
 	content := change.ContentBase64
 	if change.Content != nil {
 		content = []byte(*change.Content)

@@ -21,17 +21,31 @@ const (
 	maxSharedTreeCount = 4 * maxSharedArchiveBytes / tarBlockBytes
 )
 
-// node is the object that a tree entry names. The zero value means that there is no entry.
+// node is the object that a tree entry names, with its canonical mode. The zero value means that there is no entry.
 type node struct {
 	mode object.Mode
 	id   object.ID
 }
 
-func newNode(entry *object.TreeEntry) node { return node{mode: entry.Mode, id: entry.GetID()} }
+func newNode(entry *object.TreeEntry) node {
+	return node{mode: entry.Mode.Canonicalize(), id: entry.GetID()}
+}
 
 func (n node) exists() bool { return n.mode != 0 }
 
-func (n node) isTree() bool { return n.exists() && n.mode.GetType() == object.TypeTree }
+func (n node) isTree() bool { return n.mode == object.ModeTree }
+
+func (n node) describeKind() string {
+	switch n.mode {
+	case object.ModeTree:
+		return "directory"
+	case object.ModeSymlink:
+		return "symbolic link"
+	case object.ModeSubmodule:
+		return "submodule"
+	}
+	return "file"
+}
 
 func (n node) formatMode() string {
 	if !n.exists() {
@@ -72,26 +86,26 @@ func (r *request) openTree(id object.ID) (object.TreeIterator, error) {
 	return r.format.IterateTree(content), err
 }
 
-// resolvePath returns the commit that revision names and its node at the path parameter.
+// resolvePath returns the object that revision names and its node at the path parameter.
 func (r *request) resolvePath(revision string) (odb.Location, node, error) {
-	commit, err := r.resolveCommit(revision)
+	root, err := r.resolveObject(revision)
 	if err != nil {
-		return commit, node{}, err
+		return root, node{}, err
 	}
 	path := r.query.Get("path")
-	current := node{mode: object.ModeTree, id: r.getTreeID(commit)}
+	current := r.getRootNode(root)
 	for name := range strings.SplitSeq(path, "/") {
 		if name == "" || name == "." {
 			continue
 		}
 		if current, err = r.findChild(current, name); err != nil {
-			return commit, current, err
+			return root, current, err
 		}
 		if !current.exists() {
-			return commit, current, status.Errorf(status.NotFound, "path %.300q does not exist in commit %s", path, r.store.GetID(commit))
+			return root, current, status.Errorf(status.NotFound, "path %.300q does not exist in %s %s", path, r.store.GetType(root), r.store.GetID(root))
 		}
 	}
-	return commit, current, nil
+	return root, current, nil
 }
 
 func (r *request) findChild(parent node, name string) (node, error) {
@@ -112,12 +126,12 @@ func (r *request) findChild(parent node, name string) (node, error) {
 
 // resolveTypedPath is resolvePath for a node that must have expectedType.
 func (r *request) resolveTypedPath(revision string, expectedType object.Type) (odb.Location, object.ID, error) {
-	commit, target, err := r.resolvePath(revision)
+	root, target, err := r.resolvePath(revision)
 	if err == nil && target.mode.GetType() != expectedType {
-		kinds := map[object.Type]string{object.TypeBlob: "file", object.TypeTree: "directory", object.TypeCommit: "submodule"}
-		err = status.Errorf(status.Invalid, "path %.300q is a %s: expected a %s", r.query.Get("path"), kinds[target.mode.GetType()], kinds[expectedType])
+		expectedKind := map[object.Type]string{object.TypeBlob: "file", object.TypeTree: "directory"}[expectedType]
+		err = status.Errorf(status.Invalid, "path %.300q is a %s: expected a %s", r.query.Get("path"), target.describeKind(), expectedKind)
 	}
-	return commit, target.id, err
+	return root, target.id, err
 }
 
 func (r *request) sendTree() error {
@@ -125,7 +139,7 @@ func (r *request) sendTree() error {
 	if err != nil {
 		return err
 	}
-	commit, id, err := r.resolveTypedPath(cmp.Or(position.Commit, r.query.Get("ref")), object.TypeTree)
+	root, id, err := r.resolveTypedPath(cmp.Or(position.Commit, r.query.Get("ref")), object.TypeTree)
 	if err != nil {
 		return err
 	}
@@ -136,7 +150,7 @@ func (r *request) sendTree() error {
 	page := api.Tree{ID: id.String(), Entries: []api.TreeEntry{}}
 	for index := 0; entries.Next(); index++ {
 		if len(page.Entries) == r.limit {
-			page.NextCursor = cursor{Commit: r.store.GetID(commit).String(), Skip: index}.encode()
+			page.NextCursor = cursor{Commit: r.store.GetID(root).String(), Skip: index}.encode()
 			return r.sendJSON(page)
 		}
 		if index >= position.Skip {

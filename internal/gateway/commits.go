@@ -116,7 +116,7 @@ func convertPushResult(update model.RefUpdate, result *model.PushResult) error {
 	case reason != protocol.StaleReason:
 		return status.Errorf(status.Conflict, "%s was not updated: %s", update.Name, reason)
 	case update.Old.IsZero():
-		return status.Errorf(status.Conflict, "%s already exists: set expected_parent to its commit id, without create_branch", update.Name)
+		return status.Errorf(status.Conflict, "%s already exists: set expected_parent to its commit id, without create_branch or orphan", update.Name)
 	}
 	return status.Errorf(status.Conflict, "%s is not at expected_parent %s; a new branch needs create_branch", update.Name, update.Old)
 }

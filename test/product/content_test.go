@@ -201,6 +201,34 @@ func TestCreateCommitIsCompareAndSwap(t *testing.T) {
 	f.requireStatus(201, f.AdminToken, "POST", path, input)
 }
 
+func TestCreateCommit_rootCommitNeedsOrphanUnlessEmpty(t *testing.T) {
+	f := startFixture(t)
+	f.Nodes[0].CreateRepository("team/parent")
+	root := f.createCommit("team/parent", newCommitRequest("master", "", "a", "a"))
+	f.Nodes[0].ForkRepository("team/parent", "team/app")
+	const path = "/v1/repos/team/app/commits"
+	for _, test := range []struct {
+		branch, parent       string
+		createBranch, orphan bool
+		expectedStatus       int
+	}{
+		{"mian", "", false, false, 400},
+		{"", "", false, false, 400},
+		{"heads/master", "", false, false, 400},
+		{"mian", "", true, false, 400},
+		{"mian", root, true, true, 400},
+		{"refs/heads/master", "", false, false, 409},
+		{"master", "", false, true, 409},
+		{"pages", "", false, true, 201},
+	} {
+		input := newCommitRequest(test.branch, test.parent, "b", "b")
+		input.CreateBranch, input.Orphan = test.createBranch, test.orphan
+		f.requireStatus(test.expectedStatus, f.AdminToken, "POST", path, input)
+	}
+	require.Len(t, decodeJSON[api.RefList](t, f.getContent("/refs")).Refs, 2)
+	require.Empty(t, decodeJSON[api.Commit](t, f.getContent("/commits/pages")).Parents)
+}
+
 func TestForkAtCommitHidesLaterContent(t *testing.T) {
 	f := startFixture(t)
 	_, task := f.createWithReadme("team/parent")

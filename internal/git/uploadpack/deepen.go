@@ -2,11 +2,11 @@ package uploadpack
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revision"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
 )
@@ -74,12 +74,13 @@ func (e *exchange) listReachableShallows() (reachable []odb.Location, err error)
 
 func (e *exchange) cutByRange() (cut revwalk.Cut, err error) {
 	history := revwalk.Range{Include: e.commits.Include}
+	resolver := revision.Resolver{Store: e.Store, Refs: e.Refs, DefaultBranch: e.DefaultBranch}
 	for _, name := range e.request.Deepen.Not {
-		ref, err := e.expandRefName(name)
-		if err != nil {
-			return cut, err
+		refs := resolver.ListRefs(name)
+		if len(refs) != 1 {
+			return cut, newRequestError("deepen-not %.200q matches %d refs instead of one", name, len(refs))
 		}
-		history.Exclude = e.appendRefCommit(history.Exclude, ref)
+		history.Exclude = e.appendRefCommit(history.Exclude, refs[0])
 	}
 	if cut, err = e.walker.CutByRange(&history, e.request.Deepen.Since); err != nil {
 		return cut, err
@@ -111,22 +112,4 @@ func (e *exchange) appendRefCommit(commits []odb.Location, ref model.Ref) []odb.
 		return append(commits, commit)
 	}
 	return commits
-}
-
-// expandRefName resolves a possibly short name by Git's rules. It must match exactly one ref.
-func (e *exchange) expandRefName(name string) (match model.Ref, err error) {
-	if name == "HEAD" {
-		name = protocol.BranchPrefix + e.DefaultBranch
-	}
-	matchCount := 0
-	for _, rule := range [...]string{"%s", "refs/%s", "refs/tags/%s", "refs/heads/%s", "refs/remotes/%s", "refs/remotes/%s/HEAD"} {
-		if ref, found := e.Refs.Find(fmt.Sprintf(rule, name)); found {
-			match = ref
-			matchCount++
-		}
-	}
-	if matchCount != 1 {
-		return match, newRequestError("deepen-not %.200q matches %d refs instead of one", name, matchCount)
-	}
-	return match, nil
 }
