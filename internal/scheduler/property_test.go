@@ -115,7 +115,9 @@ func findNextSize(n *node, l lane) (size int64, isFound bool) {
 		if !isWaiting || !child.isWithinShare(childSize) {
 			continue
 		}
-		getRank := func(n *node, size int64) []int64 { return []int64{n.heldUnits + size, int64(n.dueAt), int64(n.sequence)} }
+		getRank := func(n *node, size int64) []int64 {
+			return []int64{n.heldUnits + size, int64(n.dueAt), int64(n.sequence)}
+		}
 		if best == nil || slices.Compare(getRank(child, childSize), getRank(best, size)) < 0 {
 			best, size = child, childSize
 		}
