@@ -4,9 +4,11 @@ import "time"
 
 // Ref is a named object id. Peeled is the target of an annotated tag.
 type Ref struct {
-	Name   string `json:"name"`
-	ID     string `json:"id"`
-	Peeled string `json:"peeled,omitempty"`
+	Name string `json:"name"`
+	// NameBase64 encodes the exact name. It is set only if that is not UTF-8.
+	NameBase64 string `json:"name_base64,omitempty"`
+	ID         string `json:"id"`
+	Peeled     string `json:"peeled,omitempty"`
 }
 
 // RefList is one page of refs in byte order.
@@ -43,9 +45,11 @@ type CommitList struct {
 // TreeEntry is an entry of a directory. Type is "blob", "tree" or "commit" (a submodule).
 type TreeEntry struct {
 	Name string `json:"name"`
-	Type string `json:"type"`
-	Mode string `json:"mode"`
-	ID   string `json:"id"`
+	// NameBase64 encodes the exact name. It is set only if that is not UTF-8.
+	NameBase64 string `json:"name_base64,omitempty"`
+	Type       string `json:"type"`
+	Mode       string `json:"mode"`
+	ID         string `json:"id"`
 	// Size is set for blobs.
 	Size *int64 `json:"size,omitempty"`
 }
@@ -59,12 +63,14 @@ type Tree struct {
 
 // ChangedFile is a file that differs between two commits. Status is "added", "modified" or "deleted".
 type ChangedFile struct {
-	Path    string `json:"path"`
-	Status  string `json:"status"`
-	OldMode string `json:"old_mode,omitempty"`
-	OldID   string `json:"old_id,omitempty"`
-	NewMode string `json:"new_mode,omitempty"`
-	NewID   string `json:"new_id,omitempty"`
+	Path string `json:"path"`
+	// PathBase64 encodes the exact path. It is set only if that is not UTF-8.
+	PathBase64 string `json:"path_base64,omitempty"`
+	Status     string `json:"status"`
+	OldMode    string `json:"old_mode,omitempty"`
+	OldID      string `json:"old_id,omitempty"`
+	NewMode    string `json:"new_mode,omitempty"`
+	NewID      string `json:"new_id,omitempty"`
 }
 
 // Comparison is one page of the files that differ between the commits Base and Head, in path order.
@@ -77,7 +83,9 @@ type Comparison struct {
 
 // FileChange writes or deletes one file. Exactly one of Content, ContentBase64 and Delete is set.
 type FileChange struct {
-	Path          string  `json:"path"`
+	Path string `json:"path"`
+	// PathBase64 is given instead of Path for a path that is not UTF-8.
+	PathBase64    []byte  `json:"path_base64,omitempty"`
 	Content       *string `json:"content,omitempty"`
 	ContentBase64 []byte  `json:"content_base64,omitzero"`
 	Delete        bool    `json:"delete,omitempty"`

@@ -505,6 +505,7 @@ components:
       required: [name, id]
       properties:
         name: { type: string }
+        name_base64: { type: string, format: byte, description: "The exact name, present only if it is not UTF-8." }
         id: { $ref: "#/components/schemas/ObjectID" }
         peeled: { $ref: "#/components/schemas/ObjectID" }
     RefList:
@@ -547,8 +548,9 @@ components:
       required: [name, type, mode, id]
       properties:
         name: { type: string }
+        name_base64: { type: string, format: byte, description: "The exact name, present only if it is not UTF-8." }
         type: { type: string, enum: [blob, tree, commit] }
-        mode: { type: string }
+        mode: { type: string, enum: ["040000", "100644", "100755", "120000", "160000"] }
         id: { $ref: "#/components/schemas/ObjectID" }
         size: { type: integer, format: int64 }
     Tree:
@@ -565,7 +567,8 @@ components:
       required: [path, status]
       properties:
         path: { type: string }
-        status: { type: string, enum: [added, modified, deleted] }
+        path_base64: { type: string, format: byte, description: "The exact path, present only if it is not UTF-8." }
+        status: { type: string, enum: [added, modified, deleted], description: "A change of type, such as from a file to a symbolic link, is modified." }
         old_mode: { type: string }
         old_id: { $ref: "#/components/schemas/ObjectID" }
         new_mode: { type: string }
@@ -582,9 +585,9 @@ components:
     FileChange:
       type: object
       additionalProperties: false
-      required: [path]
       properties:
-        path: { type: string }
+        path: { type: string, description: "Exactly one of path and path_base64 is required." }
+        path_base64: { type: string, format: byte }
         content: { type: string, description: "Exactly one of content, content_base64 and delete is required." }
         content_base64: { type: string, format: byte }
         delete: { type: boolean }

@@ -3,6 +3,7 @@ package browse
 import (
 	"archive/tar"
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"time"
@@ -47,7 +48,7 @@ func (r *request) getModificationTime(source odb.Location) time.Time {
 	if r.store.GetType(source) != object.TypeCommit {
 		return time.Unix(0, 0)
 	}
-	return time.Unix(r.store.GetCommit(source).Time, 0)
+	return time.Unix(min(r.store.GetCommit(source).Time, maxJSONTime), 0)
 }
 
 // checkArchiveSize adds up sizes from the pack indexes and stops at the shared worker's limit.
@@ -65,7 +66,7 @@ func (r *request) checkArchiveSize(root object.ID) error {
 	})
 }
 
-// walkTree visits every node beneath the tree id, a directory before its content.
+// walkTree visits every node beneath the tree id, a directory before its content. It omits empty directories.
 func (r *request) walkTree(directory string, id object.ID, visit func(path string, child node) error) error {
 	entries, err := r.openTree(id)
 	if err = cmp.Or(err, checkPathLength(directory)); err != nil {
@@ -73,8 +74,11 @@ func (r *request) walkTree(directory string, id object.ID, visit func(path strin
 	}
 	for entries.Next() {
 		path, child := directory+string(entries.Entry.Name), newNode(&entries.Entry)
-		if err = visit(path, child); err == nil && child.isTree() {
-			err = r.walkTree(path+"/", child.id, visit)
+		isEmpty, err := r.isEmptyDirectory(child)
+		if err == nil && !isEmpty {
+			if err = visit(path, child); err == nil && child.isTree() {
+				err = r.walkTree(path+"/", child.id, visit)
+			}
 		}
 		if err != nil {
 			return err
@@ -110,6 +114,7 @@ func (a *archiveWriter) writeNode(path string, child node) error {
 		if err != nil {
 			return err
 		}
+		target, _, _ = bytes.Cut(target, []byte{0}) // NUL ends the target in a tar header, as in a checkout.
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
 		return a.tar.WriteHeader(header)
 	}

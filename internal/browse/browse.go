@@ -7,9 +7,11 @@ package browse
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"unicode/utf8"
 
 	"gitfleet/api"
 	"gitfleet/internal/actor"
@@ -35,6 +37,8 @@ type request struct {
 	hasOutput bool
 	// treeCount counts the calls of openTree.
 	treeCount int
+	// treeIsEmpty caches isEmptyTree for the trees that contain only trees.
+	treeIsEmpty map[object.ID]bool
 }
 
 var handlers = map[string]func(*request) error{
@@ -52,7 +56,7 @@ var handlers = map[string]func(*request) error{
 func Serve(writer http.ResponseWriter, httpRequest *http.Request, view *actor.View) {
 	r := &request{
 		ctx: httpRequest.Context(), http: httpRequest, query: httpRequest.URL.Query(),
-		view: view, store: view.Store, format: view.State.Format, writer: writer,
+		view: view, store: view.Store, format: view.State.Format, writer: writer, treeIsEmpty: map[object.ID]bool{},
 	}
 	r.walker = revwalk.NewWalker(r.store, revwalk.NewContextMonitor(r.ctx))
 	if err := r.runHandler(); err != nil {
@@ -83,3 +87,11 @@ func (r *request) Write(data []byte) (int, error) {
 
 // sendJSON writes body as one line.
 func (r *request) sendJSON(body any) error { return json.NewEncoder(r).Encode(body) }
+
+// encodeUnlessUTF8 returns name in base64 if a JSON string cannot represent it, and "" otherwise.
+func encodeUnlessUTF8(name string) string {
+	if utf8.ValidString(name) {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString([]byte(name))
+}

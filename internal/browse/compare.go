@@ -93,7 +93,7 @@ func (c *comparison) compareNodes(path string, oldNode, newNode node) error {
 		return errPageFull
 	}
 	file := api.ChangedFile{
-		Path: path, Status: "modified",
+		Path: path, PathBase64: encodeUnlessUTF8(path), Status: "modified",
 		OldMode: oldNode.formatMode(), OldID: oldNode.id.String(), NewMode: newNode.formatMode(), NewID: newNode.id.String(),
 	}
 	if !oldNode.exists() {

@@ -15,6 +15,13 @@ var fileModes = map[string]object.Mode{"100644": object.ModeFile, "100755": obje
 
 // sortChanges validates changes and orders them by path, which makes each directory a contiguous range.
 func sortChanges(changes []api.FileChange) ([]api.FileChange, error) {
+	for i := range changes {
+		change := &changes[i]
+		if change.Path != "" && len(change.PathBase64) > 0 {
+			return nil, status.Errorf(status.Invalid, "the change of %.300q has both path and path_base64", change.Path)
+		}
+		change.Path = cmp.Or(change.Path, string(change.PathBase64))
+	}
 	slices.SortFunc(changes, func(a, b api.FileChange) int { return strings.Compare(a.Path, b.Path) })
 	for i := range changes {
 		if i > 0 && changes[i].Path == changes[i-1].Path {
@@ -74,6 +81,7 @@ func (b *commitBuilder) editTree(id object.ID, directory string, changes []api.F
 
 // readChildren returns the entries of a tree by name, with a slash after the name of a directory.
 // One commit can therefore replace a file by a directory, and the keys sort in Git's order.
+// As in Git's index, modes are canonical and there are no empty directories.
 func (b *commitBuilder) readChildren(id object.ID) (map[string]node, error) {
 	entries, err := b.openTree(id)
 	if err != nil {
@@ -85,7 +93,11 @@ func (b *commitBuilder) readChildren(id object.ID) (map[string]node, error) {
 		if child.isTree() {
 			key += "/"
 		}
-		children[key] = child
+		if isEmpty, err := b.isEmptyDirectory(child); err != nil {
+			return nil, err
+		} else if !isEmpty {
+			children[key] = child
+		}
 	}
 	return children, entries.Err()
 }

@@ -3,10 +3,8 @@ package browse
 import (
 	"cmp"
 	"strconv"
-	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/status"
 )
@@ -16,8 +14,6 @@ const (
 	maxSharedSkip = 20_000
 	// maxPageBytes ends a page early if its commits are very large.
 	maxPageBytes = 1 << 20
-	// maxJSONTime is 9999-01-01. JSON times have four-digit years, and Git accepts any number.
-	maxJSONTime = 253370764800
 )
 
 func (r *request) sendCommit() error {
@@ -91,34 +87,4 @@ func (r *request) readCommit(location odb.Location) (api.Commit, error) {
 		return api.Commit{}, err
 	}
 	return r.describeCommit(r.store.GetID(location), content)
-}
-
-func (r *request) describeCommit(id object.ID, content []byte) (api.Commit, error) {
-	parsed, err := r.format.ParseCommit(content)
-	if err != nil {
-		return api.Commit{}, err
-	}
-	commit := api.Commit{
-		ID:        id.String(),
-		Tree:      parsed.Tree.String(),
-		Parents:   []string{},
-		Author:    describeSignature(parsed.Author),
-		Committer: describeSignature(parsed.Committer),
-		Message:   string(parsed.Message),
-	}
-	for i := range parsed.CountParents() {
-		commit.Parents = append(commit.Parents, parsed.GetParent(i).String())
-	}
-	return commit, nil
-}
-
-// describeSignature reports a malformed time zone as UTC.
-func describeSignature(signature object.Signature) api.Signature {
-	timestamp := time.Unix(min(max(signature.GetTime(), 0), maxJSONTime), 0).UTC()
-	if zone, err := time.Parse("-0700", string(signature.GetZone())); err == nil {
-		if _, offset := zone.Zone(); max(offset, -offset) < 24*60*60 {
-			timestamp = timestamp.In(time.FixedZone("", offset))
-		}
-	}
-	return api.Signature{Name: string(signature.GetName()), Email: string(signature.GetEmail()), Time: timestamp}
 }

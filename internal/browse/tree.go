@@ -17,8 +17,9 @@ const (
 	// maxSharedObjectBytes is the largest object that a shared worker inflates.
 	maxSharedObjectBytes = 2 << 20
 	// maxSharedTreeCount bounds the trees that one request opens in a shared worker: a few
-	// objects can describe exponentially many directories. Both walks of a small archive fit.
-	maxSharedTreeCount = 4 * maxSharedArchiveBytes / tarBlockBytes
+	// objects can describe exponentially many directories. Both walks of a small archive fit,
+	// with their searches for empty directories.
+	maxSharedTreeCount = 6 * maxSharedArchiveBytes / tarBlockBytes
 )
 
 // node is the object that a tree entry names, with its canonical mode. The zero value means that there is no entry.
@@ -164,8 +165,10 @@ func (r *request) sendTree() error {
 }
 
 func (r *request) describeEntry(entry *object.TreeEntry) api.TreeEntry {
-	child := newNode(entry)
-	described := api.TreeEntry{Name: string(entry.Name), Type: child.mode.GetType().String(), Mode: child.formatMode(), ID: child.id.String()}
+	name, child := string(entry.Name), newNode(entry)
+	described := api.TreeEntry{
+		Name: name, NameBase64: encodeUnlessUTF8(name), Type: child.mode.GetType().String(), Mode: child.formatMode(), ID: child.id.String(),
+	}
 	if location, found := r.store.Find(child.id); found && child.mode.GetType() == object.TypeBlob {
 		described.Size = new(r.store.GetEntry(location).Size)
 	}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"strconv"
 	"strings"
 	"time"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -42,6 +44,9 @@ func decodeJSON(body []byte, input any) error {
 	if err != nil || !utf8.Valid(body) {
 		return status.Errorf(status.Invalid, "the request body is not UTF-8")
 	}
+	if index := findUnpairedSurrogate(body); index >= 0 {
+		return status.Errorf(status.Invalid, "the escape %s at byte %d is half of a surrogate pair: send bytes that are not UTF-8 in a _base64 field", body[index:index+escapeBytes], index)
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(input); err != nil && !errors.Is(err, io.EOF) {
@@ -51,6 +56,36 @@ func decodeJSON(body []byte, input any) error {
 		return status.Errorf(status.Invalid, "the request body has data after its JSON object")
 	}
 	return nil
+}
+
+// escapeBytes is the length of a JSON escape of the form \uXXXX.
+const escapeBytes = 6
+
+// findUnpairedSurrogate returns the index of the first escape that encodes no character, or -1.
+// encoding/json would store U+FFFD instead. Python writes such escapes for file names that are not UTF-8.
+func findUnpairedSurrogate(body []byte) int {
+	for index := 0; index < len(body); index++ {
+		if body[index] != '\\' {
+			continue
+		}
+		if first := parseEscape(body[index:]); !utf16.IsSurrogate(first) {
+			index++
+		} else if utf16.DecodeRune(first, parseEscape(body[index+escapeBytes:])) != utf8.RuneError {
+			index += 2*escapeBytes - 1
+		} else {
+			return index
+		}
+	}
+	return -1
+}
+
+// parseEscape returns the value of the \uXXXX at the start of text, or 0 if there is none.
+func parseEscape(text []byte) rune {
+	if len(text) < escapeBytes || !bytes.HasPrefix(text, []byte(`\u`)) {
+		return 0
+	}
+	value, _ := strconv.ParseUint(string(text[2:escapeBytes]), 16, 16)
+	return rune(value)
 }
 
 // describeJSONError words a decoding error in terms of the JSON fields rather than Go types.

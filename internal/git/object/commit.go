@@ -89,7 +89,7 @@ type Signature []byte
 // GetName returns the text before the email address.
 func (s Signature) GetName() []byte {
 	name, _, _ := bytes.Cut(s, []byte("<"))
-	return bytes.TrimSpace(name)
+	return bytes.TrimRight(name, " \t\r")
 }
 
 // GetEmail returns the text between the angle brackets.
