@@ -1,6 +1,9 @@
 package test
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,35 +12,58 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/test/testcluster"
 )
 
-// buildClientCommand returns the command line with which a client runs an operation:
-// clone, shallow-clone, fetch or push.
-func buildClientCommand(installation, client, operation, remote, directory string) []string {
-	gitArguments := map[string][]string{
-		"clone":         {"clone", remote, directory},
-		"shallow-clone": {"clone", "--depth=1", remote, directory},
-		"fetch":         {"-C", directory, "fetch"},
-		"push":          {"-C", directory, "push"},
-	}[operation]
-	return map[string][]string{
-		"system-git":     slices.Insert(gitArguments, 0, "git"),
-		"newest-git":     slices.Insert(gitArguments, 0, installation+"/conda/bin/git"),
-		"go-git":         {installation + "/gogit", operation, remote, directory},
-		"libgit2":        {installation + "/conda/bin/python", "clients/libgit2.py", operation, remote, directory},
-		"isomorphic-git": {"node", "clients/isomorphic-git.cjs", operation, remote, directory},
-	}[client]
+var clientNames = []string{"system-git", "newest-git", "go-git", "libgit2", "isomorphic-git", "dulwich"}
+
+// gitClient is a Git implementation with one work tree.
+type gitClient struct {
+	*testcluster.WorkTree
+	name, installation string
 }
 
-func TestClients_cloneFetchAndPush(t *testing.T) {
+func findClientInstallation(t *testing.T) string {
 	installation, err := filepath.Abs("../bin/clients")
 	require.NoError(t, err)
 	if _, err := os.Stat(installation); err != nil {
 		t.Skip("run .ci/install-clients first")
 	}
+	return installation
+}
+
+// buildCommand returns the command line of an operation: clone, shallow-clone, fetch or push.
+func (c gitClient) buildCommand(operation, remote string) []string {
+	gitArguments := map[string][]string{
+		"clone":         {"clone", remote, c.Directory},
+		"shallow-clone": {"clone", "--depth=1", remote, c.Directory},
+		"fetch":         {"-C", c.Directory, "fetch"},
+		"push":          {"-C", c.Directory, "push"},
+	}[operation]
+	python := c.installation + "/conda/bin/python"
+	return map[string][]string{
+		"system-git":     slices.Insert(gitArguments, 0, "git"),
+		"newest-git":     slices.Insert(gitArguments, 0, c.installation+"/conda/bin/git"),
+		"go-git":         {c.installation + "/gogit", operation, remote, c.Directory},
+		"libgit2":        {python, "clients/libgit2.py", operation, remote, c.Directory},
+		"isomorphic-git": {"node", "clients/isomorphic-git.cjs", operation, remote, c.Directory},
+		"dulwich":        {python, "clients/dulwich_client.py", operation, remote, c.Directory},
+	}[c.name]
+}
+
+func (c gitClient) runOperation(t *testing.T, operation, remote string) {
+	arguments := c.buildCommand(operation, remote)
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Env = gittest.BuildEnvironment("NODE_PATH=" + c.installation + "/node_modules")
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s of %s: %s", operation, c.name, output)
+}
+
+func TestClients_cloneFetchAndPush(t *testing.T) {
+	installation := findClientInstallation(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	source := gittest.NewRepository(t, object.SHA1)
 	source.AddCommits(40, 20, 400)
@@ -45,18 +71,14 @@ func TestClients_cloneFetchAndPush(t *testing.T) {
 	cluster.Nodes[0].CreateRepository("clients/baseline")
 	source.RunGit("push", "--mirror", cluster.Nodes[0].GetRemote("clients/baseline"))
 
-	for _, client := range []string{"system-git", "newest-git", "go-git", "libgit2", "isomorphic-git"} {
+	for _, client := range clientNames {
 		for _, cloneOperation := range []string{"clone", "shallow-clone"} {
 			t.Run(client+"/"+cloneOperation, func(t *testing.T) {
 				t.Parallel()
 				name, workTree := client+"/"+cloneOperation, testcluster.NewEmptyDirectory(t)
 				cluster.Nodes[0].ForkRepository("clients/baseline", name)
 				runClient := func(operation string) {
-					arguments := buildClientCommand(installation, client, operation, cluster.Nodes[1].GetRemote(name), workTree.Directory)
-					command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-					command.Env = gittest.BuildEnvironment("NODE_PATH=" + installation + "/node_modules")
-					output, err := command.CombinedOutput()
-					require.NoError(t, err, "%s: %s", operation, output)
+					gitClient{workTree, client, installation}.runOperation(t, operation, cluster.Nodes[1].GetRemote(name))
 				}
 				runClient(cloneOperation)
 				require.Equal(t, source.ResolveID("main").String(), workTree.RunGit("rev-parse", "HEAD"))
@@ -73,5 +95,68 @@ func TestClients_cloneFetchAndPush(t *testing.T) {
 				workTree.RunGit("fsck", "--full")
 			})
 		}
+	}
+}
+
+func TestClients_dulwichPartialCloneOmitsBlobs(t *testing.T) {
+	client := gitClient{testcluster.NewEmptyDirectory(t), "dulwich", findClientInstallation(t)}
+	node := testcluster.Start(t, testcluster.Options{}).Nodes[0]
+	source := gittest.NewRepository(t, object.SHA1)
+	source.AddCommits(3, 5, 20)
+	node.CreateRepository("clients/partial")
+	source.RunGit("push", node.GetRemote("clients/partial"), "main")
+	client.runOperation(t, "partial-clone", node.GetRemote("clients/partial"))
+	types := client.RunGit("cat-file", "--batch-all-objects", "--batch-check=%(objecttype)")
+	require.Contains(t, types, "tree")
+	require.NotContains(t, types, "blob")
+}
+
+// TestClients_generatedHistories has every client clone and fetch a repository after single
+// pushes, after enough pushes for a compaction, and in a fork at an older commit.
+func TestClients_generatedHistories(t *testing.T) {
+	installation := findClientInstallation(t)
+	cluster := testcluster.Start(t, testcluster.Options{})
+	for seed := range max(*differentialSeedCount/2, 1) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 1))
+			source, fileCount := gittest.NewRepository(t, object.SHA1), []int{3, 400}[seed%2]
+			name, node := fmt.Sprint("histories/seed", seed), chooseElement(random, cluster.Nodes...)
+			pushCommits := func(pushCount, editCount int) {
+				for range pushCount {
+					source.AddCommits(chooseElement(random, 1, 1, 1, 1, 11), editCount, fileCount)
+					source.RunGit("push", node.GetRemote(name), "main")
+				}
+			}
+			runClients := func(clients []gitClient, operation string) {
+				for _, client := range clients {
+					client.runOperation(t, operation, node.GetRemote(name))
+					require.Equal(t, source.RunGit("rev-parse", "main"), client.RunGit("rev-parse", "origin/main"), client.name)
+					client.RunGit("fsck", "--full")
+				}
+			}
+			cloneWithAll := func(operation string) (clients []gitClient) {
+				for _, name := range clientNames {
+					clients = append(clients, gitClient{testcluster.NewEmptyDirectory(t), name, installation})
+				}
+				runClients(clients, operation)
+				return clients
+			}
+			node.CreateRepository(name)
+			pushCommits(1, 2*fileCount)
+			for _, pushCount := range []int{3, []int{130, 10}[seed%2]} {
+				pushCommits(2, 3)
+				clients := slices.Concat(cloneWithAll("clone"), cloneWithAll("shallow-clone"))
+				pushCommits(pushCount, 3)
+				runClients(clients, "fetch")
+
+				forkPoint := source.RunGit("rev-parse", chooseElement(random, "main", "main~2"))
+				node.Call(http.MethodPost, "/v1/repos/"+name+"/forks", api.ForkRequest{Name: name + "f", Commit: forkPoint}, nil)
+				name += "f"
+				source.RunGit("update-ref", "refs/heads/main", forkPoint)
+			}
+			cloneWithAll("clone")
+			cloneWithAll("shallow-clone")
+		})
 	}
 }

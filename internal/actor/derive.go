@@ -22,9 +22,10 @@ import (
 //msgp:ignore derivedCache
 
 const (
-	// deriveVersion is the version of deriveSpec and of its results. It is part of every
+	// The versions of the two kinds of deriveSpec and of their results. One is part of every
 	// key, so workers of different versions never use each other's results.
-	deriveVersion = 1
+	reachableSetVersion = 1
+	derivedCloneVersion = 2
 
 	rebuiltEntryCacheBytes = 4 << 20
 	maxCachedVisibleSets   = 16
@@ -53,10 +54,10 @@ type deriveSpec struct {
 // computeKey names the result by the packs that it depends on, and not by the lineage,
 // which differs between the forks of a parent that keeps moving.
 func (s *deriveSpec) computeKey(store *odb.Store) (key [16]byte, err error) {
-	identity, packCount := []byte{deriveVersion}, 0
+	identity, packCount := []byte{reachableSetVersion}, 0
 	if s.Clone != nil {
 		packCount = s.Clone.PackCount
-		identity, err = s.Clone.MarshalMsg(identity)
+		identity, err = s.Clone.MarshalMsg([]byte{derivedCloneVersion})
 	} else {
 		var root odb.Location
 		root, err = store.Locate(s.Root)

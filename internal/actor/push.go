@@ -109,13 +109,13 @@ func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
 		d.addPack(pushed, d.nextOrdinal)
 		d.store = p.store
 		d.nextOrdinal++
-		p.recordCommitDiff()
+		p.recordCommitDiff(pushed)
 	}
 	d.addRefChanges(accepted)
 }
 
 // recordCommitDiff lets the node answer fetches with the accepted pack, if that is possible.
-func (p *push) recordCommitDiff() {
+func (p *push) recordCommitDiff(pushed *layer.Pack) {
 	packs := p.store.ListPacks()
 	index := packs[len(packs)-1].Index
 	if !index.IsCommitDiff() || len(p.mutation.Pack) == 0 {
@@ -123,7 +123,7 @@ func (p *push) recordCommitDiff() {
 	}
 	position, _ := index.FindFirstCommit()
 	if commit := index.GetCommit(position); commit.CountParents() == 1 {
-		diff := actorapi.CommitDiff{MutationIndex: p.mutationIndex, Commit: index.GetID(position), Parent: index.GetID(commit.GetParent(0))}
+		diff := actorapi.CommitDiff{MutationIndex: p.mutationIndex, Commit: index.GetID(position), Parent: index.GetID(commit.GetParent(0)), Index: pushed.Index}
 		p.draft.commitDiffs = append(p.draft.commitDiffs, diff)
 	}
 }

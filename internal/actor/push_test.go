@@ -201,5 +201,8 @@ func TestHost_Prepare_reportsOnlyStoredDiffsOfOneParent(t *testing.T) {
 		newMutation(loserPack, model.RefUpdate{Name: mainBranch, Old: parent, New: loser}),
 		newMutation(winnerPack, model.RefUpdate{Name: "refs/heads/copy", New: winner}),
 	)
-	require.Equal(t, []actorapi.CommitDiff{{MutationIndex: 1, Commit: winner, Parent: parent}}, response.CommitDiffs)
+	require.Len(t, response.CommitDiffs, 1)
+	diff := response.CommitDiffs[0]
+	require.Equal(t, actorapi.CommitDiff{MutationIndex: 1, Commit: winner, Parent: parent, Index: diff.Index}, diff)
+	require.Contains(t, string(diff.Index), string(winner.Bytes()))
 }

@@ -89,6 +89,8 @@ type PrepareResponse struct {
 type CommitDiff struct {
 	MutationIndex  int
 	Commit, Parent object.ID
+	// Index is the encoded index of the pack.
+	Index []byte
 }
 
 // StageRequest starts Ingest or Compact. For Ingest, the pack is arriving as the

@@ -130,8 +130,8 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CommitDiff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.MutationIndex)
 	o, err = z.Commit.MarshalMsg(o)
 	if err != nil {
@@ -143,6 +143,7 @@ func (z *CommitDiff) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Parent")
 		return
 	}
+	o = msgp.AppendBytes(o, z.Index)
 	return
 }
 
@@ -154,8 +155,8 @@ func (z *CommitDiff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.MutationIndex, bts, err = msgp.ReadIntBytes(bts)
@@ -173,13 +174,18 @@ func (z *CommitDiff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Parent")
 		return
 	}
+	z.Index, bts, err = msgp.ReadBytesBytes(bts, z.Index)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CommitDiff) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + z.Commit.Msgsize() + z.Parent.Msgsize()
+	s = 1 + msgp.IntSize + z.Commit.Msgsize() + z.Parent.Msgsize() + msgp.BytesPrefixSize + len(z.Index)
 	return
 }
 
@@ -1368,17 +1374,9 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xab, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x44, 0x69, 0x66, 0x66, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CommitDiffs)))
 	for za0002 := range z.CommitDiffs {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt(o, z.CommitDiffs[za0002].MutationIndex)
-		o, err = z.CommitDiffs[za0002].Commit.MarshalMsg(o)
+		o, err = z.CommitDiffs[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "CommitDiffs", za0002, "Commit")
-			return
-		}
-		o, err = z.CommitDiffs[za0002].Parent.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "CommitDiffs", za0002, "Parent")
+			err = msgp.WrapError(err, "CommitDiffs", za0002)
 			return
 		}
 	}
@@ -1473,29 +1471,9 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.CommitDiffs = make([]CommitDiff, zb0003)
 			}
 			for za0002 := range z.CommitDiffs {
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.CommitDiffs[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "CommitDiffs", za0002)
-					return
-				}
-				if zb0004 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-					return
-				}
-				z.CommitDiffs[za0002].MutationIndex, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CommitDiffs", za0002, "MutationIndex")
-					return
-				}
-				bts, err = z.CommitDiffs[za0002].Commit.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CommitDiffs", za0002, "Commit")
-					return
-				}
-				bts, err = z.CommitDiffs[za0002].Parent.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "CommitDiffs", za0002, "Parent")
 					return
 				}
 			}
@@ -1543,7 +1521,7 @@ func (z *PrepareResponse) Msgsize() (s int) {
 	}
 	s += 12 + msgp.ArrayHeaderSize
 	for za0002 := range z.CommitDiffs {
-		s += 1 + msgp.IntSize + z.CommitDiffs[za0002].Commit.Msgsize() + z.CommitDiffs[za0002].Parent.Msgsize()
+		s += z.CommitDiffs[za0002].Msgsize()
 	}
 	s += 21 + msgp.BoolSize + 21 + msgp.BoolSize + 11 + msgp.BoolSize
 	return

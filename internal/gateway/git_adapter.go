@@ -23,6 +23,7 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		RemoteAddress:   getRemoteAddress(request),
 		Authorization:   request.Header.Get("Authorization"),
 		GitProtocol:     request.Header.Get("Git-Protocol"),
+		UserAgent:       request.UserAgent(),
 		ContentEncoding: request.Header.Get("Content-Encoding"),
 		RequestID:       request.Header.Get(api.RequestIDHeader),
 		ContentLength:   request.ContentLength,

@@ -21,7 +21,7 @@ const (
 	// A repository's entry has at most maxRecentPushCount packs of up to maxRecentPushBytes each.
 	maxRecentPushCount = 4
 	maxRecentPushBytes = 32 << 10
-	// recentPushOverheadBytes approximates the heap that a push occupies beside its pack.
+	// recentPushOverheadBytes approximates the heap that a push occupies beside its pack and index.
 	recentPushOverheadBytes = 256
 )
 
@@ -34,7 +34,7 @@ type recentPushes struct {
 
 func (r recentPushes) estimateSize() (size int) {
 	for index := range r.pushes {
-		size += cap(r.pushes[index].Pack) + recentPushOverheadBytes
+		size += cap(r.pushes[index].Pack) + cap(r.pushes[index].Index) + recentPushOverheadBytes
 	}
 	return size
 }
@@ -109,7 +109,7 @@ func selectRecentPushes(older []uploadpack.StoredPush, mutations []actorapi.Muta
 			if len(pushes) == maxRecentPushCount {
 				pushes = slices.Delete(pushes, 0, 1)
 			}
-			pushes = append(pushes, uploadpack.StoredPush{Commit: diff.Commit, Parent: diff.Parent, Pack: bytes.Clone(data)})
+			pushes = append(pushes, uploadpack.StoredPush{Commit: diff.Commit, Parent: diff.Parent, Pack: bytes.Clone(data), Index: bytes.Clone(diff.Index)})
 		}
 	}
 	return pushes

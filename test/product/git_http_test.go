@@ -24,8 +24,8 @@ import (
 func TestAdvertisementSelectsProtocolVersion(t *testing.T) {
 	node := startFixture(t).Nodes[0]
 	node.Call("POST", "/v1/repos", api.CreateRequest{Name: "team/app", DefaultBranch: "trunk"}, nil)
-	isVersion2 := func() bool {
-		response, err := node.TrySend("GET", "/team/app.git/info/refs?service=git-upload-pack", nil, http.Header{"Git-Protocol": {"version=2"}})
+	isVersion2 := func(userAgent string) bool {
+		response, err := node.TrySend("GET", "/team/app.git/info/refs?service=git-upload-pack", nil, http.Header{"Git-Protocol": {"version=2"}, "User-Agent": {userAgent}})
 		require.NoError(t, err)
 		return strings.Contains(string(response.Body), "version 2")
 	}
@@ -34,12 +34,13 @@ func TestAdvertisementSelectsProtocolVersion(t *testing.T) {
 	workTree.CommitFile("a", []byte("a"))
 	arguments := []string{"push", "origin", "trunk"}
 	workTree.RunGit(arguments...)
-	require.False(t, isVersion2())
+	require.False(t, isVersion2("git/2.39.5"))
+	require.True(t, isVersion2("git/dulwich/1.2.0"))
 	for i := range 100 {
 		arguments = append(arguments, fmt.Sprintf("trunk:branch%d", i))
 	}
 	workTree.RunGit(arguments...)
-	require.True(t, isVersion2())
+	require.True(t, isVersion2("git/2.39.5"))
 }
 
 func TestPushUsesNewConnectionAndAnonymousProbe(t *testing.T) {

@@ -18,6 +18,7 @@ const (
 	hostField = iota
 	authorizationField
 	gitProtocolField
+	userAgentField
 	contentLengthField
 	contentEncodingField
 	connectionField
@@ -28,7 +29,7 @@ const (
 )
 
 var fieldNames = [fieldCount]string{
-	hostField: "Host", authorizationField: "Authorization", gitProtocolField: "Git-Protocol",
+	hostField: "Host", authorizationField: "Authorization", gitProtocolField: "Git-Protocol", userAgentField: "User-Agent",
 	contentLengthField: "Content-Length", contentEncodingField: "Content-Encoding", connectionField: "Connection",
 	requestIDField: api.RequestIDHeader, transferEncodingField: "Transfer-Encoding", expectField: "Expect",
 }
@@ -86,7 +87,7 @@ func parseFields(lines string, values *[fieldCount]string) (ok bool) {
 }
 
 func interpretFields(values *[fieldCount]string, request *smarthttp.Request) (ok bool) {
-	request.Authorization, request.GitProtocol = values[authorizationField], values[gitProtocolField]
+	request.Authorization, request.GitProtocol, request.UserAgent = values[authorizationField], values[gitProtocolField], values[userAgentField]
 	request.ContentEncoding, request.RequestID = values[contentEncodingField], values[requestIDField]
 	request.ContentLength = 0
 	if text := values[contentLengthField]; text != "" {

@@ -41,7 +41,7 @@ func TestParseHead_agreesWithNetHTTP(t *testing.T) {
 		require.NoError(t, err, "%q", data)
 		expected := smarthttp.Request{
 			Method: parsed.Method, Path: parsed.URL.Path, ContentLength: parsed.ContentLength,
-			Authorization: parsed.Header.Get("Authorization"), GitProtocol: parsed.Header.Get("Git-Protocol"),
+			Authorization: parsed.Header.Get("Authorization"), GitProtocol: parsed.Header.Get("Git-Protocol"), UserAgent: parsed.UserAgent(),
 			ContentEncoding: parsed.Header.Get("Content-Encoding"), RequestID: parsed.Header.Get(api.RequestIDHeader),
 		}
 		expected.Operation, expected.Name, _ = smarthttp.MatchRoute(parsed.Method, parsed.URL.Path, parsed.URL.RawQuery)

@@ -2,13 +2,14 @@ package smarthttp
 
 import (
 	"context"
+	"strings"
 
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/shardapi"
 )
 
-// maxDowngradeRefs is the largest ref set that is advertised in v0 to a client that asks for
-// v2. That saves the client one request and costs about 68 bytes a ref.
+// maxDowngradeRefs is the largest ref set that is advertised in v0 to git when it asks for
+// v2. That saves git one request and costs about 68 bytes a ref.
 const maxDowngradeRefs = 64
 
 // bulkRefCount is the number of refs from which an advertisement counts as a download.
@@ -25,7 +26,7 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	}
 	buffer := getBuffer()
 	// Only v2 tells a client the name of an unborn HEAD. An omitted ref list has no HEAD either.
-	if isV2 && !hasHead(advertisement) {
+	if isV2 && !(isGit(e.request.UserAgent) && hasHead(advertisement)) {
 		buffer.data = protocol.AppendCapabilitiesV2(buffer.data, advertisement.Format)
 	} else {
 		buffer.data = protocol.AppendUploadPackAdvertisement(buffer.data, advertisement.Format, advertisement.DefaultBranch, &advertisement.Refs)
@@ -52,6 +53,13 @@ func (e *exchange) getAdvertisement(ctx context.Context, forPush bool, refLimit 
 		err = e.ticket.Enter(ctx, e.Admission.Download)
 	}
 	return advertisement, err
+}
+
+// isGit reports whether userAgent is "git/" and a version. Other clients may lose features in
+// v0: dulwich, for example, ignores its filter.
+func isGit(userAgent string) bool {
+	version, found := strings.CutPrefix(userAgent, "git/")
+	return found && version != "" && '0' <= version[0] && version[0] <= '9'
 }
 
 func hasHead(advertisement *shardapi.Advertisement) bool {

@@ -15,8 +15,8 @@ type Request struct {
 	// Method, Path and RemoteAddress are for the log.
 	Method, Path  string
 	RemoteAddress netip.AddrPort
-	// Authorization, GitProtocol, ContentEncoding and RequestID are the values of those headers.
-	Authorization, GitProtocol, ContentEncoding, RequestID string
+	// Authorization, GitProtocol, UserAgent, ContentEncoding and RequestID are the values of those headers.
+	Authorization, GitProtocol, UserAgent, ContentEncoding, RequestID string
 	// ContentLength is negative for a chunked body.
 	ContentLength int64
 	Body          io.Reader

@@ -42,7 +42,7 @@ type merger struct {
 	starts []int
 	// table has two words per source entry: the state, and offset << 8 | depth once written.
 	table   []uint64
-	input   sourceWindow
+	input   pack.Window
 	output  *packWriter
 	builder *pack.IndexBuilder
 
@@ -200,7 +200,7 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	m.recordEntry(location, &entry)
 
 	if source.Kind.IsDelta() == entry.Kind.IsDelta() {
-		return m.input.copyRange(m.output, m.store.ListPacks()[location.Pack], source.Offset+int64(source.HeaderLength), source.Offset+source.Length)
+		return m.input.CopyRange(m.output.writeBytes, m.store.ListPacks()[location.Pack].Data, source.Offset+int64(source.HeaderLength), source.Offset+source.Length)
 	}
 	content, err := m.store.Open(location)
 	if err != nil {

@@ -32,6 +32,11 @@ func (w *packWriter) Write(data []byte) (int, error) {
 	return w.buffered.Write(data)
 }
 
+func (w *packWriter) writeBytes(data []byte) error {
+	_, err := w.Write(data)
+	return err
+}
+
 func (w *packWriter) writeHeader(header pack.EntryHeader) (length int) {
 	encoded := pack.AppendEntryHeader(w.buffered.AvailableBuffer(), header)
 	_, _ = w.Write(encoded)

@@ -71,6 +71,16 @@ func (s *Set) Len() (count int) {
 	return count
 }
 
+// CountBefore returns the number of locations that precede location, which must be in s.
+func (s *Set) CountBefore(location odb.Location) int {
+	positions := &s.packs[location.Pack]
+	count := (&Set{packs: s.packs[:location.Pack]}).Len()
+	if location.Position < lowPositionCount {
+		return count + bits.OnesCount64(positions.low&(1<<location.Position-1))
+	}
+	return count + bits.OnesCount64(positions.low) + int(positions.high.Rank(location.Position)) - 1
+}
+
 // Clear removes every location and keeps the capacity.
 func (s *Set) Clear() {
 	clear(s.packs)

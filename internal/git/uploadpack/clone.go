@@ -15,13 +15,6 @@ const (
 	largePackDivisor    = 4
 )
 
-// derivedEntries is a DerivedPack that a request uses.
-type derivedEntries struct {
-	*DerivedPack
-	objects          revwalk.Set
-	isWhollySelected bool
-}
-
 // selectDerivedObjects starts the selection of a clone with the part that it shares with
 // other clones. It returns nil if there is no such part.
 func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
@@ -51,9 +44,8 @@ func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
 			grafts.Add(commit)
 		}
 	}
-	derived, err := e.deriveEntries(&tips, &grafts)
+	derived, err := e.deriveEntries(&tips, &grafts, true)
 	if derived != nil {
-		derived.isWhollySelected = true
 		e.selection.Objects.AddAll(&derived.objects)
 	}
 	return derived, err
@@ -95,7 +87,7 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 	}
 	var tips, repeated revwalk.Set
 	tips.Add(ancestors[0])
-	derived, err := e.deriveEntries(&tips, &tips)
+	derived, err := e.deriveEntries(&tips, &tips, false)
 	if derived == nil {
 		return nil, err
 	}
@@ -106,7 +98,7 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 	return derived, err
 }
 
-func (e *exchange) deriveEntries(tips, grafts *revwalk.Set) (_ *derivedEntries, err error) {
+func (e *exchange) deriveEntries(tips, grafts *revwalk.Set, isCopiedWhole bool) (_ *derivedEntries, err error) {
 	derivation := &Derivation{
 		FilterKind:         e.request.Filter.Kind,
 		BlobLimit:          e.request.Filter.BlobLimit,
@@ -118,12 +110,9 @@ func (e *exchange) deriveEntries(tips, grafts *revwalk.Set) (_ *derivedEntries, 
 	if derivation.Tips, derivation.Grafts, err = encodeSets(tips, grafts); err != nil {
 		return nil, err
 	}
-	derived := &derivedEntries{}
-	if derived.DerivedPack, err = e.environment.Derive(derivation); derived.DerivedPack == nil || err != nil {
+	derived, err := e.environment.Derive(derivation)
+	if derived == nil || err != nil {
 		return nil, err
 	}
-	if err := derived.objects.UnmarshalBinary(derived.Objects); err != nil {
-		return nil, err
-	}
-	return derived, nil
+	return newDerivedEntries(derived, e.environment, isCopiedWhole)
 }

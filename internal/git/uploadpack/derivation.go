@@ -1,13 +1,13 @@
 package uploadpack
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/spill"
 	"gitfleet/internal/model"
 )
 
@@ -26,7 +26,7 @@ type Derivation struct {
 	AllowsOffsetDeltas bool
 }
 
-// DerivedPack is the result of a Derivation: an entry for each object, in storage order.
+// DerivedPack is the result of a Derivation: an entry for each object.
 type DerivedPack struct {
 	// Objects and Repeated are the encoded results of revwalk.Walker.SelectHistory.
 	Objects, Repeated []byte
@@ -35,18 +35,14 @@ type DerivedPack struct {
 	Size     int64
 	// Spool has Size 0 if no segment needs it.
 	Spool model.Blob
-	// With HasEntryLengths there are no offset deltas, so entries can be left out, and
-	// Spool lists the length of each entry as a varint from EntryLengthsOffset.
-	HasEntryLengths    bool
-	EntryLengthsOffset int64
+	// RowBytes is the size of a row of the table that Spool has at TableOffset. It is 0 if
+	// every entry is a stored one, unchanged.
+	RowBytes    int
+	TableOffset int64
 }
 
 // derivedLimits bounds a plan that is copied for every clone.
 var derivedLimits = planLimits{inlineBytes: 4 << 10, segmentCount: 16}
-
-const entryLengthsMemoryBytes = 1 << 20
-
-var errNeedsSpool = errors.New("plan needs a spool")
 
 // Build computes the derivation. It does not call environment.Derive.
 func (d *Derivation) Build(store *odb.Store, environment Environment) (*DerivedPack, error) {
@@ -65,49 +61,38 @@ func (d *Derivation) Build(store *odb.Store, environment Environment) (*DerivedP
 	if derived.Objects, derived.Repeated, err = encodeSets(&objects, &repeated); err != nil {
 		return nil, err
 	}
-	writer := entryWriter{
+	writer := &entryWriter{
 		segmentWriter:      segmentWriter{walker: walker, packs: store.ListPacks(), limits: derivedLimits, createSpool: environment.CreateBlob},
 		store:              store,
-		selection:          &revwalk.Selection{Objects: objects},
 		allowsOffsetDeltas: d.AllowsOffsetDeltas,
 	}
-	if commits.IsSingleCommit() {
-		// A fork that has pushed sends a subset. If the entries are a few stored ranges, it
-		// reads them from the stored packs; otherwise it needs their lengths in the spool.
-		trial := writer
-		trial.createSpool = func() (BlobWriter, error) { return nil, errNeedsSpool }
-		if err := derived.writeEntries(&trial); !errors.Is(err, errNeedsSpool) {
-			return derived, err
-		}
-		derived.HasEntryLengths, writer.allowsOffsetDeltas = true, false
+	rowBytes := offsetRowBytes
+	if commits.IsSingleCommit() { // A fork that has pushed sends a subset of the entries.
+		rowBytes = entryRowBytes
 	}
-	return derived, derived.writeEntries(&writer)
+	return derived, derived.writeEntries(writer, &objects, rowBytes)
 }
 
-func (p *DerivedPack) writeEntries(writer *entryWriter) (err error) {
+func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, rowBytes int) error {
 	defer writer.discardSpool()
-	lengths := writer.store.GetCache().NewSpace(entryLengthsMemoryBytes).NewBuffer(0)
-	defer lengths.Release()
-	var varint [binary.MaxVarintLen64]byte
-	for location := range writer.selection.Objects.All() {
-		offset := writer.size
-		if err := writer.addEntry(location); err != nil {
-			return err
-		}
-		if p.HasEntryLengths {
-			lengths.Append(binary.AppendUvarint(varint[:0], uint64(writer.size-offset)))
-		}
+	rows, rowsBuffer, err := spill.NewArray[uint8](writer.store.GetCache().NewSpace(tableMemoryBytes), objects.Len()*rowBytes)
+	if err != nil {
+		return err
+	}
+	defer rowsBuffer.Release()
+	var row [entryRowBytes]byte
+	writer.recordEntry = func(ordinal int, written encodedEntry) {
+		copy(rows[ordinal*rowBytes:][:rowBytes], appendEntryRow(row[:0], writer.table.getLocation(ordinal), &written))
+	}
+	if err := writer.addObjects(objects); err != nil {
+		return err
 	}
 	if err := writer.flushRange(); err != nil {
 		return err
 	}
-	if p.HasEntryLengths {
-		p.EntryLengthsOffset = writer.spoolSize
-		encoded, err := lengths.Map()
-		if err != nil {
-			return err
-		}
-		if err := writer.appendToSpool(encoded); err != nil {
+	if writer.spool != nil || writer.inlineBytes > 0 {
+		p.RowBytes, p.TableOffset = rowBytes, writer.spoolSize
+		if err := writer.appendToSpool(rows); err != nil {
 			return err
 		}
 	}

@@ -140,12 +140,12 @@ func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Spool")
 		return
 	}
-	// string "HasEntryLengths"
-	o = append(o, 0xaf, 0x48, 0x61, 0x73, 0x45, 0x6e, 0x74, 0x72, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68, 0x73)
-	o = msgp.AppendBool(o, z.HasEntryLengths)
-	// string "EntryLengthsOffset"
-	o = append(o, 0xb2, 0x45, 0x6e, 0x74, 0x72, 0x79, 0x4c, 0x65, 0x6e, 0x67, 0x74, 0x68, 0x73, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
-	o = msgp.AppendInt64(o, z.EntryLengthsOffset)
+	// string "RowBytes"
+	o = append(o, 0xa8, 0x52, 0x6f, 0x77, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt(o, z.RowBytes)
+	// string "TableOffset"
+	o = append(o, 0xab, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
+	o = msgp.AppendInt64(o, z.TableOffset)
 	return
 }
 
@@ -210,16 +210,16 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Spool")
 				return
 			}
-		case "HasEntryLengths":
-			z.HasEntryLengths, bts, err = msgp.ReadBoolBytes(bts)
+		case "RowBytes":
+			z.RowBytes, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "HasEntryLengths")
+				err = msgp.WrapError(err, "RowBytes")
 				return
 			}
-		case "EntryLengthsOffset":
-			z.EntryLengthsOffset, bts, err = msgp.ReadInt64Bytes(bts)
+		case "TableOffset":
+			z.TableOffset, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "EntryLengthsOffset")
+				err = msgp.WrapError(err, "TableOffset")
 				return
 			}
 		default:
@@ -240,6 +240,6 @@ func (z *DerivedPack) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += 5 + msgp.Int64Size + 6 + z.Spool.Msgsize() + 16 + msgp.BoolSize + 19 + msgp.Int64Size
+	s += 5 + msgp.Int64Size + 6 + z.Spool.Msgsize() + 9 + msgp.IntSize + 12 + msgp.Int64Size
 	return
 }

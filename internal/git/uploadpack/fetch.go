@@ -29,6 +29,9 @@ func (e *exchange) fetch() error {
 	if err != nil {
 		return err
 	}
+	if derived != nil {
+		defer derived.release()
+	}
 	plan, err := e.buildPlan(derived)
 	if err == nil {
 		e.setPlan(plan)

@@ -20,15 +20,16 @@ func commitChanges(repository *gittest.Repository, commands ...string) {
 	repository.RunGitWithInput([]byte(stream+strings.Join(commands, "\n")+"\n"), "fast-import", "--quiet")
 }
 
-func TestServe_fullCloneIsOneRangePerPack(t *testing.T) {
+func TestServe_fullCloneStartsWithOneRange(t *testing.T) {
 	s := newServer(t)
 	s.source.AddCommits(60, 10, 300)
 	previous := s.pushMain()
 	s.source.AddCommits(1, 3, 300)
 	tip := s.pushMain()
 	s.clearObjectCache()
-	require.Len(t, s.requireClone(previous, "ofs-delta", "want "+previous).Segments, 1)
-	require.Len(t, s.requireClone("main", "ofs-delta", "want "+tip).Segments, 2)
+	segments := s.requireClone(previous, "ofs-delta", "want "+previous).Segments
+	require.Len(t, segments, 1)
+	require.Equal(t, segments[0], s.requireClone("main", "ofs-delta", "want "+tip).Segments[0])
 	require.Len(t, s.derived, 1)
 	require.Zero(t, s.readCount)
 }
@@ -100,9 +101,8 @@ func TestServe_incrementalFetchReadsNoPack(t *testing.T) {
 		tip = s.pushMain()
 	}
 	s.clearObjectCache()
-	plan := s.fetchInto(client, "thin-pack", "ofs-delta", "want "+tip, "have "+boundary, "shallow "+boundary)
+	s.fetchInto(client, "thin-pack", "ofs-delta", "want "+tip, "have "+boundary, "shallow "+boundary)
 	require.Zero(t, s.readCount)
-	require.Len(t, plan.Segments, 3)
 	require.Equal(t, s.listExpectedObjects("main -4"), listStoredObjects(client))
 }
 
@@ -136,6 +136,7 @@ func (s *server) restrictTo(revision string) {
 		return location.Pack >= len(store.ListPacks()) || visible.Contains(location)
 	})
 	s.refs = refList{{Name: "refs/heads/main", ID: store.GetID(root)}}
+	clear(s.derived)
 }
 
 func TestServe_objectPushedAgainIsSentOnceAfterSecondRestriction(t *testing.T) {

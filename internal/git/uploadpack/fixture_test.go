@@ -153,12 +153,12 @@ func encodeFetch(arguments ...string) []byte {
 	return encodeLines(slices.Concat([]string{"command=fetch", "0001", "no-progress"}, arguments, []string{"0000"})...)
 }
 
-// fetchInto runs a v2 fetch, has git index the pack in client, and returns the plan.
+// fetchInto runs a v2 fetch, checks the pack and has git index it in client, and returns the plan.
 func (s *server) fetchInto(client *gittest.Repository, arguments ...string) *model.Plan {
 	response, err := s.serve(encodeFetch(append(arguments, "done")...), true)
 	require.NoError(s.t, err)
 	require.NotNil(s.t, response.Plan, "%s", response.Prefix)
-	client.RunGitWithInput(s.encodePack(response.Plan), "index-pack", "--stdin", "--fix-thin")
+	requireStructure(s.t, client, s.encodePack(response.Plan), arguments)
 	return response.Plan
 }
 

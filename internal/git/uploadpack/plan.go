@@ -1,10 +1,6 @@
 package uploadpack
 
 import (
-	"bufio"
-	"encoding/binary"
-	"fmt"
-	"io"
 	"slices"
 
 	"gitfleet/internal/git/odb"
@@ -16,31 +12,27 @@ import (
 // responseLimits bounds a plan that crosses the network once.
 var responseLimits = planLimits{inlineBytes: 1 << 20, segmentCount: 1024}
 
-// buildPlan writes each selected object once: from derived where possible, then in storage order.
+// buildPlan writes each selected object once, with the entries of derived where possible.
 func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 	writer := &entryWriter{
-		segmentWriter:      segmentWriter{walker: e.walker, packs: e.Store.ListPacks(), limits: responseLimits, createSpool: e.environment.CreateBlob},
+		segmentWriter: segmentWriter{
+			walker: e.walker, packs: e.Store.ListPacks(), derivedSpool: derived, limits: responseLimits, createSpool: e.environment.CreateBlob,
+		},
 		store:              e.Store,
-		selection:          &e.selection,
+		derived:            derived,
 		rebuiltEntries:     e.RebuiltEntries,
-		allowsThin:         e.allowsThinPack(),
 		allowsOffsetDeltas: e.request.OffsetDelta,
 	}
-	defer writer.discardSpool()
-	remaining := &e.selection.Objects
-	if derived != nil {
-		written, err := e.addDerivedEntries(writer, derived)
-		if err != nil {
-			return nil, err
-		}
-		remaining = &revwalk.Set{}
-		remaining.AddAll(&e.selection.Objects)
-		remaining.RemoveAll(written)
+	if e.allowsThinPack() {
+		writer.isThinBase = func(base odb.Location) bool { return base != noBase && e.selection.Bases.Contains(base) }
 	}
-	for location := range remaining.All() {
-		if err := writer.addEntry(location); err != nil {
-			return nil, err
-		}
+	defer writer.discardSpool()
+	remaining, err := e.addDerivedEntries(writer, derived)
+	if err != nil {
+		return nil, err
+	}
+	if err := writer.addObjects(remaining); err != nil {
+		return nil, err
 	}
 	spool, err := writer.finishSegments()
 	if err != nil {
@@ -50,7 +42,7 @@ func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 }
 
 // allowsThinPack is false for a partial clone. Given a thin pack, such a client fetches by id
-// every REF_DELTA base that it lacks, even one in that pack, with everything that the base reaches.
+// every REF_DELTA base that it lacks, with everything that the base reaches.
 func (e *exchange) allowsThinPack() bool {
 	return e.request.ThinPack && len(e.commits.Exclude) > 0 && e.request.Filter.Kind == protocol.NoFilter
 }
@@ -63,7 +55,7 @@ func (e *exchange) resolveSources(segments []model.Segment, spool model.Blob, de
 		switch {
 		case segment.Inline != nil:
 			continue
-		case segment.BlobIndex == derivedSource:
+		case segment.BlobIndex == derivedSpoolSource:
 			blob = derived.Spool
 		case segment.BlobIndex != spoolSource:
 			blob = e.environment.GetPackBlob(e.Store.ListPacks()[segment.BlobIndex])
@@ -75,73 +67,16 @@ func (e *exchange) resolveSources(segments []model.Segment, spool model.Blob, de
 	return plan
 }
 
-// addDerivedEntries writes the entries of derived that the selection can use, and returns their objects.
+// addDerivedEntries prepares writer to use derived, and returns the objects that it still has to write.
 func (e *exchange) addDerivedEntries(writer *entryWriter, derived *derivedEntries) (*revwalk.Set, error) {
-	cursor := segmentCursor{segments: derived.Segments}
-	if derived.isWhollySelected {
-		return &derived.objects, cursor.copyRange(&writer.segmentWriter, 0, derived.Size)
+	switch {
+	case derived == nil:
+		return &e.selection.Objects, nil
+	case !derived.isCopiedWhole:
+		return &e.selection.Objects, derived.loadEntryRows(e.Store)
 	}
-	written := &revwalk.Set{}
-	if !derived.HasEntryLengths {
-		return written, nil
-	}
-	spool, err := e.environment.OpenBlob(derived.Spool)
-	if err != nil {
-		return nil, err
-	}
-	defer spool.Close()
-	lengths := bufio.NewReaderSize(io.NewSectionReader(spool, derived.EntryLengthsOffset, derived.Spool.Size-derived.EntryLengthsOffset), 16<<10)
-	var offset int64
-	for location := range derived.objects.All() {
-		length, err := binary.ReadUvarint(lengths)
-		if err != nil {
-			return nil, fmt.Errorf("read entry lengths of derived blob %s: %w", derived.Spool.ID, err)
-		}
-		if e.selection.Objects.Contains(location) && !e.hasDeselectedBase(location, derived) {
-			written.Add(location)
-			if err := cursor.copyRange(&writer.segmentWriter, offset, offset+int64(length)); err != nil {
-				return nil, err
-			}
-		}
-		offset += int64(length)
-	}
-	return written, nil
-}
-
-// hasDeselectedBase reports whether derived has location as a delta on an object that is not selected.
-func (e *exchange) hasDeselectedBase(location odb.Location, derived *derivedEntries) bool {
-	entry := e.Store.GetEntry(location)
-	if !entry.Kind.IsDelta() {
-		return false
-	}
-	base, isDelta := findBaseIn(&derived.objects, e.Store, location, entry.Base)
-	return isDelta && !e.selection.Objects.Contains(base)
-}
-
-// segmentCursor copies ascending ranges out of the concatenated segments of a derived pack.
-type segmentCursor struct {
-	segments []model.Segment
-	// offset is where segments[0] starts.
-	offset int64
-}
-
-func (c *segmentCursor) copyRange(writer *segmentWriter, start, end int64) (err error) {
-	for start < end && err == nil {
-		segment := &c.segments[0]
-		segmentEnd := c.offset + segment.Length + int64(len(segment.Inline))
-		skipped, length := start-c.offset, min(end, segmentEnd)-start
-		switch {
-		case length <= 0:
-			c.segments, c.offset = c.segments[1:], segmentEnd
-			continue
-		case len(segment.Inline) > 0:
-			_, err = writer.Write(segment.Inline[skipped:][:length])
-		case segment.BlobIndex == spoolSource:
-			err = writer.addRange(derivedSource, segment.Offset+skipped, length)
-		default:
-			err = writer.addRange(segment.BlobIndex, segment.Offset+skipped, length)
-		}
-		start += length
-	}
-	return err
+	remaining := &revwalk.Set{}
+	remaining.AddAll(&e.selection.Objects)
+	remaining.RemoveAll(&derived.objects)
+	return remaining, derived.copyRange(&writer.segmentWriter, 0, derived.Size)
 }

@@ -12,12 +12,13 @@ import (
 // Until a plan is complete, the BlobIndex of a segment is a source: the index of a pack
 // in the store, or one of these.
 const (
-	spoolSource   = -1
-	derivedSource = -2
+	spoolSource        = -1
+	derivedSpoolSource = -2
+	// derivedEntriesSource is the concatenated segments of a derived pack. No segment has it.
+	derivedEntriesSource = -3
 )
 
 const (
-	copyBufferBytes                = 64 << 10
 	copyCost          revwalk.Cost = 1000
 	minKeptRangeBytes              = 256 << 10
 	// maxKeptRangeCount raises the size of a kept range for very large repositories.
@@ -32,10 +33,11 @@ type planLimits struct {
 // segmentWriter turns ranges and literal bytes into a bounded number of segments. Beyond
 // its limits, literal bytes and short ranges go to a spool, while long ranges stay ranges.
 type segmentWriter struct {
-	walker      *revwalk.Walker
-	packs       []*odb.Pack
-	limits      planLimits
-	createSpool func() (BlobWriter, error)
+	walker       *revwalk.Walker
+	packs        []*odb.Pack
+	derivedSpool io.ReaderAt
+	limits       planLimits
+	createSpool  func() (BlobWriter, error)
 
 	segments []model.Segment
 	// size is the number of bytes added so far.
@@ -47,7 +49,8 @@ type segmentWriter struct {
 	spool          BlobWriter
 	spoolSize      int64
 	keptRangeBytes int64
-	copyBuffer     []byte
+	window         pack.Window
+	headerBuffer   [pack.MaxEntryHeaderSize]byte
 }
 
 // addRange adds length bytes of source, starting at offset.
@@ -71,6 +74,10 @@ func (w *segmentWriter) Write(data []byte) (int, error) {
 	return len(data), w.addLiteral(data)
 }
 
+func (w *segmentWriter) writeHeader(header pack.EntryHeader) (length int, err error) {
+	return w.Write(pack.AppendEntryHeader(w.headerBuffer[:0], header))
+}
+
 // flushRange turns the pending range into a segment or copies it.
 func (w *segmentWriter) flushRange() error {
 	pending := w.pending
@@ -78,14 +85,18 @@ func (w *segmentWriter) flushRange() error {
 	if pending.Length == 0 {
 		return nil
 	}
+	source := w.derivedSpool
 	if pending.BlobIndex >= 0 {
-		source := w.packs[pending.BlobIndex].Data
-		if inMemory, ok := source.(pack.Bytes); ok {
-			return w.addLiteral(inMemory[pending.Offset:][:pending.Length])
+		source = w.packs[pending.BlobIndex].Data
+	}
+	if inMemory, ok := source.(pack.Bytes); ok {
+		return w.addLiteral(inMemory[pending.Offset:][:pending.Length])
+	}
+	if len(w.segments) >= w.limits.segmentCount && pending.Length < w.getKeptRangeBytes() {
+		if err := w.walker.Spend(copyCost); err != nil {
+			return err
 		}
-		if len(w.segments) >= w.limits.segmentCount && pending.Length < w.getKeptRangeBytes() {
-			return w.copyRange(source, pending.Offset, pending.Offset+pending.Length)
-		}
+		return w.window.CopyRange(w.addLiteral, source, pending.Offset, pending.Offset+pending.Length)
 	}
 	w.segments = append(w.segments, pending)
 	return nil
@@ -101,22 +112,6 @@ func (w *segmentWriter) getKeptRangeBytes() int64 {
 		w.keptRangeBytes = max(minKeptRangeBytes, storedBytes/maxKeptRangeCount)
 	}
 	return w.keptRangeBytes
-}
-
-func (w *segmentWriter) copyRange(source io.ReaderAt, offset, end int64) error {
-	if w.copyBuffer == nil {
-		w.copyBuffer = make([]byte, copyBufferBytes)
-	}
-	for ; offset < end; offset += copyBufferBytes {
-		chunk := w.copyBuffer[:min(end-offset, copyBufferBytes)]
-		if _, err := source.ReadAt(chunk, offset); err != nil {
-			return err
-		}
-		if err := w.addLiteral(chunk); err != nil {
-			return err
-		}
-	}
-	return w.walker.Spend(copyCost)
 }
 
 func (w *segmentWriter) addLiteral(data []byte) error {

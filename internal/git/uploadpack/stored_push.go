@@ -1,11 +1,15 @@
 package uploadpack
 
 import (
+	"context"
+	"math"
 	"slices"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
 )
 
@@ -13,7 +17,8 @@ import (
 // only parent of Commit.
 type StoredPush struct {
 	Commit, Parent object.ID
-	Pack           []byte
+	// Index is the encoded index of Pack.
+	Pack, Index []byte
 }
 
 // ServeStoredPushes answers a request without reading any object, if a chain of pushes leads
@@ -30,8 +35,12 @@ func ServeStoredPushes(pushes []StoredPush, format object.Format, body []byte, p
 	if e.request.Parse(body, format, protocolV2) != nil || !acceptsStoredPushes(&e.request) {
 		return Response{}, false
 	}
-	plan, have := planStoredPushes(pushes, &e.request)
-	if plan == nil {
+	chain, have := findPushChain(pushes, &e.request)
+	if chain == nil {
+		return Response{}, false
+	}
+	plan, err := e.planPushChain(chain)
+	if err != nil {
 		return Response{}, false
 	}
 	e.common, e.isKnownReady = append(e.common, have), true
@@ -50,10 +59,8 @@ func acceptsStoredPushes(request *protocol.UploadRequest) bool {
 		request.ThinPack && request.OffsetDelta && !request.Deepen.IsRequested() && request.Filter.Kind == protocol.NoFilter
 }
 
-// planStoredPushes concatenates the entries of the pushes after have, up to the want. The plan is
-// nil if they form no such chain. Each object was new when it was pushed, so none is sent twice.
-func planStoredPushes(pushes []StoredPush, request *protocol.UploadRequest) (plan *model.Plan, have object.ID) {
-	plan = &model.Plan{Format: request.Format}
+// findPushChain returns the pushes after have, up to the want and oldest first, or nil if they form no such chain.
+func findPushChain(pushes []StoredPush, request *protocol.UploadRequest) (chain []*odb.Pack, have object.ID) {
 	commit := request.Wants[0]
 	if slices.Contains(request.Haves, commit) {
 		return nil, have
@@ -62,15 +69,47 @@ func planStoredPushes(pushes []StoredPush, request *protocol.UploadRequest) (pla
 		if push.Commit != commit {
 			continue
 		}
-		objectCount, err := pack.ParseHeader(push.Pack)
+		index, err := pack.ParseIndex(push.Index)
 		if err != nil || slices.Contains(request.Shallows, commit) {
 			break
 		}
-		plan.ObjectCount += objectCount
-		plan.Segments = slices.Insert(plan.Segments, 0, model.Segment{Inline: push.Pack[pack.HeaderSize : len(push.Pack)-request.Format.Size()]})
+		chain = slices.Insert(chain, 0, odb.NewPack(index, pack.Bytes(push.Pack)))
 		if commit = push.Parent; slices.Contains(request.Haves, commit) {
-			return plan, commit
+			return chain, commit
 		}
 	}
 	return nil, have
+}
+
+// chainLimits keeps every byte of a plan inline, so it needs no environment.
+var chainLimits = planLimits{inlineBytes: math.MaxInt, segmentCount: math.MaxInt}
+
+// chainCache holds no object, because no entry of a chain is rebuilt.
+var chainCache = odb.NewCache(0, "")
+
+// planPushChain writes all entries of chain. Each object was new when it was pushed, so none is
+// sent twice, and the client has every delta base that is not in chain.
+func (e *exchange) planPushChain(chain []*odb.Pack) (*model.Plan, error) {
+	store, objects := odb.NewStore(e.request.Format, chainCache, chain), &e.selection.Objects
+	var packBytes int64
+	for packIndex, stored := range chain {
+		packBytes += stored.Index.GetPackSize()
+		for position := range stored.Index.Len() {
+			objects.Add(odb.Location{Pack: packIndex, Position: position})
+		}
+	}
+	writer := &entryWriter{
+		segmentWriter: segmentWriter{
+			walker: revwalk.NewWalker(store, revwalk.NewContextMonitor(context.Background())), packs: chain, limits: chainLimits,
+			segments: []model.Segment{{Inline: make([]byte, 0, packBytes)}},
+		},
+		store:              store,
+		allowsOffsetDeltas: true,
+		isThinBase:         func(odb.Location) bool { return true },
+	}
+	if err := writer.addObjects(objects); err != nil {
+		return nil, err
+	}
+	_, err := writer.finishSegments()
+	return &model.Plan{Format: e.request.Format, ObjectCount: uint32(objects.Len()), Segments: writer.segments}, err
 }

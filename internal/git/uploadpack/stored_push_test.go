@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
@@ -23,8 +24,9 @@ func newPushedServer(t testing.TB) (s *server, pushes []uploadpack.StoredPush) {
 		parent := s.refs[0].ID
 		s.source.AddCommits(1, 2, 100)
 		s.pushMain()
-		require.True(t, s.store.ListPacks()[len(pushes)+1].Index.IsCommitDiff())
-		pushes = append(pushes, uploadpack.StoredPush{Commit: s.refs[0].ID, Parent: parent, Pack: s.blobs[len(s.blobs)-1].Bytes()})
+		index := s.store.ListPacks()[len(pushes)+1].Index
+		require.True(t, index.IsCommitDiff())
+		pushes = append(pushes, uploadpack.StoredPush{Commit: s.refs[0].ID, Parent: parent, Pack: s.blobs[len(s.blobs)-1].Bytes(), Index: index.Encode()})
 	}
 	return s, pushes
 }
@@ -80,6 +82,10 @@ func TestServeStoredPushes_needsAnUnbrokenChain(t *testing.T) {
 	expected, err := s.serve(body, true)
 	require.NoError(t, err)
 	s.requireEqualPacks(t, expected.Plan, actual.Plan)
+
+	client := gittest.NewRepository(t, object.SHA1)
+	s.fetchInto(client, "want "+pushes[0].Parent.String())
+	requireStructure(t, client, s.encodePack(actual.Plan), []string{"thin-pack", "ofs-delta"})
 
 	for missing := range 3 {
 		_, isServed = uploadpack.ServeStoredPushes(slices.Delete(slices.Clone(pushes), missing, missing+1), object.SHA1, body, true)
