@@ -26,7 +26,7 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	}
 	buffer := getBuffer()
 	// Only v2 tells a client the name of an unborn HEAD. An omitted ref list has no HEAD either.
-	if isV2 && !(isGit(e.request.UserAgent) && hasHead(advertisement)) {
+	if isV2 && (!isGit(e.request.UserAgent) || !hasHead(advertisement)) {
 		buffer.data = protocol.AppendCapabilitiesV2(buffer.data, advertisement.Format)
 	} else {
 		buffer.data = protocol.AppendUploadPackAdvertisement(buffer.data, advertisement.Format, advertisement.DefaultBranch, &advertisement.Refs)
