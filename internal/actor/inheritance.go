@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/panics"
 	"gitfleet/internal/status"
 )
 
@@ -110,6 +111,7 @@ func loadMissing[Key, Value any](keys []Key, getCached func(Key) *Value, load fu
 	for index, key := range keys {
 		if values[index] = getCached(key); values[index] == nil {
 			loads.Go(func() (err error) {
+				defer panics.Recover(&err, status.Internal)
 				values[index], err = load(key)
 				return err
 			})
@@ -121,7 +123,10 @@ func loadMissing[Key, Value any](keys []Key, getCached func(Key) *Value, load fu
 // awaitLayer joins or starts the one load of snapshot.
 func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
 	select {
-	case result := <-h.layerFlight.DoChan(fmt.Sprint(snapshot), func() (any, error) { return h.loadLayer(snapshot) }):
+	case result := <-h.layerFlight.DoChan(fmt.Sprint(snapshot), func() (_ any, err error) {
+		defer panics.Recover(&err, status.Internal)
+		return h.loadLayer(snapshot)
+	}):
 		if result.Err != nil {
 			return nil, fmt.Errorf("load ancestor %s at seq %d: %w", snapshot.Repo, snapshot.Seq, result.Err)
 		}

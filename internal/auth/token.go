@@ -137,7 +137,8 @@ func (a *Authority) decodeClaims(encoded string) (Claims, bool) {
 }
 
 // ParseAuthorization returns the token in the value of an Authorization header: the Bearer
-// token, the Basic password, or the Basic user name if the password is empty.
+// token, the Basic password, or the Basic user name if only that is a token, as in
+// TOKEN:x-oauth-basic.
 func ParseAuthorization(header string) (token string, isBasic bool) {
 	scheme, value, _ := strings.Cut(header, " ")
 	value = strings.TrimSpace(value)
@@ -152,10 +153,14 @@ func ParseAuthorization(header string) (token string, isBasic bool) {
 		return "", true
 	}
 	user, password, _ := strings.Cut(string(credentials), ":")
-	if password == "" {
+	if password == "" || hasTokenPrefix(user) && !hasTokenPrefix(password) {
 		return user, true
 	}
 	return password, true
+}
+
+func hasTokenPrefix(text string) bool {
+	return strings.HasPrefix(text, tokenPrefix) || strings.HasPrefix(text, adminTokenPrefix)
 }
 
 var tokenPattern = regexp.MustCompile("(" + tokenPrefix + "|" + adminTokenPrefix + ")[A-Za-z0-9_-]{20,}")

@@ -13,6 +13,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
+	"gitfleet/internal/panics"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 )
@@ -46,7 +47,7 @@ func serveCall(writer http.ResponseWriter, request *http.Request, metrics *opera
 	header.Set(api.RequestIDHeader, c.id)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
-	err := handler(c)
+	err := panics.CatchPanic(getPanicCode(request.Method != http.MethodGet), func() error { return handler(c) })
 	if err != nil && !c.hasBegun {
 		c.statusCode = writeJSONError(writer, err)
 	}

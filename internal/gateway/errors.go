@@ -41,6 +41,14 @@ func isRetryable(code status.Code) bool {
 	return code == status.Overloaded || code == status.Unavailable
 }
 
+// getPanicCode returns the code of a request whose handler panicked.
+func getPanicCode(isWrite bool) status.Code {
+	if isWrite {
+		return status.OutcomeUnknown
+	}
+	return status.Internal
+}
+
 func writeErrorHeader(writer http.ResponseWriter, code status.Code) (statusCode int) {
 	if isRetryable(code) {
 		writer.Header().Set("Retry-After", retryAfterSeconds)

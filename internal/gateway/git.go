@@ -9,6 +9,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/admission"
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/panics"
 	"gitfleet/internal/status"
 )
 
@@ -34,7 +35,8 @@ func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, respo
 		method: request.Method, path: request.Path, remoteAddress: request.RemoteAddress, id: request.RequestID,
 		metrics: gitMetrics[request.Operation], start: time.Now(), statusCode: http.StatusOK,
 	}
-	switch err := s.git.Serve(ctx, request, response); {
+	serve := func() error { return s.git.Serve(ctx, request, response) }
+	switch err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve); {
 	case err == nil:
 		record.recordOutcome(ctx, nil)
 	case errors.Is(err, smarthttp.ErrNoCredentials):

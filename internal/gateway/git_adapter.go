@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"context"
-	"crypto/tls"
-	"net"
 	"net/http"
 	"strconv"
 
@@ -29,16 +26,6 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		ContentLength:   request.ContentLength,
 		Body:            openBody(writer, request),
 	}, &gitResponse{ResponseWriter: writer, slot: slot})
-}
-
-type bulkSlotKey struct{}
-
-// attachBulkSlot is the http.Server.ConnContext that gives requests the slot of their socket.
-func attachBulkSlot(ctx context.Context, conn net.Conn) context.Context {
-	if secure, isSecure := conn.(*tls.Conn); isSecure {
-		conn = secure.NetConn()
-	}
-	return context.WithValue(ctx, bulkSlotKey{}, bulk.FindSlot(conn))
 }
 
 // gitResponse implements smarthttp.ResponseWriter and bulk.Writer.

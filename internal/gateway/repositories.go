@@ -146,16 +146,6 @@ func (s *Server) describeRepository(c *call, record *model.Repository) api.Repos
 	return repository
 }
 
-func (s *Server) getBaseURL(request *http.Request) string {
-	if s.config.PublicURL != "" {
-		return s.config.PublicURL
-	}
-	if request.TLS != nil {
-		return "https://" + request.Host
-	}
-	return "http://" + request.Host
-}
-
 // convertTime converts Unix milliseconds, of which 0 means none.
 func convertTime(milliseconds int64) *time.Time {
 	if milliseconds == 0 {

@@ -89,8 +89,8 @@ func New(config Config) (*Server, error) {
 	s.git = &smarthttp.Service{Backend: s.backend, Authority: s.authority, Admission: s.admission, Blobs: config.Blobs, Streamer: config.Streamer}
 	s.mux = s.newMux()
 	s.http = &http.Server{
-		Handler:        s,
-		ConnContext:    attachBulkSlot,
+		Handler:        http.HandlerFunc(s.serveClientRequest),
+		ConnContext:    attachLifetime,
 		ReadTimeout:    stallTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
@@ -113,6 +113,7 @@ func (s *Server) Serve(tcpListener *net.TCPListener) error {
 	if err != nil {
 		return fmt.Errorf("accept client connections: %w", err)
 	}
+	listener = clientListener{listener}
 	if s.tlsConfig != nil {
 		listener = tls.NewListener(listener, s.tlsConfig)
 	}

@@ -1,6 +1,10 @@
 package multiraft
 
-import "sync"
+import (
+	"sync"
+
+	"gitfleet/internal/panics"
+)
 
 // maxQueuedTasks bounds the tasks that trySubmit accepts. Every other submitter has a bounded
 // number of tasks outstanding.
@@ -67,6 +71,8 @@ func (e *executor) drainQueue(batch []func()) {
 
 // runBatch runs batch and returns the next one. If that is empty, the executor is idle.
 func (e *executor) runBatch(batch []func()) []func() {
+	// The goroutine may be that of a request, which would recover and leave Raft state half updated.
+	defer panics.ExitOnPanic()
 	for _, task := range batch {
 		task()
 	}

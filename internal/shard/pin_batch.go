@@ -6,6 +6,8 @@ import (
 
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
+	"gitfleet/internal/panics"
+	"gitfleet/internal/status"
 )
 
 const (
@@ -72,7 +74,10 @@ func (b *pinBatcher) runBatch(parent model.RepoID, previous, batch *pinBatch, co
 	batch.startedAt = time.Now()
 	b.mutex.Unlock()
 
-	batch.responses, batch.err = commit(&catalog.AddPins{Parent: parent, Forks: batch.forks})
+	batch.err = panics.CatchPanic(status.OutcomeUnknown, func() (err error) {
+		batch.responses, err = commit(&catalog.AddPins{Parent: parent, Forks: batch.forks})
+		return err
+	})
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
+	"gitfleet/internal/panics"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 )
@@ -56,11 +57,11 @@ func (q *writeQueues) submit(id model.RepoID, write *queuedWrite, runBatch func(
 	q.waiting[id] = nil
 	q.mutex.Unlock()
 
-	runBatch(id, []*queuedWrite{write})
+	runGuardedBatch(id, []*queuedWrite{write}, runBatch)
 	if batch := q.takeBatch(id); batch != nil {
 		go func() {
 			for ; batch != nil; batch = q.takeBatch(id) {
-				runBatch(id, batch)
+				runGuardedBatch(id, batch, runBatch)
 				for _, write := range batch {
 					close(write.finished)
 				}
@@ -68,6 +69,15 @@ func (q *writeQueues) submit(id model.RepoID, write *queuedWrite, runBatch func(
 		}()
 	}
 	return write.response, write.err
+}
+
+// runGuardedBatch confines a panic to batch, so that the repository's queue keeps moving.
+func runGuardedBatch(id model.RepoID, batch []*queuedWrite, runBatch func(model.RepoID, []*queuedWrite)) {
+	if err := panics.CatchPanic(status.OutcomeUnknown, func() error { runBatch(id, batch); return nil }); err != nil {
+		for _, write := range batch {
+			write.response, write.err = nil, err
+		}
+	}
 }
 
 // takeBatch removes the oldest waiting writes. If there are none, it marks the repository idle.

@@ -49,3 +49,23 @@ func TestCountBatchWrites_stopsBeforeSecondCompaction(t *testing.T) {
 	push, compaction := &queuedWrite{call: new(shardapi.PushCall)}, &queuedWrite{stage: new(stage)}
 	require.Equal(t, 3, countBatchWrites([]*queuedWrite{push, compaction, push, compaction, push}))
 }
+
+func TestWriteQueues_panicFailsOnlyItsBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queues writeQueues
+		unblocked := make(chan struct{})
+		var writers sync.WaitGroup
+		// The first batch runs on its writer's goroutine, and the second on the queue's.
+		for range 3 {
+			writers.Go(func() {
+				_, err := queues.submit(model.RepoID{1}, new(queuedWrite), func(model.RepoID, []*queuedWrite) { <-unblocked; panic("injected") })
+				assert.Equal(t, status.OutcomeUnknown, status.GetCode(err))
+			})
+		}
+		synctest.Wait()
+		close(unblocked)
+		writers.Wait()
+		_, err := queues.submit(model.RepoID{1}, new(queuedWrite), func(model.RepoID, []*queuedWrite) {})
+		require.NoError(t, err)
+	})
+}

@@ -19,6 +19,10 @@ import (
 
 const readBufferBytes = 128 << 10
 
+// MaxLingerBytes is how much input a server discards, after its last response, before it resets
+// the connection.
+const MaxLingerBytes = 64 << 20
+
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 // Conn buffers the reads of a non-blocking descriptor, and holds the buffer only while

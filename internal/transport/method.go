@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"gitfleet/internal/panics"
 	"gitfleet/internal/status"
 )
 
@@ -50,8 +51,10 @@ func newAllocator[T any]() func() message {
 
 // Handle registers the method's handler. Its context ends when the caller's does, when
 // the connection closes, or after it returns. A nil response stands for the zero value.
+// A panic in the handler fails only its call, with OutcomeUnknown.
 func (m Method[Request, Response]) Handle(mux *Mux, handle func(context.Context, *Request) (*Response, error)) {
-	run := func(ctx context.Context, request message) (message, error) {
+	run := func(ctx context.Context, request message) (_ message, err error) {
+		defer panics.Recover(&err, status.OutcomeUnknown)
 		response, err := handle(ctx, any(request).(*Request))
 		if err != nil {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"gitfleet/internal/panics"
 	"gitfleet/internal/status"
 )
 
@@ -93,8 +94,8 @@ func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
 	return nil
 }
 
-func decodeResult(kind frameKind, payload []byte, response message) error {
-	var result error
+func decodeResult(kind frameKind, payload []byte, response message) (result error) {
+	defer panics.Recover(&result, status.OutcomeUnknown)
 	if kind == kindError {
 		failure := &status.Error{}
 		response, result = failure, failure
@@ -105,7 +106,8 @@ func decodeResult(kind frameKind, payload []byte, response message) error {
 	return result
 }
 
-func (c *Conn) startHandler(header frameHeader, payload []byte) error {
+func (c *Conn) startHandler(header frameHeader, payload []byte) (err error) {
+	defer panics.Recover(&err, status.Invalid) // Decoding precedes the handler.
 	found, err := c.mux.findHandler(header.methodID)
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -12,6 +11,7 @@ import (
 
 	"gitfleet/internal/actor"
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/panics"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 )
@@ -98,18 +98,13 @@ func registerControlMethods(mux *transport.Mux, host *actor.Host) {
 	})
 }
 
-// registerMethod confines a panic to its call. The state that actors share is immutable,
-// so the other repositories of the worker are unaffected.
+// registerMethod reports a panic as Internal, because a worker commits nothing. The state that
+// actors share is immutable, so the other repositories of the worker are unaffected.
 func registerMethod[Request, Response any](mux *transport.Mux, method transport.Method[Request, Response],
 	handle func(context.Context, *Request) (*Response, error),
 ) {
 	method.Handle(mux, func(ctx context.Context, request *Request) (response *Response, err error) {
-		defer func() {
-			if value := recover(); value != nil {
-				slog.Error("panic: worker method failed", "method_id", method.GetID(), "value", value, "stack", string(debug.Stack()))
-				err = status.Errorf(status.Internal, "worker method %d failed: %v", method.GetID(), value)
-			}
-		}()
+		defer panics.Recover(&err, status.Internal)
 		return handle(ctx, request)
 	})
 }

@@ -89,8 +89,8 @@ func TestBadPackGetsClearErrorAndChangesNothing(t *testing.T) {
 	}
 }
 
-func TestClientTLS(t *testing.T) {
-	t.Parallel()
+// startTLSCluster returns a cluster that serves HTTPS, a stopped server with the same certificate, and its path.
+func startTLSCluster(t *testing.T) (*testcluster.Cluster, *httptest.Server, string) {
 	// httptest supplies a certificate for 127.0.0.1 and a client that trusts it.
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
@@ -104,7 +104,12 @@ func TestClientTLS(t *testing.T) {
 	}
 	certificatePath := writePEM("CERTIFICATE", certificate.Certificate[0])
 	cluster := testcluster.Start(t, testcluster.Options{NodeFlags: []string{"--tls-certificate=" + certificatePath, "--tls-key=" + writePEM("PRIVATE KEY", key)}})
+	return cluster, issuer, certificatePath
+}
 
+func TestClientTLS(t *testing.T) {
+	t.Parallel()
+	cluster, issuer, certificatePath := startTLSCluster(t)
 	admin, err := client.New(client.Config{URLs: []string{cluster.Nodes[0].URL}, Token: cluster.AdminToken, HTTPClient: issuer.Client()})
 	require.NoError(t, err)
 	repository, err := admin.CreateRepository(t.Context(), api.CreateRequest{Name: "team/app"})
@@ -115,4 +120,13 @@ func TestClientTLS(t *testing.T) {
 	commit := workTree.CommitFile("large", testcluster.GenerateBytes(1, 3<<20))
 	workTree.RunGit("push", repository.GetAuthenticatedRemote(), "main")
 	require.Equal(t, commit, testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote(), "--config=http.sslCAInfo="+certificatePath).RunGit("rev-parse", "HEAD"))
+}
+
+func TestGit_acceptsTokenAsUserName(t *testing.T) {
+	f := startFixture(t)
+	repository, commit := f.createWithReadme("team/app")
+	workTree := testcluster.NewWorkTree(t)
+	for _, credentials := range []string{repository.Token + ":x-oauth-basic", f.AdminToken + ":x-oauth-basic", repository.Token + ":", "gf1_user:" + repository.Token} {
+		require.Contains(t, workTree.RunGit("ls-remote", strings.Replace(repository.Remote, "://", "://"+credentials+"@", 1)), commit)
+	}
 }

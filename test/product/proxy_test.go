@@ -122,3 +122,32 @@ func TestCredential_matchesSchemeHostAndPort(t *testing.T) {
 		require.Equal(t, isAnswered, strings.Contains(answer, "secret"), attributes)
 	}
 }
+
+func TestRemote_followsForwardingHeaders(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	host := strings.TrimPrefix(node.URL, "http://")
+	for _, test := range []struct{ header, expectedBase string }{
+		{"", "http://" + host},
+		{"X-Forwarded-Proto: https", "https://" + host},
+		{"X-Forwarded-Proto: HTTPS, http|X-Forwarded-Host: git.test, inner.test|X-Forwarded-Port: 80", "https://git.test"},
+		{"X-Forwarded-Proto: http|X-Forwarded-Proto: https", "https://" + host},
+		{"X-Forwarded-Host: git.test|X-Forwarded-Port: 443", "https://git.test"},
+		{"X-Forwarded-Host: git.test:443", "https://git.test:443"},
+		{"X-Forwarded-Host: git.test:81|X-Forwarded-Port: 82", "http://git.test:81"},
+		{"X-Forwarded-Proto: https|X-Forwarded-Host: [::1]|X-Forwarded-Port: 8443|X-Forwarded-Prefix: /a/b/", "https://[::1]:8443/a/b"},
+		{`Forwarded: for=192.0.2.1;Proto=https;host="git.test:8443", proto=http;host=inner.test`, "https://git.test:8443"},
+		{"Forwarded: for=192.0.2.1|X-Forwarded-Proto: https", "https://" + host},
+		{"X-Forwarded-Proto: ftp|X-Forwarded-Host: a@b/c|X-Forwarded-Port: x|X-Forwarded-Prefix: /../a b", "http://" + host},
+	} {
+		// Every request but the first replays the stored result.
+		header := http.Header{api.IdempotencyKeyHeader: {"key"}}
+		for line := range strings.SplitSeq(test.header, "|") {
+			if name, value, found := strings.Cut(line, ": "); found {
+				header.Add(name, value)
+			}
+		}
+		response, err := node.TrySend("POST", "/v1/repos", api.CreateRequest{Name: "team/app"}, header)
+		require.NoError(t, err)
+		require.Equal(t, test.expectedBase+"/team/app.git", decodeJSON[api.Repository](t, response.Body).Remote, test.header)
+	}
+}

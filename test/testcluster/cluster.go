@@ -21,6 +21,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/localcluster"
+	"gitfleet/internal/panics"
 )
 
 const (
@@ -29,8 +30,8 @@ const (
 	pollInterval = 25 * time.Millisecond
 )
 
-// crashPattern matches the start of a Go panic, fatal error or race report in a log.
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,60}`)
+// crashPattern matches the start of a Go panic, recovered or not, a fatal error or a race report in a log.
+var crashPattern = regexp.MustCompile(`(?m)(^panic: |^fatal error: |^WARNING: DATA RACE|` + panics.LogMessage + `)(.*\n){1,60}`)
 
 // Options describes a cluster.
 type Options struct {

@@ -36,6 +36,9 @@ type connection struct {
 	// readDeadline is set by the first read of a request that has to wait.
 	readDeadline time.Time
 	bulkSlot     bulk.Slot
+	// isLingering is set after the last response. Input is then discarded, and counted in discardedBytes.
+	isLingering    bool
+	discardedBytes int
 
 	// poller.mutex guards the remaining fields.
 	registeredEvents uint32
@@ -143,6 +146,13 @@ func (c *connection) unregister() {
 	c.poller.mutex.Lock()
 	defer c.poller.mutex.Unlock()
 	delete(c.poller.connections, c.descriptor)
+}
+
+// beginLinger ends the output. The socket stays open until the client closes it, because input at
+// a closed socket causes a reset, which destroys the responses that are still in transit.
+func (c *connection) beginLinger() {
+	c.isLingering = true
+	_, _, _ = syscall.RawSyscall(unix.SYS_SHUTDOWN, c.descriptor, unix.SHUT_WR, 0) // The next read fails too if this does.
 }
 
 // close relies on the kernel to remove a closed socket from the poller.

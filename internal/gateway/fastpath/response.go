@@ -70,10 +70,10 @@ func (r *response) sendBuffered(flags int) {
 }
 
 // finish completes the response and reports whether the connection can carry another one.
-// If it cannot, and the caller closes it without waiting, the FIN shares the last packet.
-func (r *response) finish(canCloseNow bool) (isReusable bool) {
+// If it cannot, the caller must end the output, and the FIN shares the last packet.
+func (r *response) finish() (isReusable bool) {
 	flags := 0
-	if r.isLast && canCloseNow {
+	if r.isLast {
 		flags = unix.MSG_MORE
 	}
 	r.sendBuffered(flags)

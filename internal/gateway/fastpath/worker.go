@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/panics"
+	"gitfleet/internal/socket"
+	"gitfleet/internal/status"
 )
 
 // inputBufferBytes limits a request head. With a typical push it also holds the body.
@@ -69,21 +72,38 @@ func (w *worker) attachConnection(conn *connection) {
 // the connection, which is then idle or closed.
 func (w *worker) readRequest() (hasRequest bool) {
 	w.conn.beginRequest()
-	_, err := w.reader.Peek(1)
+	err := w.peekInput()
 	for errors.Is(err, unix.EAGAIN) {
 		var isIdle bool
 		if isIdle, err = w.conn.markIdle(); isIdle {
 			return false
 		} else if err == nil {
-			_, err = w.reader.Peek(1)
+			err = w.peekInput()
 		}
 	}
 	if err != nil {
 		w.conn.close()
 		return false
 	}
-	w.headSize = parseHead(w.getBuffered(), &w.request)
+	w.headSize = 0 // After a panic, net/http parses the request.
+	_ = panics.CatchPanic(status.Internal, func() error {
+		w.headSize = parseHead(w.getBuffered(), &w.request)
+		return nil
+	})
 	return true
+}
+
+// peekInput returns nil once a byte of a request is buffered.
+func (w *worker) peekInput() error {
+	for {
+		if _, err := w.reader.Peek(1); err != nil || !w.conn.isLingering {
+			return err
+		}
+		count, _ := w.reader.Discard(w.reader.Buffered())
+		if w.conn.discardedBytes += count; w.conn.discardedBytes > socket.MaxLingerBytes {
+			return io.EOF
+		}
+	}
 }
 
 func (w *worker) getBuffered() []byte {
@@ -102,12 +122,15 @@ func (w *worker) serveRequest() (isOwned bool) {
 		w.server.handOverConnection(w.conn, bytes.Clone(w.getBuffered()))
 		return false
 	}
+	isReusable := false
 	defer func() {
 		if failure := recover(); failure != nil && failure != any(http.ErrAbortHandler) {
-			slog.Error("panic in an HTTP handler", "error", failure, "stack", string(debug.Stack()))
+			slog.Error(panics.LogMessage, "value", failure, "stack", string(debug.Stack()))
 		}
-		if !isOwned {
+		if isOwned = w.response.err == nil; !isOwned {
 			w.conn.close()
+		} else if !isReusable {
+			w.conn.beginLinger()
 		}
 	}()
 	_, _ = w.reader.Discard(w.headSize)
@@ -115,8 +138,9 @@ func (w *worker) serveRequest() (isOwned bool) {
 	w.request.Body, w.request.RemoteAddress = &w.body, w.conn.remoteAddress
 	w.response.reset(w.conn, w.server.closing.Load())
 	w.server.config.Handler(context.Background(), &w.request, &w.response)
-	isReusable := w.response.finish(w.body.N == 0)
-	// Closing with unread bytes would reset the connection before the client has the response.
-	_, err := w.reader.Discard(int(w.body.N))
-	return isReusable && err == nil
+	if w.response.finish() {
+		_, err := w.reader.Discard(int(w.body.N))
+		isReusable = err == nil
+	}
+	return true
 }

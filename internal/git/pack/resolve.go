@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/git/spill"
+	"gitfleet/internal/panics"
+	"gitfleet/internal/status"
 )
 
 // hashWhileWritingBytes is the result size above which a second pass over the result,
@@ -74,7 +76,10 @@ func (x *indexer) runWorkers(ctx context.Context, taskCount uint32, runTask func
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for worker := range x.WorkerCount {
-		group.Go(func() error { return runWorker(groupCtx, worker) })
+		group.Go(func() (err error) {
+			defer panics.Recover(&err, status.Internal)
+			return runWorker(groupCtx, worker)
+		})
 	}
 	return group.Wait()
 }
