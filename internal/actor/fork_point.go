@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revision"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
@@ -24,7 +25,7 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 		return nil, err
 	}
 	defer runtime.KeepAlive(parent)
-	start, err := parent.findStartRef(request)
+	start, err := parent.findStartRef(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 }
 
 // findStartRef returns the one ref from which everything in the fork is reachable.
-func (v *version) findStartRef(request *actorapi.ForkPointRequest) (model.Ref, error) {
+func (v *version) findStartRef(ctx context.Context, request *actorapi.ForkPointRequest) (model.Ref, error) {
 	if request.Commit != "" {
 		id, err := request.Repo.Format.ParseID([]byte(request.Commit))
 		if err != nil {
@@ -63,10 +64,17 @@ func (v *version) findStartRef(request *actorapi.ForkPointRequest) (model.Ref, e
 	if err != nil {
 		return ref, status.Errorf(status.Invalid, "ref: %v", err)
 	}
-	if ref.Name == "" {
-		return v.newStartRef(protocol.BranchPrefix+request.Repo.DefaultBranch, ref.ID)
+	if ref.Name != "" {
+		return ref, nil
 	}
-	return ref, nil
+	location, err := v.store.Locate(ref.ID)
+	if err == nil {
+		location, err = revwalk.NewWalker(v.store, revwalk.NewContextMonitor(ctx)).Peel(location, new(revwalk.Set))
+	}
+	if err != nil {
+		return ref, err
+	}
+	return v.newStartRef(protocol.BranchPrefix+request.Repo.DefaultBranch, v.store.GetID(location))
 }
 
 // newStartRef returns a ref at the commit id. As in `git branch NAME COMMIT`, name is created

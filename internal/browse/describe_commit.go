@@ -3,7 +3,6 @@ package browse
 import (
 	"bytes"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/text/encoding/htmlindex"
@@ -62,7 +61,7 @@ func describeSignature(signature object.Signature) api.Signature {
 // parseZone reads zone as Git does: as a number whose last two digits are minutes. A malformed
 // zone is UTC, and so is an offset of a day or more, which RFC 3339 cannot represent.
 func parseZone(zone string) *time.Location {
-	number, err := strconv.ParseInt(strings.TrimSpace(zone), 10, 16)
+	number, err := strconv.ParseInt(zone, 10, 16)
 	minutes := int(number/100*60 + number%100)
 	if err != nil || max(minutes, -minutes) >= 24*60 {
 		return time.UTC

@@ -19,7 +19,7 @@ import (
 var (
 	irregularNames = []string{"a", "a.b", "a-b", "a0", "A", "ü b", "caf\xe9", "caf\xe8", "tab\t\"q\"\n", "-%2F+&#?", strings.Repeat("long", 40)}
 	irregularModes = []string{"100644", "100644", "100755", "100664", "100775", "100600", "100654", "0100644", "120000", "120777", "160000"}
-	irregularZones = []string{"+0000", "-0000", "+0530", "-0330", "+1400", "-1200", "+100", "+05", "+051800", "+0075"}
+	irregularZones = []string{"+0000", "-0000", "+0530", "-0330", "+1400", "-1200", "+100", "+05", "+051800", "+0075", "\t+0100", "-0100 junk"}
 	// irregularTexts pair an encoding header with text in that encoding.
 	irregularTexts = [][2]string{
 		{"", "Ada"}, {"", "\u3000Zoë\u00a0"}, {"", "Andr\xe9"}, {"UTF-8", "Zoë"}, {"ISO-8859-1", "Andr\xe9"}, {"latin1", "Andr\xe9"},

@@ -79,6 +79,7 @@ func TestRevision_forkAgreesWithReads(t *testing.T) {
 		{"tree", "", "", "refs/tags/tree"},
 		{ids[3], "", ids[3], "refs/heads/main"},
 		{ids[3][:7], "", ids[3], "refs/heads/main"},
+		{reference.RunGit("rev-parse", "outer"), "", ids[2], "refs/heads/main"},
 		{"1.0", ids[4], ids[4], "refs/heads/1.0"},
 		{"refs/tags/1.0", ids[4], ids[4], "refs/heads/main refs/tags/1.0"},
 	} {

@@ -116,7 +116,9 @@ func (s Signature) GetTime() int64 {
 
 // GetZone returns the time zone as written, such as "+0100".
 func (s Signature) GetZone() []byte {
-	_, zone, _ := bytes.Cut(s.getDate(), []byte(" "))
+	seconds := bytes.TrimPrefix(s.getDate(), []byte("-"))
+	zone := bytes.TrimSpace(bytes.TrimLeft(seconds, "0123456789"))
+	zone, _, _ = bytes.Cut(zone, []byte(" "))
 	return zone
 }
 
