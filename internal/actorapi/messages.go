@@ -148,6 +148,8 @@ type EventsRequest struct {
 type EventsResponse struct {
 	Events  []model.RefEvent
 	LastSeq uint64
+	// Epochs is set by the owner.
+	Epochs model.EpochStarts
 }
 
 // DeriveRequest names a result that depends only on immutable snapshots, such as the

@@ -619,9 +619,9 @@ func (z *EventsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EventsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Events"
-	o = append(o, 0x82, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
+	o = append(o, 0x83, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
 	for za0001 := range z.Events {
 		o, err = z.Events[za0001].MarshalMsg(o)
@@ -633,6 +633,13 @@ func (z *EventsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LastSeq"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.LastSeq)
+	// string "Epochs"
+	o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+	o, err = z.Epochs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epochs")
+		return
+	}
 	return
 }
 
@@ -679,6 +686,12 @@ func (z *EventsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastSeq")
 				return
 			}
+		case "Epochs":
+			bts, err = z.Epochs.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epochs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -697,7 +710,7 @@ func (z *EventsResponse) Msgsize() (s int) {
 	for za0001 := range z.Events {
 		s += z.Events[za0001].Msgsize()
 	}
-	s += 8 + msgp.Uint64Size
+	s += 8 + msgp.Uint64Size + 7 + z.Epochs.Msgsize()
 	return
 }
 

@@ -16,7 +16,7 @@ func (r *request) sendRefs() error {
 	if !strings.HasPrefix(prefix, "refs/") && !strings.HasPrefix("refs/", prefix) {
 		return status.Errorf(status.Invalid, `prefix %.100q can match no ref: expected a full name such as "refs/heads/"`, prefix)
 	}
-	page := api.RefList{Refs: []api.Ref{}, EventCursor: api.FormatEventCursor(r.view.State.ID.String(), r.view.State.Seq)}
+	page := api.RefList{Refs: []api.Ref{}, EventCursor: r.view.State.Epochs.FormatEventCursor(r.view.State.ID, r.view.State.Seq)}
 	for ref := range r.view.Refs.IterateFrom(max(prefix, string(position.After)+"\x00")) {
 		if !strings.HasPrefix(ref.Name, prefix) {
 			break

@@ -61,10 +61,11 @@ func (c *Catalog) CheckAttempt(attempt shardapi.Attempt) error {
 	return nil
 }
 
-// AdmitAttempt returns an error if attempt is too old to be started.
+// AdmitAttempt returns an error if attempt is too old to be started, or if its base is in entries
+// that a forced recovery dropped: findRecord would then miss its record.
 func (c *Catalog) AdmitAttempt(attempt shardapi.Attempt) error {
 	records := c.attempts.Records
-	if len(records) > maxAdmissionAge && attempt.BaseIndex < records[len(records)-maxAdmissionAge].Index {
+	if attempt.BaseIndex > c.applied || len(records) > maxAdmissionAge && attempt.BaseIndex < records[len(records)-maxAdmissionAge].Index {
 		return c.newAttemptExpiredError()
 	}
 	return nil

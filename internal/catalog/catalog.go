@@ -29,6 +29,7 @@ type Catalog struct {
 	released []model.RepoID
 	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.
 	hasRevocations bool
+	recovery       Recovery
 	observer       Observer
 }
 
@@ -66,6 +67,7 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 	if c.attempts = getRow[attemptLog](&c.overlay, attemptLogKey); c.attempts == nil {
 		c.attempts = new(attemptLog)
 	}
+	c.recovery = c.loadRecovery()
 	for range scanRows[numberRow](&c.overlay, revocationTable, "") {
 		c.hasRevocations = true
 		break
@@ -124,6 +126,10 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.closeStage(command.DiscardStage)
 	case command.Revoke != nil:
 		c.revokeToken(command.Revoke)
+	case command.Recovery != nil:
+		c.advanceRecovery(command.Recovery)
+	case command.RestorePins != nil:
+		c.restorePins(command.RestorePins)
 	case command.Expire:
 		c.expireRows(command.Time)
 	}

@@ -43,6 +43,9 @@ type Command struct {
 	DiscardStage uint64            `msg:"ds,omitempty"`
 	Resolve      *shardapi.Attempt `msg:"rs,omitempty"`
 	Revoke       *Revocation       `msg:"rv,omitempty"`
+	// Recovery begins an epoch or advances its phase.
+	Recovery    *Recovery  `msg:"rc,omitempty"`
+	RestorePins []PinClaim `msg:"rp,omitempty"`
 	// PutReceipt is recorded under Idempotency.
 	PutReceipt []byte `msg:"pr,omitempty"`
 	// Expire removes a batch of repositories, receipts and revocations that expired by Time.
@@ -114,6 +117,38 @@ type Push struct {
 type Revocation struct {
 	Token     model.TokenID `msg:"t"`
 	ExpiresAt int64         `msg:"x"`
+}
+
+// RecoveryPhase is the step that a shard has reached after a forced recovery.
+type RecoveryPhase uint8
+
+// The phases, in order.
+const (
+	// RestoringRevocations refuses namespace tokens, whose revocations are being copied from other shards.
+	RestoringRevocations RecoveryPhase = iota
+	// RestoringPins has every shard claim the pins of its forks.
+	RestoringPins
+	// AwaitingShards waits for the other recovered shards, whose claims may also concern this one.
+	AwaitingShards
+	// ReleasingPins removes the recovery pins, and the pins whose Unpin was dropped.
+	ReleasingPins
+	Recovered
+)
+
+// Recovery is a shard's progress in its latest epoch.
+type Recovery struct {
+	Epoch model.RecoveryEpoch `msg:"e"`
+	Phase RecoveryPhase       `msg:"p"`
+}
+
+// MayLackPins reports whether a fork may still claim a pin, or depend on a lost repository's pin.
+func (r Recovery) MayLackPins() bool { return r.Phase < ReleasingPins }
+
+// PinClaim states that Key.Fork depends on Key.Parent at Seq. With Seq 0 it reads no layer of the
+// parent, but needs the parent's pins.
+type PinClaim struct {
+	Key PinKey `msg:"k"`
+	Seq uint64 `msg:"s"`
 }
 
 // Encode returns the command as log entry data.

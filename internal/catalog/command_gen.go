@@ -101,8 +101,8 @@ func (z *AddPins) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -172,13 +172,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.PutReceipt == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Expire == false {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.PutReceipt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -413,11 +421,42 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "rc"
+			o = append(o, 0xa2, 0x72, 0x63)
+			if z.Recovery == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "e"
+				o = append(o, 0x82, 0xa1, 0x65)
+				o, err = z.Recovery.Epoch.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Recovery", "Epoch")
+					return
+				}
+				// string "p"
+				o = append(o, 0xa1, 0x70)
+				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "rp"
+			o = append(o, 0xa2, 0x72, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
+			for za0003 := range z.RestorePins {
+				o, err = z.RestorePins[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RestorePins", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutReceipt)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -820,6 +859,75 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "rc":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Recovery = nil
+			} else {
+				if z.Recovery == nil {
+					z.Recovery = new(Recovery)
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Recovery")
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Recovery")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "e":
+						bts, err = z.Recovery.Epoch.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recovery", "Epoch")
+							return
+						}
+					case "p":
+						{
+							var zb0009 uint8
+							zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Recovery", "Phase")
+								return
+							}
+							z.Recovery.Phase = RecoveryPhase(zb0009)
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Recovery")
+							return
+						}
+					}
+				}
+			}
+		case "rp":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestorePins")
+				return
+			}
+			if cap(z.RestorePins) >= int(zb0010) {
+				z.RestorePins = (z.RestorePins)[:zb0010]
+			} else {
+				z.RestorePins = make([]PinClaim, zb0010)
+			}
+			for za0003 := range z.RestorePins {
+				bts, err = z.RestorePins[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RestorePins", za0003)
+					return
+				}
+			}
 		case "pr":
 			z.PutReceipt, bts, err = msgp.ReadBytesBytes(bts, z.PutReceipt)
 			if err != nil {
@@ -924,6 +1032,16 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 2 + z.Revoke.Token.Msgsize() + 2 + msgp.Int64Size
+	}
+	s += 3
+	if z.Recovery == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0003 := range z.RestorePins {
+		s += z.RestorePins[za0003].Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutReceipt) + 3 + msgp.BoolSize
 	return
@@ -1459,6 +1577,110 @@ func (z *Pin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *PinClaim) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "k"
+	o = append(o, 0x82, 0xa1, 0x6b)
+	// map header, size 2
+	// string "p"
+	o = append(o, 0x82, 0xa1, 0x70)
+	o, err = z.Key.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key", "Parent")
+		return
+	}
+	// string "f"
+	o = append(o, 0xa1, 0x66)
+	o, err = z.Key.Fork.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Key", "Fork")
+		return
+	}
+	// string "s"
+	o = append(o, 0xa1, 0x73)
+	o = msgp.AppendUint64(o, z.Seq)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PinClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "k":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Key")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "p":
+					bts, err = z.Key.Parent.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Key", "Parent")
+						return
+					}
+				case "f":
+					bts, err = z.Key.Fork.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Key", "Fork")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Key")
+						return
+					}
+				}
+			}
+		case "s":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PinClaim) Msgsize() (s int) {
+	s = 1 + 2 + 1 + 2 + z.Key.Parent.Msgsize() + 2 + z.Key.Fork.Msgsize() + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PinKey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -1646,6 +1868,103 @@ func (z *Push) Msgsize() (s int) {
 		s += z.Idempotency.Msgsize()
 	}
 	s += 2 + msgp.BytesPrefixSize + len(z.Receipt)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "e"
+	o = append(o, 0x82, 0xa1, 0x65)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	// string "p"
+	o = append(o, 0xa1, 0x70)
+	o = msgp.AppendUint8(o, uint8(z.Phase))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "e":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		case "p":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Phase")
+					return
+				}
+				z.Phase = RecoveryPhase(zb0002)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recovery) Msgsize() (s int) {
+	s = 1 + 2 + z.Epoch.Msgsize() + 2 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RecoveryPhase) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecoveryPhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RecoveryPhase(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RecoveryPhase) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -85,6 +85,7 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 
 // appendEffect advances repository, which the caller then stores, by the entry being applied.
 func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
+	c.pinRecoveredVersion(repository)
 	state, change := &repository.State, &effect.Change
 	logged := c.GetLoggedEffects(repository)
 	logged.Indexes = append(logged.Indexes, c.applied)
@@ -93,6 +94,7 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	c.needsCheckpoint = c.needsCheckpoint || logged.uncapturedCost >= maxReplayCost
 
 	state.Seq++
+	c.recordEpoch(state)
 	state.EffectID = change.EffectID
 	repository.SizeBytes = change.SizeBytes
 	assignIfSet(&state.Lineage, change.Lineage)

@@ -68,6 +68,7 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 
 // markDeleted frees the name of a live repository or pending fork. Its data stays while it is pinned.
 func (c *Catalog) markDeleted(repository model.Repository) {
+	c.pinRecoveredVersion(&repository)
 	c.removeRow(nameTable + repository.Name)
 	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
 	repository.Phase = model.Deleted

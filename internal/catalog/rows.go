@@ -10,6 +10,7 @@ import (
 
 // The first byte of a key names its table. Numbers in keys are big-endian.
 const (
+	recoveryKey     = "E" // -> Recovery
 	attemptLogKey   = "a" // -> attemptLog
 	blobTable       = "b" // repository id, blob id -> blobRow
 	receiptTable    = "i" // idempotency key -> receiptRow

@@ -36,13 +36,13 @@ func (s *Server) streamEvents(c *call) error {
 	if c.request.Method == http.MethodHead {
 		return nil
 	}
-	writeRefEvent(c.writer, api.EventReady, api.RefEvent{Cursor: api.FormatEventCursor(target.ID.String(), seq)})
-	s.relayEvents(c, target, seq)
+	writeRefEvent(c.writer, api.EventReady, api.RefEvent{Cursor: record.State.Epochs.FormatEventCursor(target.ID, seq)})
+	s.relayEvents(c, target, seq, record.State.Epochs)
 	return nil
 }
 
 // relayEvents returns when the client leaves, the server stops, or a failure event has been written.
-func (s *Server) relayEvents(c *call, target shardapi.Target, seq uint64) {
+func (s *Server) relayEvents(c *call, target shardapi.Target, seq uint64, epochs model.EpochStarts) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
@@ -52,18 +52,21 @@ func (s *Server) relayEvents(c *call, target shardapi.Target, seq uint64) {
 		if ctx.Err() != nil {
 			return
 		}
+		if err == nil && (response.LastSeq < seq || response.Epochs.FindEpoch(seq) != epochs.FindEpoch(seq)) {
+			err = newDroppedCursorError(epochs.FormatEventCursor(target.ID, seq))
+		}
 		// The owner checks revocation in every read, and this checks expiry.
 		if err = cmp.Or(err, s.authenticateCall(c)); err != nil {
 			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
 			return
 		}
 		for i := range response.Events {
-			writeRefEvent(c.writer, api.EventRefUpdate, describeEvent(target.ID, &response.Events[i]))
+			writeRefEvent(c.writer, api.EventRefUpdate, describeEvent(target.ID, response.Epochs, &response.Events[i]))
 		}
 		if len(response.Events) == 0 {
 			_, _ = io.WriteString(c.writer, ": keepalive\n\n")
 		}
-		seq = max(seq, response.LastSeq)
+		seq, epochs = response.LastSeq, response.Epochs
 	}
 }
 
@@ -77,8 +80,8 @@ func writeEvent(writer io.Writer, eventType string, data any) {
 	_, _ = fmt.Fprintf(writer, "event: %s\ndata: %s\n\n", eventType, encoded)
 }
 
-func describeEvent(repo model.RepoID, event *model.RefEvent) api.RefEvent {
-	described := api.RefEvent{Cursor: api.FormatEventCursor(repo.String(), event.Seq), Time: time.UnixMilli(event.Time).UTC()}
+func describeEvent(repo model.RepoID, epochs model.EpochStarts, event *model.RefEvent) api.RefEvent {
+	described := api.RefEvent{Cursor: epochs.FormatEventCursor(repo, event.Seq), Time: time.UnixMilli(event.Time).UTC()}
 	for _, update := range event.Updates {
 		described.Updates = append(described.Updates, api.RefUpdate{
 			Ref: update.Name, Old: api.NullString(update.Old.String()), New: api.NullString(update.New.String()),
@@ -96,13 +99,21 @@ func parseEventCursor(cursor string, state *model.RepoState) (uint64, error) {
 		return 0, nil
 	}
 	position, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)
-	id, seqText, _ := strings.Cut(position, "-")
+	id, position, _ := strings.Cut(position, "-")
+	seqText, _, _ := strings.Cut(position, "-")
 	seq, err := strconv.ParseUint(seqText, 10, 64)
 	if isKnownVersion && err == nil && id != state.ID.String() {
 		return 0, status.Errorf(status.Conflict, "cursor %.80q belongs to another repository than %s, which has this name now", cursor, state.ID)
 	}
 	if !isKnownVersion || err != nil || seq > state.Seq {
-		return 0, status.Errorf(status.Invalid, "cursor %.80q is neither %q nor the cursor of an event", cursor, api.FirstEventCursor)
+		return 0, status.Errorf(status.Invalid, "cursor %.80q is neither %q nor the cursor of a retained event", cursor, api.FirstEventCursor)
+	}
+	if cursor != state.Epochs.FormatEventCursor(state.ID, seq) {
+		return 0, newDroppedCursorError(cursor)
 	}
 	return seq, nil
+}
+
+func newDroppedCursorError(cursor string) error {
+	return status.Errorf(status.Conflict, "a forced recovery dropped the write at cursor %.80q; list the refs and follow from their event_cursor", cursor)
 }

@@ -82,6 +82,8 @@ func newShardedID(shard ShardID) (id [16]byte) {
 type Stage struct {
 	Shard ShardID
 	Index uint64
+	// Nonce is random. It keeps blob ids unique when a forced recovery lets Index occur again.
+	Nonce uint64
 }
 
 // BlobID names an immutable file. A replicated blob's id is its Stage and an ordinal;
@@ -92,11 +94,11 @@ type BlobID [20]byte
 func (s Stage) NewBlobID(ordinal uint64) (id BlobID) {
 	binary.BigEndian.PutUint32(id[:], uint32(s.Shard))
 	binary.BigEndian.PutUint64(id[4:], s.Index)
-	binary.BigEndian.PutUint64(id[12:], ordinal)
+	binary.BigEndian.PutUint64(id[12:], s.Nonce^ordinal)
 	return id
 }
 
-// Stage returns the stage of a replicated blob. Its Shard is SystemShard for a node-local blob.
+// Stage returns the stage of a replicated blob, without Nonce. Its Shard is SystemShard for a node-local blob.
 func (id BlobID) Stage() Stage {
 	return Stage{Shard: ShardID(binary.BigEndian.Uint32(id[:])), Index: binary.BigEndian.Uint64(id[4:])}
 }

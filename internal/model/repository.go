@@ -1,6 +1,10 @@
 package model
 
-import "gitfleet/internal/git/object"
+import (
+	"slices"
+
+	"gitfleet/internal/git/object"
+)
 
 // Snapshot names an immutable layer: the packs and ref changes that one repository
 // had stored itself at Seq, without those it inherits.
@@ -25,6 +29,9 @@ type Lineage struct {
 	Flattened []Snapshot `msg:"f,omitempty"`
 }
 
+// ListSnapshots returns every layer that a repository with the lineage reads.
+func (l *Lineage) ListSnapshots() []Snapshot { return slices.Concat(l.Ancestors, l.Flattened) }
+
 // RepoState is the committed state that accompanies every call to an actor.
 type RepoState struct {
 	ID RepoID `msg:"i"`
@@ -35,6 +42,7 @@ type RepoState struct {
 	DefaultBranch string        `msg:"b"`
 	DenyForcePush bool          `msg:"d,omitempty"`
 	Lineage       Lineage       `msg:"l"`
+	Epochs        EpochStarts   `msg:"E,omitempty"`
 }
 
 // GetSnapshot names the repository's own layer in this state.

@@ -15,8 +15,8 @@ import (
 
 const broadcastConcurrency = 64
 
-// callEachShard runs call for every data shard and returns the first error.
-func (r *Router) callEachShard(ctx context.Context, call func(context.Context, model.ShardID) error) error {
+// CallEachShard runs call for every data shard and returns the first error.
+func (r *Router) CallEachShard(ctx context.Context, call func(context.Context, model.ShardID) error) error {
 	shardCount := r.directory.GetShardCount()
 	if shardCount == 0 {
 		return errNoPlacementMap
@@ -45,7 +45,7 @@ func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt
 	}
 	var err error
 	if token.Shard() == model.SystemShard {
-		err = r.callEachShard(ctx, revoke)
+		err = r.CallEachShard(ctx, revoke)
 	} else {
 		err = revoke(ctx, token.Shard())
 	}

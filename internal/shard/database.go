@@ -35,6 +35,9 @@ func callActor[Q, R any](ctx context.Context, r *replica, id model.RepoID, metho
 // runWithRepair calls use, and once more after a repair if it finds the database damaged.
 func runWithRepair[R any](ctx context.Context, r *replica, id model.RepoID, use func() (*R, error)) (*R, error) {
 	result, err := use()
+	if status.GetCode(err) == status.SnapshotLost {
+		return nil, r.explainLostSnapshot(ctx, id, err)
+	}
 	if status.GetCode(err) != status.Corrupt {
 		return result, err
 	}

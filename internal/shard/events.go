@@ -15,18 +15,23 @@ const eventWaitTimeout = 5 * time.Second
 func (l leader) readEvents(ctx context.Context, call *shardapi.EventsCall) (*actorapi.EventsResponse, error) {
 	const maxEventCount = 256
 	repository, err := l.readRepository(ctx, &call.Target)
-	if err == nil && repository.State.Seq <= call.AfterSeq {
+	if err == nil && repository.State.Seq == call.AfterSeq {
 		l.waitForChange(ctx, &repository.State)
 		repository, err = l.readRepository(ctx, &call.Target)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if repository.State.Seq <= call.AfterSeq {
-		return &actorapi.EventsResponse{LastSeq: call.AfterSeq}, nil
+	state := &repository.State
+	response := &actorapi.EventsResponse{LastSeq: state.Seq}
+	if state.Seq > call.AfterSeq {
+		request := &actorapi.EventsRequest{Repo: *state, AfterSeq: call.AfterSeq, Limit: maxEventCount}
+		if response, err = callActor(ctx, l.replica, state.ID, actorapi.ReadEvents, request); err != nil {
+			return nil, err
+		}
 	}
-	request := &actorapi.EventsRequest{Repo: repository.State, AfterSeq: call.AfterSeq, Limit: maxEventCount}
-	return callActor(ctx, l.replica, repository.State.ID, actorapi.ReadEvents, request)
+	response.Epochs = state.Epochs
+	return response, nil
 }
 
 // watcher is shared by the requests that wait for the next change of one repository.

@@ -97,7 +97,11 @@ func (l leader) removePin(_ context.Context, call *pinCall) (*actorapi.Empty, er
 func (l leader) checkFork(ctx context.Context, call *checkForkCall) (*checkForkResponse, error) {
 	response := new(checkForkResponse)
 	return response, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		response.Released = catalog.IsReleased(c.GetRepository(call.Fork))
+		fork := c.GetRepository(call.Fork)
+		if fork == nil && c.GetRecovery().MayLackPins() {
+			return status.Errorf(status.Unavailable, "forks of %s may depend on its pin until shard %d has finished its recovery", call.Fork, l.id)
+		}
+		response.Released = catalog.IsReleased(fork)
 		return nil
 	})
 }

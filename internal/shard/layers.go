@@ -25,7 +25,7 @@ type layerMethod = transport.Method[actorapi.LayerRequest, actorapi.Payload]
 type layerHandler = func(context.Context, *actorapi.LayerRequest) (*actorapi.Payload, error)
 
 func (s *Service) serveLayers() {
-	s.layers, s.exports = newLayerCache(s.fetchLayer), newLayerCache(s.exportLayer)
+	s.layers, s.exports = newLayerCache(s.fetchLayer), newLayerCache(s.exportRetainedLayer)
 	actorapi.GetLayer.Handle(s.config.WorkerMux, s.layers.encodeDelta)
 	exportLayerMethod.Handle(s.config.Network.Mux(), countSentBytes("replica", s.exports.loadBaseAndEncodeDelta))
 	getCachedLayerMethod.Handle(s.config.Network.Mux(), countSentBytes("cache_peer", s.layers.encodeDelta))
@@ -56,9 +56,12 @@ func (s *Service) fetchLayer(ctx context.Context, snapshot model.Snapshot, base 
 	}
 	// The preferred leader, which also takes the pins and the pushes, comes last.
 	for _, node := range slices.Backward(replicas) {
-		if fetched == nil && node != self {
+		if fetched == nil && node != self && status.GetCode(err) != status.SnapshotLost {
 			fetched, err = s.requestLayer(ctx, exportLayerMethod, node, snapshot, base)
 		}
+	}
+	if status.GetCode(err) == status.SnapshotLost {
+		return nil, err
 	}
 	if fetched == nil {
 		return nil, status.Errorf(status.Unavailable, "no replica supplied snapshot %d of repository %s: %v", snapshot.Seq, snapshot.Repo, err)
@@ -74,6 +77,41 @@ func (s *Service) requestLayer(ctx context.Context, method layerMethod, node mod
 	}
 	layerReceivedBytes.Add(float64(len(delta.Data)))
 	return base.ApplyEncodedDelta(delta.Data)
+}
+
+// exportRetainedLayer is exportLayer, except that the leader reports a permanent failure as SnapshotLost.
+func (s *Service) exportRetainedLayer(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error) {
+	l, leaderError := s.findLeader(func(int) model.ShardID { return snapshot.Repo.Shard() })
+	exported, exportError := s.exportLayer(ctx, snapshot, base)
+	if exportError == nil || leaderError != nil {
+		return exported, exportError
+	}
+	isLost := false
+	_ = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error { // Without a confirmation, exportError stands.
+		// NotFound for a retained sequence number means that it has another effect id.
+		isLost = !c.RetainsVersion(snapshot.Repo, snapshot.Seq) || status.GetCode(exportError) == status.NotFound
+		return nil
+	})
+	if isLost {
+		return nil, status.Errorf(status.SnapshotLost, "version %d of repository %s no longer exists", snapshot.Seq, snapshot.Repo)
+	}
+	return nil, exportError
+}
+
+// explainLostSnapshot returns the error of a request whose repository could not load an inherited
+// layer. A released repository has no pin, so its request is repeated and finds it deleted.
+func (r *replica) explainLostSnapshot(ctx context.Context, id model.RepoID, cause error) error {
+	l, err := r.getLeader()
+	if err != nil {
+		return err
+	}
+	return l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		repository := c.GetRepository(id)
+		if catalog.IsReleased(repository) {
+			return status.Errorf(status.Unavailable, "%v", cause)
+		}
+		return status.Errorf(status.Conflict, "repository %s inherits data that a forced recovery dropped, and can only be deleted: %v", repository.Name, cause)
+	})
 }
 
 // exportLayer builds a snapshot from this node's replica. A worker reads the database only if

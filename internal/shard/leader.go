@@ -27,7 +27,11 @@ func (r *replica) getLeader() (leader, error) {
 		return leader{}, err
 	}
 	term, err := group.GetLeaderTerm()
-	return leader{replica: r, group: group, term: term}, err
+	if err != nil {
+		return leader{}, err
+	}
+	l := leader{replica: r, group: group, term: term}
+	return l, l.enterEpoch()
 }
 
 // viewConfirmedCatalog calls read with a state that contains every write acknowledged before the call.
@@ -96,8 +100,12 @@ func newNotFoundError(name string) error {
 }
 
 func checkToken(c *catalog.Catalog, token model.TokenID) error {
-	if token != (model.TokenID{}) && c.IsRevoked(token) {
+	switch {
+	case token == model.TokenID{}:
+	case c.IsRevoked(token):
 		return status.Errorf(status.Unauthenticated, "token %s was revoked", token)
+	case token.Shard() == model.SystemShard && c.GetRecovery().Phase == catalog.RestoringRevocations:
+		return status.Errorf(status.Unavailable, "the revocations of namespace tokens are being restored after a forced recovery")
 	}
 	return nil
 }

@@ -114,7 +114,7 @@ func (l leader) discardStages() error {
 }
 
 // reconcilePins checks the pins after cursor and releases those whose fork is gone. Such
-// a pin is left when its request is delayed until after the fork was aborted.
+// a pin is left when its request is delayed until after the fork was aborted, and by a forced recovery.
 func (l leader) reconcilePins(cursor *catalog.PinKey) error {
 	keys, err := queryCatalog(l.replica, func(c *catalog.Catalog) []catalog.PinKey { return c.ListPins(*cursor, pinsPerReconcile) })
 	if err != nil {
@@ -126,12 +126,20 @@ func (l leader) reconcilePins(cursor *catalog.PinKey) error {
 	var group errgroup.Group
 	for _, key := range keys {
 		group.Go(func() error {
-			fork, err := router.Call(l.ctx, l.router, checkForkMethod, &checkForkCall{Fork: key.Fork})
-			if err == nil && fork.Released {
+			isUnused, err := l.isPinUnused(key)
+			if err == nil && isUnused {
 				_, err = l.propose(&catalog.Command{Unpin: &key})
 			}
 			return err
 		})
 	}
 	return group.Wait()
+}
+
+func (l leader) isPinUnused(key catalog.PinKey) (bool, error) {
+	if key.IsRecoveryPin() {
+		return queryCatalog(l.replica, func(c *catalog.Catalog) bool { return !c.GetRecovery().MayLackPins() })
+	}
+	fork, err := router.Call(l.ctx, l.router, checkForkMethod, &checkForkCall{Fork: key.Fork})
+	return err == nil && fork.Released, err
 }

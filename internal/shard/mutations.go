@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shardapi"
+	"gitfleet/internal/status"
 )
 
 func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
@@ -84,7 +85,18 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
 }
 
-func (l leader) resolveAttempt(_ context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+func (l leader) resolveAttempt(ctx context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+	checkBase := func(c *catalog.Catalog) error {
+		if call.Attempt.BaseIndex > c.GetAppliedIndex() {
+			return status.Errorf(status.Conflict, "a forced recovery of shard %d dropped entry %d, the base of the attempt", l.id, call.Attempt.BaseIndex)
+		}
+		return nil
+	}
+	if l.viewCatalog(checkBase) != nil {
+		if err := l.viewConfirmedCatalog(ctx, checkBase); err != nil {
+			return nil, err
+		}
+	}
 	outcome, err := l.propose(&catalog.Command{Resolve: &call.Attempt})
 	if err != nil {
 		return nil, err

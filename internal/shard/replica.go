@@ -47,7 +47,9 @@ type replica struct {
 	blobSignal                     wait.Signal
 
 	// The remaining fields are used while the replica leads.
-	maintenanceSignal, expirySignal wait.Signal
+	maintenanceSignal, expirySignal, recoverySignal wait.Signal
+	// enteredTerm is the last term in which enterEpoch succeeded.
+	enteredTerm atomic.Uint64
 	// expiryCheckTime is when runExpiry runs next without a signal, in Unix milliseconds.
 	expiryCheckTime atomic.Int64
 	clock           quorumClock
@@ -70,7 +72,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
 		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(),
-		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(),
+		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), recoverySignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, err
@@ -79,6 +81,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r.background.Go(r.runBlobSync)
 	r.background.Go(r.runMaintenance)
 	r.background.Go(r.runExpiry)
+	r.background.Go(r.runRecovery)
 	r.background.Go(r.runScrub)
 	r.background.Go(r.runEarlyCheckpoints)
 	s.replicas.Store(shard, r)

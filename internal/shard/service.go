@@ -115,6 +115,10 @@ func (s *Service) Start(host *multiraft.Host) {
 	handleOnLeader(s, pinMethod, leader.addPin)
 	handleOnLeader(s, unpinMethod, leader.removePin)
 	handleOnLeader(s, checkForkMethod, leader.checkFork)
+	handleOnLeader(s, getRecoveryMethod, leader.getRecovery)
+	handleOnLeader(s, listRevocationsMethod, leader.listRevocations)
+	handleOnLeader(s, claimPinsMethod, leader.claimPins)
+	handleOnLeader(s, restorePinsMethod, leader.restorePins)
 
 	network := s.config.Network
 	shardapi.List.Handle(network.Mux(), s.listRepositories)

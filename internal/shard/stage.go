@@ -42,7 +42,7 @@ func (l leader) openStage(repo model.RepoID) (*stage, error) {
 		s.release()
 		return nil, err
 	}
-	s.id = model.Stage{Shard: l.id, Index: outcome.Index}
+	s.id = model.Stage{Shard: l.id, Index: outcome.Index, Nonce: s.nonce}
 	return s, nil
 }
 

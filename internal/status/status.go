@@ -39,6 +39,8 @@ const (
 	NeedsExclusive Code = "needs_exclusive"
 	// Corrupt reports a damaged or missing local database, which a peer can replace.
 	Corrupt Code = "corrupt"
+	// SnapshotLost reports that a shard's leader does not retain a requested layer.
+	SnapshotLost Code = "snapshot_lost"
 )
 
 // Error is an error with a code.

@@ -150,6 +150,7 @@ func (r *Replica) evaluateReports() {
 		r.admitReplica(floor)
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
 		if r.isAwaitingReports() {
+			r.beginEpoch()
 			r.removeMissingVoters(missing)
 		}
 		r.admitReplica(floor)

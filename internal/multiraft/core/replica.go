@@ -163,7 +163,7 @@ func (r *Replica) admitTraffic(from model.NodeID) bool {
 func (r *Replica) handleRaftMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		if len(message.Entries) > 0 && r.node.log.isBacklogged() {
+		if len(message.Entries) > 0 && r.node.log.isBacklogged() || r.discardDroppedHistory(message) {
 			return
 		}
 	case raftpb.MsgAppResp:

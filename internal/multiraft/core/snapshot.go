@@ -56,7 +56,9 @@ func (r *Replica) handleSnapshotOffer(offer snapshotOffer) {
 		// Raft acknowledges the entry in response to an append that follows it.
 		probe := newRaftMessage(raftpb.MsgApp, offer.from, r.node.config.Self, offer.term)
 		*probe.Index, *probe.LogTerm = offer.checkpoint.index, offer.checkpoint.term
-		r.stepRaft(probe)
+		if !r.discardDroppedHistory(probe) {
+			r.stepRaft(probe)
+		}
 	} else if !r.snapshot.isRunning && r.node.now >= r.snapshot.retryTick && offer.checkpoint.index >= r.snapshot.minimumIndex {
 		r.snapshot.isRunning = true
 		r.application.StartFetch(offer.from)

@@ -1,0 +1,144 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+// A forced recovery drops a suffix of the log, and with it pins and revocations that other shards
+// rely on. A dropped pin names the version that its parent has at the recovery, or a later one that
+// is lost too. So until the forks have claimed their pins again, a repository's first change leaves
+// a recovery pin on that version. See journal/forced-recovery.md.
+
+// IsRecoveryPin reports whether a recovery, and not a fork, holds the pin.
+func (k PinKey) IsRecoveryPin() bool { return k.Fork.Shard() == model.SystemShard }
+
+// GetRecovery returns the progress of the last forced recovery. Without one the phase is Recovered.
+func (c *Catalog) GetRecovery() Recovery { return c.recovery }
+
+func (c *Catalog) loadRecovery() Recovery {
+	if stored := getRow[Recovery](&c.overlay, recoveryKey); stored != nil {
+		return *stored
+	}
+	return Recovery{Phase: Recovered}
+}
+
+func (c *Catalog) advanceRecovery(next *Recovery) {
+	if next.Epoch > c.recovery.Epoch || next.Epoch == c.recovery.Epoch && next.Phase > c.recovery.Phase {
+		c.recovery = *next
+		c.putRow(recoveryKey, next)
+	}
+}
+
+// pinRecoveredVersion precedes every change of repository that can drop a version.
+func (c *Catalog) pinRecoveredVersion(repository *model.Repository) {
+	state := &repository.State
+	if !c.recovery.MayLackPins() || state.Epochs.FindEpoch(state.Seq) == c.recovery.Epoch {
+		return
+	}
+	key := PinKey{Parent: state.ID}
+	binary.BigEndian.PutUint64(key.Fork[8:], uint64(c.recovery.Epoch))
+	if !c.hasPin(key) {
+		c.insertRow(makePinKey(key), newPin(repository))
+		c.addPinCount(repository, state.Seq, 1)
+	}
+}
+
+// recordEpoch follows each increment of state.Seq.
+func (c *Catalog) recordEpoch(state *model.RepoState) {
+	if state.Epochs.FindEpoch(state.Seq) != c.recovery.Epoch {
+		state.Epochs = append(slices.Clip(state.Epochs), model.EpochStart{Epoch: c.recovery.Epoch, Seq: state.Seq})
+	}
+}
+
+func (c *Catalog) hasPin(key PinKey) bool { return getRow[Pin](&c.overlay, makePinKey(key)) != nil }
+
+// CanRestorePin reports whether the pin is missing although its parent still exists.
+func (c *Catalog) CanRestorePin(key PinKey) bool {
+	return !IsReleased(c.GetRepository(key.Parent)) && !c.hasPin(key)
+}
+
+// RetainsVersion reports whether the version of a repository at seq is current or pinned.
+func (c *Catalog) RetainsVersion(id model.RepoID, seq uint64) bool {
+	repository := c.GetRepository(id)
+	return !IsReleased(repository) && (repository.Phase == model.Live && repository.State.Seq == seq ||
+		getRow[numberRow](&c.overlay, appendNumber(makeRepoKey(pinnedSeqTable, id), seq)) != nil)
+}
+
+// restorePins pins a lost version as seq 0, because a fork that has flattened it needs only the parent's pins.
+func (c *Catalog) restorePins(claims []PinClaim) {
+	for _, claim := range claims {
+		if !c.CanRestorePin(claim.Key) {
+			continue
+		}
+		pin := new(Pin)
+		if c.RetainsVersion(claim.Key.Parent, claim.Seq) {
+			pin.Seq = claim.Seq
+		}
+		c.insertRow(makePinKey(claim.Key), pin)
+		c.addPinCount(new(*c.GetRepository(claim.Key.Parent)), pin.Seq, 1)
+	}
+}
+
+// listInheritedClaims yields, with repetitions, a claim of fork for each layer that it inherits,
+// or that it inherited when one of its own forks was made.
+func (c *Catalog) listInheritedClaims(fork *model.Repository) iter.Seq[PinClaim] {
+	id := fork.State.ID
+	return func(yield func(PinClaim) bool) {
+		yieldLineage := func(lineage *model.Lineage) bool {
+			return !slices.ContainsFunc(lineage.ListSnapshots(), func(snapshot model.Snapshot) bool {
+				return snapshot.Repo != id && !yield(PinClaim{Key: PinKey{Parent: snapshot.Repo, Fork: id}, Seq: snapshot.Seq})
+			})
+		}
+		if !yieldLineage(&fork.State.Lineage) || fork.PinCount == 0 {
+			return
+		}
+		for _, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, id), "") {
+			if !yieldLineage(&pin.Lineage) {
+				return
+			}
+		}
+	}
+}
+
+// FindParentClaim returns the claim of fork on its parent.
+func (c *Catalog) FindParentClaim(fork *model.Repository) PinClaim {
+	for claim := range c.listInheritedClaims(fork) {
+		if claim.Key.Parent == fork.ParentID {
+			return claim
+		}
+	}
+	return PinClaim{Key: PinKey{Parent: fork.ParentID, Fork: fork.State.ID}}
+}
+
+// ListAncestorClaims returns the claims of fork on the ancestors before its parent.
+func (c *Catalog) ListAncestorClaims(fork *model.Repository) (claims []PinClaim) {
+	for claim := range c.listInheritedClaims(fork) {
+		if claim.Key.Parent != fork.ParentID && !slices.Contains(claims, claim) {
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
+
+// PinsAncestors reports whether the record of id still keeps its own ancestors pinned. That of a
+// fork whose FinishFork was dropped does not know which versions those are.
+func (c *Catalog) PinsAncestors(id model.RepoID) bool {
+	repository := c.GetRepository(id)
+	return !IsReleased(repository) && (repository.ParentID.IsZero() || len(repository.State.Lineage.Ancestors) > 0)
+}
+
+// ListNamespaceRevocations returns, in order, up to limit revoked namespace tokens that sort after the given one.
+func (c *Catalog) ListNamespaceRevocations(after model.TokenID, limit int) (tokens []model.TokenID) {
+	for suffix := range scanRows[numberRow](&c.overlay, revocationTable, string(after[:])+"\x00") {
+		token := model.TokenID([]byte(suffix))
+		if token.Shard() != model.SystemShard || len(tokens) == limit {
+			break
+		}
+		tokens = append(tokens, token)
+	}
+	return tokens
+}

@@ -1,0 +1,36 @@
+package core
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"gitfleet/internal/model"
+)
+
+// beginEpoch moves a replica that proceeds without some voters to a term that they cannot have
+// reached. An index and term thus still name one entry, and the next leader can tell from its term
+// that committed entries may have been dropped.
+func (r *Replica) beginEpoch() {
+	increment := model.RecoveryEpoch(1 + r.node.random.Uint64N(model.MaxEpochIncrement))
+	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
+}
+
+// discardDroppedHistory reports whether request proves that a forced recovery has dropped entries
+// which this replica holds as committed. The replica then starts again from a snapshot.
+func (r *Replica) discardDroppedHistory(request *raftpb.Message) bool {
+	committed := entryID{r.log.commit, r.log.getTerm(r.log.commit)}
+	if request.GetTerm() < r.log.term || model.GetRecoveryEpoch(request.GetTerm()) == model.GetRecoveryEpoch(committed.term) {
+		return false
+	}
+	// Terms never decrease in a log, so no entry up to the committed one has a later term.
+	isDropped := request.GetIndex() <= committed.index && request.GetLogTerm() > committed.term
+	for _, entry := range request.Entries {
+		isDropped = isDropped || entry.GetIndex() <= committed.index && entry.GetTerm() > committed.term
+	}
+	if isDropped {
+		r.DiscardState(fmt.Errorf("a forced recovery dropped the committed entry %d of term %d", committed.index, committed.term))
+		r.snapshot.minimumIndex = 0 // The new history may be shorter.
+	}
+	return isDropped
+}

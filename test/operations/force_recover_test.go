@@ -1,0 +1,284 @@
+package operations
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+const lossShardCount = 8
+
+// dataLoss is a cluster of four nodes in which a forced recovery rolls one shard back.
+type dataLoss struct {
+	*testcluster.Cluster
+	t *testing.T
+	// rolledBackShard is on survivor and the two lost nodes. intactShard is on survivor and gateway.
+	rolledBackShard, intactShard model.ShardID
+	survivor, gateway            *testcluster.Node
+	lost                         []*testcluster.Node
+	tree                         *testcluster.WorkTree
+	commitCount                  uint64
+}
+
+func startDataLoss(t *testing.T) *dataLoss {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ShardCount: lossShardCount})
+	c.WaitUntilBalanced()
+	d := &dataLoss{Cluster: c, t: t, rolledBackShard: 1, tree: testcluster.NewWorkTree(t)}
+	getPlacement := func(shard model.ShardID) api.Placement {
+		return c.Nodes[0].GetPlacement(c.Nodes[0].CreateRepository(findName("probe", shard, lossShardCount)).Name)
+	}
+	// The owner has every acknowledged write until it is killed.
+	placement := getPlacement(d.rolledBackShard)
+	for _, node := range c.Nodes {
+		switch {
+		case node.ID == placement.Owner:
+			d.survivor = node
+		case slices.Contains(placement.Replicas, node.ID):
+			d.lost = append(d.lost, node)
+		default:
+			d.gateway = node
+		}
+	}
+	for d.intactShard = 2; ; d.intactShard++ {
+		require.LessOrEqual(t, int(d.intactShard), lossShardCount)
+		if replicas := getPlacement(d.intactShard).Replicas; slices.Contains(replicas, d.survivor.ID) && slices.Contains(replicas, d.gateway.ID) {
+			return d
+		}
+	}
+}
+
+func (d *dataLoss) createRepository(prefix string, shard model.ShardID) string {
+	return d.gateway.CreateRepository(findName(prefix, shard, lossShardCount)).Name
+}
+
+func (d *dataLoss) forkRepository(parent, prefix string, shard model.ShardID) string {
+	return d.gateway.ForkRepository(parent, findName(prefix, shard, lossShardCount)).Name
+}
+
+// pushCommit replaces the main branch of name with a new root commit of fileBytes.
+func (d *dataLoss) pushCommit(name string, fileBytes int) (tip string) {
+	d.commitCount++
+	d.tree.RunGit("update-ref", "-d", "HEAD")
+	tip = d.tree.CommitFile("file", testcluster.GenerateBytes(d.commitCount, fileBytes))
+	d.tree.RunGit("push", "--force", d.gateway.GetRemote(name), "main")
+	return tip
+}
+
+func (d *dataLoss) cloneTip(name string) (string, error) {
+	clone := testcluster.NewEmptyDirectory(d.t)
+	if _, err := clone.TryGit("clone", "--bare", "--config=fetch.fsckObjects=true", d.gateway.GetRemote(name), "."); err != nil {
+		return "", err
+	}
+	return clone.TryGit("rev-parse", "main")
+}
+
+func (d *dataLoss) verifyClone(name, expectedTip string) {
+	d.t.Helper()
+	if tip, err := d.cloneTip(name); assert.NoError(d.t, err, "clone of %s", name) {
+		assert.Equal(d.t, expectedTip, tip, "tip of %s", name)
+	}
+}
+
+// dropWrites runs write while survivor is down, and then leaves only survivor and gateway running.
+func (d *dataLoss) dropWrites(write func()) {
+	d.survivor.Kill()
+	write()
+	for _, node := range d.lost {
+		node.Kill()
+	}
+	d.survivor.Start()
+}
+
+// recoverShard returns once shard has a leader.
+func (d *dataLoss) recoverShard(shard model.ShardID) {
+	testcluster.WaitUntil(d.t, func() error {
+		if !slices.Contains(d.listLeaderlessShards(), shard) {
+			return nil
+		}
+		return d.gateway.TryCall(http.MethodPost, getRecoveryPath(uint32(shard)), nil, nil)
+	})
+}
+
+func (d *dataLoss) listLeaderlessShards() (shards []model.ShardID) {
+	for _, shard := range d.gateway.GetStatus().UnhealthyShards {
+		if shard.Leader == "" {
+			shards = append(shards, model.ShardID(shard.Shard))
+		}
+	}
+	return shards
+}
+
+func (d *dataLoss) recoverAllShards() {
+	testcluster.WaitUntil(d.t, func() error {
+		shards := d.listLeaderlessShards()
+		results := make(chan error)
+		for _, shard := range shards {
+			go func() { results <- d.gateway.TryCall(http.MethodPost, getRecoveryPath(uint32(shard)), nil, nil) }()
+		}
+		var err error
+		for range shards {
+			err = errors.Join(err, errors.New("a shard was leaderless"), <-results)
+		}
+		return err
+	})
+}
+
+// waitForPinRelease returns once rolledBackShard has released every pin that it considers unused.
+func (d *dataLoss) waitForPinRelease() {
+	testcluster.WaitUntil(d.t, func() error {
+		log, err := os.ReadFile(d.survivor.LogPath)
+		if message := fmt.Sprintf(`after a forced recovery".* shard=%d\b`, d.rolledBackShard); err == nil && !regexp.MustCompile(message).Match(log) {
+			return fmt.Errorf("the log of node %s does not match %q", d.survivor.ID, message)
+		}
+		return err
+	})
+}
+
+func TestForceRecover_doesNotReuseBlobIDs(t *testing.T) {
+	const pushCount = 8
+	d := startDataLoss(t)
+	d.dropWrites(func() {
+		for index := range 2 * pushCount {
+			name := d.createRepository(fmt.Sprint("dropped", index), d.rolledBackShard)
+			d.verifyClone(name, d.pushCommit(name, largeFileBytes)) // The gateway caches the pack.
+		}
+	})
+	d.recoverAllShards()
+	for index := range pushCount {
+		d.createRepository(fmt.Sprint("unused", index), d.rolledBackShard) // This shifts the log indexes.
+		name := d.createRepository(fmt.Sprint("new", index), d.rolledBackShard)
+		d.verifyClone(name, d.pushCommit(name, largeFileBytes))
+	}
+}
+
+func TestForceRecover_refusesCursorOfDroppedWrite(t *testing.T) {
+	d := startDataLoss(t)
+	name := d.createRepository("feed", d.rolledBackShard)
+	pushAndGetCursor := func() string {
+		d.pushCommit(name, 100)
+		var refs api.RefList
+		d.gateway.Call(http.MethodGet, "/v1/repos/"+name+"/refs", nil, &refs)
+		return refs.EventCursor
+	}
+	kept, dropped := pushAndGetCursor(), ""
+	d.dropWrites(func() { dropped = pushAndGetCursor() })
+	d.recoverAllShards()
+	replacement := pushAndGetCursor()
+	pushAndGetCursor()
+	for cursor, expected := range map[string]int{kept: http.StatusOK, dropped: http.StatusConflict, replacement: http.StatusOK} {
+		response := d.gateway.Send(http.MethodHead, "/v1/repos/"+name+"/events?cursor="+url.QueryEscape(cursor), nil)
+		assert.Equal(t, expected, response.StatusCode, "cursor %s", cursor)
+	}
+	assert.NotEqual(t, dropped, replacement)
+}
+
+func TestForceRecover_restoresDroppedPins(t *testing.T) {
+	d := startDataLoss(t)
+	tips := map[string]string{}
+	createParent := func(prefix string, shard model.ShardID) string {
+		name := d.createRepository(prefix, shard)
+		tips[name] = d.pushCommit(name, largeFileBytes)
+		return name
+	}
+	parent, root, chainRoot := createParent("parent", d.rolledBackShard), createParent("root", d.intactShard), createParent("chain", d.rolledBackShard)
+	emptyParent := d.forkRepository(root, "empty", d.rolledBackShard)
+	forks := map[string]string{}
+	d.dropWrites(func() {
+		forks[d.forkRepository(parent, "fork", d.intactShard)] = tips[parent]
+		forks[d.forkRepository(emptyParent, "grandchild", d.intactShard)] = tips[root]
+		// Only the last fork of this chain survives.
+		dropped := d.forkRepository(d.forkRepository(chainRoot, "first", d.rolledBackShard), "second", d.rolledBackShard)
+		forks[d.forkRepository(dropped, "orphan", d.intactShard)] = tips[chainRoot]
+	})
+
+	// The parents are deleted while the shard of their forks is still unavailable.
+	d.recoverShard(d.rolledBackShard)
+	for _, name := range []string{parent, emptyParent, chainRoot} {
+		d.gateway.DeleteRepository(name)
+	}
+	d.recoverAllShards()
+	d.gateway.DeleteRepository(root)
+	for name, tip := range forks {
+		d.verifyClone(name, tip)
+	}
+	require.False(t, t.Failed())
+
+	d.waitForPinRelease()
+	for _, node := range []*testcluster.Node{d.survivor, d.gateway} { // This empties their caches.
+		node.Kill()
+		node.Start()
+	}
+	testcluster.WaitUntil(t, func() error { return d.gateway.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
+	d.recoverAllShards() // A restarted replica waits for a lost node that is still a voter.
+	for name, tip := range forks {
+		d.verifyClone(name, tip)
+	}
+}
+
+func TestForceRecover_failsForkOfDroppedVersion(t *testing.T) {
+	d := startDataLoss(t)
+	parent, fork := d.createRepository("parent", d.rolledBackShard), ""
+	d.dropWrites(func() {
+		d.pushCommit(parent, 100)
+		fork = d.forkRepository(parent, "fork", d.intactShard)
+	})
+	d.recoverAllShards()
+	for range 2 { // The second time, the parent has other content at the fork's sequence number.
+		response := d.gateway.Send(http.MethodGet, "/v1/repos/"+fork+"/refs", nil)
+		require.Equal(t, http.StatusConflict, response.StatusCode, "%s", response.Body)
+		require.Contains(t, string(response.Body), "forced recovery")
+		d.pushCommit(parent, 100)
+	}
+	d.gateway.DeleteRepository(fork)
+}
+
+func TestForceRecover_restoresNamespaceRevocation(t *testing.T) {
+	d := startDataLoss(t)
+	name := d.createRepository("private", d.rolledBackShard)
+	var revoked, valid api.Token
+	for _, token := range []*api.Token{&revoked, &valid} {
+		d.gateway.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "data", Access: api.AccessRead}, token)
+	}
+	d.dropWrites(func() { d.gateway.Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil) })
+	d.recoverAllShards()
+	require.Equal(t, http.StatusUnauthorized, d.gateway.WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+	d.gateway.WithToken(valid.Token).Call(http.MethodGet, "/v1/repos/"+name, nil, nil)
+}
+
+func TestForceRecover_replacesHistoryOfReturningReplica(t *testing.T) {
+	d := startDataLoss(t)
+	name := d.createRepository("repository", d.rolledBackShard)
+	d.dropWrites(func() {
+		for range 10 {
+			d.pushCommit(name, 100)
+		}
+	})
+	d.recoverAllShards()
+	tip := d.pushCommit(name, 100)
+	d.lost[1].RemoveData()
+	for _, node := range d.lost {
+		node.Start()
+	}
+	d.WaitUntilBalanced()
+
+	// The replica that returned with its data is the only source of the next recovery.
+	d.survivor.Kill()
+	d.lost[1].Kill()
+	testcluster.WaitUntil(t, func() error {
+		return d.gateway.TryCall(http.MethodPost, getRecoveryPath(uint32(d.rolledBackShard)), nil, nil)
+	})
+	d.verifyClone(name, tip)
+}
