@@ -30,11 +30,10 @@ func GetExecutable(t testing.TB) string {
 // buildExecutable builds into bin/test, where `go build` skips an up-to-date binary.
 // A lock on that directory serializes parallel test packages.
 var buildExecutable = sync.OnceValues(func() (string, error) {
-	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	root, err := findModuleRoot()
 	if err != nil {
-		return "", fmt.Errorf("find the module root: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	path, flags := filepath.Join(root, "bin", "test", "gitfleet"), []string{"build", "-buildvcs=false"}
 	if HasRaceDetector() {
 		path, flags = path+"-race", append(flags, "-race")
@@ -55,6 +54,14 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+func findModuleRoot() (string, error) {
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module root: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(moduleFile))), nil
+}
 
 // HasRaceDetector reports whether the test was built with -race.
 func HasRaceDetector() bool {

@@ -1,0 +1,67 @@
+package upgrade
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+// requireRefusal starts the released binary as node, and expects it to exit with expectedError.
+func requireRefusal(t *testing.T, node *testcluster.Node, expectedError string) {
+	t.Helper()
+	node.Command[0] = testcluster.GetReleasedExecutable(t)
+	node.Start()
+	testcluster.WaitUntil(t, func() error {
+		if node.IsRunning() {
+			return errors.New("the released binary is still running")
+		}
+		return nil
+	})
+	require.Error(t, node.WaitForExit())
+	require.Regexp(t, expectedError+".*$", node.ReadLogTail())
+}
+
+func TestClusterVersion_newClusterStartsAtSupportedVersion(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{})
+	status := cluster.Nodes[0].GetStatus()
+	require.EqualValues(t, model.SupportedClusterVersion, status.ClusterVersion)
+	require.EqualValues(t, model.SupportedClusterVersion, status.Nodes[0].SupportedVersion)
+	cluster.KillAll()
+	requireRefusal(t, cluster.Nodes[0], "has format version 2")
+}
+
+func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
+	t.Parallel()
+	executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
+	d := newDataSet(t, cluster)
+	writeSmallPacks(d, "team")
+	last := cluster.Nodes[3]
+	for _, node := range cluster.Nodes[:3] {
+		node.Command[0] = executable
+		node.Restart()
+		cluster.WaitUntilHealthy()
+	}
+	last.Stop()
+	testcluster.WaitUntil(t, func() error {
+		require.EqualValues(t, model.ClusterVersion1, d.node.GetStatus().ClusterVersion)
+		return d.node.TryCall(http.MethodDelete, "/v1/cluster/nodes/"+last.ID, nil, nil)
+	})
+	waitForSupportedVersion(cluster)
+
+	const joinError = "the cluster is at version 2, but the release on node n3 supports only version 1"
+	requireRefusal(t, last, joinError)
+	last.RemoveData()
+	requireRefusal(t, last, joinError)
+	last.Command[0] = executable
+	last.Start()
+	last.WaitUntilReady()
+	d.verify(cluster.Nodes...)
+	last.Stop()
+	requireRefusal(t, last, "has format version 2")
+}

@@ -1,0 +1,154 @@
+// Package upgrade checks that this checkout serves what the latest release stored, and can replace
+// it one node at a time. scenarios_test.go defines the data set.
+package upgrade
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+// startReleasedCluster has four nodes, so that each shard has a gateway without a replica.
+func startReleasedCluster(t *testing.T) *testcluster.Cluster {
+	executable := testcluster.GetReleasedExecutable(t)
+	return testcluster.Start(t, testcluster.Options{NodeCount: 4, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable }})
+}
+
+// writeDataSet leaves one copy of the scenarios in databases, and one only in the log. A repository
+// of the first copy has effects in its tables, its journal and the log.
+func writeDataSet(t *testing.T, cluster *testcluster.Cluster) *dataSet {
+	d := newDataSet(t, cluster)
+	for _, writeScenario := range scenarios {
+		writeScenario(d, "stored")
+	}
+	journaled := d.createRepository("stored/journaled", "sha1")
+	var previousSizes []int64
+	for range 2 {
+		d.pushCommit(journaled, smallPushBytes)
+		testcluster.WaitUntil(t, func() error {
+			sizes := d.listDatabaseSizes(journaled)
+			if len(sizes) < 3 || previousSizes != nil && slices.Min(sizes) <= slices.Max(previousSizes) {
+				return fmt.Errorf("the databases have the sizes %v, expected a checkpoint after the sizes %v", sizes, previousSizes)
+			}
+			previousSizes = sizes
+			return nil
+		})
+	}
+	for _, writeScenario := range scenarios {
+		writeScenario(d, "logged")
+	}
+	d.pushCommit(journaled, smallPushBytes)
+	return d
+}
+
+func waitForSupportedVersion(cluster *testcluster.Cluster) {
+	cluster.WaitForStatus(func(status *api.Cluster) bool {
+		return status.ClusterVersion == int(model.SupportedClusterVersion) && status.UnderReplicatedShards == 0
+	})
+}
+
+// modifyAndCollect checks that the upgraded data accepts pushes, forks and compaction, can be
+// copied to an empty node, and leaves no file once it is deleted.
+func modifyAndCollect(d *dataSet) {
+	for index, stored := range d.listRepositories() {
+		fork := d.forkRepository(stored, api.ForkRequest{Name: stored.Name + "-new"})
+		fork.hiddenCommits = append(fork.hiddenCommits, d.pushCommit(stored, []int{smallPushBytes, largePushBytes}[index%2]))
+		if index%3 != 0 {
+			d.pushCommit(fork, smallPushBytes)
+		}
+	}
+	for _, name := range []string{"stored/compacted", "stored/small", "logged/chain-4"} {
+		d.compactRepository(d.repositories[name])
+	}
+	emptied := d.cluster.Nodes[1]
+	d.cluster.KillAll()
+	emptied.RemoveData()
+	d.cluster.StartAll()
+	d.cluster.WaitUntilBalanced()
+	d.verify(d.cluster.Nodes...)
+
+	var list api.RepositoryList
+	d.node.Call(http.MethodGet, "/v1/repos?limit=1000", nil, &list)
+	for _, listed := range list.Repos {
+		d.node.DeleteRepository(listed.Name)
+	}
+	testcluster.WaitUntil(d.t, func() error {
+		for _, node := range d.cluster.Nodes {
+			if files := node.ListFiles("repos", "blobs"); len(files) > 0 {
+				return fmt.Errorf("node %s still has the files %v", node.ID, files)
+			}
+		}
+		return nil
+	})
+}
+
+func TestUpgrade_afterFullStop(t *testing.T) {
+	t.Parallel()
+	for name, stopNodes := range map[string]func(*testcluster.Cluster){
+		"killed": (*testcluster.Cluster).KillAll,
+		"clean": func(cluster *testcluster.Cluster) {
+			for _, node := range cluster.Nodes {
+				node.Stop()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
+			d := writeDataSet(t, cluster)
+			last := d.createRepository("logged/last", "sha1")
+			d.pushCommit(last, smallPushBytes)
+			stopNodes(cluster)
+			if name == "killed" {
+				require.Empty(t, d.listDatabaseSizes(last), "the last push is no longer only in the log")
+			}
+			for _, node := range cluster.Nodes {
+				node.Command[0] = executable
+			}
+			cluster.StartAll()
+			d.verify(cluster.Nodes...)
+			waitForSupportedVersion(cluster)
+			modifyAndCollect(d)
+		})
+	}
+}
+
+func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
+	d := writeDataSet(t, cluster)
+	load, stopLoad := startLoad(d)
+	for _, node := range cluster.Nodes {
+		load.waitForRounds()
+		if node.Index > 0 {
+			require.EqualValues(t, model.ClusterVersion1, cluster.Nodes[0].GetStatus().ClusterVersion)
+		}
+		if node.Index == len(cluster.Nodes)/2 {
+			d.verify(cluster.Nodes...)
+			// Each release writes the scenarios through the other's replicas.
+			for _, d.node = range []*testcluster.Node{node, cluster.Nodes[0]} {
+				for _, writeScenario := range scenarios {
+					writeScenario(d, "mixed-"+d.node.ID)
+				}
+			}
+			d.verify(cluster.Nodes...)
+		}
+		load.setGateways(slices.Delete(slices.Clone(cluster.Nodes), node.Index, node.Index+1))
+		node.Command[0] = executable
+		node.Restart()
+		load.setGateways(cluster.Nodes)
+		cluster.WaitUntilBalanced()
+	}
+	waitForSupportedVersion(cluster)
+	load.waitForRounds()
+	stopLoad()
+	d.verify(cluster.Nodes...)
+	modifyAndCollect(d)
+}
