@@ -44,7 +44,7 @@ func (c *blobPackCache) add(id model.BlobID, opened *odb.Pack) {
 func openInlinePack(stored *layer.Pack) (*odb.Pack, error) {
 	index, err := pack.ParseIndex(stored.Index)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open pack %d of a repository database: %w", stored.Ordinal, err)
 	}
 	return odb.NewPack(index, pack.Bytes(stored.Data)), nil
 }

@@ -63,9 +63,7 @@ func (s *Store) Install(id model.BlobID, temporaryPath string) error {
 	}
 	s.namespace.RLock()
 	defer s.namespace.RUnlock()
-	s.mutex.Lock()
-	s.unreliable[id] = true
-	s.mutex.Unlock()
+	s.markUnreliable(id)
 	path := s.getPath(id)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err

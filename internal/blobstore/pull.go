@@ -118,6 +118,9 @@ func (s *Store) hasReadableCopy(id model.BlobID, size int64) bool {
 }
 
 func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.BlobID, source model.Blob) error {
+	if err := s.checkReplaceable(id); err != nil {
+		return err
+	}
 	endAttempt, err := s.startAttempt(t)
 	if err == nil {
 		err = s.copyChunks(ctx, t, id, source)

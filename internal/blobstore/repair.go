@@ -2,10 +2,12 @@ package blobstore
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/durable"
 	"gitfleet/internal/model"
 )
 
@@ -34,9 +36,7 @@ func (s *Store) verifyBlob(ctx context.Context, id model.BlobID) (Progress, erro
 // startReplacement copies a blob whose file cannot be opened from another replica.
 // The damaged file stays until the copy is durable, since it may be the last one.
 func (s *Store) startReplacement(id model.BlobID) {
-	s.mutex.Lock()
-	s.unreliable[id] = true
-	s.mutex.Unlock()
+	s.markUnreliable(id)
 	s.startRepair(id, func() error {
 		return s.runTransfer(s.lifetime, id, model.Blob{ID: id, Size: model.UnknownSize}, true)
 	})
@@ -59,4 +59,15 @@ func (s *Store) startRepair(id model.BlobID, repair func() error) {
 			delete(s.repairing, id)
 		})
 	}()
+}
+
+// checkReplaceable returns a *durable.VersionError if the stored file of id is of a later release.
+func (s *Store) checkReplaceable(id model.BlobID) error {
+	file, err := chunkfile.Open(s.getPath(id), nil)
+	if err == nil {
+		file.Release()
+	} else if later, isLater := errors.AsType[*durable.VersionError](err); isLater {
+		return later
+	}
+	return nil
 }

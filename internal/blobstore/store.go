@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/durable"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
@@ -24,6 +25,8 @@ const (
 	repairBytesPerSecond = 64 << 20
 	repairBurstBytes     = 4 << 20
 )
+
+var versionWarning = rate.Sometimes{Interval: time.Minute}
 
 // Store is the set of blobs in one directory. Its methods are safe for concurrent use.
 type Store struct {
@@ -92,6 +95,12 @@ func (s *Store) Has(id model.BlobID) bool {
 	return err == nil && !s.isHidden(id)
 }
 
+func (s *Store) markUnreliable(id model.BlobID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unreliable[id] = true
+}
+
 func (s *Store) isHidden(id model.BlobID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -142,6 +151,11 @@ func (s *Store) openFile(id model.BlobID, hasExisted bool) (*chunkfile.File, err
 	})
 	if err == nil {
 		return file, nil
+	}
+	if _, isLater := errors.AsType[*durable.VersionError](err); isLater {
+		// The file stays as it is, but this node does not count as holding the blob.
+		s.markUnreliable(id)
+		versionWarning.Do(func() { slog.Error("cannot read a blob", "blob", id, "error", err) })
 	}
 	// chunkfile reports an invalid trailer as Unavailable, unlike a failure to open the file.
 	if status.GetCode(err) == status.Unavailable || hasExisted && errors.Is(err, fs.ErrNotExist) {

@@ -173,6 +173,28 @@ func TestAcquire_truncatedFileIsReplaced(t *testing.T) {
 	require.Eventually(t, func() bool { return hasContent(stores[0], testContent) }, time.Minute, 10*time.Millisecond)
 }
 
+func TestAcquire_laterVersionIsNotReplaced(t *testing.T) {
+	stores := startStores(t)
+	replicateContent(t, testContent, stores...)
+	path := stores[0].getPath(testID)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[len(content)-1] = 99
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	_, acquireErr := stores[0].Acquire(testID)
+	for _, err := range []error{acquireErr, stores[0].Pull(t.Context(), testID, testBlob)} {
+		require.ErrorContains(t, err, path+" has format version 99")
+	}
+	require.False(t, stores[0].Has(testID))
+	stored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, stored))
+
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, stores[0].Pull(t.Context(), testID, testBlob))
+	require.True(t, hasContent(stores[0], testContent))
+}
+
 func TestRetire_waitsForReadersAndIsCancelledByPull(t *testing.T) {
 	store := startStores(t)[0]
 	replicateContent(t, testContent, store)

@@ -33,7 +33,7 @@ func (s *Shard) addLink(batch *pebble.Batch, index uint64) error {
 func (db *DB) checkContinuity() error {
 	for _, id := range db.ListShards() {
 		if _, err := db.GetShard(id).GetPosition(); err != nil {
-			return err // Another format version is not damage.
+			return fmt.Errorf("shard %d in %s: %w", id, db.directory, err) // Another format version is not damage.
 		}
 		var links []string
 		for key := range db.GetShard(id).Scan(linkPrefix, linkPrefix) {

@@ -63,3 +63,25 @@ func TestOpen_setsDamagedCatalogAside(t *testing.T) {
 	require.Nil(t, db.GetShard(1).Get("key"))
 	require.DirExists(t, db.directory+".damaged")
 }
+
+func TestOpen_keepsCatalogOfLaterVersion(t *testing.T) {
+	for name, changeVersion := range map[string]func(*DB){
+		"rows": func(db *DB) {
+			require.NoError(t, db.pebble.Set([]byte(db.GetShard(1).prefix+positionKey), []byte{99}, nil))
+		},
+		"files": func(db *DB) {
+			require.NoError(t, os.WriteFile(filepath.Join(db.directory, "marker.format-version.000099.099"), nil, 0o600))
+		},
+	} {
+		directory := t.TempDir()
+		db, err := Open(directory)
+		require.NoError(t, err)
+		writeRows(t, db.GetShard(1), 1, map[string][]byte{"key": []byte("value")})
+		changeVersion(db)
+		require.NoError(t, db.Close())
+		_, err = Open(directory)
+		require.ErrorContains(t, err, "version 99", name)
+		require.ErrorContains(t, err, db.directory, name)
+		require.NoDirExists(t, db.directory+".damaged", name)
+	}
+}

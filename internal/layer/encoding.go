@@ -23,7 +23,7 @@ func Encode(value msgp.MarshalSizer) []byte {
 // Decode reverses Encode. The Data and Index of each pack in value alias data; see CopyPacks.
 func Decode(data []byte, value msgp.Unmarshaler) error {
 	if len(data) == 0 || data[0] != FormatVersion {
-		return fmt.Errorf("decode %T: format version %v is not %d", value, data[:min(1, len(data))], FormatVersion)
+		return fmt.Errorf("decode %T: the value has format version %v, expected %d", value, data[:min(1, len(data))], FormatVersion)
 	}
 	if _, err := value.UnmarshalMsg(data[1:]); err != nil {
 		return fmt.Errorf("decode %T: %w", value, err)

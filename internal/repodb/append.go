@@ -36,6 +36,9 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 		return false, nil //nolint:nilerr // Checkpoint creates the file or reports the failure.
 	}
 	defer file.Close()
+	if err := checkFileVersion(file); err != nil {
+		return false, err
+	}
 	last, isValid := readLastTrailer(file, request.Repo)
 	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > maxJournalBytes {
 		return false, nil

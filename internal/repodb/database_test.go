@@ -2,6 +2,7 @@ package repodb
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -163,6 +164,10 @@ func TestLoad_damageIsHarmlessOrCorrupt(t *testing.T) {
 		h.writeFile(damaged)
 		for _, seq := range []uint64{lastSeq / 2, lastSeq} {
 			if err := h.compareVersion(seq); err != nil {
+				if binary.BigEndian.Uint16(damaged[62:]) > SchemaVersion { // The user_version is now a later one.
+					require.ErrorContains(t, err, "has format version")
+					continue
+				}
 				detectedCount++
 				require.Equal(t, status.Corrupt, status.GetCode(err), "offset %d: %v", offset, err)
 				require.Equal(t, status.Corrupt, status.GetCode(h.verify(lastSeq)), "offset %d: %v", offset, err)
@@ -194,4 +199,19 @@ func TestReadEvents_expiredCursorIsInvalid(t *testing.T) {
 	err := ReadEvents(h.directory, h.repo, 9, lastSeq, collect)
 	require.Equal(t, status.Invalid, status.GetCode(err))
 	require.ErrorContains(t, err, "the oldest retained cursor is 10")
+}
+
+func TestDatabase_laterVersionIsNeitherCorruptNorChanged(t *testing.T) {
+	h := newHistory(t, 1, 6, 20, 5)
+	require.NoError(t, h.checkpoint(1, 5))
+	content := h.readFile()
+	binary.BigEndian.PutUint32(content[60:], 99)
+	content[20] = 8 // A later release may reserve bytes in each page.
+	h.writeFile(content)
+	_, appendErr := AppendEffects(h.directory, h.newRequest(6, 6))
+	for _, err := range []error{h.compareVersion(5), h.verify(5), h.checkpoint(6, 6), h.checkpoint(1, 6), appendErr} {
+		require.ErrorContains(t, err, GetPath(h.directory, h.repo)+" has format version 99")
+		require.NotEqual(t, status.Corrupt, status.GetCode(err))
+	}
+	require.Equal(t, content, h.readFile())
 }

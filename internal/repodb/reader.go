@@ -1,6 +1,7 @@
 package repodb
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/durable"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/repodb/sqlitefile"
@@ -61,7 +63,8 @@ func (d descriptor) ReadAt(buffer []byte, offset int64) (total int, err error) {
 // withReader runs use on the database of repo. It fails with status.Corrupt if that has not
 // reached requiredSeq. Slices of the file are valid until use returns.
 func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use func(*reader) error) error {
-	opened, err := unix.Open(GetPath(dataDirectory, repo), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	path := GetPath(dataDirectory, repo)
+	opened, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return classifyError(repo, os.NewSyscallError("open", err))
 	}
@@ -69,7 +72,7 @@ func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use
 	pooled := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(pooled)
 	r := &reader{checksumSeed: computeChecksumSeed(repo), source: descriptor(opened), records: pooled.records[:]}
-	if err = r.openPages(pooled.prefix[:]); err == nil {
+	if err = r.openPages(path, pooled.prefix[:]); err == nil {
 		err = r.readJournal(requiredSeq)
 	}
 	if err == nil {
@@ -78,7 +81,7 @@ func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use
 	return classifyError(repo, err)
 }
 
-func (r *reader) openPages(buffer []byte) error {
+func (r *reader) openPages(path string, buffer []byte) error {
 	size, err := unix.Seek(int(r.source), 0, io.SeekEnd)
 	if err != nil {
 		return os.NewSyscallError("lseek", err)
@@ -87,11 +90,11 @@ func (r *reader) openPages(buffer []byte) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	if version := sqlitefile.ReadUserVersion(buffer[:count]); version != SchemaVersion {
+		return cmp.Or(durable.CheckVersion(path, version, SchemaVersion), status.Errorf(status.Corrupt, "the header is invalid or has the schema version %d", version))
+	}
 	if r.pages, err = sqlitefile.Open(r.source, size, buffer[:count]); err != nil {
 		return err
-	}
-	if r.pages.UserVersion != SchemaVersion {
-		return status.Errorf(status.Corrupt, "schema version is %d, expected %d", r.pages.UserVersion, SchemaVersion)
 	}
 	r.journalSize = int(min(size-r.pages.GetSize(), maxJournalBytes))
 	return nil

@@ -128,6 +128,9 @@ func (r *replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 		return 0, err
 	}
 	defer r.lockDatabase(snapshot.Repo).Unlock()
+	if err := repodb.CheckSchemaVersion(r.config.DataDirectory, snapshot.Repo); err != nil {
+		return 0, err
+	}
 	return size, os.Rename(file.Name(), path)
 }
 

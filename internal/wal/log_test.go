@@ -155,6 +155,17 @@ func TestOpen_refusesUnknownVersion(t *testing.T) {
 	require.ErrorContains(t, err, "format version 2, expected 1")
 }
 
+func TestOpen_keepsSegmentOfLaterVersionWithAnotherHeader(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	log.writeBatch(t, "a")
+	path := log.active.path
+	require.NoError(t, log.active.writeDurably([]byte("\x63\x00\x00\x00other header fields"), 4))
+	require.NoError(t, log.Close())
+	_, err := Open(Config{Directory: log.directory, OnCorruption: func(uint64) { t.Error("the segment counts as corrupt") }})
+	require.ErrorContains(t, err, path+" has format version 99")
+	require.FileExists(t, path)
+}
+
 func TestLog_Sync_rewritesBatchAfterFailure(t *testing.T) {
 	log := openLog(t, t.TempDir())
 	log.writeBatch(t, "a")

@@ -79,12 +79,16 @@ func (s *segment) encodeHeader() []byte {
 }
 
 func (s *segment) decodeHeader(content []byte) error {
-	if len(content) < segmentHeaderSize || string(content[:4]) != segmentMagic ||
-		crc32.Checksum(content[:20], castagnoliTable) != binary.LittleEndian.Uint32(content[20:]) {
+	if len(content) < segmentHeaderSize || string(content[:4]) != segmentMagic {
 		return ErrCorrupt
 	}
-	if version := binary.LittleEndian.Uint32(content[4:]); version != formatVersion {
-		return fmt.Errorf("log segment %s has format version %d, expected %d", s.path, version, formatVersion)
+	// The version is checked first, because a later one may store its checksum elsewhere.
+	version := binary.LittleEndian.Uint32(content[4:])
+	if err := durable.CheckVersion(s.path, version, formatVersion); err != nil {
+		return err
+	}
+	if version != formatVersion || crc32.Checksum(content[:20], castagnoliTable) != binary.LittleEndian.Uint32(content[20:]) {
+		return ErrCorrupt
 	}
 	s.start = binary.LittleEndian.Uint64(content[8:])
 	s.end = s.start

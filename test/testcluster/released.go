@@ -42,7 +42,7 @@ var buildReleasedExecutable = sync.OnceValues(func() (string, error) {
 	for _, arguments := range [][]string{
 		{"git", "-C", root, "archive", "--output=" + filepath.Join(source, "source.tar"), releasedCommit},
 		{"tar", "-C", source, "-xf", filepath.Join(source, "source.tar")},
-		{"go", "build", "-C", source, "-buildvcs=false", "-trimpath", "-o", partialPath, "./cmd/gitfleet"},
+		{"go", "build", "-C", source, "-buildvcs=false", "-o", partialPath, "./cmd/gitfleet"},
 	} {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("build commit %s, which a shallow clone lacks: %q: %w\n%s", releasedCommit, arguments, err, output)

@@ -1,6 +1,7 @@
 package chunkfile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -40,6 +41,7 @@ type File struct {
 }
 
 // Open opens a file that a Writer has finished. Damaged chunks are replaced through fetch.
+// The error for a file of a later release wraps a *durable.VersionError.
 func Open(path string, fetch FetchFunc) (*File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -47,7 +49,9 @@ func Open(path string, fetch FetchFunc) (*File, error) {
 	}
 	f, err := newFile(file, fetch)
 	if err == nil {
-		f.size, f.checksums, err = readTrailer(file, f.fileSize)
+		if f.size, f.checksums, err = readTrailer(file, f.fileSize); err != nil {
+			err = cmp.Or(checkVersion(file, f.fileSize), err)
+		}
 	}
 	if err != nil {
 		file.Close()

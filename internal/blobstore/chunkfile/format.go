@@ -11,7 +11,9 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"os"
 
+	"gitfleet/internal/durable"
 	"gitfleet/internal/status"
 )
 
@@ -20,8 +22,10 @@ import (
 const ChunkBytes = 512 << 10
 
 const (
-	magic       = "GFBLOB\x00\x01"
-	footerBytes = int64(8 + crc32.Size + len(magic))
+	signature     = "GFBLOB"
+	formatVersion = 1
+	magic         = signature + "\x00\x01"
+	footerBytes   = int64(8 + crc32.Size + len(magic))
 )
 
 // Chunk is a part of a file with the checksum that the file's writer computed.
@@ -101,6 +105,16 @@ func readTrailer(file io.ReaderAt, fileSize int64) (size int64, checksums []uint
 		checksums[index] = binary.BigEndian.Uint32(table[index*crc32.Size:])
 	}
 	return size, checksums, verifyChecksum(table, binary.BigEndian.Uint32(footer[8:]))
+}
+
+// checkVersion returns a *durable.VersionError if file ends with the magic string of a later version.
+func checkVersion(file *os.File, fileSize int64) error {
+	var suffix [len(magic)]byte
+	_, _ = file.ReadAt(suffix[:], fileSize-int64(len(suffix))) // An unreadable suffix is damage.
+	if string(suffix[:len(signature)]) != signature {
+		return nil
+	}
+	return durable.CheckVersion(file.Name(), uint32(binary.BigEndian.Uint16(suffix[len(signature):])), formatVersion)
 }
 
 // ChunkSet is a bitmap of chunk indexes.

@@ -90,12 +90,16 @@ func (x *Index) listSections() [6]*[]byte {
 // ParseIndex returns a view of data in constant time. It checks the header and the total
 // size; the storage layer's checksums protect the rest.
 func ParseIndex(data []byte) (*Index, error) {
+	// The version is checked first, because a later one may have a shorter header.
+	if rest, found := bytes.CutPrefix(data, []byte(indexSignature)); found && len(rest) >= 2 && byteOrder.Uint16(rest) != IndexVersion {
+		return nil, fmt.Errorf("pack index has format version %d, expected %d", byteOrder.Uint16(rest), IndexVersion)
+	}
 	if len(data) < indexHeaderSize || string(data[:4]) != indexSignature {
 		return nil, fmt.Errorf("pack index of %d bytes lacks the %s header", len(data), indexSignature)
 	}
-	version, format := byteOrder.Uint16(data[4:]), object.Format(data[6])
-	if version != IndexVersion || format > object.SHA256 {
-		return nil, fmt.Errorf("pack index version %d with object format %d is not supported", version, format)
+	format := object.Format(data[6])
+	if format > object.SHA256 {
+		return nil, fmt.Errorf("pack index has the unknown object format %d", format)
 	}
 	x := &Index{
 		format:    format,

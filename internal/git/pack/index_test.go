@@ -84,3 +84,8 @@ func requireSweepMatchesFind(t *testing.T, index *Index, ids []object.ID) {
 	require.NoError(t, index.sweepIndex(queries, 2, make([]uint64, len(ids)-2)))
 	require.Equal(t, slices.Repeat([]int{1}, len(ids)), resultCounts)
 }
+
+func TestParseIndex_reportsLaterVersionWithAnotherHeader(t *testing.T) {
+	_, err := ParseIndex([]byte("GFIX\x63\x00short"))
+	require.ErrorContains(t, err, "format version 99")
+}

@@ -15,7 +15,7 @@ import (
 
 // The size of the file header and the offsets of its fields.
 const (
-	headerSize         = 100
+	HeaderSize         = 100
 	pageSizeField      = 16
 	reservedBytesField = 20
 	pageCountField     = 28
@@ -34,9 +34,6 @@ func newInvalidError(format string, arguments ...any) error {
 
 // File is a database file. It is not safe for concurrent use.
 type File struct {
-	// UserVersion is the value of PRAGMA user_version.
-	UserVersion uint32
-
 	source    io.ReaderAt
 	prefix    []byte
 	pageSize  int
@@ -46,18 +43,30 @@ type File struct {
 	row                Row
 }
 
+func hasHeader(prefix []byte) bool {
+	return len(prefix) >= HeaderSize && string(prefix[:len(signature)]) == signature
+}
+
+// ReadUserVersion returns the PRAGMA user_version of a file that starts with prefix, or 0 if prefix
+// lacks the header. It accepts files that Open does not.
+func ReadUserVersion(prefix []byte) uint32 {
+	if !hasHeader(prefix) {
+		return 0
+	}
+	return binary.BigEndian.Uint32(prefix[userVersionField:])
+}
+
 // Open parses the header of source, which has size bytes and starts with prefix. The prefix
 // includes the header; pages inside it are read without I/O or copying.
 func Open(source io.ReaderAt, size int64, prefix []byte) (*File, error) {
-	if len(prefix) < headerSize || string(prefix[:len(signature)]) != signature {
+	if !hasHeader(prefix) {
 		return nil, newInvalidError("the file of %d bytes lacks the header", size)
 	}
 	f := &File{
-		UserVersion: binary.BigEndian.Uint32(prefix[userVersionField:]),
-		source:      source,
-		prefix:      prefix,
-		pageSize:    int(binary.BigEndian.Uint16(prefix[pageSizeField:])),
-		pageCount:   binary.BigEndian.Uint32(prefix[pageCountField:]),
+		source:    source,
+		prefix:    prefix,
+		pageSize:  int(binary.BigEndian.Uint16(prefix[pageSizeField:])),
+		pageCount: binary.BigEndian.Uint32(prefix[pageCountField:]),
 	}
 	if f.pageSize < minPageSize || prefix[reservedBytesField] != 0 || f.GetSize() > size {
 		return nil, newInvalidError("the file of %d bytes declares %d pages of %d bytes, with %d reserved",

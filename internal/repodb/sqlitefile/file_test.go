@@ -60,7 +60,7 @@ func TestFile_readsWhatSQLiteWrote(t *testing.T) {
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		content, rows := buildDatabase(t, random, minPageSize<<(seed%4), random.IntN(1+int(seed*seed*4)))
-		file, err := Open(bytes.NewReader(content), int64(len(content)), content[:headerSize+random.IntN(len(content)-headerSize)])
+		file, err := Open(bytes.NewReader(content), int64(len(content)), content[:HeaderSize+random.IntN(len(content)-HeaderSize)])
 		require.NoError(t, err)
 		requireRows := func(expected []testRow, traverse func(visit func(*Row) error) error) {
 			actual, err := collectRows(traverse)
