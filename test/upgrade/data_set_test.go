@@ -38,6 +38,8 @@ type dataSet struct {
 	// checks must pass through any node of any release.
 	checks   []func(*testcluster.Node)
 	lastSeed uint64
+	// fillerIDs lists the repositories that waitWithCheckpoints has created and deleted.
+	fillerIDs []string
 }
 
 // repository is the expected state of a repository: the refs and objects of its work tree.
@@ -191,6 +193,19 @@ func (d *dataSet) verifyRepository(expected *repository, node *testcluster.Node)
 		require.Equal(d.t, http.StatusNotFound, node.Send(http.MethodGet, "/v1/repos/"+expected.Name+"/commits/"+id, nil).StatusCode)
 	}
 	require.NoError(d.t, os.RemoveAll(clone.Directory))
+}
+
+// waitWithCheckpoints fills the logs, which causes checkpoints, until check returns nil.
+func (d *dataSet) waitWithCheckpoints(check func() error) {
+	source := testcluster.NewWorkTree(d.t)
+	source.CommitFile("filler", testcluster.GenerateBytes(0, inlinePushBytes))
+	testcluster.WaitUntil(d.t, func() error {
+		filler := d.node.CreateRepository(fmt.Sprint("filler/", len(d.fillerIDs)))
+		d.fillerIDs = append(d.fillerIDs, filler.ID)
+		source.RunGit("push", d.node.GetRemote(filler.Name), "main")
+		d.node.DeleteRepository(filler.Name)
+		return check()
+	})
 }
 
 // listDatabaseSizes returns the size of each replica's database of a repository.

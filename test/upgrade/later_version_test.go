@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +15,11 @@ import (
 
 func TestLaterFormatVersion_fileIsReportedAndKept(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{smallLogFlag}})
 	d := newDataSet(t, cluster)
 	stored := d.createRepository("team/app", "sha1")
 	d.pushCommit(stored, largePushBytes)
-	testcluster.WaitUntil(t, func() error {
+	d.waitWithCheckpoints(func() error {
 		if len(d.listDatabaseSizes(stored)) < len(cluster.Nodes) {
 			return errors.New("a replica has no database yet")
 		}
@@ -34,6 +35,9 @@ func TestLaterFormatVersion_fileIsReportedAndKept(t *testing.T) {
 		cluster.KillAll()
 		contents := map[string][]byte{}
 		for path, size := range owner.ListFiles(subdirectory) {
+			if subdirectory == "repos" && !strings.HasSuffix(path, stored.ID+".db") {
+				continue
+			}
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			content[getOffset(size)], contents[path] = 99, content

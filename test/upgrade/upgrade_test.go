@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,10 +16,23 @@ import (
 	"gitfleet/test/testcluster"
 )
 
+// With smallLogFlag, waitWithCheckpoints causes checkpoints. With largeLogFlag, entries stay in the log.
+const (
+	smallLogFlag = "--checkpoint-bytes=1MiB"
+	largeLogFlag = "--checkpoint-bytes=64MiB"
+)
+
 // startReleasedCluster has four nodes, so that each shard has a gateway without a replica.
 func startReleasedCluster(t *testing.T) *testcluster.Cluster {
 	executable := testcluster.GetReleasedExecutable(t)
-	return testcluster.Start(t, testcluster.Options{NodeCount: 4, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable }})
+	return testcluster.Start(t, testcluster.Options{
+		NodeCount: 4, NodeFlags: []string{smallLogFlag}, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
+	})
+}
+
+// installCurrentBinary takes effect at the next start of node.
+func installCurrentBinary(node *testcluster.Node, executable string) {
+	node.Command = append([]string{executable}, append(node.Command[1:], smallLogFlag)...)
 }
 
 // writeDataSet leaves one copy of the scenarios in databases, and one only in the log. A repository
@@ -32,7 +46,7 @@ func writeDataSet(t *testing.T, cluster *testcluster.Cluster) *dataSet {
 	var previousSizes []int64
 	for range 2 {
 		d.pushCommit(journaled, smallPushBytes)
-		testcluster.WaitUntil(t, func() error {
+		d.waitWithCheckpoints(func() error {
 			sizes := d.listDatabaseSizes(journaled)
 			if len(sizes) < 3 || previousSizes != nil && slices.Min(sizes) <= slices.Max(previousSizes) {
 				return fmt.Errorf("the databases have the sizes %v, expected a checkpoint after the sizes %v", sizes, previousSizes)
@@ -41,6 +55,12 @@ func writeDataSet(t *testing.T, cluster *testcluster.Cluster) *dataSet {
 			return nil
 		})
 	}
+	cluster.KillAll()
+	for _, node := range cluster.Nodes {
+		node.Command = append(node.Command, largeLogFlag)
+	}
+	cluster.StartAll()
+	cluster.WaitUntilBalanced()
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "logged")
 	}
@@ -79,10 +99,12 @@ func modifyAndCollect(d *dataSet) {
 	for _, listed := range list.Repos {
 		d.node.DeleteRepository(listed.Name)
 	}
-	testcluster.WaitUntil(d.t, func() error {
+	d.waitWithCheckpoints(func() error {
 		for _, node := range d.cluster.Nodes {
-			if files := node.ListFiles("repos", "blobs"); len(files) > 0 {
-				return fmt.Errorf("node %s still has the files %v", node.ID, files)
+			for path := range node.ListFiles("repos", "blobs") {
+				if !slices.ContainsFunc(d.fillerIDs, func(id string) bool { return strings.Contains(path, id) }) {
+					return fmt.Errorf("%s was not removed", path)
+				}
 			}
 		}
 		return nil
@@ -110,7 +132,7 @@ func TestUpgrade_afterFullStop(t *testing.T) {
 				require.Empty(t, d.listDatabaseSizes(last), "the last push is no longer only in the log")
 			}
 			for _, node := range cluster.Nodes {
-				node.Command[0] = executable
+				installCurrentBinary(node, executable)
 			}
 			cluster.StartAll()
 			d.verify(cluster.Nodes...)
@@ -141,7 +163,7 @@ func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 			d.verify(cluster.Nodes...)
 		}
 		load.setGateways(slices.Delete(slices.Clone(cluster.Nodes), node.Index, node.Index+1))
-		node.Command[0] = executable
+		installCurrentBinary(node, executable)
 		node.Restart()
 		load.setGateways(cluster.Nodes)
 		cluster.WaitUntilBalanced()
