@@ -74,6 +74,15 @@ func waitForSupportedVersion(cluster *testcluster.Cluster) {
 	})
 }
 
+// emptyNode replaces the disk of node, and waits until it has copied its shards from its peers.
+func emptyNode(cluster *testcluster.Cluster, node *testcluster.Node) {
+	node.Kill()
+	node.RemoveData()
+	node.Start()
+	node.WaitUntilReady()
+	cluster.WaitUntilBalanced()
+}
+
 // modifyAndCollect checks that the upgraded data accepts pushes, forks and compaction, can be
 // copied to an empty node, and leaves no file once it is deleted.
 func modifyAndCollect(d *dataSet) {
@@ -87,11 +96,10 @@ func modifyAndCollect(d *dataSet) {
 	for _, name := range []string{"stored/compacted", "stored/small", "logged/chain-4"} {
 		d.compactRepository(d.repositories[name])
 	}
-	emptied := d.cluster.Nodes[1]
 	d.cluster.KillAll()
-	emptied.RemoveData()
 	d.cluster.StartAll()
-	d.cluster.WaitUntilBalanced()
+	d.cluster.WaitUntilHealthy()
+	emptyNode(d.cluster, d.cluster.Nodes[1])
 	d.verify(d.cluster.Nodes...)
 
 	var list api.RepositoryList
@@ -99,16 +107,18 @@ func modifyAndCollect(d *dataSet) {
 	for _, listed := range list.Repos {
 		d.node.DeleteRepository(listed.Name)
 	}
-	d.waitWithCheckpoints(func() error {
+	checkRemoval := func(subdirectory string) error {
 		for _, node := range d.cluster.Nodes {
-			for path := range node.ListFiles("repos", "blobs") {
+			for path := range node.ListFiles(subdirectory) {
 				if !slices.ContainsFunc(d.fillerIDs, func(id string) bool { return strings.Contains(path, id) }) {
 					return fmt.Errorf("%s was not removed", path)
 				}
 			}
 		}
 		return nil
-	})
+	}
+	d.waitWithCheckpoints(func() error { return checkRemoval("repos") })
+	testcluster.WaitUntil(d.t, func() error { return checkRemoval("blobs") })
 }
 
 func TestUpgrade_afterFullStop(t *testing.T) {
@@ -154,13 +164,6 @@ func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 		}
 		if node.Index == len(cluster.Nodes)/2 {
 			d.verify(cluster.Nodes...)
-			// Each release writes the scenarios through the other's replicas.
-			for _, d.node = range []*testcluster.Node{node, cluster.Nodes[0]} {
-				for _, writeScenario := range scenarios {
-					writeScenario(d, "mixed-"+d.node.ID)
-				}
-			}
-			d.verify(cluster.Nodes...)
 		}
 		load.setGateways(slices.Delete(slices.Clone(cluster.Nodes), node.Index, node.Index+1))
 		installCurrentBinary(node, executable)
@@ -173,4 +176,29 @@ func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 	stopLoad()
 	d.verify(cluster.Nodes...)
 	modifyAndCollect(d)
+}
+
+func TestUpgrade_eachReleaseReadsAndCopiesWhatTheOtherWrites(t *testing.T) {
+	t.Parallel()
+	executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
+	upgraded, released := cluster.Nodes[:2], cluster.Nodes[2:]
+	for _, node := range upgraded {
+		installCurrentBinary(node, executable)
+		node.Restart()
+		cluster.WaitUntilBalanced()
+	}
+	d := newDataSet(t, cluster)
+	for _, d.node = range []*testcluster.Node{upgraded[0], released[0]} {
+		for _, writeScenario := range scenarios {
+			writeScenario(d, "through-"+d.node.ID)
+		}
+	}
+	d.verify(cluster.Nodes...)
+	// The first node also returns to the release.
+	upgraded[0].Command[0] = released[0].Command[0]
+	for _, node := range []*testcluster.Node{released[1], upgraded[1], upgraded[0]} {
+		emptyNode(cluster, node)
+	}
+	require.EqualValues(t, model.ClusterVersion1, upgraded[1].GetStatus().ClusterVersion)
+	d.verify(cluster.Nodes...)
 }
