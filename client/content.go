@@ -53,7 +53,11 @@ func (c *Client) OpenFile(ctx context.Context, name, revision, path string) (io.
 	return c.openStream(ctx, buildRepositoryPath(name)+"/raw", buildQuery("ref", revision, "path", path), "text/plain", "application/octet-stream")
 }
 
-// OpenArchive streams the directory at path as tar.gz. The caller closes it.
+// OpenArchive streams the directory at path as tar.gz. The caller closes it. A truncated stream is a read error.
 func (c *Client) OpenArchive(ctx context.Context, name, revision, path string) (io.ReadCloser, error) {
-	return c.openStream(ctx, buildRepositoryPath(name)+"/archive", buildQuery("ref", revision, "path", path), "application/gzip")
+	body, err := c.openStream(ctx, buildRepositoryPath(name)+"/archive", buildQuery("ref", revision, "path", path), "application/gzip")
+	if err != nil {
+		return nil, err
+	}
+	return verifyArchive(body), nil
 }

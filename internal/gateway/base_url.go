@@ -32,17 +32,22 @@ func (s *Server) getBaseURL(request *http.Request) string {
 	if port, err := strconv.ParseUint(portText, 10, 16); err == nil && !hasPort && port != 80 && port != 443 {
 		host += ":" + portText
 	}
-	prefix := strings.TrimRight(cmp.Or(listHeaderValues(header, "X-Forwarded-Prefix")...), "/")
-	if !pathPrefixPattern.MatchString(prefix) {
-		prefix = ""
-	}
 	isForwardedHTTPS := slices.ContainsFunc(listForwardedValues(header, "proto", "X-Forwarded-Proto"), func(scheme string) bool {
 		return strings.EqualFold(scheme, "https")
 	})
 	if request.TLS != nil || isForwardedHTTPS || portText == "443" || strings.HasSuffix(host, ":443") {
-		return "https://" + host + prefix
+		return "https://" + host + getPathPrefix(request)
 	}
-	return "http://" + host + prefix
+	return "http://" + host + getPathPrefix(request)
+}
+
+// getPathPrefix returns what a proxy removed from the start of the request's path.
+func getPathPrefix(request *http.Request) string {
+	prefix := strings.TrimRight(cmp.Or(listHeaderValues(request.Header, "X-Forwarded-Prefix")...), "/")
+	if !pathPrefixPattern.MatchString(prefix) {
+		return ""
+	}
+	return prefix
 }
 
 // listForwardedValues returns the values of parameter in the Forwarded header (RFC 7239), and

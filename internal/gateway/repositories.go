@@ -71,7 +71,7 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest) error {
 	claims := c.claims.DeriveInitialClaims(record)
 	repository := s.describeRepository(c, record)
 	repository.Token, repository.TokenExpiresAt = s.authority.Sign(claims), convertTime(claims.ExpiresAt)
-	c.writer.Header().Set("Location", "/v1/repos/"+record.Name)
+	c.writer.Header().Set("Location", getPathPrefix(c.request)+"/v1/repos/"+record.Name)
 	return c.sendJSON(http.StatusCreated, repository)
 }
 

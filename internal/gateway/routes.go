@@ -81,7 +81,8 @@ func (s *Server) newMux() *http.ServeMux {
 	mux.Handle("/", newErrorHandler(func(c *call) error {
 		return status.Errorf(status.NotFound, "there is no endpoint %.300q; /v1/openapi.yaml lists the endpoints", c.request.URL.Path)
 	}))
-	mux.Handle("GET /{$}", http.RedirectHandler("/status/", http.StatusFound))
+	mux.HandleFunc("GET /{$}", redirectToStatusPage)
+	mux.HandleFunc("GET /status", redirectToStatusPage)
 	mux.Handle("GET /status/", http.StripPrefix("/status", statuspage.NewHandler()))
 	mux.HandleFunc("GET /v1/openapi.yaml", serveOpenAPI)
 	return mux
@@ -91,6 +92,12 @@ func newErrorHandler(getError func(*call) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		serveCall(writer, request, adminMetrics, getError)
 	}
+}
+
+// redirectToStatusPage sends a relative URL, which keeps the scheme, host and path prefix of any proxy.
+func redirectToStatusPage(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Location", "status/")
+	writer.WriteHeader(http.StatusFound)
 }
 
 func serveOpenAPI(writer http.ResponseWriter, _ *http.Request) {

@@ -151,3 +151,14 @@ func TestRemote_followsForwardingHeaders(t *testing.T) {
 		require.Equal(t, test.expectedBase+"/team/app.git", decodeJSON[api.Repository](t, response.Body).Remote, test.header)
 	}
 }
+
+func TestLocation_keepsPathPrefixOfProxy(t *testing.T) {
+	f := startFixture(t)
+	response := f.sendRequest(f.AdminToken, "POST", "/v1/repos", api.CreateRequest{Name: "team/app"}, "X-Forwarded-Prefix", "/git")
+	require.Equal(t, "/git/v1/repos/team/app", response.Header.Get("Location"))
+	server := httptest.NewServer(http.StripPrefix("/git", f.newProxy()))
+	defer server.Close()
+	for _, path := range []string{"/git/", "/git/status"} {
+		require.Equal(t, 200, testcluster.NewClient(t, server.URL, "").Send("GET", path, nil).StatusCode, path)
+	}
+}
