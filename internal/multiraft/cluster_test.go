@@ -187,7 +187,9 @@ func (c *testCluster) requireCompleteState(node model.NodeID) {
 	c.waitUntil(func() bool {
 		for _, host := range c.hosts {
 			if group := host.GetGroup(testShard); group != nil {
-				_ = group.TransferLeadership(c.t.Context(), node) // It succeeds only on the leader.
+				// Both calls succeed only on the leader. The first undoes a demotion, as placement would.
+				_ = group.Promote(c.t.Context(), node)
+				_ = group.TransferLeadership(c.t.Context(), node)
 			}
 		}
 		_, err := c.hosts[node].GetGroup(testShard).GetLeaderTerm()

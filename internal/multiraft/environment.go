@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 
 	"gitfleet/internal/model"
@@ -33,6 +34,11 @@ func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
 	defer e.mutex.Unlock()
 	e.livenessChanges[node] = isLive
 	e.livenessSignal.Notify()
+}
+
+func (e *environment) ReportDemotion(shard model.ShardID, node model.NodeID) {
+	demotionsTotal.Inc()
+	slog.Info("demoted a lost voter", "shard", shard, "peer_id", node)
 }
 
 // deliverLiveness calls Config.OnLiveness outside the executor until ctx ends.

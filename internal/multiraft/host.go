@@ -50,7 +50,7 @@ type Config struct {
 	// replica asks them for the membership. It must not block or call the Host.
 	GetReplicas func(model.ShardID) []model.NodeID
 	// OnLiveness, if not nil, is told when a node that shares a group starts or stops being
-	// heard. Calls come from one goroutine.
+	// heard and healthy. Calls come from one goroutine.
 	OnLiveness func(node model.NodeID, live bool)
 	// CheckpointBytes is the size around which checkpoints keep the shared log.
 	CheckpointBytes int64
@@ -206,12 +206,26 @@ func (h *Host) ForceRecover(shard model.ShardID) error {
 }
 
 // HandOver transfers every leadership that has a caught-up voter, and returns when that is done
-// or ctx ends. The node does not lead again.
+// or ctx ends. The node leads again only where no other voter does.
 func (h *Host) HandOver(ctx context.Context) {
 	h.executor.submit(h.node.StartHandOver)
 	if err := h.waitUntil(ctx, h.node.IsHandOverComplete); err != nil {
 		slog.Warn("leadership hand-over is incomplete", "error", err)
 	}
+}
+
+// WaitForVoterChanges follows HandOver. It returns when no local group is about to demote a lost
+// voter or to promote a returned one, or when ctx ends. A restart then waits for no lost node.
+func (h *Host) WaitForVoterChanges(ctx context.Context) {
+	if err := h.waitUntil(ctx, func() bool { return !h.node.HasPendingVoterChanges() }); err != nil {
+		slog.Warn("stopping during a change of voters", "error", err)
+	}
+}
+
+// SetHealthy declares whether this node can serve. While it cannot, it gives up and declines
+// leadership, is demoted in its groups, and its peers report it as not live.
+func (h *Host) SetHealthy(isHealthy bool) {
+	h.executor.submit(func() { h.node.SetHealthy(isHealthy) })
 }
 
 // Close fails pending requests and returns once no state machine method is running.

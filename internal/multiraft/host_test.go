@@ -171,7 +171,8 @@ func TestHost_ForceRecover_proceedsWithoutMissingVoters(t *testing.T) {
 	require.NoError(t, c.hosts[2].ForceRecover(testShard))
 	c.requireCompleteState(2)
 	survivor := c.hosts[1].GetGroup(testShard)
-	require.Len(t, survivor.GetStatus().Voters, 3)
+	current := survivor.GetStatus()
+	require.ElementsMatch(t, []model.NodeID{1, 2, 3}, append(current.Learners, current.Voters...))
 
 	c.stopNode(2)
 	c.waitUntil(func() bool { return survivor.GetStatus().Leader == 0 })

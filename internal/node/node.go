@@ -30,8 +30,12 @@ import (
 	"gitfleet/internal/worker"
 )
 
-// After handOverTimeout the remaining shards elect a leader as if the node had failed.
-const handOverTimeout = 3 * time.Second
+const (
+	// After handOverTimeout the remaining shards elect a leader as if the node had failed.
+	handOverTimeout = 3 * time.Second
+	// voterChangeTimeout covers an election and a demotion, also on a busy machine.
+	voterChangeTimeout = 8 * time.Second
+)
 
 type node struct {
 	config Config
@@ -259,4 +263,7 @@ func (n *node) finishRequests() {
 		slog.Warn("aborted running requests", "shutdown_timeout", n.config.ShutdownTimeout, "error", err)
 	}
 	n.cache.WaitForCopies(ctx)
+	voterChangeContext, cancelVoterChange := context.WithTimeout(context.Background(), voterChangeTimeout)
+	defer cancelVoterChange()
+	n.host.WaitForVoterChanges(voterChangeContext)
 }

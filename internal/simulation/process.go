@@ -146,6 +146,11 @@ func (p *process) GetReplicas(shard model.ShardID) []model.NodeID {
 // ReportLiveness is unused: faults mark nodes as dead directly, whether they are or not.
 func (p *process) ReportLiveness(model.NodeID, bool) {}
 
+func (p *process) ReportDemotion(shard model.ShardID, node model.NodeID) {
+	p.recordEvent("demote", p.nodesByID[node], "shard", shard, "leader", p.node)
+	p.injectFaultSoon()
+}
+
 // reportForger plants TrustStaleDisk. It takes the place of a peer just after a start and answers
 // like a node that knows nothing, so the process concludes that its disk is current.
 type reportForger struct {

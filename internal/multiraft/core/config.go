@@ -32,6 +32,8 @@ const (
 	transferTimeoutTicks = 10
 	// stallTimeoutTicks without a completed sync make a node give up its leaderships.
 	stallTimeoutTicks = 15
+	// lossTimeoutTicks of silence or bad health make a leader demote a voter.
+	lossTimeoutTicks = 20
 	// idleTicks without a new entry make a node checkpoint every group.
 	idleTicks = 200
 	// checkpointTicks is the period of a group's checkpoints if the log grows too slowly to require them.
@@ -87,8 +89,11 @@ type Environment interface {
 	// GetReplicas returns the presumed replicas of shard, preferred leader first.
 	// The result may be outdated; it affects only progress.
 	GetReplicas(shard model.ShardID) []model.NodeID
-	// ReportLiveness is told when a node that shares a group starts or stops being heard.
+	// ReportLiveness is told when a node that shares a group starts or stops being heard and healthy.
 	ReportLiveness(node model.NodeID, isLive bool)
+	// ReportDemotion is told when this node has demoted a lost voter. Unlike the other methods, it
+	// is called by the Application, as part of completing a Proposal.
+	ReportDemotion(shard model.ShardID, node model.NodeID)
 }
 
 // Application runs the state machine of one Replica. It executes StartApply, the capture of

@@ -18,6 +18,9 @@ const (
 	preVoteTicks   = 2
 	voteTicks      = 5
 	maxVoteBackoff = 3
+	// lastResortTicks without a leader make a replica campaign although its node declines leadership.
+	// It may have the only sufficient log, or every voter may decline.
+	lastResortTicks = 10
 )
 
 // maxCampaignBacklog is the number of unapplied entries above which a replica does not campaign.
@@ -27,6 +30,8 @@ const maxCampaignBacklog = 256
 type electionState struct {
 	// campaignTick is when a replica without a leader campaigns next.
 	campaignTick uint64
+	// leaderlessTick is when the replica last lost its leader or restarted Raft.
+	leaderlessTick uint64
 	// voteCount counts the votes cast since there was a leader.
 	voteCount int
 	// isYielding abandons the running pre-vote in favor of a simultaneous one.
@@ -58,7 +63,8 @@ func (r *Replica) tickLeadership() {
 }
 
 func (r *Replica) canCampaign() bool {
-	return r.node.canLead() && r.log.commit-r.dispatched.Index <= maxCampaignBacklog &&
+	isLastResort := r.leader == 0 && r.node.now-r.election.leaderlessTick >= lastResortTicks && !r.node.isLogStalled()
+	return (r.node.canLead() || isLastResort) && r.log.commit-r.dispatched.Index <= maxCampaignBacklog &&
 		r.canVoteFor(r.log.getLast()) && slices.Contains(r.dispatched.Voters, r.node.config.Self)
 }
 
@@ -70,7 +76,7 @@ func (r *Replica) forgetLeader() {
 
 // scheduleFirstCampaign lets the live voters campaign in the order of preference.
 func (r *Replica) scheduleFirstCampaign() {
-	r.election.campaignTick = r.node.now + 1
+	r.election.campaignTick, r.election.leaderlessTick = r.node.now+1, r.node.now
 	for _, node := range r.node.config.Environment.GetReplicas(r.shard) {
 		if node == r.node.config.Self {
 			break

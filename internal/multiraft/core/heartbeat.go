@@ -28,9 +28,10 @@ func (n *Node) sendHeartbeats() {
 			n.getPeer(r.leader).isShared = true
 		}
 	}
+	flags := model.ShardID(encodeBool(!n.isHealthy()) * heartbeatUnhealthy)
 	for _, p := range n.peers {
 		if p.isShared || n.now-p.lastRequestTick < peerTimeoutTicks {
-			n.addMessage(p.id, messageHeartbeat, 0, encodeBool(p.isShared), encodeBool(n.canLead()))
+			n.addMessage(p.id, messageHeartbeat, flags, encodeBool(p.isShared), encodeBool(n.canLead()))
 		}
 		if !p.isShared {
 			p.sharedSinceTick, p.isReported = 0, false
@@ -48,8 +49,11 @@ func (r *Replica) sendClaims() {
 }
 
 // handleHeartbeat starts elections in the groups that from has stopped claiming.
-func (n *Node) handleHeartbeat(from *peer, expectsHeartbeats, canLead bool) {
+func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canLead bool) {
 	from.declinesLeadership = !canLead
+	if from.isUnhealthy = flags&heartbeatUnhealthy != 0; !from.isUnhealthy {
+		from.lastHealthyTick = n.now
+	}
 	if expectsHeartbeats {
 		from.lastRequestTick = n.now
 	}
@@ -94,7 +98,7 @@ func (n *Node) reportLiveness() {
 		if p.sharedSinceTick == 0 {
 			continue
 		}
-		isLive := n.isLive(p.id)
+		isLive := n.isLive(p.id) && !n.isLost(p)
 		isKnown := isLive || n.now-p.sharedSinceTick >= 2*peerTimeoutTicks
 		if isKnown && (!p.isReported || p.isReportedLive != isLive) {
 			p.isReported, p.isReportedLive = true, isLive

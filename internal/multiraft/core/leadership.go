@@ -158,6 +158,7 @@ func (r *Replica) tickLeader() {
 	if !r.node.canLead() {
 		r.transferToSuccessor()
 	}
+	r.demoteLostVoter()
 }
 
 // TransferLeadership starts a transfer to the voter node. Proposals are refused until it

@@ -74,24 +74,36 @@ func (r *Replica) writeCommittedChange(term uint64, change MembershipChange, nod
 // requested role, and fails with Unavailable if the change has to be repeated later.
 func (r *Replica) ChangeMembership(change MembershipChange, node model.NodeID, proposal Proposal) {
 	r.processReady()
-	isNeeded, err := r.checkMembershipChange(change, node)
-	if isNeeded {
-		result := r.log.getMembership(r.dispatched.Index).applyChange(change, node)
-		entry := newEntry(entryID{}, raftpb.EntryConfChange, encodeMembershipChange(change, node, result))
-		if err = r.proposeEntry(r.log.term, entry, proposal); err == nil {
-			r.processReady()
-			return
-		}
+	if isNeeded, err := r.checkMembershipChange(change, node); !isNeeded {
+		proposal.Complete(nil, err)
+		return
 	}
-	proposal.Complete(nil, err)
+	r.proposeMembershipChange(change, node, proposal)
+	r.processReady()
+}
+
+func (r *Replica) proposeMembershipChange(change MembershipChange, node model.NodeID, proposal Proposal) {
+	result := r.log.getMembership(r.dispatched.Index).applyChange(change, node)
+	entry := newEntry(entryID{}, raftpb.EntryConfChange, encodeMembershipChange(change, node, result))
+	if err := r.proposeEntry(r.log.term, entry, proposal); err != nil {
+		proposal.Complete(nil, err)
+	}
+}
+
+// checkMembershipIsStable fails unless the replica is the serving leader and has applied every change.
+func (r *Replica) checkMembershipIsStable() error {
+	if r.getServingTerm() == 0 {
+		return NewNotLeaderError(r.shard, r.leader)
+	}
+	if index := r.log.getMembership(r.log.getLast().index).index; index > r.applied {
+		return status.Errorf(status.Unavailable, "shard %d has not applied the membership change at index %d", r.shard, index)
+	}
+	return nil
 }
 
 func (r *Replica) checkMembershipChange(change MembershipChange, node model.NodeID) (isNeeded bool, err error) {
-	if r.getServingTerm() == 0 {
-		return false, NewNotLeaderError(r.shard, r.leader)
-	}
-	if index := r.log.getMembership(r.log.getLast().index).index; index > r.applied {
-		return false, status.Errorf(status.Unavailable, "shard %d has not applied the membership change at index %d", r.shard, index)
+	if err := r.checkMembershipIsStable(); err != nil {
+		return false, err
 	}
 	if node == r.leader {
 		if change == RemoveReplica {

@@ -11,7 +11,8 @@ const (
 	// messageRaft: see sendRaftMessage.
 	messageRaft = iota + 1
 	// messageHeartbeat: whether the sender expects heartbeats, whether it can lead. It follows all
-	// claims and supports that the sender has for the receiver, in the same batch.
+	// claims and supports that the sender has for the receiver, in the same batch. Its shard field
+	// holds flags, which cluster version 1 sends as 0 and ignores.
 	messageHeartbeat
 	// messageClaim: term, commit index. The sender leads the group.
 	messageClaim
@@ -41,7 +42,7 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			r.handleRaftMessage(message)
 		}
 	case messageHeartbeat:
-		n.handleHeartbeat(from, d.readBool(), d.readBool())
+		n.handleHeartbeat(from, uint64(shard), d.readBool(), d.readBool())
 	case messageClaim:
 		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() {
 			r.handleClaim(from, term, commit)

@@ -33,7 +33,9 @@ type Node struct {
 	// lastSyncTick is the last tick at which the log was durable or a sync completed.
 	lastSyncTick      uint64
 	nextHeartbeatTick uint64
-	isHandingOver     bool
+	// handOverTick is the tick of StartHandOver, or 0.
+	handOverTick        uint64
+	isDeclaredUnhealthy bool
 }
 
 // NewNode returns a node without replicas. The driver must call OpenReplica for every shard of
@@ -161,10 +163,10 @@ func (n *Node) ReportSynced(offset uint64) {
 	})
 }
 
-// StartHandOver makes the node transfer its leaderships and accept no new ones.
+// StartHandOver makes the node transfer its leaderships and decline new ones.
 func (n *Node) StartHandOver() {
 	n.advanceReplicas()
-	n.isHandingOver = true
+	n.handOverTick = n.now
 	n.sendHeartbeats()
 	for _, r := range n.replicas {
 		r.transferToSuccessor()
@@ -178,6 +180,3 @@ func (n *Node) IsHandOverComplete() bool {
 		return r.findSuccessor() != 0 || r.leader == 0 && n.now < r.transferDeadline
 	})
 }
-
-// canLead is false while the node is shutting down or its disk is stalled or full.
-func (n *Node) canLead() bool { return !n.isHandingOver && n.now-n.lastSyncTick < stallTimeoutTicks }

@@ -28,8 +28,9 @@ type peer struct {
 	// batch is the unsent batch; it is empty or starts with a header.
 	batch []byte
 
-	lastHeardTick      uint64
-	declinesLeadership bool
+	// lastHealthyTick is the arrival of the last heartbeat without heartbeatUnhealthy.
+	lastHeardTick, lastHealthyTick  uint64
+	declinesLeadership, isUnhealthy bool
 	// sharedSinceTick is the tick since which the peer shares a group with this node, or 0.
 	sharedSinceTick uint64
 	isShared        bool

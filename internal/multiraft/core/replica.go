@@ -53,11 +53,13 @@ type Status struct {
 	Term, Applied uint64
 	// Voters and Learners are a committed membership, in ascending order.
 	Voters, Learners []model.NodeID
+	// IsVoter is false if the replica is no voter, or its log holds a change that ends that role.
+	IsVoter bool
 	// Recovering is set from the replica's start until its log is known to be as up to date as
 	// it may have been before, and while it receives a snapshot.
 	Recovering bool
-	// CaughtUp is set only on the leader. It lists the other members that respond and hold the
-	// entries that were committed one heartbeat ago.
+	// CaughtUp is set only on the leader. It lists the other members that respond, are healthy and
+	// hold the entries that were committed one heartbeat ago.
 	CaughtUp []model.NodeID
 }
 
@@ -66,9 +68,11 @@ func (r *Replica) GetStatus() Status {
 	r.processReady()
 	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
 		Learners: r.dispatched.Learners, Recovering: r.recovery != nil || r.snapshot.isRunning}
+	self := r.node.config.Self
+	current.IsVoter = slices.Contains(current.Voters, self) && slices.Contains(r.log.getMembership(r.log.getLast().index).voters, self)
 	if r.leadership != nil {
 		r.visitFollowers(func(f *follower, progress tracker.Progress) {
-			if r.isCaughtUp(f, progress) {
+			if r.isCaughtUp(f, progress) && !f.peer.isUnhealthy {
 				current.CaughtUp = append(current.CaughtUp, f.peer.id)
 			}
 		})

@@ -1,0 +1,83 @@
+package core
+
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+// A restarted replica waits for the report of every other voter, so a lost voter would block each
+// later restart. The leader therefore demotes it to learner, by an ordinary membership change.
+// The timeout only decides when to propose that change; the stale-disk rule then follows the
+// committed membership. The driver promotes the learner once it has caught up.
+
+// minVoterCount keeps every entry on two disks.
+const minVoterCount = 2
+
+// demoteLostVoter proposes one demotion if the remaining voters can commit it.
+func (r *Replica) demoteLostVoter() {
+	if len(r.dispatched.Voters) <= minVoterCount {
+		return
+	}
+	for _, f := range r.leadership.followers {
+		if f.isVoter && r.canDemote(f) {
+			r.proposeMembershipChange(AddLearner, f.peer.id, demotion{r, f.peer.id})
+			return
+		}
+	}
+}
+
+// canDemote reports whether f is lost and a quorum without it is in better condition. A voter that
+// is unhealthy but still answers is kept unless that quorum is healthy.
+func (r *Replica) canDemote(f *follower) bool {
+	isSilent := r.node.now-min(f.lastHeardTick, f.peer.lastHeardTick) >= lossTimeoutTicks
+	return (isSilent || r.node.isLost(f.peer) && r.node.isHealthy()) && r.checkMembershipIsStable() == nil &&
+		r.hasQuorum(func(other *follower) bool {
+			return other != f && (isSilent || !other.peer.isUnhealthy) && r.isCaughtUp(other, r.getProgress(other.peer.id))
+		})
+}
+
+// demotion implements Proposal. A failed demotion is proposed again by a later tick.
+type demotion struct {
+	replica *Replica
+	node    model.NodeID
+}
+
+func (d demotion) Complete(_ any, err error) {
+	if err == nil {
+		d.replica.node.config.Environment.ReportDemotion(d.replica.shard, d.node)
+	}
+}
+
+// HasPendingVoterChanges reports whether a node that is handing over should keep running, because
+// one of its groups is about to demote a voter or to regain its third one.
+func (n *Node) HasPendingVoterChanges() bool {
+	n.advanceReplicas()
+	return slices.ContainsFunc(n.replicas, (*Replica).hasPendingVoterChange)
+}
+
+func (r *Replica) hasPendingVoterChange() bool {
+	n, voters := r.node, r.dispatched.Voters
+	if !slices.Contains(voters, n.config.Self) || r.isAwaitingReports() {
+		return false
+	}
+	liveCount, hasSuspect := 1, false
+	for _, node := range voters {
+		if node != n.config.Self {
+			p := n.getPeer(node)
+			liveCount += int(encodeBool(n.isLive(node)))
+			// A peer that stops together with this node is part of a shutdown of the cluster.
+			hasSuspect = hasSuspect || p.lastHealthyTick <= n.handOverTick ||
+				n.now-p.lastHealthyTick > 2*HeartbeatTicks && !p.declinesLeadership
+		}
+	}
+	if liveCount <= len(voters)/2 {
+		return false
+	}
+	if len(voters) > minVoterCount {
+		return hasSuspect
+	}
+	return slices.ContainsFunc(r.dispatched.Learners, func(node model.NodeID) bool {
+		return n.isLive(node) && !n.getPeer(node).declinesLeadership
+	})
+}
