@@ -69,4 +69,6 @@ type UnhealthyShard struct {
 	Leader       string   `json:"leader"`
 	Replicas     []string `json:"replicas"`
 	FullReplicas []string `json:"full_replicas"`
+	// Voters are the nodes whose reports a restarted replica needs. A leaderless shard lists none.
+	Voters []string `json:"voters,omitempty"`
 }

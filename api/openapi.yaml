@@ -667,6 +667,7 @@ components:
         leader: { type: string }
         replicas: { type: array, items: { type: string } }
         full_replicas: { type: array, items: { type: string } }
+        voters: { type: array, items: { type: string }, description: "The nodes whose reports a restarted replica needs. Absent if the shard is leaderless." }
     Traffic:
       type: object
       additionalProperties: false

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"slices"
+	"time"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft"
@@ -11,8 +12,8 @@ import (
 )
 
 // A leader with little disk space refuses writes that the other replicas could take, so free
-// space overrides the preferred leader of the map. It is not recorded in the map, because a full
-// disk may also prevent that write.
+// space overrides the preferred leader of the map. That does not depend on the map, because a full
+// disk may also prevent its update.
 const (
 	// minLeaderFreeBytes is the space below which a leader starts to refuse large pushes.
 	minLeaderFreeBytes = 1 << 30
@@ -20,18 +21,46 @@ const (
 	freeBytesHysteresis = 128 << 20
 )
 
-// transferToFreeDisk gives the leadership of shard to a voter with clearly more than freeBytes.
-func (s *Service) transferToFreeDisk(ctx context.Context, shard *plan.Shard, group *multiraft.Group, state plan.Group, freeBytes int64) error {
+// maxLimitedDuration caps the time for which a disk that was full receives no replicas.
+const maxLimitedDuration = 24 * time.Hour
+
+// spaceClassifier derives a node's plan.Space. The planner balances replica counts, not bytes, so
+// a disk that is too small for its share fills again. Each time, it stays Limited twice as long.
+type spaceClassifier struct {
+	space           plan.Space
+	limitedDuration time.Duration
+	lastFullTime    time.Time
+}
+
+func (c *spaceClassifier) classify(freeBytes int64, now time.Time, minLimitedDuration time.Duration) plan.Space {
+	switch {
+	case freeBytes < minLeaderFreeBytes || c.space == plan.Full && freeBytes < minLeaderFreeBytes+freeBytesHysteresis:
+		if now.Sub(c.lastFullTime) > 2*maxLimitedDuration {
+			c.limitedDuration = minLimitedDuration
+		} else if c.space == plan.Ample {
+			c.limitedDuration = min(2*c.limitedDuration, maxLimitedDuration)
+		}
+		c.space, c.lastFullTime = plan.Full, now
+	case now.Sub(c.lastFullTime) < c.limitedDuration:
+		c.space = plan.Limited
+	default:
+		c.space = plan.Ample
+	}
+	return c.space
+}
+
+// transferToAnyVoter gives the leadership of shard to a target voter with minFreeBytes of space.
+func (s *Service) transferToAnyVoter(ctx context.Context, shard *plan.Shard, group *multiraft.Group, state plan.Group, minFreeBytes int64) error {
 	for index := range shard.Replicas {
 		node := shard.Replicas[(index+int(shard.ID))%len(shard.Replicas)] // The offset spreads a node's shards.
 		if node == s.self || !slices.Contains(state.Voters, node) || !slices.Contains(state.CaughtUp, node) {
 			continue
 		}
-		if s.transferLeadership(ctx, shard.ID, group, node, freeBytes+freeBytesHysteresis) == nil {
+		if s.transferLeadership(ctx, shard.ID, group, node, minFreeBytes) == nil {
 			return nil
 		}
 	}
-	return status.Errorf(status.Unavailable, "no voter of shard %d with more than %d free bytes can lead", shard.ID, freeBytes)
+	return status.Errorf(status.Unavailable, "no voter of shard %d with %d free bytes can lead", shard.ID, minFreeBytes)
 }
 
 // getRequiredFreeBytes returns the space that the preferred leader of shard needs to take over
@@ -47,7 +76,7 @@ func (s *Service) getRequiredFreeBytes(shard *plan.Shard) int64 {
 func (s *Service) transferLeadership(ctx context.Context, shard model.ShardID, group *multiraft.Group, node model.NodeID, minFreeBytes int64) error {
 	request := s.newReplicaRequest(shard)
 	request.WillLead, request.MinFreeBytes = true, minFreeBytes
-	if _, err := prepareReplicaMethod.Call(ctx, s.Network.Peer(node), request); err != nil {
+	if err := s.prepareReplica(ctx, node, request); err != nil {
 		return err
 	}
 	return group.TransferLeadership(ctx, node)

@@ -10,6 +10,10 @@ import (
 // missedReportLimit is the number of idle intervals after which a report expires.
 const missedReportLimit = 4
 
+func getReportTimeout(m *plan.Map) time.Duration {
+	return missedReportLimit * getIdleInterval(len(m.Nodes))
+}
+
 // failureDetector derives node records from reports during one leader term. Its times are
 // monotonic and local, so a new leader restarts every grace period.
 type failureDetector struct {
@@ -49,6 +53,9 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 				// A process started after the removal joins as a new member.
 				node = plan.NewNode(node.Identity)
 			}
+		}
+		if hasReported && current.ClusterVersion >= model.ClusterVersion2 {
+			node.Space = received.Space
 		}
 		switch vote := votes[node.ID]; {
 		case vote > 0 || vote == 0 && hasReported:

@@ -21,9 +21,11 @@ type leaderState struct {
 	reportTerm  uint64
 
 	// updateMutex serializes updates of the map and guards the fields below it.
-	updateMutex    sync.Mutex
-	detector       *failureDetector
-	plannedVersion uint64
+	updateMutex sync.Mutex
+	detector    *failureDetector
+	// plannedVersion and plannedLeaderless are the last input for which no move was planned.
+	plannedVersion    uint64
+	plannedLeaderless map[model.ShardID]bool
 
 	// balancedVersion is the last version in which no move was running or needed.
 	balancedVersion atomic.Uint64
@@ -71,7 +73,7 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 	reportCounter.Inc()
 	previous := s.leader.storeReport(term, received)
 	if previous == nil || previous.Greeting.Identity != received.Greeting.Identity ||
-		len(previous.Unreachable) != len(received.Unreachable) || len(received.CompletedMoves) > 0 {
+		len(previous.Unreachable) != len(received.Unreachable) || len(received.CompletedMoves) > 0 || previous.Space != received.Space {
 		s.leaderSignal.Notify()
 	}
 	return &reportResponse{Update: s.getMap().GetChanges(received.Greeting.MapVersion)}, nil
@@ -130,11 +132,11 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	if s.leader.detector == nil || s.leader.detector.term != term {
 		s.leader.detector = newFailureDetector(term, now, s.GracePeriod)
 	}
-	reportTimeout := missedReportLimit * getIdleInterval(len(current.Nodes))
+	reportTimeout := getReportTimeout(current)
 	reports := s.leader.listReports(term, reportTimeout)
 	nodes := s.leader.detector.listChangedNodes(current, reports, now, reportTimeout)
 	for _, node := range nodes {
-		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true))
+		slog.Info("node changed", "peer", node.Name, "address", node.Address, "state", getNodeState(&node, true), "disk_full", node.Space == plan.Full)
 	}
 	shards := listCompletedMoves(current, reports)
 	update := current.NewUpdate(nodes, shards)
@@ -158,16 +160,24 @@ func listCompletedMoves(current *plan.Map, reports map[model.NodeID]*report) []p
 	return slices.Collect(maps.Values(completed))
 }
 
-func (s *Service) planMoves(current *plan.Map, _ uint64) (*plan.Update, error) {
-	if current.Version == s.leader.plannedVersion {
+func (s *Service) planMoves(current *plan.Map, term uint64) (*plan.Update, error) {
+	leaderless := map[model.ShardID]bool{}
+	for _, received := range s.leader.listReports(term, getReportTimeout(current)) {
+		for _, shard := range received.LeaderlessShards {
+			if int(shard) < len(current.Shards) && current.Shards[shard].IsMoving() {
+				leaderless[shard] = true
+			}
+		}
+	}
+	if current.Version == s.leader.plannedVersion && maps.Equal(leaderless, s.leader.plannedLeaderless) {
 		return nil, nil
 	}
-	if shards := plan.PlanMoves(current, s.MaxMovesPerNode); len(shards) > 0 {
+	if shards := plan.PlanMoves(current, s.MaxMovesPerNode, leaderless); len(shards) > 0 {
 		slog.Info("planned moves", "map_version", current.Version+1, "shard_count", len(shards))
 		s.leaderSignal.Notify()
 		return current.NewUpdate(nil, shards), nil
 	}
-	s.leader.plannedVersion = current.Version
+	s.leader.plannedVersion, s.leader.plannedLeaderless = current.Version, leaderless
 	if current.CountMovingShards() == 0 {
 		s.leader.balancedVersion.Store(current.Version)
 	}

@@ -10,6 +10,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:replace model.NodeID with:uint64
 //msgp:replace model.ShardID with:uint32
+//msgp:replace plan.Space with:uint8
 //msgp:replace model.ClusterVersion with:uint8
 
 // Methods that any node serves.
@@ -62,6 +63,9 @@ type report struct {
 	Unreachable []model.NodeID `msg:"u"`
 	// CompletedMoves lists the moving shards that the node leads and that match their record.
 	CompletedMoves []shardVersion `msg:"m"`
+	// LeaderlessShards lists the shards in which the node is a voter and follows no leader.
+	LeaderlessShards []model.ShardID `msg:"l,omitempty"`
+	Space            plan.Space      `msg:"p,omitempty"`
 }
 
 type shardVersion struct {

@@ -790,37 +790,67 @@ func (z *replicaState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "g"
-	o = append(o, 0x84, 0xa1, 0x67)
-	o, err = z.Greeting.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Greeting")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.LeaderlessShards == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "r"
-	o = append(o, 0xa1, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
-	for za0001 := range z.Reachable {
-		o = msgp.AppendUint64(o, uint64(z.Reachable[za0001]))
+	if z.Space == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "u"
-	o = append(o, 0xa1, 0x75)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
-	for za0002 := range z.Unreachable {
-		o = msgp.AppendUint64(o, uint64(z.Unreachable[za0002]))
-	}
-	// string "m"
-	o = append(o, 0xa1, 0x6d)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.CompletedMoves)))
-	for za0003 := range z.CompletedMoves {
-		// map header, size 2
-		// string "s"
-		o = append(o, 0x82, 0xa1, 0x73)
-		o = msgp.AppendUint32(o, uint32(z.CompletedMoves[za0003].Shard))
-		// string "v"
-		o = append(o, 0xa1, 0x76)
-		o = msgp.AppendUint64(o, z.CompletedMoves[za0003].Version)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "g"
+		o = append(o, 0xa1, 0x67)
+		o, err = z.Greeting.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Greeting")
+			return
+		}
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
+		for za0001 := range z.Reachable {
+			o = msgp.AppendUint64(o, uint64(z.Reachable[za0001]))
+		}
+		// string "u"
+		o = append(o, 0xa1, 0x75)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
+		for za0002 := range z.Unreachable {
+			o = msgp.AppendUint64(o, uint64(z.Unreachable[za0002]))
+		}
+		// string "m"
+		o = append(o, 0xa1, 0x6d)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.CompletedMoves)))
+		for za0003 := range z.CompletedMoves {
+			// map header, size 2
+			// string "s"
+			o = append(o, 0x82, 0xa1, 0x73)
+			o = msgp.AppendUint32(o, uint32(z.CompletedMoves[za0003].Shard))
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendUint64(o, z.CompletedMoves[za0003].Version)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.LeaderlessShards)))
+			for za0004 := range z.LeaderlessShards {
+				o = msgp.AppendUint32(o, uint32(z.LeaderlessShards[za0004]))
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendUint8(o, uint8(z.Space))
+		}
 	}
 	return
 }
@@ -947,6 +977,39 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "l":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeaderlessShards")
+				return
+			}
+			if cap(z.LeaderlessShards) >= int(zb0009) {
+				z.LeaderlessShards = (z.LeaderlessShards)[:zb0009]
+			} else {
+				z.LeaderlessShards = make([]model.ShardID, zb0009)
+			}
+			for za0004 := range z.LeaderlessShards {
+				{
+					var zb0010 uint32
+					zb0010, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "LeaderlessShards", za0004)
+						return
+					}
+					z.LeaderlessShards[za0004] = model.ShardID(zb0010)
+				}
+			}
+		case "p":
+			{
+				var zb0011 uint8
+				zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Space")
+					return
+				}
+				z.Space = plan.Space(zb0011)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -961,7 +1024,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size))
+	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.LeaderlessShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size
 	return
 }
 

@@ -67,7 +67,7 @@ func recordMapMetrics(m *plan.Map) {
 func (s *Service) recordReplicaMetrics(view *mapView) {
 	leaderlessCount := 0
 	for _, shard := range view.localShards {
-		if !s.isReplicaMoving(&view.Shards[shard]) && !s.hasLeader(shard) {
+		if hasLeader, _ := s.getRole(shard); !hasLeader && !s.isReplicaMoving(&view.Shards[shard]) {
 			leaderlessCount++
 		}
 	}

@@ -22,8 +22,8 @@ func (s *Service) IsReady() bool {
 	return s.isReady.Load()
 }
 
-// haveReplicasRejoined reports whether every local voter follows a leader. Shards that wait for
-// an unreachable peer are excepted, unless they all do.
+// haveReplicasRejoined reports whether every local replica follows a leader and votes again, so that
+// another node may stop. Shards with an unreachable peer are excepted, unless none has a leader.
 func (s *Service) haveReplicasRejoined(view *mapView) bool {
 	isUnreachable := func(peer model.NodeID) bool {
 		isLive, _ := s.peerLiveness.Load(peer)
@@ -31,11 +31,13 @@ func (s *Service) haveReplicasRejoined(view *mapView) bool {
 	}
 	rejoinedCount, blockedCount := 0, 0
 	for _, id := range view.localShards {
-		switch shard := &view.Shards[id]; {
+		shard := &view.Shards[id]
+		hasLeader, isVoter := s.getRole(id)
+		switch hasUnreachablePeer := slices.ContainsFunc(shard.ListHolders(), isUnreachable); {
 		case s.isReplicaMoving(shard):
-		case s.hasLeader(id):
+		case hasLeader && (isVoter || hasUnreachablePeer):
 			rejoinedCount++
-		case slices.ContainsFunc(shard.ListHolders(), isUnreachable):
+		case hasUnreachablePeer:
 			blockedCount++
 		default:
 			return false
@@ -44,13 +46,13 @@ func (s *Service) haveReplicasRejoined(view *mapView) bool {
 	return rejoinedCount > 0 || blockedCount == 0
 }
 
-func (s *Service) hasLeader(shard model.ShardID) bool {
+func (s *Service) getRole(shard model.ShardID) (hasLeader, isVoter bool) {
 	group := s.host.GetGroup(shard)
 	if group == nil {
-		return false
+		return false, false
 	}
 	state := group.GetStatus()
-	return !state.Recovering && state.Leader != 0
+	return !state.Recovering && state.Leader != 0, state.IsVoter
 }
 
 // isReplicaMoving reports whether the local replica of shard is being added or removed.

@@ -108,11 +108,27 @@ func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 	}
 }
 
+// restoreVoters promotes returned learners in the groups that this node leads. Unlike other steps,
+// that does not need a current map: no leader undoes it while the group lacks a voter.
+func (s *Service) restoreVoters(ctx context.Context, view *mapView) {
+	for id, group := range s.iterateGroups {
+		if int(id) >= len(view.Shards) || !isServingLeader(group) {
+			continue
+		}
+		shard, state := &view.Shards[id], getGroupState(group)
+		if step := plan.FindNextStep(shard.Replicas, state); step.Action == plan.Promote && len(state.Voters) < len(shard.Replicas) {
+			s.startOperation(ctx, id, step, func(ctx context.Context) error { return s.runStep(ctx, shard, group, state, step) })
+		}
+	}
+}
+
 // startNextStep changes a group that this node leads. Leaving a nearly full disk comes first.
 func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *multiraft.Group) {
 	state, freeBytes := getGroupState(group), s.Shards.GetFreeBytes()
 	step, isDiskFull := plan.FindNextStep(shard.Replicas, state), freeBytes < minLeaderFreeBytes
-	leaveDisk := func(ctx context.Context) error { return s.transferToFreeDisk(ctx, shard, group, state, freeBytes) }
+	leaveDisk := func(ctx context.Context) error {
+		return s.transferToAnyVoter(ctx, shard, group, state, freeBytes+freeBytesHysteresis)
+	}
 	if step.Action != plan.Wait {
 		s.startOperation(ctx, shard.ID, step, func(ctx context.Context) error {
 			if isDiskFull && leaveDisk(ctx) == nil {
@@ -130,8 +146,9 @@ func isServingLeader(group *multiraft.Group) bool {
 	return err == nil
 }
 
-func getGroupState(group *multiraft.Group) plan.Group {
-	state := group.GetStatus()
+func getGroupState(group *multiraft.Group) plan.Group { return convertStatus(group.GetStatus()) }
+
+func convertStatus(state multiraft.Status) plan.Group {
 	return plan.Group{Leader: state.Leader, Voters: state.Voters, Learners: state.Learners, CaughtUp: state.CaughtUp}
 }
 
@@ -149,10 +166,14 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 		return status.Errorf(status.Conflict, "the membership of shard %d changed before its lock was acquired", shard)
 	}
 	if step.Action == plan.TransferLeadership {
-		return s.transferLeadership(ctx, shard, group, step.Node, s.getRequiredFreeBytes(record))
+		err := s.transferLeadership(ctx, shard, group, step.Node, s.getRequiredFreeBytes(record))
+		if err != nil && !slices.Contains(record.Replicas, s.self) {
+			return s.transferToAnyVoter(ctx, record, group, state, 0) // The move must not depend on one node.
+		}
+		return err
 	}
 	if step.Action != plan.RemoveReplica {
-		if _, err := prepareReplicaMethod.Call(ctx, s.Network.Peer(step.Node), s.newReplicaRequest(shard)); err != nil {
+		if err := s.prepareReplica(ctx, step.Node, s.newReplicaRequest(shard)); err != nil {
 			return err
 		}
 	}
@@ -163,7 +184,8 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 	case plan.Promote:
 		changeVoters = group.Promote
 	}
-	if shard == model.SystemShard {
+	// A promotion loses no copy, so a group that lacks a voter does not wait for blobs.
+	if shard == model.SystemShard || step.Action == plan.Promote && len(state.Voters) < len(record.Replicas) {
 		return changeVoters(ctx, step.Node)
 	}
 	return s.Shards.GuardMembership(ctx, shard, state.GetVotersAfter(step), func() error { return changeVoters(ctx, step.Node) })
@@ -171,6 +193,14 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 
 func (s *Service) newReplicaRequest(shard model.ShardID) *replicaRequest {
 	return &replicaRequest{Shard: shard, Caller: s.self, MapVersion: s.getMap().Version}
+}
+
+// prepareReplica has its own timeout, so that a node with a hung disk does not hold the shard's lock.
+func (s *Service) prepareReplica(ctx context.Context, node model.NodeID, request *replicaRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := prepareReplicaMethod.Call(ctx, s.Network.Peer(node), request)
+	return err
 }
 
 // handlePrepareReplica succeeds if this node runs a replica of the shard and intends to keep it.

@@ -22,7 +22,8 @@ import (
 
 // DataShards is the part of the shard service that membership changes depend on.
 type DataShards interface {
-	// GuardMembership runs change if a majority of resultingVoters has every published blob.
+	// GuardMembership runs change if a majority of resultingVoters has every published blob, and
+	// no other one is still copying them.
 	GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
 	// IsComplete reports whether the local replica has every published blob.
 	IsComplete(shard model.ShardID) bool
@@ -63,7 +64,8 @@ type Service struct {
 	peerLiveness sync.Map
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
 	lockedShards sync.Map
-	// orphanCheckTime belongs to the node loop.
+	// space and orphanCheckTime belong to the node loop.
+	space           spaceClassifier
 	orphanCheckTime time.Time
 
 	nodeSignal, leaderSignal       wait.Signal

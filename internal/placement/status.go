@@ -119,7 +119,13 @@ func summarizeShard(m *plan.Map, shard *plan.Shard, replicas []replicaState) api
 				summary.FullReplicas = append(summary.FullReplicas, m.GetNode(replica.Node).Name)
 			}
 		}
+		for _, voter := range leader.Voters {
+			if node := m.GetNode(voter); node != nil {
+				summary.Voters = append(summary.Voters, node.Name)
+			}
+		}
 		slices.Sort(summary.FullReplicas)
+		slices.Sort(summary.Voters)
 	}
 	return summary
 }

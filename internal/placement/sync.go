@@ -35,6 +35,8 @@ func (s *Service) runNodeRound(ctx context.Context) {
 	if err == nil && !s.isStopping.Load() {
 		s.reconcileGroups(ctx, view)
 		s.openOrphanedShards(ctx, view)
+	} else {
+		s.restoreVoters(ctx, view)
 	}
 	s.hasSynced.Store(true)
 	if err := s.Directory.saveMap(); err != nil {
@@ -58,18 +60,21 @@ func (s *Service) sendReport(ctx context.Context) error {
 
 func (s *Service) buildReport() *report {
 	view := s.getMap()
-	built := &report{Greeting: s.getGreeting()}
+	built := &report{Greeting: s.getGreeting(), Space: s.space.classify(s.Shards.GetFreeBytes(), time.Now(), s.GracePeriod)}
 	var peers []model.NodeID
 	for id, group := range s.iterateGroups {
 		if int(id) >= len(view.Shards) {
 			break // The cached map was lost.
 		}
-		shard, state := &view.Shards[id], getGroupState(group)
+		shard, state := &view.Shards[id], group.GetStatus()
+		if state.IsVoter && state.Leader == 0 {
+			built.LeaderlessShards = append(built.LeaderlessShards, id)
+		}
 		if shard.HasHolder(s.self) {
 			// A verdict on a node outside every local group is no longer updated.
 			peers = append(append(peers, state.Voters...), state.Learners...)
 		}
-		if shard.IsMoving() && isServingLeader(group) && state.MatchesTarget(shard.Replicas) {
+		if shard.IsMoving() && isServingLeader(group) && convertStatus(state).MatchesTarget(shard.Replicas) {
 			built.CompletedMoves = append(built.CompletedMoves, shardVersion{id, shard.Version})
 		}
 	}

@@ -19,6 +19,7 @@ const (
 	blobSyncDelay    = 100 * time.Millisecond
 
 	membershipCheckCount    = 10
+	membershipCheckTimeout  = time.Second
 	membershipCheckInterval = 50 * time.Millisecond
 )
 
@@ -95,7 +96,7 @@ func (s *Service) getReplicaStatus(_ context.Context, shard *model.ShardID) (*re
 	if err != nil {
 		return nil, err
 	}
-	report := new(replicaStatus)
+	report := &replicaStatus{IsDiskFull: s.disk.checkFreeBytes(minFreeBytesForBlobs) != nil}
 	var unchecked []model.Blob
 	err = r.viewCatalog(func(c *catalog.Catalog) error {
 		report.AppliedIndex = c.GetAppliedIndex()
@@ -108,9 +109,9 @@ func (s *Service) getReplicaStatus(_ context.Context, shard *model.ShardID) (*re
 	return report, err
 }
 
-// GuardMembership runs change, which makes resultingVoters the voters of shard, once a
-// majority of them, and each one that answers, holds every published blob. No blob is
-// published meanwhile.
+// GuardMembership runs change, which makes resultingVoters the voters of shard, once a majority
+// of them holds every published blob, and so does each other one that answers and has disk space.
+// No blob is published meanwhile.
 func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error {
 	r, err := s.getReplica(shard)
 	if err != nil {
@@ -126,7 +127,10 @@ func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resu
 		return err
 	}
 	for range membershipCheckCount {
-		reports := replicaStatusMethod.CallEach(ctx, s.config.Network, resultingVoters, &shard)
+		checkContext, cancel := context.WithTimeout(ctx, membershipCheckTimeout)
+		reports := replicaStatusMethod.CallEach(checkContext, s.config.Network, resultingVoters, &shard)
+		cancel()
+		reports = slices.DeleteFunc(reports, func(r replicaStatus) bool { return r.IsDiskFull && !r.Complete })
 		if len(reports) <= len(resultingVoters)/2 || slices.ContainsFunc(reports, func(r replicaStatus) bool { return !r.Complete }) {
 			break
 		}

@@ -43,6 +43,8 @@ type replicaStatus struct {
 	AppliedIndex uint64
 	// Complete is set if the replica holds every blob that is published at AppliedIndex.
 	Complete bool
+	// IsDiskFull is set if the replica may lack the space to become complete.
+	IsDiskFull bool
 }
 
 type unixMilliseconds int64

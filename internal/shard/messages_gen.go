@@ -332,13 +332,16 @@ func (z *pullBlobCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z replicaStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "AppliedIndex"
-	o = append(o, 0x82, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = append(o, 0x83, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.AppliedIndex)
 	// string "Complete"
 	o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.Complete)
+	// string "IsDiskFull"
+	o = append(o, 0xaa, 0x49, 0x73, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x75, 0x6c, 0x6c)
+	o = msgp.AppendBool(o, z.IsDiskFull)
 	return
 }
 
@@ -372,6 +375,12 @@ func (z *replicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
+		case "IsDiskFull":
+			z.IsDiskFull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDiskFull")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -386,7 +395,7 @@ func (z *replicaStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z replicaStatus) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize
+	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
 

@@ -152,9 +152,9 @@ func (l leader) commitEffect(command *catalog.Command, batch []*queuedWrite, pre
 	if len(commit.Stages) > 0 {
 		l.membershipMutex.RLock()
 		defer l.membershipMutex.RUnlock()
-		voters := l.group.GetStatus().Voters
+		membership := l.group.GetStatus()
 		for _, write := range batch {
-			if write.stage != nil && !write.stage.hasQuorum(voters) {
+			if write.stage != nil && !write.stage.hasQuorum(membership) {
 				return 0, status.Errorf(status.Unavailable, "the replicas of shard %d changed while a pack was copied to them", l.id)
 			}
 		}

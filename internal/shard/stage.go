@@ -12,8 +12,12 @@ import (
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/failpoint"
 	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft"
 	"gitfleet/internal/status"
 )
+
+// minBlobCopyCount members store a blob before it is published.
+const minBlobCopyCount = 2
 
 // stage is a large push or compaction whose blobs are written and replicated outside the log.
 type stage struct {
@@ -72,7 +76,7 @@ func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build 
 	close(s.built)
 
 	var failures error
-	for remaining := len(peers); !s.hasQuorum(membership.Voters); remaining-- {
+	for remaining := len(peers); !s.hasQuorum(membership); remaining-- {
 		if remaining == 0 {
 			return nil, status.Errorf(status.Unavailable, "too few replicas of shard %d stored the pack: %v", s.id.Shard, failures)
 		}
@@ -108,12 +112,14 @@ func (s *stage) copyTo(node model.NodeID, spool *model.Blob) error {
 	return nil
 }
 
-func (s *stage) hasQuorum(voters []model.NodeID) bool {
+// hasQuorum reports whether enough members hold the blobs. Learners count, because GuardMembership
+// precedes their removal too. So the replacement of a dead voter stands in for a full one.
+func (s *stage) hasQuorum(membership multiraft.Status) bool {
 	holderCount := 0
-	for _, voter := range voters {
-		if _, found := s.holders.Load(voter); found {
+	for _, member := range slices.Concat(membership.Voters, membership.Learners) {
+		if _, found := s.holders.Load(member); found {
 			holderCount++
 		}
 	}
-	return holderCount > len(voters)/2
+	return holderCount >= min(minBlobCopyCount, len(membership.Voters))
 }

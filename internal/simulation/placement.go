@@ -43,7 +43,7 @@ func (s *simulation) startCluster(nodeCount int, meanSyncLatency time.Duration) 
 // updatePlacement stores the changed records and then the moves that the planner derives.
 func (s *simulation) updatePlacement(nodes []plan.Node, shards []plan.Shard) {
 	s.placement = s.placement.Apply(s.placement.NewUpdate(nodes, shards))
-	if moves := plan.PlanMoves(s.placement, maxMovesPerNode); len(moves) > 0 {
+	if moves := plan.PlanMoves(s.placement, maxMovesPerNode, nil); len(moves) > 0 {
 		s.placement = s.placement.Apply(s.placement.NewUpdate(nil, moves))
 	}
 }

@@ -16,6 +16,7 @@ const (
 
 // The costs of placing a replica on a node, in descending order of priority.
 const (
+	spaceCost        = 1 << 44
 	zoneConflictCost = 1 << 40
 	excessPeerCost   = 16 * replicaCost
 	newPeerCost      = 2 * replicaCost

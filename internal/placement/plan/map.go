@@ -38,11 +38,23 @@ const (
 	Dead
 )
 
+// Space is what a node reports about its disk.
+type Space uint8
+
+// The replicas of a Full node move to Ample ones. A Limited node was Full a short time ago and
+// keeps its replicas. Both receive a replica only if a repair or drain finds no Ample node.
+const (
+	Ample Space = iota
+	Limited
+	Full
+)
+
 // Node is a member of the cluster. A removed node stays in the map as a tombstone.
 type Node struct {
 	ID       model.NodeID `msg:"i"`
 	Identity `msg:"y"`
 	Liveness Liveness `msg:"l,omitempty"`
+	Space    Space    `msg:"p,omitempty"`
 	Draining bool     `msg:"d,omitempty"`
 	Removed  bool     `msg:"r,omitempty"`
 	// Version is the map version that last changed this record.

@@ -13,21 +13,23 @@ const balanceTolerance = 0.05
 
 type planner struct {
 	*layout
-	shards          []Shard
-	maxMovesPerNode int
+	shards           []Shard
+	maxMovesPerNode  int
+	leaderlessShards map[model.ShardID]bool
 }
 
 // PlanMoves returns the shard records that should change next; none if m is balanced or if
 // further changes must wait for running moves. In order of priority it restores three
-// replicas, empties draining nodes, separates zones, and balances replicas and preferred
-// leaders. It starts no move that involves a node with maxMovesPerNode moving shards.
-func PlanMoves(m *Map, maxMovesPerNode int) []Shard {
-	p := &planner{newLayout(m.Nodes, len(m.Shards)), slices.Clone(m.Shards), maxMovesPerNode}
+// replicas, empties full and draining nodes, separates zones, and balances replicas and preferred
+// leaders. It starts no move that involves a node with maxMovesPerNode moving shards, among which
+// leaderlessShards do not count.
+func PlanMoves(m *Map, maxMovesPerNode int, leaderlessShards map[model.ShardID]bool) []Shard {
+	p := &planner{newLayout(m.Nodes, len(m.Shards)), slices.Clone(m.Shards), maxMovesPerNode, leaderlessShards}
 	for i := range p.shards {
 		p.setReplicas(p.shards[i].ID, p.getMembers(p.shards[i].Replicas))
 		p.addToMoveCounts(&p.shards[i], +1)
 	}
-	for _, planShard := range []func(*Shard){p.repairShard, p.drainShard, p.separateZones} {
+	for _, planShard := range []func(*Shard){p.repairShard, p.leaveFullDisks, p.drainShard, p.separateZones} {
 		for i := range p.shards {
 			planShard(&p.shards[i])
 		}
@@ -58,6 +60,17 @@ func (p *planner) repairShard(shard *Shard) {
 	}
 }
 
+// leaveFullDisks replaces replicas that cannot store new packs, including the receiver of a move.
+func (p *planner) leaveFullDisks(shard *Shard) {
+	for _, replica := range p.replicas[shard.ID] {
+		if replica.Space == Full && (slices.Contains(shard.Joining, replica.ID) || !shard.IsMoving() && p.canSend(shard)) {
+			if destination := p.findDestination(shard, replica); destination != nil && destination.Space == Ample {
+				p.startMove(shard, replica, destination)
+			}
+		}
+	}
+}
+
 func (p *planner) drainShard(shard *Shard) {
 	for _, replica := range p.replicas[shard.ID] {
 		if replica.Draining && !shard.IsMoving() {
@@ -78,7 +91,8 @@ func (p *planner) separateZones(shard *Shard) {
 		return
 	}
 	destination := p.findDestination(shard, source)
-	if destination != nil && destination.countZoneConflicts(replicas, source) < source.countZoneConflicts(replicas, source) {
+	if destination != nil && destination.Space == Ample &&
+		destination.countZoneConflicts(replicas, source) < source.countZoneConflicts(replicas, source) {
 		p.startMove(shard, source, destination)
 	}
 }
@@ -100,7 +114,7 @@ func (p *planner) replaceReplica(shard *Shard, source *member) {
 func (p *planner) findDestination(shard *Shard, source *member) *member {
 	replicas := p.replicas[shard.ID]
 	best := p.findCheapest(replicas, int(shard.ID), func(candidate *member) int {
-		cost := candidate.countZoneConflicts(replicas, source)*zoneConflictCost +
+		cost := int(candidate.Space)*spaceCost + candidate.countZoneConflicts(replicas, source)*zoneConflictCost +
 			candidate.getPeerCost(replicas, source) + candidate.replicaCount*replicaCost
 		if p.isBusy(candidate) {
 			cost++
@@ -116,7 +130,7 @@ func (p *planner) findDestination(shard *Shard, source *member) *member {
 // balanceReplicas moves replicas to the least loaded nodes while some node is outside
 // balanceTolerance. Every move lowers the sum of squared replica counts, so it terminates.
 func (p *planner) balanceReplicas() {
-	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() })
+	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() || m.Space != Ample })
 	total := 0
 	for _, m := range eligible {
 		total += m.replicaCount
@@ -190,15 +204,19 @@ func (p *planner) startMove(shard *Shard, source, destination *member) {
 	p.addToMoveCounts(shard, +1)
 }
 
-// addToMoveCounts charges a move to its receivers and to every holder that may send it.
-// A shard without a quorum copies nothing, and must not block the repair of others.
+// addToMoveCounts charges a move to its receivers and to every holder that may send it. A move
+// that copies nothing must not block others: its shard has no leader, or it waits for a receiver.
 func (p *planner) addToMoveCounts(shard *Shard, delta int) {
-	if !shard.IsMoving() {
+	if !shard.IsMoving() || p.leaderlessShards[shard.ID] {
 		return
 	}
 	holders := p.getMembers(shard.ListHolders())
-	if voters := holders[:len(holders)-len(shard.Joining)]; 2*countLive(voters) <= min(len(voters), ReplicationFactor) {
+	senders, receivers := holders[:len(holders)-len(shard.Joining)], holders[len(holders)-len(shard.Joining):]
+	if 2*countLive(senders) <= min(len(senders), ReplicationFactor) {
 		return
+	}
+	if len(receivers) > 0 && !slices.ContainsFunc(receivers, func(m *member) bool { return m.Liveness == Live && m.Space != Full }) {
+		holders = receivers
 	}
 	for _, holder := range holders {
 		if holder.Liveness == Live {

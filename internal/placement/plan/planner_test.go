@@ -42,7 +42,7 @@ func completeMoves(m *Map) *Map {
 func runPlanner(t require.TestingT, m *Map) (balanced *Map, moveCount int) {
 	for range 1000 {
 		m = completeMoves(m)
-		changed := PlanMoves(m, testMaxMoves)
+		changed := PlanMoves(m, testMaxMoves, nil)
 		if len(changed) == 0 {
 			return m, moveCount
 		}
@@ -115,8 +115,8 @@ func TestPlanMoves_randomMembershipChangesConverge(t *testing.T) {
 				m = completeMoves(m)
 			}
 			previous := updateNodes(m, node)
-			changed := PlanMoves(previous, testMaxMoves)
-			require.Equal(t, changed, PlanMoves(previous, testMaxMoves), "planning is deterministic")
+			changed := PlanMoves(previous, testMaxMoves, nil)
+			require.Equal(t, changed, PlanMoves(previous, testMaxMoves, nil), "planning is deterministic")
 			for _, shard := range changed {
 				holders := shard.ListHolders()
 				require.Subset(t, holders, previous.Shards[shard.ID].ListHolders())
@@ -161,7 +161,7 @@ func requireBalanced(t *testing.T, m *Map) {
 func TestPlanMoves_thousandNodesNeedFewMoves(t *testing.T) {
 	m := NewMap("test", createNodes(0, 999, 3), 16000)
 	requireBalanced(t, m)
-	require.Empty(t, PlanMoves(m, testMaxMoves))
+	require.Empty(t, PlanMoves(m, testMaxMoves, nil))
 
 	m, moveCount := runPlanner(t, updateNodes(m, createNodes(999, 1, 3)...))
 	requireBalanced(t, m)
@@ -170,7 +170,7 @@ func TestPlanMoves_thousandNodesNeedFewMoves(t *testing.T) {
 	failed := m.Nodes[1]
 	replicaCount := m.CountReplicas()[failed.ID]
 	failed.Liveness = Down
-	for _, shard := range PlanMoves(updateNodes(m, failed), testMaxMoves) {
+	for _, shard := range PlanMoves(updateNodes(m, failed), testMaxMoves, nil) {
 		require.False(t, shard.IsMoving(), "no replica moves during the grace period")
 	}
 	failed.Liveness = Dead

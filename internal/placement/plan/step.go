@@ -11,7 +11,7 @@ type Group struct {
 	Leader   model.NodeID
 	Voters   []model.NodeID
 	Learners []model.NodeID
-	// CaughtUp lists the reachable members whose log is current. The leader is implied.
+	// CaughtUp lists the reachable, healthy members whose log is current. The leader is implied.
 	CaughtUp []model.NodeID
 }
 
@@ -35,29 +35,35 @@ type Step struct {
 
 // FindNextStep returns the change that takes group towards target, the intended voters with
 // the preferred leader first. A replacement is promoted before the replica it replaces is
-// removed, so no step reduces the caught-up voters below len(target).
+// removed, so no step reduces the caught-up voters below len(target). A learner is either new or
+// a voter that its leader has demoted.
 func FindNextStep(target []model.NodeID, group Group) Step {
 	for _, learner := range group.Learners {
-		if !slices.Contains(target, learner) {
-			return Step{RemoveReplica, learner}
-		}
-		if group.isCaughtUp(learner) {
+		if slices.Contains(target, learner) && group.isCaughtUp(learner) {
 			return Step{Promote, learner}
 		}
-	}
-	if voter, found := group.findRemovableVoter(target); found {
-		return Step{RemoveReplica, voter}
 	}
 	for _, node := range target {
 		if !group.HasMember(node) {
 			return Step{AddLearner, node}
 		}
 	}
-	if len(group.Learners) > 0 {
-		// The preferred leader may be a learner; a transfer now would have to be repeated.
-		return Step{}
+	if voter, found := group.findRemovableVoter(target); found {
+		return Step{RemoveReplica, voter}
 	}
-	if index := slices.IndexFunc(target, group.isCaughtUp); index >= 0 && target[index] != group.Leader {
+	for _, learner := range subtractNodes(group.Learners, target...) {
+		if len(group.Voters) >= len(target) {
+			return Step{RemoveReplica, learner}
+		}
+		if group.isCaughtUp(learner) {
+			return Step{Promote, learner} // It votes until its replacement does.
+		}
+	}
+	if slices.Contains(group.Learners, target[0]) {
+		return Step{} // A transfer now would have to be repeated.
+	}
+	index := slices.IndexFunc(target, func(node model.NodeID) bool { return slices.Contains(group.Voters, node) && group.isCaughtUp(node) })
+	if index >= 0 && target[index] != group.Leader {
 		return Step{TransferLeadership, target[index]}
 	}
 	return Step{}
