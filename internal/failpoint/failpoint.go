@@ -1,5 +1,5 @@
 // Package failpoint lets a test hold real processes at a named step, so that it can kill a node
-// at exactly that step. It does nothing unless DirectoryVariable is set.
+// at exactly that step, or fake a condition of the machine. It does nothing unless DirectoryVariable is set.
 package failpoint
 
 import (
@@ -23,6 +23,9 @@ const (
 	Published Name = "published"
 )
 
+// LowDiskSpace makes a node see 300 MiB of free space.
+const LowDiskSpace Name = "low-disk-space"
+
 const (
 	// DirectoryVariable is the environment variable that names the directory of the control files.
 	DirectoryVariable = "GITFLEET_FAILPOINT_DIRECTORY"
@@ -33,15 +36,18 @@ const (
 
 var directory = os.Getenv(DirectoryVariable)
 
-// WaitIfHeld blocks for as long as the directory has a file with the step's name.
-func WaitIfHeld(step Name) {
+// IsSet reports whether the directory has a file of that name.
+func IsSet(name Name) bool {
 	if directory == "" {
-		return
+		return false
 	}
-	for path := filepath.Join(directory, string(step)); ; time.Sleep(pollInterval) {
-		if _, err := os.Stat(path); err != nil {
-			return
-		}
-		_ = os.WriteFile(path+ReachedSuffix, nil, 0o600) // The next iteration repeats a failed write.
+	_, err := os.Stat(filepath.Join(directory, string(name)))
+	return err == nil
+}
+
+// WaitIfHeld blocks for as long as step is set.
+func WaitIfHeld(step Name) {
+	for ; IsSet(step); time.Sleep(pollInterval) {
+		_ = os.WriteFile(filepath.Join(directory, string(step))+ReachedSuffix, nil, 0o600) // The next iteration repeats a failed write.
 	}
 }

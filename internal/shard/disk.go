@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/failpoint"
 	"gitfleet/internal/status"
 )
 
@@ -40,6 +41,9 @@ func (d *diskMonitor) getFreeBytes() (int64, error) {
 		d.sampledAt, d.freeBytes = time.Now(), int64(stat.Bavail)*stat.Bsize
 		if stat.Files > 0 && stat.Ffree < uint64(d.freeBytes/bytesPerInode) {
 			d.freeBytes = int64(stat.Ffree) * bytesPerInode
+		}
+		if failpoint.IsSet(failpoint.LowDiskSpace) {
+			d.freeBytes = 300 << 20
 		}
 		freeBytesGauge.Set(float64(d.freeBytes))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/failpoint"
 	"gitfleet/test/testcluster"
 )
 
@@ -114,6 +115,24 @@ func (h *harness) failWrites() {
 		h.logf("  %s has exited", node.ID)
 		h.startNodes(node)
 	}
+}
+
+// fillDisk leaves a node less free space than any watermark but that of checkpoints. A second
+// node dies before or after the replicas have left that disk.
+func (h *harness) fillDisk() {
+	lost := h.pickLostNode()
+	full := h.pickNode(lost)
+	h.logf("  fill the disk of %s", full.ID)
+	defer h.setFailpoint(full, failpoint.LowDiskSpace)()
+	if h.random.IntN(2) == 0 {
+		h.checkLiveness()
+		h.waitForThreeCopies(full)
+	}
+	lost.Kill()
+	h.checkLiveness(lost)
+	h.waitForThreeCopies(lost)
+	h.waitForThreeCopies(full)
+	h.startNodes(lost)
 }
 
 // setFileSizeLimit changes the node before it lists the workers, because new ones inherit the limit.

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/failpoint"
 	"gitfleet/test/faults/checker"
 	"gitfleet/test/faults/history"
 	"gitfleet/test/faults/workload"
@@ -55,7 +56,7 @@ func startHarness(t *testing.T, seed uint64) *harness {
 		h.proxies = append(h.proxies, listenOnLoopback(t))
 	}
 	h.cluster = testcluster.Start(t, testcluster.Options{
-		NodeCount: nodeCount, ConfigureNode: h.routeThroughProxy,
+		NodeCount: nodeCount, ConfigureNode: h.configureNode,
 		NodeFlags: []string{"--checkpoint-bytes=2MiB", "--grace-period=" + gracePeriod.String(), fmt.Sprint("--cache-bytes=", cacheBytes)},
 	})
 	h.members = slices.Clone(h.cluster.Nodes)
@@ -71,6 +72,21 @@ func startHarness(t *testing.T, seed uint64) *harness {
 	h.stopLoad = func() { cancel(); running.Wait() }
 	t.Cleanup(h.saveArtifacts(t.ArtifactDir()))
 	return h
+}
+
+func (h *harness) configureNode(node *testcluster.Node) {
+	h.routeThroughProxy(node)
+	require.NoError(h.t, os.MkdirAll(getFailpointDirectory(node), 0o700))
+	node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+getFailpointDirectory(node))
+}
+
+func getFailpointDirectory(node *testcluster.Node) string { return node.DataDirectory + ".failpoints" }
+
+// setFailpoint activates name on node until the returned function is called.
+func (h *harness) setFailpoint(node *testcluster.Node, name failpoint.Name) (unset func()) {
+	path := filepath.Join(getFailpointDirectory(node), string(name))
+	require.NoError(h.t, os.WriteFile(path, nil, 0o600))
+	return func() { require.NoError(h.t, os.Remove(path)) }
 }
 
 func (h *harness) routeThroughProxy(node *testcluster.Node) {
@@ -133,7 +149,11 @@ func (h *harness) holdFault() { h.runLoadFor(200*time.Millisecond, gracePeriod+2
 func pickElement[T any](h *harness, elements []T) T { return elements[h.random.IntN(len(elements))] }
 
 func (h *harness) pickNode(excluded ...*testcluster.Node) *testcluster.Node {
-	return pickElement(h, slices.DeleteFunc(slices.Clone(h.members), func(node *testcluster.Node) bool { return slices.Contains(excluded, node) }))
+	return pickElement(h, h.listMembersExcept(excluded...))
+}
+
+func (h *harness) listMembersExcept(excluded ...*testcluster.Node) []*testcluster.Node {
+	return slices.DeleteFunc(slices.Clone(h.members), func(node *testcluster.Node) bool { return slices.Contains(excluded, node) })
 }
 
 // getReplicas returns the replicas of the named repository, the owner first.

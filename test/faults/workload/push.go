@@ -20,6 +20,9 @@ const (
 	transientRef = len(history.RefNames) - 1
 )
 
+// largeFileBytes exceeds the size of a log entry.
+const largeFileBytes = 256 << 10
+
 var (
 	// stalePattern matches the reasons for which a push loses a compare-and-swap.
 	stalePattern = regexp.MustCompile(`^(fetch first|atomic push failure)$`)
@@ -50,9 +53,8 @@ func (s *session) pushSmall() {
 	s.sendPush(s.pickRepository(), s.pickEndpoint(), options)
 }
 
-// pushLarge exceeds the size of a log entry.
 func (s *session) pushLarge() {
-	s.sendPush(s.pickRepository(), s.pickEndpoint(), pushOptions{refs: s.pickBranch(), fileBytes: 256<<10 + s.random.IntN(128<<10)})
+	s.sendPush(s.pickRepository(), s.pickEndpoint(), pushOptions{refs: s.pickBranch(), fileBytes: largeFileBytes + s.random.IntN(128<<10)})
 }
 
 func (s *session) pushAtomic() {

@@ -1,0 +1,48 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/bench/gitclient"
+	"gitfleet/test/faults/history"
+)
+
+// CheckLiveness requires every repository to acknowledge a small push through each of urls before
+// ctx ends, and each permanent one also a push that exceeds a log entry. A temporary repository
+// may be deleted instead. The pushes are part of the history.
+func (w *Workload) CheckLiveness(ctx context.Context, urls []string) error {
+	var group errgroup.Group
+	group.SetLimit(auditConcurrency)
+	for _, url := range urls {
+		endpoint, err := gitclient.NewEndpoint(url)
+		if err != nil {
+			return err
+		}
+		for _, target := range slices.Concat(w.permanent, w.temporary.copyItems()) {
+			group.Go(func() error { return w.newSession(ctx).requirePush(target, endpoint, smallFileBytes) })
+		}
+		for _, target := range w.permanent {
+			group.Go(func() error { return w.newSession(ctx).requirePush(target, endpoint, largeFileBytes) })
+		}
+	}
+	return group.Wait()
+}
+
+func (s *session) requirePush(target *repository, endpoint *gitclient.Endpoint, fileBytes int) error {
+	for {
+		push := s.sendPush(target, endpoint, pushOptions{refs: s.pickBranch(), fileBytes: fileBytes})
+		switch {
+		case s.ctx.Err() != nil:
+			return fmt.Errorf("%s acknowledged no push of %d bytes through %s in time; the last attempt is %s", target.name, fileBytes, endpoint.URL, push)
+		case push.Outcome == history.OK, push.Outcome == history.NotFound && !slices.Contains(s.permanent, target):
+			return nil
+		case push.Outcome != history.Stale:
+			time.Sleep(retryInterval)
+		}
+	}
+}
