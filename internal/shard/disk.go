@@ -19,6 +19,9 @@ const (
 	// bytesPerInode makes the watermarks apply to free inodes as well.
 	bytesPerInode = 64 << 10
 
+	// ownerChangeTimeout exceeds the time in which placement moves leadership off a full disk.
+	ownerChangeTimeout = 6 * time.Second
+
 	diskSampleInterval = 250 * time.Millisecond
 )
 
@@ -28,6 +31,8 @@ type diskMonitor struct {
 	mutex     sync.Mutex
 	sampledAt time.Time
 	freeBytes int64
+	// fullSince is when freeBytes fell below minFreeBytesForBlobs, or zero.
+	fullSince time.Time
 }
 
 func (d *diskMonitor) getFreeBytes() (int64, error) {
@@ -45,6 +50,11 @@ func (d *diskMonitor) getFreeBytes() (int64, error) {
 		if failpoint.IsSet(failpoint.LowDiskSpace) {
 			d.freeBytes = 300 << 20
 		}
+		if d.freeBytes >= minFreeBytesForBlobs {
+			d.fullSince = time.Time{}
+		} else if d.fullSince.IsZero() {
+			d.fullSince = d.sampledAt
+		}
 		freeBytesGauge.Set(float64(d.freeBytes))
 	}
 	return d.freeBytes, nil
@@ -54,6 +64,21 @@ func (d *diskMonitor) checkFreeBytes(minimum int64) error {
 	freeBytes, err := d.getFreeBytes()
 	if err == nil && freeBytes < minimum {
 		return status.Errorf(status.Overloaded, "the disk of the repository's node is nearly full: space or inodes for %d MB are free and %d MB are required", freeBytes>>20, minimum>>20)
+	}
+	return err
+}
+
+// checkOwnerSpace is checkFreeBytes for a client's write. While another replica may be about to
+// take over, it fails with Unavailable, so that the gateway holds the request and repeats it.
+func (d *diskMonitor) checkOwnerSpace(minimum int64) error {
+	err := d.checkFreeBytes(minimum)
+	if err == nil {
+		return nil
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if time.Since(d.fullSince) < ownerChangeTimeout {
+		return status.Errorf(status.Unavailable, "%s", status.Convert(err).Message)
 	}
 	return err
 }

@@ -22,7 +22,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.disk.checkFreeBytes(minFreeBytesForWrites); err != nil {
+	if err := l.disk.checkOwnerSpace(minFreeBytesForWrites); err != nil {
 		return nil, err
 	}
 	now, err := l.readExpiryBase(request.TTLSeconds)

@@ -46,7 +46,7 @@ func (l leader) checkPushAllowed(repository *model.Repository, minFreeBytes int6
 	if err := catalog.CheckWritable(repository); err != nil {
 		return err
 	}
-	return l.disk.checkFreeBytes(minFreeBytes)
+	return l.disk.checkOwnerSpace(minFreeBytes)
 }
 
 // runBatch gives every write of batch a response or an error.
