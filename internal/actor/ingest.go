@@ -65,7 +65,7 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 	stream := &io.LimitedReader{R: file, N: readLimit}
 	index, err := h.writeBlob(ctx, request.Stage.NewBlobID(indexOrdinal), func(output io.Writer) error {
 		defer failpoint.WaitIfHeld(failpoint.Indexing)
-		return ingest.IndexLargePack(ctx, view.Store, stream, file, output)
+		return ingest.IndexLargePack(ctx, view.Store, stream, file, output, request.AdmittedObjects...)
 	})
 	return &layer.Pack{DataBlob: &model.Blob{ID: packID, Size: readLimit - stream.N}, IndexBlob: &index}, err
 }

@@ -68,7 +68,7 @@ func (p *push) indexSmallPack(ctx context.Context, data []byte) (*staged, error)
 	if len(data) == 0 {
 		return &staged{}, nil
 	}
-	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.draft.host.exclusive)
+	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.draft.host.exclusive, p.mutation.AdmittedObjects...)
 	switch {
 	case errors.Is(err, ingest.ErrNeedsExclusive):
 		return nil, checkExclusive(false, err.Error())

@@ -52,6 +52,8 @@ type Mutation struct {
 	Atomic  bool
 	// FromShallow is set if the client sent shallow lines.
 	FromShallow bool
+	// AdmittedObjects lists the objects of Pack that may fail a check.
+	AdmittedObjects []object.ID `msg:",omitempty"`
 	// At most one of Pack (a complete small pack) and Staged (StageResponse.Staged) is set.
 	Pack   []byte
 	Staged []byte
@@ -100,6 +102,8 @@ type StageRequest struct {
 	Stage model.Stage
 	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.
 	IsMajor bool
+	// AdmittedObjects lists the objects that may fail a check of Ingest.
+	AdmittedObjects []object.ID `msg:",omitempty"`
 }
 
 // StageResponse describes blobs that are durable on this node and not yet published.

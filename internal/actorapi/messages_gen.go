@@ -3,6 +3,7 @@
 package actorapi
 
 import (
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 
 	"github.com/tinylib/msgp/msgp"
@@ -1099,29 +1100,54 @@ func (z *ListRefsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Updates"
-	o = append(o, 0x85, 0xa7, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
-	for za0001 := range z.Updates {
-		o, err = z.Updates[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.AdmittedObjects == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Atomic"
-	o = append(o, 0xa6, 0x41, 0x74, 0x6f, 0x6d, 0x69, 0x63)
-	o = msgp.AppendBool(o, z.Atomic)
-	// string "FromShallow"
-	o = append(o, 0xab, 0x46, 0x72, 0x6f, 0x6d, 0x53, 0x68, 0x61, 0x6c, 0x6c, 0x6f, 0x77)
-	o = msgp.AppendBool(o, z.FromShallow)
-	// string "Pack"
-	o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
-	o = msgp.AppendBytes(o, z.Pack)
-	// string "Staged"
-	o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
-	o = msgp.AppendBytes(o, z.Staged)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Updates"
+		o = append(o, 0xa7, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+		for za0001 := range z.Updates {
+			o, err = z.Updates[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0001)
+				return
+			}
+		}
+		// string "Atomic"
+		o = append(o, 0xa6, 0x41, 0x74, 0x6f, 0x6d, 0x69, 0x63)
+		o = msgp.AppendBool(o, z.Atomic)
+		// string "FromShallow"
+		o = append(o, 0xab, 0x46, 0x72, 0x6f, 0x6d, 0x53, 0x68, 0x61, 0x6c, 0x6c, 0x6f, 0x77)
+		o = msgp.AppendBool(o, z.FromShallow)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "AdmittedObjects"
+			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
+			for za0002 := range z.AdmittedObjects {
+				o, err = z.AdmittedObjects[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmittedObjects", za0002)
+					return
+				}
+			}
+		}
+		// string "Pack"
+		o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
+		o = msgp.AppendBytes(o, z.Pack)
+		// string "Staged"
+		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
+		o = msgp.AppendBytes(o, z.Staged)
+	}
 	return
 }
 
@@ -1174,6 +1200,25 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FromShallow")
 				return
 			}
+		case "AdmittedObjects":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AdmittedObjects")
+				return
+			}
+			if cap(z.AdmittedObjects) >= int(zb0003) {
+				z.AdmittedObjects = (z.AdmittedObjects)[:zb0003]
+			} else {
+				z.AdmittedObjects = make([]object.ID, zb0003)
+			}
+			for za0002 := range z.AdmittedObjects {
+				bts, err = z.AdmittedObjects[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmittedObjects", za0002)
+					return
+				}
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -1204,7 +1249,11 @@ func (z *Mutation) Msgsize() (s int) {
 	for za0001 := range z.Updates {
 		s += z.Updates[za0001].Msgsize()
 	}
-	s += 7 + msgp.BoolSize + 12 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.Staged)
+	s += 7 + msgp.BoolSize + 12 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	for za0002 := range z.AdmittedObjects {
+		s += z.AdmittedObjects[za0002].Msgsize()
+	}
+	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.Staged)
 	return
 }
 
@@ -1543,24 +1592,49 @@ func (z *PrepareResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Repo"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.AdmittedObjects == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Stage"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
-	o, err = z.Stage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Stage")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Repo"
+		o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.Repo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repo")
+			return
+		}
+		// string "Stage"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x67, 0x65)
+		o, err = z.Stage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stage")
+			return
+		}
+		// string "IsMajor"
+		o = append(o, 0xa7, 0x49, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72)
+		o = msgp.AppendBool(o, z.IsMajor)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "AdmittedObjects"
+			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
+			for za0001 := range z.AdmittedObjects {
+				o, err = z.AdmittedObjects[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmittedObjects", za0001)
+					return
+				}
+			}
+		}
 	}
-	// string "IsMajor"
-	o = append(o, 0xa7, 0x49, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72)
-	o = msgp.AppendBool(o, z.IsMajor)
 	return
 }
 
@@ -1600,6 +1674,25 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsMajor")
 				return
 			}
+		case "AdmittedObjects":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AdmittedObjects")
+				return
+			}
+			if cap(z.AdmittedObjects) >= int(zb0002) {
+				z.AdmittedObjects = (z.AdmittedObjects)[:zb0002]
+			} else {
+				z.AdmittedObjects = make([]object.ID, zb0002)
+			}
+			for za0001 := range z.AdmittedObjects {
+				bts, err = z.AdmittedObjects[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmittedObjects", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1614,7 +1707,10 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 8 + msgp.BoolSize
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 8 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	for za0001 := range z.AdmittedObjects {
+		s += z.AdmittedObjects[za0001].Msgsize()
+	}
 	return
 }
 

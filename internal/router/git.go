@@ -65,7 +65,7 @@ func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*mode
 }
 
 func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardapi.PushRequest) (*shardapi.UploadResponse, error) {
-	response, err := shardapi.Upload.Call(ctx, leader, &shardapi.PushCall{Request: shardapi.PushRequest{Target: request.Target, Spool: request.Spool}})
+	response, err := shardapi.Upload.Call(ctx, leader, &shardapi.PushCall{Request: shardapi.PushRequest{Target: request.Target, Spool: request.Spool, AdmittedObjects: request.AdmittedObjects}})
 	if status.GetCode(err) == status.OutcomeUnknown {
 		return nil, status.Errorf(status.Unavailable, "upload the pack: %v", err) // An upload publishes nothing.
 	}

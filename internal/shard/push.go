@@ -33,7 +33,7 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	}
 	write := &queuedWrite{
 		call:     call,
-		mutation: actorapi.Mutation{Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack},
+		mutation: actorapi.Mutation{Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack, AdmittedObjects: request.AdmittedObjects},
 	}
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)

@@ -66,6 +66,9 @@ type PushRequest struct {
 	Updates     []model.RefUpdate
 	Atomic      bool
 	FromShallow bool
+	// AdmittedObjects may fail the checks of git/ingest. An owner that predates the field ignores
+	// it, and refuses what its own checks refuse.
+	AdmittedObjects []object.ID `msg:",omitempty"`
 	// Pack is a complete pack of at most model.MaxInlinePackBytes. A larger one is in
 	// Spool, which the gateway may still be writing.
 	Pack  []byte

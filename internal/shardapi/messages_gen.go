@@ -3,6 +3,7 @@
 package shardapi
 
 import (
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 
 	"github.com/tinylib/msgp/msgp"
@@ -1318,58 +1319,83 @@ func (z *PushCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "Target"
-	o = append(o, 0x88, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.AdmittedObjects == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Updates"
-	o = append(o, 0xa7, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
-	for za0001 := range z.Updates {
-		o, err = z.Updates[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001)
+			err = msgp.WrapError(err, "Target")
 			return
 		}
-	}
-	// string "Atomic"
-	o = append(o, 0xa6, 0x41, 0x74, 0x6f, 0x6d, 0x69, 0x63)
-	o = msgp.AppendBool(o, z.Atomic)
-	// string "FromShallow"
-	o = append(o, 0xab, 0x46, 0x72, 0x6f, 0x6d, 0x53, 0x68, 0x61, 0x6c, 0x6c, 0x6f, 0x77)
-	o = msgp.AppendBool(o, z.FromShallow)
-	// string "Pack"
-	o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
-	o = msgp.AppendBytes(o, z.Pack)
-	// string "Spool"
-	o = append(o, 0xa5, 0x53, 0x70, 0x6f, 0x6f, 0x6c)
-	if z.Spool == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Spool.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Spool")
-			return
+		// string "Updates"
+		o = append(o, 0xa7, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+		for za0001 := range z.Updates {
+			o, err = z.Updates[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0001)
+				return
+			}
 		}
-	}
-	// string "Idempotency"
-	o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
-	if z.Idempotency == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Idempotency.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Idempotency")
-			return
+		// string "Atomic"
+		o = append(o, 0xa6, 0x41, 0x74, 0x6f, 0x6d, 0x69, 0x63)
+		o = msgp.AppendBool(o, z.Atomic)
+		// string "FromShallow"
+		o = append(o, 0xab, 0x46, 0x72, 0x6f, 0x6d, 0x53, 0x68, 0x61, 0x6c, 0x6c, 0x6f, 0x77)
+		o = msgp.AppendBool(o, z.FromShallow)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "AdmittedObjects"
+			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
+			for za0002 := range z.AdmittedObjects {
+				o, err = z.AdmittedObjects[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmittedObjects", za0002)
+					return
+				}
+			}
 		}
+		// string "Pack"
+		o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
+		o = msgp.AppendBytes(o, z.Pack)
+		// string "Spool"
+		o = append(o, 0xa5, 0x53, 0x70, 0x6f, 0x6f, 0x6c)
+		if z.Spool == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Spool.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Spool")
+				return
+			}
+		}
+		// string "Idempotency"
+		o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
+		if z.Idempotency == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Idempotency.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Idempotency")
+				return
+			}
+		}
+		// string "Receipt"
+		o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
+		o = msgp.AppendBytes(o, z.Receipt)
 	}
-	// string "Receipt"
-	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
-	o = msgp.AppendBytes(o, z.Receipt)
 	return
 }
 
@@ -1427,6 +1453,25 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "FromShallow")
 				return
+			}
+		case "AdmittedObjects":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AdmittedObjects")
+				return
+			}
+			if cap(z.AdmittedObjects) >= int(zb0003) {
+				z.AdmittedObjects = (z.AdmittedObjects)[:zb0003]
+			} else {
+				z.AdmittedObjects = make([]object.ID, zb0003)
+			}
+			for za0002 := range z.AdmittedObjects {
+				bts, err = z.AdmittedObjects[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AdmittedObjects", za0002)
+					return
+				}
 			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
@@ -1492,7 +1537,11 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0001 := range z.Updates {
 		s += z.Updates[za0001].Msgsize()
 	}
-	s += 7 + msgp.BoolSize + 12 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 6
+	s += 7 + msgp.BoolSize + 12 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	for za0002 := range z.AdmittedObjects {
+		s += z.AdmittedObjects[za0002].Msgsize()
+	}
+	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 6
 	if z.Spool == nil {
 		s += msgp.NilSize
 	} else {

@@ -63,6 +63,12 @@ func (e *exchange) serveLargePush(ctx context.Context, body io.Reader) error {
 	if err != nil {
 		return err
 	}
+	if err := e.checkPushOptions(commands); err != nil {
+		if !discardBody(body) {
+			return err
+		}
+		return e.sendReport(commands, nil, err)
+	}
 	packStart, err := e.ticket.ReadBody(ctx, body, model.MaxInlinePackBytes, model.MaxInlinePackBytes)
 	if err != nil {
 		return err

@@ -50,6 +50,9 @@ func (e *exchange) servePush(ctx context.Context) error {
 		e.response.Begin(Header{ContentType: pushResultType})
 		return nil
 	}
+	if err := e.checkPushOptions(commands); err != nil {
+		return e.sendReport(commands, nil, err)
+	}
 	request := e.newPushRequest(commands)
 	if request.Pack, err = selectPack(commands, buffered.Bytes()); err != nil {
 		return e.sendReport(commands, nil, err)
@@ -59,7 +62,7 @@ func (e *exchange) servePush(ctx context.Context) error {
 }
 
 func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
-	return &shardapi.PushRequest{Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow}
+	return &shardapi.PushRequest{Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow, AdmittedObjects: commands.AdmittedObjects}
 }
 
 // selectPack returns the pack in rest, which is the part of the body after commands.

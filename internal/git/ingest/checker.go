@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -12,18 +14,27 @@ import (
 // checker validates objects and collects their links, which can be looked up only
 // once the whole pack is indexed.
 type checker struct {
-	store *odb.Store
+	store      *odb.Store
+	config     *pack.IndexerConfig
+	violations violations
 	// links has one buffer per worker. A record is the expected type and a binary id.
 	links []*spill.Buffer
 	// linked has a bit for each position that a commit or a tree of the pack names.
 	linked []uint64
 }
 
-// fromTag marks the type in the record of a tag's link.
-const fromTag object.Type = 0x80
+// Besides the type, the first byte of a record has fromTag for a tag's link, and the
+// object.ControlFiles of a tree's link.
+const (
+	typeMask          object.Type = 0x0f
+	fromTag           object.Type = 0x80
+	controlFilesShift             = 4
+)
 
-func newChecker(store *odb.Store, config *pack.IndexerConfig) *checker {
-	c := &checker{store: store, links: make([]*spill.Buffer, config.WorkerCount)}
+func newChecker(store *odb.Store, config *pack.IndexerConfig, admitted []object.ID) *checker {
+	admitted = slices.Clone(admitted)
+	slices.SortFunc(admitted, object.ID.Compare)
+	c := &checker{store: store, config: config, violations: violations{admitted: admitted}, links: make([]*spill.Buffer, config.WorkerCount)}
 	for worker := range c.links {
 		c.links[worker] = config.Space.NewBuffer(0)
 	}
@@ -37,34 +48,49 @@ func (c *checker) release() {
 }
 
 func (c *checker) visitObject(worker int, visited pack.Object) error {
-	if err := collectLinks(c.links[worker], c.store.GetFormat(), &visited); err != nil {
+	violation, err := c.collectLinks(c.links[worker], &visited)
+	if err != nil {
 		return fmt.Errorf("%w: %s %s: %w", pack.ErrInvalid, visited.Type, visited.ID, err)
+	}
+	if violation != nil && !c.isStored(visited.ID) {
+		c.violations.add(visited.Type, visited.ID, violation)
 	}
 	return nil
 }
 
-func collectLinks(links *spill.Buffer, format object.Format, visited *pack.Object) error {
+// isStored reports whether the pack only repeats an object. Its verdict is then already given.
+func (c *checker) isStored(id object.ID) bool {
+	_, found := c.store.Find(id)
+	return found
+}
+
+func (c *checker) collectLinks(links *spill.Buffer, visited *pack.Object) (*object.Violation, error) {
+	format := c.store.GetFormat()
 	switch visited.Type {
 	case object.TypeCommit:
 		// The indexer checks the parents when it builds the commit graph.
-		commit, err := format.ParseCommit(visited.Content)
+		commit, violation, err := format.ValidateCommit(visited.Content)
 		appendLink(links, object.TypeTree, commit.Tree.Bytes())
-		return err
+		return violation, err
 	case object.TypeTag:
-		tag, err := format.ParseTag(visited.Content)
+		tag, err := format.ValidateTag(visited.Content)
 		appendLink(links, tag.TargetType|fromTag, tag.Target.Bytes())
-		return err
+		return nil, err
 	case object.TypeTree:
-		// The delta base is either stored, and so complete, or checked as part of this pack.
+		// The links of the delta base are either stored, and so accepted, or checked as part of this pack.
 		validator := format.ValidateTree(visited.Content, visited.BaseContent)
 		for validator.Next() {
-			if entryType := validator.Entry.Mode.GetType(); entryType != object.TypeCommit {
+			entryType := validator.Entry.Mode.GetType()
+			if files := validator.Entry.GetControlFiles(); files != 0 && !c.isStored(visited.ID) {
+				entryType |= object.Type(files << controlFilesShift)
+			}
+			if entryType != object.TypeCommit {
 				appendLink(links, entryType, validator.Entry.Hash)
 			}
 		}
-		return validator.Err()
+		return validator.Violation, validator.Err()
 	}
-	return nil
+	return nil, nil
 }
 
 func appendLink(links *spill.Buffer, expectedType object.Type, hash []byte) {
@@ -72,7 +98,9 @@ func appendLink(links *spill.Buffer, expectedType object.Type, hash []byte) {
 	links.Append(append(record[:1], hash...))
 }
 
-func (c *checker) verifyLinks(index *pack.Index) error {
+// verifyPack completes the checks once the pack is indexed.
+func (c *checker) verifyPack(ctx context.Context, index *pack.Index) error {
+	controlFiles := controlFileChecker{store: c.store, config: c.config, index: index, violations: &c.violations}
 	c.linked = make([]uint64, index.Len()/64+1)
 	for _, buffer := range c.links {
 		records, err := buffer.Map()
@@ -82,17 +110,28 @@ func (c *checker) verifyLinks(index *pack.Index) error {
 		size := 1 + c.store.GetFormat().Size()
 		queries := pack.Queries{Count: len(records) / size, GetHash: func(query int) []byte { return records[query*size:][1:size] }}
 		queries.AcceptResult = func(query int, position uint32, isInPack bool) error {
-			return c.verifyLink(index, records[query*size:][:size], position, isInPack)
+			record := records[query*size:][:size]
+			files := object.ControlFiles(record[0]&^byte(fromTag)) >> controlFilesShift
+			if err := c.verifyLink(index, record, position, isInPack); err != nil || files == 0 {
+				return err
+			}
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return controlFiles.checkBlob(controlFile{object.NewID(record[1:]), files}, position, isInPack)
 		}
 		if err := index.FindAll(queries); err != nil {
 			return err
 		}
 		buffer.Release()
 	}
+	if err := controlFiles.reportStoredFailures(ctx); err != nil {
+		return err
+	}
 	if !c.hasUnlinkedObject(index) {
 		index.MarkConnected()
 	}
-	return nil
+	return c.violations.getError()
 }
 
 // hasUnlinkedObject reports whether no commit or tree of the pack names one of its new trees or blobs.
@@ -113,7 +152,7 @@ func (c *checker) hasUnlinkedObject(index *pack.Index) bool {
 func (c *checker) verifyLink(index *pack.Index, record []byte, position uint32, isInPack bool) error {
 	expectedType, hash := object.Type(record[0]), record[1:]
 	isFromTag := expectedType&fromTag != 0
-	expectedType &^= fromTag
+	expectedType &= typeMask
 	var actualType object.Type
 	if isInPack {
 		actualType = index.GetType(position)

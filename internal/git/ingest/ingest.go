@@ -5,7 +5,11 @@
 // link to a stored object needs one lookup and no traversal, and the cost of a push does
 // not depend on the size of the history. A pack is accepted or rejected as a whole.
 //
-// An error that wraps pack.ErrInvalid is caused by the client; its text is one line.
+// An object with an object.Violation is refused unless its id is among the admitted ids of the
+// push, or the repository already has it. Nothing else records an admission.
+//
+// An error that wraps pack.ErrInvalid is caused by the client. Its first line is the reason,
+// and any further lines are details.
 package ingest
 
 import (
@@ -42,13 +46,13 @@ var ErrNeedsExclusive = errors.New("pack exceeds the budget of a shared worker")
 // IndexSmallPack admits a pack that is in memory. It returns the pack's encoded index, and store
 // with the pack. Unless exclusive is set, it uses no temporary files and may fail with
 // ErrNeedsExclusive. It caches the pack's trees and blobs, the likely bases of the next push.
-func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusive bool) (encodedIndex []byte, extended *odb.Store, err error) {
+func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusive bool, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
 	config := newConfig(store, bytes.NewReader(data), pack.Bytes(data))
 	if !exclusive {
 		config.MaxWorkBytes = sharedWorkBytes
 		config.Space.MaxMemoryBytes, config.Space.MaxDiskBytes = sharedMemoryBytes, 0
 	}
-	checker := newChecker(store, &config)
+	checker := newChecker(store, &config, admitted)
 	defer checker.release()
 	candidates := cacheCandidates{objects: make([]cacheCandidate, 0, usualObjectCount)}
 	config.VisitObject = func(worker int, visited pack.Object) error {
@@ -56,7 +60,7 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusiv
 		return checker.visitObject(worker, visited)
 	}
 	err = pack.BuildIndex(ctx, config, func(index *pack.Index) error {
-		if err := checker.verifyLinks(index); err != nil {
+		if err := checker.verifyPack(ctx, index); err != nil {
 			return err
 		}
 		encodedIndex = index.Encode()
@@ -91,14 +95,14 @@ func addSmallPack(store *odb.Store, data, encodedIndex []byte, candidates []cach
 
 // IndexLargePack admits a pack of any size in bounded memory and writes its index. It reads
 // stream to the end while the pack is arriving, and then the same bytes from stored.
-func IndexLargePack(ctx context.Context, store *odb.Store, stream io.Reader, stored io.ReaderAt, indexOutput io.Writer) error {
+func IndexLargePack(ctx context.Context, store *odb.Store, stream io.Reader, stored io.ReaderAt, indexOutput io.Writer, admitted ...object.ID) error {
 	config := newConfig(store, stream, stored)
 	config.WorkerCount = min(maxWorkerCount, runtime.GOMAXPROCS(0))
-	checker := newChecker(store, &config)
+	checker := newChecker(store, &config, admitted)
 	defer checker.release()
 	config.VisitObject = checker.visitObject
 	return classifyError(pack.BuildIndex(ctx, config, func(index *pack.Index) error {
-		if err := checker.verifyLinks(index); err != nil {
+		if err := checker.verifyPack(ctx, index); err != nil {
 			return err
 		}
 		_, err := index.WriteTo(indexOutput)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,8 +32,8 @@ func requireRejection(t *testing.T, store *odb.Store, data []byte, reason string
 	t.Helper()
 	_, _, err := ingest.IndexSmallPack(t.Context(), store, data, true)
 	require.ErrorIs(t, err, pack.ErrInvalid)
-	require.ErrorContains(t, err, reason)
-	require.NotContains(t, err.Error(), "\n")
+	firstLine, _, _ := strings.Cut(err.Error(), "\n")
+	require.Contains(t, firstLine, reason)
 }
 
 func TestIndexSmallPack_rejectsInvalidObjectsAndLinks(t *testing.T) {

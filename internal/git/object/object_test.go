@@ -86,6 +86,9 @@ func listNewEntries(tree, base []byte) (entries []string, err error) {
 	for validator.Next() {
 		entries = append(entries, string(validator.Entry.Raw))
 	}
+	if validator.Violation != nil {
+		return entries, validator.Violation
+	}
 	return entries, validator.Err()
 }
 

@@ -37,11 +37,15 @@ type PushRequest struct {
 	// The capabilities that the client requested.
 	Atomic, ReportStatus, SideBand, Quiet bool
 
+	// AdmittedObjects holds the ids of every AdmitObjectsOption. OptionError is set if one is malformed.
+	AdmittedObjects []object.ID
+	OptionError     error
+
 	hasOptions bool
 }
 
 // ReadPushRequest reads the shallow lines, commands and push options of a push, and leaves
-// body at the first byte of the pack. Push options are ignored. A malformed request is
+// body at the first byte of the pack. Unknown push options are ignored. A malformed request is
 // status.Invalid and an oversized one status.LimitExceeded; other errors come from body.
 func ReadPushRequest(body io.Reader) (*PushRequest, error) {
 	limited := &io.LimitedReader{R: body, N: MaxPushHeadBytes}
@@ -49,7 +53,7 @@ func ReadPushRequest(body io.Reader) (*PushRequest, error) {
 	request := &PushRequest{}
 	err := readSection(reader, request.parseLine)
 	if err == nil && request.hasOptions {
-		err = readSection(reader, func([]byte) error { return nil })
+		err = readSection(reader, request.parseOption)
 	}
 	switch {
 	case err == nil, errors.Is(err, io.EOF) && limited.N == MaxPushHeadBytes:
@@ -147,6 +151,10 @@ func (r *PushRequest) HasPack() bool {
 func AppendPushReport(buffer []byte, request *PushRequest, result *model.PushResult) []byte {
 	if !request.SideBand {
 		return appendStatusLines(buffer, request, result)
+	}
+	if reason, _, hasDetails := strings.Cut(result.UnpackError, "\n"); hasDetails {
+		buffer = pktline.AppendBand(buffer, pktline.ProgressBand, []byte(result.UnpackError+"\n"))
+		result = &model.PushResult{UnpackError: reason}
 	}
 	var scratch [256]byte
 	report := appendStatusLines(scratch[:0], request, result)
