@@ -13,12 +13,14 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/client"
+	"gitfleet/internal/git/protocol"
 )
 
 // importOptions holds the arguments and flags of `repo import`.
 type importOptions struct {
 	api.CreateRequest
 	allowsLFSPointers bool
+	admittedObjects   []string
 }
 
 func newRepoImportCommand() *cobra.Command {
@@ -44,6 +46,7 @@ func newRepoImportCommand() *cobra.Command {
 	flags.Var((*ttlSeconds)(&options.TTLSeconds), "ttl", ttlHelp)
 	flags.StringVar(&options.DefaultBranch, "default-branch", "", "the branch that a clone checks out (default: HEAD of SOURCE)")
 	flags.BoolVar(&options.allowsLFSPointers, "allow-lfs-pointers", false, "import Git LFS pointer files without their content")
+	flags.StringSliceVar(&options.admittedObjects, protocol.AdmitObjectsOption, nil, "ids of objects to store although they fail a check, as a refused import lists them")
 	return command
 }
 
@@ -75,7 +78,7 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	// The repository's own token cannot address another repository that takes its name.
 	owner := s.client.WithToken(created.Token)
 	var imported *api.Repository
-	if err = s.pushRefs(source, created); err == nil {
+	if err = s.pushRefs(source, created, options.admittedObjects); err == nil {
 		imported, err = s.verifyImport(owner, source, created.Name)
 	}
 	if err == nil {
@@ -90,18 +93,24 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 
 // pushRefs sends the token only to the configured URL: not to the remote in a response, and not
 // to the target of a redirect.
-func (s *session) pushRefs(source *importSource, destination *api.Repository) error {
+func (s *session) pushRefs(source *importSource, destination *api.Repository, admittedObjects []string) error {
 	if len(source.refs) == 0 {
 		return nil
 	}
 	remote := s.client.GetRemote(destination.Name)
 	arguments := append([]string{"push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", remote}, source.refspecs...)
+	token := destination.Token
+	for _, id := range admittedObjects {
+		// A repository token may not admit objects.
+		token = strings.TrimSpace(s.config.Token)
+		arguments = append(arguments, "--push-option="+protocol.AdmitObjectsOption+"="+id)
+	}
 	// The environment keeps the token out of the process list.
 	index, _ := strconv.Atoi(os.Getenv("GIT_CONFIG_COUNT")) // An unset count is 0.
 	environment := []string{
 		fmt.Sprintf("GIT_CONFIG_COUNT=%d", index+2),
 		fmt.Sprintf("GIT_CONFIG_KEY_%d=http.%s.extraHeader", index, remote),
-		fmt.Sprintf("GIT_CONFIG_VALUE_%d=Authorization: Bearer %s", index, destination.Token),
+		fmt.Sprintf("GIT_CONFIG_VALUE_%d=Authorization: Bearer %s", index, token),
 		fmt.Sprintf("GIT_CONFIG_KEY_%d=http.%s.followRedirects", index+1, remote),
 		fmt.Sprintf("GIT_CONFIG_VALUE_%d=false", index+1),
 	}

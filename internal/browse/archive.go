@@ -67,13 +67,21 @@ func (r *request) checkArchiveSize(root object.ID) error {
 }
 
 // walkTree visits every node beneath the tree id, a directory before its content. It omits empty directories.
+// It also omits the entries of an admitted tree with which an extraction could write outside its directory
+// or into .git: invalid names, and repeated ones, such as a symbolic link followed by a directory.
 func (r *request) walkTree(directory string, id object.ID, visit func(path string, child node) error) error {
 	entries, err := r.openTree(id)
 	if err = cmp.Or(err, checkPathLength(directory)); err != nil {
 		return err
 	}
+	visitedNames := map[string]bool{}
 	for entries.Next() {
-		path, child := directory+string(entries.Entry.Name), newNode(&entries.Entry)
+		name := string(entries.Entry.Name)
+		if visitedNames[name] || object.ValidateEntryName(entries.Entry.Name) != nil {
+			continue
+		}
+		visitedNames[name] = true
+		path, child := directory+name, newNode(&entries.Entry)
 		isEmpty, err := r.isEmptyDirectory(child)
 		if err == nil && !isEmpty {
 			if err = visit(path, child); err == nil && child.isTree() {

@@ -34,7 +34,8 @@ var stricterRefusals = regexp.MustCompile(strings.Join([]string{
 	`gitmodulesParse`,
 	`gitmodulesUrl: .*%0[aA]`,
 	`gitmodulesUrl: .*::file:`,
-	`entry "0{5,}.* is malformed`,
+	`gitmodulesUrl: .*://[^/]*:[^/]*:`,
+	`entry "[0-7]{11,} .* is malformed`,
 }, "|"))
 
 // laterRefusals matches the checks that Git added or tightened after 2.39.

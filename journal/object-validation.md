@@ -1,0 +1,52 @@
+# Object validation
+
+## Problem
+
+0b2bdf3 checked objects only as far as its own parsers needed. A 63-byte tag passed, and then every clone failed,
+because Git's tag parser requires 64 bytes. `.gitmodules` was not read at all. In the other direction there was no
+override, so Behat/Behat (one tree with a duplicate entry) and jelmer/dulwich (four trees with `.git`) could not be stored.
+
+## Decisions
+
+**Parsing and checking are separate.** Putting the size check into `ParseTag` was the shortest fix, but readers use that
+parser: a stored short tag would have failed every walk that reaches it. `ValidateTag` and `ValidateCommit` run only on a push.
+
+**An admission is not recorded.** The options were:
+
+| Option | Cost |
+| --- | --- |
+| A repository setting that turns checks off | A repository token could then push anything |
+| A stored list of admitted ids | A new field in effects, databases and layers, a version gate, and a rule for restricted forks |
+| Ids in a push option; a stored object is exempt | Chosen. No stored format changes, and a fork inherits exactly the admissions whose objects it can see |
+
+"Stored, so exempt" is wrong for blobs: push a harmful file under another name, then rename it to `.gitmodules`. A stored
+blob that fails is therefore exempt only if a stored tree already has it as that control file. The delta base shows that
+at no cost. Otherwise the trees of the stored parents are searched, breadth first, which happens only after a failed check.
+
+**Blobs are checked after indexing.** A blob can precede or follow its tree, be a delta, exceed the size that the indexer
+passes to its visitor, or come from an earlier push. Two bits in the link record mark it, and the link pass loads it by
+id, which covers all four. A `.gitattributes` below 2,048 bytes needs only its size from the index.
+
+**Names are checked on every entry.** 0b2bdf3 skipped the entries that a tree shares with its delta base. With an override,
+that would make the verdict depend on the client's choice of deltas, and a refusal would list only the first tree of a
+chain. One table lookup per byte now sorts out the ordinary names, and only the rest get the alias checks.
+
+**The configuration parser is our own.** An INI library reads quotes, continuation lines and `[section.name]` differently
+from Git, and each difference is a way around the check.
+
+## Measurements
+
+Both histories now import with one retry. They, psf/requests, pallets/flask, django/django and git/git clone back with the
+same refs and objects.
+
+The differential test ran once with 12,000 seeds per object format against Git 2.39.5 and 2.56.0; CI runs 1,000. Nothing
+was accepted that Git refuses, apart from the documented checks. It corrected three wrong guesses, all on the strict side:
+
+- Git accepts a submodule entry named `.gitmodules` if its id is that of a blob.
+- Git stops reading a blob at a byte order mark, although it reads the same file in a work tree past it.
+- Git accepts `https://host:80:80:` as a submodule URL.
+
+## Not done
+
+Tree depth is not limited. A push can put one new tree above a stored chain, so a check needs each tree's height in the
+pack index.
