@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/panics"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 )
@@ -44,6 +45,7 @@ func startPush(ctx context.Context, backend shardapi.Backend, request *shardapi.
 	push := &pendingPush{done: make(chan struct{})}
 	go func() {
 		defer close(push.done)
+		defer panics.Recover(&push.err, status.OutcomeUnknown)
 		push.result, push.err = backend.Push(ctx, request)
 	}()
 	return push
