@@ -39,6 +39,17 @@ from Git, and each difference is a way around the check.
 Both histories now import with one retry. They, psf/requests, pallets/flask, django/django and git/git clone back with the
 same refs and objects.
 
+Validating a tree of 30 entries, four of them dot files (best of 30 runs, three times in alternation, on a busy machine):
+
+| Version | As a delta with one changed entry | Whole |
+| --- | --- | --- |
+| 0b2bdf3 | 0.75 µs (one outlier of 1.5) | 1.9 µs |
+| Alias checks for every name that starts with `.g` | 1.25 µs | 1.3 µs (one outlier of 2.5) |
+| Alias checks only if the fifth byte allows an alias | 1.0 µs | 1.0 µs |
+
+`BenchmarkIndexSmallPack` takes about 180 µs per push with one more allocation (142), and the difference is within its
+noise on that machine (160 to 250 µs for both versions).
+
 The differential test ran once with 12,000 seeds per object format against Git 2.39.5 and 2.56.0; CI runs 1,000. Nothing
 was accepted that Git refuses, apart from the documented checks. It corrected three wrong guesses, all on the strict side:
 

@@ -55,7 +55,9 @@ func isOrdinaryName(name []byte) bool {
 	if name[0] != '.' {
 		return len(name) <= maxEntryNameBytes
 	}
-	return len(name) > 2 && len(name) <= maxEntryNameBytes && name[1]|0x20 != 'g'
+	// In an alias, ".git" is followed by "modules", by "attributes", or by no letter.
+	const index = len(".git")
+	return index < len(name) && len(name) <= maxEntryNameBytes && isLetter(name[index]) && name[index]|0x20 != 'm' && name[index]|0x20 != 'a'
 }
 
 // reservedName is a file name that Git gives a meaning.
