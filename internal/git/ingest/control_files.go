@@ -13,8 +13,8 @@ import (
 const (
 	// maxRememberedBlobs bounds the memory that saves repeated checks of one blob.
 	maxRememberedBlobs = 1 << 16
-	// maxSearchedTrees bounds the search for a control file in the parents of a push.
-	maxSearchedTrees = 100_000
+	// maxSearchedTrees bounds the memory of the search for a control file in the parents of a push.
+	maxSearchedTrees = 30_000
 )
 
 // controlFile is a blob that a tree names as files.
