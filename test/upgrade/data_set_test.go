@@ -143,22 +143,28 @@ func (d *dataSet) recordResponse(expectedStatus int, sent request) {
 		return body
 	}
 	expected := sendRequest(d.node)
+	// If this checkout has written the response, it may have keys that the release omits.
+	isMixed := slices.ContainsFunc(d.cluster.Nodes, func(node *testcluster.Node) bool {
+		return node.Command[0] != testcluster.GetReleasedExecutable(d.t)
+	})
 	d.checks = append(d.checks, func(node *testcluster.Node) {
-		requireJSONSubset(d.t, expected, sendRequest(node), sent.method+" "+sent.path+" through "+node.ID+": ")
+		requireJSONSubset(d.t, expected, sendRequest(node), isMixed, sent.method+" "+sent.path+" through "+node.ID+": ")
 	})
 }
 
-func requireJSONSubset(t *testing.T, expected, actual any, path string) {
+func requireJSONSubset(t *testing.T, expected, actual any, allowsMissingKeys bool, path string) {
 	require.IsType(t, expected, actual, path)
 	switch expected := expected.(type) {
 	case map[string]any:
 		for key, value := range expected {
-			requireJSONSubset(t, value, actual.(map[string]any)[key], path+"."+key)
+			if actualValue, found := actual.(map[string]any)[key]; found || !allowsMissingKeys {
+				requireJSONSubset(t, value, actualValue, allowsMissingKeys, path+"."+key)
+			}
 		}
 	case []any:
 		require.Len(t, actual, len(expected), path)
 		for index, value := range expected {
-			requireJSONSubset(t, value, actual.([]any)[index], fmt.Sprint(path, ".", index))
+			requireJSONSubset(t, value, actual.([]any)[index], allowsMissingKeys, fmt.Sprint(path, ".", index))
 		}
 	default:
 		require.Equal(t, expected, actual, path)
