@@ -54,6 +54,7 @@ var faults = map[string]func(*harness){
 	"corrupt-log":         corruptFiles("log"),
 	"corrupt-catalog":     corruptFiles("catalog"),
 	"corrupt-placement":   corruptFiles("placement"),
+	"force-recover":       (*harness).forceRecovery,
 	"combined":            (*harness).combineFaults,
 }
 

@@ -37,6 +37,7 @@ func startDataLoss(t *testing.T) *dataLoss {
 	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ShardCount: lossShardCount})
 	c.WaitUntilBalanced()
 	d := &dataLoss{Cluster: c, t: t, rolledBackShard: 1, tree: testcluster.NewWorkTree(t)}
+	d.tree.RunGit("config", "core.compression", "0") // Packs of equal size share a cache key with an equal id.
 	getPlacement := func(shard model.ShardID) api.Placement {
 		return c.Nodes[0].GetPlacement(c.Nodes[0].CreateRepository(findName("probe", shard, lossShardCount)).Name)
 	}

@@ -45,19 +45,32 @@ type checker struct {
 	snapshots map[string]history.Refs
 	// unansweredForks holds inferred creations by repository id. Each ends when a fork of it does.
 	unansweredForks map[string]*history.Operation
+	rollbacks       []*history.Operation
 	violations      []Violation
 }
 
 // CheckHistory returns the violations in operations.
-func CheckHistory(operations []*history.Operation) []Violation {
+func CheckHistory(operations []*history.Operation) (violations []Violation) {
+	for _, operation := range operations {
+		if operation.Kind == history.Rollback {
+			violations = append(violations, checkBranch(cutHistory(operations, operation))...)
+		}
+	}
+	return append(violations, checkBranch(operations)...)
+}
+
+// checkBranch checks the operations that none of the rollbacks among them has dropped.
+func checkBranch(operations []*history.Operation) []Violation {
 	c := &checker{
 		operations: slices.SortedFunc(slices.Values(operations), func(a, b *history.Operation) int { return cmp.Compare(a.Start, b.Start) }),
 		origins:    map[string]origin{}, results: map[string]*history.Operation{},
 		creations: map[string]*history.Operation{}, snapshots: map[string]history.Refs{}, unansweredForks: map[string]*history.Operation{},
 	}
+	c.rollbacks = slices.DeleteFunc(slices.Clone(operations), func(operation *history.Operation) bool { return operation.Kind != history.Rollback })
 	c.buildIndexes()
 	c.inferForks()
 	c.checkContent()
+	c.checkLostAncestors()
 	c.checkSingleWinner()
 	c.checkVisibility()
 	c.checkIdempotency()
@@ -82,18 +95,18 @@ func (c *checker) buildIndexes() {
 		if operation.Kind == history.Snapshot && operation.Outcome == history.OK {
 			c.snapshots[operation.Repo] = operation.Refs
 		}
-		isCreation := operation.Outcome == history.OK && (operation.Kind == history.Create || operation.Kind == history.Fork)
-		if isCreation && operation.Key == "" {
+		isCreated, isDropped := operation.Outcome == history.OK && isCreation(operation), c.isDropped(operation)
+		if isCreated && (operation.Key == "" || isDropped && c.creations[operation.Repo] == nil) {
 			c.creations[operation.Repo] = operation
 		}
-		if operation.Key == "" || !operation.MayBeApplied() {
+		if operation.Key == "" || !operation.MayBeApplied() || isDropped {
 			continue
 		}
 		firstAttempts[operation.Key] = cmp.Or(firstAttempts[operation.Key], operation)
 		if earlier := c.results[operation.Key]; operation.Outcome == history.OK && (earlier == nil || operation.End < earlier.End) {
 			result := *operation
 			result.Start = firstAttempts[operation.Key].Start
-			if c.results[operation.Key] = &result; isCreation {
+			if c.results[operation.Key] = &result; isCreated {
 				c.creations[operation.Repo] = &result
 			}
 		}
@@ -117,7 +130,7 @@ func (c *checker) checkSingleWinner() {
 	winners := map[oldValue]*history.Operation{}
 	for _, operation := range c.operations {
 		for _, update := range operation.Updates {
-			if operation.Outcome != history.OK || update.IsRejected || update.Old == "" {
+			if operation.Outcome != history.OK || update.IsRejected || update.Old == "" || c.isDropped(operation) {
 				continue
 			}
 			key := oldValue{operation.Repo, update.Old, update.Ref}
@@ -134,7 +147,7 @@ func (c *checker) checkSingleWinner() {
 func (c *checker) checkIdempotency() {
 	for _, operation := range c.operations {
 		result := c.results[operation.Key]
-		if result == nil || operation.IsTransient() {
+		if result == nil || operation.IsTransient() || c.isDropped(operation) {
 			continue
 		}
 		isSuccess := operation.Outcome == history.OK
@@ -148,7 +161,7 @@ func (c *checker) checkRevocation() {
 	attempted, acknowledged := map[string]*history.Operation{}, map[string]*history.Operation{}
 	for _, operation := range slices.Backward(c.operations) {
 		if operation.Kind == history.Revoke && operation.MayBeApplied() {
-			if attempted[operation.TokenID] = operation; operation.Outcome == history.OK {
+			if attempted[operation.TokenID] = operation; operation.Outcome == history.OK && !c.isDropped(operation) {
 				acknowledged[operation.TokenID] = operation
 			}
 		}

@@ -11,7 +11,7 @@ import (
 func (c *checker) checkFeeds() {
 	acknowledged := map[string][]*history.Operation{}
 	for _, operation := range c.operations {
-		if operation.Kind == history.Push && operation.Outcome == history.OK {
+		if operation.Kind == history.Push && operation.Outcome == history.OK && !c.isDropped(operation) {
 			acknowledged[operation.Repo] = append(acknowledged[operation.Repo], operation)
 		}
 	}

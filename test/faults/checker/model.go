@@ -132,7 +132,9 @@ func (c *checker) buildPartitions() partitions {
 	}
 	for repo, fork := range c.unansweredForks {
 		refs := c.snapshots[repo]
-		names.getPartition(fork.ParentName).addStep(fork, requireState(func(s state) bool { return !isFree(s) && s.refs == refs }))
+		if !c.hasDroppedParent(fork) {
+			names.getPartition(fork.ParentName).addStep(fork, requireState(func(s state) bool { return !isFree(s) && s.refs == refs }))
+		}
 	}
 	return names
 }
@@ -140,6 +142,8 @@ func (c *checker) buildPartitions() partitions {
 func (c *checker) addOperation(names partitions, operation *history.Operation) {
 	p := names.getPartition(operation.Name)
 	switch kind, outcome := operation.Kind, operation.Outcome; {
+	case c.isDropped(operation):
+	case outcome == history.NotFound && kind == history.Fork && c.hasDroppedParent(operation):
 	case outcome == history.NotFound && kind == history.Fork:
 		names.getPartition(operation.ParentName).addStep(operation, requireState(isFree))
 	case outcome == history.NotFound && operation.Repo == "":
@@ -178,7 +182,7 @@ func (c *checker) addCreation(names partitions, operation *history.Operation) {
 			return state{}, s.repo == created.repo || created.repo == unidentified && !isFree(s) && c.creations[s.repo] == nil
 		}})
 	}
-	if hasSnapshot && operation.Commit == "" {
+	if hasSnapshot && operation.Commit == "" && !c.hasDroppedParent(operation) {
 		names.getPartition(operation.ParentName).addRead(operation, operation.ParentRepo, snapshot)
 	}
 }

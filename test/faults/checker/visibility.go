@@ -3,7 +3,6 @@ package checker
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"gitfleet/test/faults/history"
 )
@@ -56,13 +55,14 @@ func (c *checker) checkCommit(observation *history.Operation, commit string) {
 		c.reportf(Content, "no client pushed commit %s: %s", commit, observation)
 	case !source.push.MayBeApplied():
 		c.reportf(NeverApplied, "commit %s of a refused push is visible:\n%s\n%s", commit, source.push, observation)
-	case !c.mayContain(observation.Repo, source, observation.End):
+	case !c.mayContain(observation.Repo, source, observation):
 		c.reportf(ForkIsolation, "commit %s leaked:\n%s\n%s", commit, source.push, observation)
 	}
 }
 
-// mayContain reports whether repo may hold the commit of source at the time limit.
-func (c *checker) mayContain(repo string, source origin, limit time.Duration) bool {
+// mayContain reports whether repo may hold the commit of source during observation.
+func (c *checker) mayContain(repo string, source origin, observation *history.Operation) bool {
+	limit := observation.End
 	for repo != source.push.Repo {
 		fork := cmp.Or(c.creations[repo], c.unansweredForks[repo])
 		if fork == nil || fork.Kind != history.Fork {
@@ -75,7 +75,10 @@ func (c *checker) mayContain(repo string, source origin, limit time.Duration) bo
 				return false
 			}
 		}
-		repo, limit = fork.ParentRepo, min(limit, fork.End)
+		repo, limit, observation = fork.ParentRepo, min(limit, fork.End), fork
+	}
+	if c.isDropped(source.push) && observation.Start > c.findRollback(source.push.Name, source.push).End {
+		return false
 	}
 	return source.push.Start < limit
 }

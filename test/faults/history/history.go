@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -33,6 +34,9 @@ const (
 	Feed     Kind = "feed"
 	Revoke   Kind = "revoke"
 	UseToken Kind = "use_token"
+	// Rollback is no request. A forced recovery that began after End returned Names to their state
+	// at Start, when no write was running.
+	Rollback Kind = "rollback"
 )
 
 // Outcome is what a response says about its request.
@@ -52,6 +56,8 @@ const (
 	Stale         Outcome = "stale"
 	MissingObject Outcome = "missing_object"
 	Unauthorized  Outcome = "unauthorized"
+	// AncestorLost means that the repository inherits data that a forced recovery dropped.
+	AncestorLost Outcome = "ancestor_lost"
 )
 
 // RefNames are the refs that the history describes. The checker relies on two properties of the
@@ -95,6 +101,7 @@ type Operation struct {
 	Updates  []Update   `json:",omitempty"`
 	IsAtomic bool       `json:",omitempty"`
 	Events   [][]Update `json:",omitempty"`
+	Names    []string   `json:",omitempty"`
 	TokenID  string     `json:",omitempty"`
 	Error    string     `json:",omitempty"`
 	// Defect describes a response that is wrong in any state, such as an incomplete pack.
@@ -103,6 +110,11 @@ type Operation struct {
 
 // MayBeApplied reports whether the response allows a write to take effect.
 func (o *Operation) MayBeApplied() bool { return o.Outcome == OK || o.Outcome == Unknown }
+
+// IsWrite reports whether the request changes the state that the history describes.
+func (o *Operation) IsWrite() bool {
+	return slices.Contains([]Kind{Create, Fork, Delete, Push, Revoke}, o.Kind)
+}
 
 // IsTransient reports whether the response says nothing about the state of the cluster.
 func (o *Operation) IsTransient() bool { return o.Outcome == Failed || o.Outcome == Unknown }

@@ -50,13 +50,13 @@ func (w *Workload) DeleteAll(ctx context.Context) error {
 }
 
 // auditRepository requires target to be gone, or to accept a push, report it in the feed and
-// pass fsck. A repository with a TTL must disappear.
+// pass fsck. The checker judges a lost ancestor. A repository with a TTL must disappear.
 func (s *session) auditRepository(target *repository) error {
 	if target.hasTTL {
 		return s.waitForExpiry(target)
 	}
 	push := s.pushUntilDecided(target, s.pickEndpoint)
-	if push.Outcome == history.NotFound {
+	if push.Outcome == history.NotFound || push.Outcome == history.AncestorLost {
 		return nil
 	}
 	if push.Outcome != history.OK {

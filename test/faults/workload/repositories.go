@@ -166,6 +166,9 @@ func (s *session) extendChain() {
 		s.sendPush(fork, s.pickEndpoint(), pushOptions{refs: []int{mainRef}})
 		s.addTemporary(s.chainTip)
 		s.chainTip = fork
+	} else { // A forced recovery has dropped the parent.
+		s.addTemporary(s.chainTip)
+		s.chainTip = nil
 	}
 }
 
@@ -250,7 +253,7 @@ func (s *session) revokeToken() {
 		current.recordOperation(operation, err)
 	}
 	useToken(s)
-	revocation := request{history.Operation{Kind: history.Revoke, TokenID: token.ID}, http.MethodDelete, "/v1/tokens/" + token.ID, s.config.AdminToken, nil}
+	revocation := request{history.Operation{Kind: history.Revoke, Name: input.Repo, TokenID: token.ID}, http.MethodDelete, "/v1/tokens/" + token.ID, s.config.AdminToken, nil}
 	s.repeatUntilAnswered(func() *history.Operation {
 		defer useToken(s)
 		return s.sendRequest(revocation, nil)

@@ -41,14 +41,15 @@ func (s *session) commitOverREST() {
 		return &history.Operation{Outcome: classifyError(err)}
 	}).Outcome
 	switch {
+	case err == nil && s.isDroppingWrites.Load(): // A replay could apply the commit again.
 	case err == nil:
 		s.replays.addItem(func(later *session) {
-			if defect, err := send(later); defect != "" || gitclient.GetStatus(err) == http.StatusConflict {
+			if defect, err := send(later); defect != "" || classifyError(err) == history.NameExists {
 				defect = fmt.Sprintf("a replay does not return commit %s; %s", updates[0].New, defect)
 				later.recordOperation(history.Operation{Kind: history.Push, Outcome: history.Failed, Name: target.name, Defect: defect}, err)
 			}
 		})
-	case gitclient.GetStatus(err) == http.StatusConflict:
+	case classifyError(err) == history.NameExists:
 		push.Outcome, updates[0].IsRejected = history.Stale, true
 	case wasUnanswered:
 		push.Outcome = history.Unknown

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,10 @@ type Workload struct {
 	replays    list[func(*session)]
 	operations list[*history.Operation]
 
+	// writeMutex is read-locked by each running action that may write.
+	writeMutex       sync.RWMutex
+	isDroppingWrites atomic.Bool
+
 	clockMutex sync.Mutex
 	suspension time.Duration
 }
@@ -72,6 +77,7 @@ type action struct {
 	run                    func(*session)
 }
 
+// actions ends with the feed.
 var actions = []action{
 	{310, 400, (*session).pushSmall},
 	{20, 30, (*session).commitOverREST},
@@ -139,11 +145,22 @@ func (w *Workload) Run(ctx context.Context) {
 	for ticks := time.Tick(time.Second / time.Duration(w.config.ActionsPerSecond)); ctx.Err() == nil; <-ticks {
 		index := weighted[random.IntN(len(weighted))]
 		s := &session{w, ctx, rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))}
-		groups[index].TryGo(func() error { actions[index].run(s); return nil })
+		groups[index].TryGo(func() error { s.runAction(index); return nil })
 	}
 	for index := range groups {
 		_ = groups[index].Wait() // Actions record their errors in the history.
 	}
+}
+
+// runAction skips the action during BeginRollback, which need not wait for a feed.
+func (s *session) runAction(index int) {
+	if index < len(actions)-1 {
+		if !s.writeMutex.TryRLock() {
+			return
+		}
+		defer s.writeMutex.RUnlock()
+	}
+	actions[index].run(s)
 }
 
 // ListOperations returns the history so far.
@@ -196,6 +213,8 @@ func classifyError(err error) history.Outcome {
 	// A repository token is forbidden when its name belongs to a newer repository.
 	case status == http.StatusNotFound || status == http.StatusForbidden:
 		return history.NotFound
+	case status == http.StatusConflict && strings.Contains(err.Error(), "inherits data that a forced recovery dropped"):
+		return history.AncestorLost
 	case status == http.StatusConflict:
 		return history.NameExists
 	case status == http.StatusUnauthorized:

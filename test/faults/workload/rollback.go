@@ -1,0 +1,75 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"gitfleet/test/faults/history"
+)
+
+// Rollback is a period whose writes to some names a forced recovery is going to drop.
+type Rollback struct {
+	session   *session
+	hasName   func(name string) bool
+	operation history.Operation
+	// parents are written before the period, forked during it and deleted after it.
+	parents []*repository
+}
+
+// BeginRollback calls stopReplica while no write is running. From then until EndPeriod, the
+// names that hasName accepts must be written without that replica.
+func (w *Workload) BeginRollback(ctx context.Context, hasName func(name string) bool, stopReplica func()) (*Rollback, error) {
+	r := &Rollback{session: w.newSession(ctx), hasName: hasName}
+	for _, fileBytes := range []int{smallFileBytes, 300 << 10} {
+		parent, operation := r.session.createRepository(history.Operation{Kind: history.Create, Name: r.generateName("parent", true)})
+		if parent == nil {
+			return nil, fmt.Errorf("create a repository: %s", operation)
+		}
+		r.session.sendPush(parent, r.session.pickEndpoint(), pushOptions{refs: []int{mainRef}, fileBytes: fileBytes})
+		r.parents = append(r.parents, parent)
+	}
+	w.writeMutex.Lock()
+	defer w.writeMutex.Unlock()
+	stopReplica()
+	w.isDroppingWrites.Store(true)
+	r.operation = history.Operation{Kind: history.Rollback, Start: w.getTime()}
+	return r, nil
+}
+
+func (r *Rollback) generateName(prefix string, isRolledBack bool) string {
+	for {
+		if name := r.session.generateName(prefix); r.hasName(name) == isRolledBack {
+			return name
+		}
+	}
+}
+
+// CreateForks adds forks that lose nothing but a pin: on their parent, or their parent's record.
+func (r *Rollback) CreateForks() {
+	s := r.session
+	sources := []*repository{r.parents[0], s.forkRepository(r.parents[1], history.Operation{Name: r.generateName("dropped", true)})}
+	for _, source := range sources {
+		if source != nil {
+			s.addTemporary(s.forkRepository(source, history.Operation{Name: r.generateName("fork", false)}))
+		}
+	}
+}
+
+// EndPeriod follows the last acknowledgment that will be dropped, and precedes the recovery.
+func (r *Rollback) EndPeriod() {
+	for _, operation := range r.session.ListOperations() {
+		if operation.Name != "" && r.hasName(operation.Name) && !slices.Contains(r.operation.Names, operation.Name) {
+			r.operation.Names = append(r.operation.Names, operation.Name)
+		}
+	}
+	r.session.recordOperation(r.operation, nil)
+	r.session.isDroppingWrites.Store(false)
+}
+
+// DeleteParents deletes the parents of CreateForks.
+func (r *Rollback) DeleteParents() {
+	for _, parent := range r.parents {
+		r.session.deleteRepository(parent)
+	}
+}
