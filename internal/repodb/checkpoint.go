@@ -59,14 +59,14 @@ func writeUpdatedCopy(dataDirectory, copyPath string, request *actorapi.Checkpoi
 		return err
 	}
 	defer file.Close()
-	current, effects, err := copyPages(file, dataDirectory, request)
+	current, effects, isRewound, err := copyPages(file, dataDirectory, request)
 	if err != nil {
 		return err
 	}
 	storedCount := current.Summary.Seq + uint64(len(effects)) - (request.FirstSeq - 1)
 	effects = append(effects, request.Effects[min(storedCount, uint64(len(request.Effects))):]...)
 	kept := retention{pinnedSeqs: request.PinnedSeqs, lastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1}
-	err = withDatabase(copyPath, writeParameters, request.Repo, func(db *database) error { return db.updateTables(current, effects, kept) })
+	err = withDatabase(copyPath, writeParameters, request.Repo, func(db *database) error { return db.updateTables(current, isRewound, effects, kept) })
 	if err != nil {
 		return classifyError(request.Repo, err)
 	}
@@ -79,9 +79,14 @@ func writeUpdatedCopy(dataDirectory, copyPath string, request *actorapi.Checkpoi
 	return file.Sync()
 }
 
-func (db *database) updateTables(current version, effects [][]byte, kept retention) error {
+func (db *database) updateTables(current version, isRewound bool, effects [][]byte, kept retention) error {
 	if _, err := db.executeStatement(`BEGIN`); err != nil {
 		return err
+	}
+	if isRewound {
+		if err := db.rewindTables(current.Summary.Seq); err != nil {
+			return err
+		}
 	}
 	if err := db.applyEffects(current, effects, kept); err != nil {
 		return err
@@ -120,21 +125,29 @@ func CreateShardDirectory(directory string) error {
 
 // copyPages writes the pages of the database that request extends to output, and returns their
 // newest version and the effects of the journal. A request from seq 1 may start an empty database.
-func copyPages(output *os.File, dataDirectory string, request *actorapi.CheckpointRequest) (current version, journal [][]byte, err error) {
+// With isRewound they end before request, and the pages may hold later versions of a dropped history.
+func copyPages(output *os.File, dataDirectory string, request *actorapi.CheckpointRequest) (current version, journal [][]byte, isRewound bool, err error) {
 	if request.FirstSeq == 1 && errors.Is(unix.Access(GetPath(dataDirectory, request.Repo), unix.F_OK), fs.ErrNotExist) {
 		template, err := getTemplate()
 		if err == nil {
 			_, err = output.Write(template)
 		}
-		return version{}, nil, err
+		return version{}, nil, false, err
 	}
-	err = withReader(dataDirectory, request.Repo, request.FirstSeq-1, func(r *reader) error {
+	err = withReader(dataDirectory, request.Repo, request.FirstSeq-1, func(r *reader) (err error) {
+		stored := r.journal
 		current = r.tableVersion
-		for _, effect := range r.journal {
+		if isRewound, err = r.hasDroppedEffects(request); isRewound && err == nil {
+			current, stored, err = r.findRewindTarget(request.FirstSeq - 1)
+		}
+		if err != nil {
+			return err
+		}
+		for _, effect := range stored {
 			journal = append(journal, bytes.Clone(effect))
 		}
-		_, err := io.Copy(output, io.NewSectionReader(r.source, 0, r.pages.GetSize()))
+		_, err = io.Copy(output, io.NewSectionReader(r.source, 0, r.pages.GetSize()))
 		return err
 	})
-	return current, journal, err
+	return current, journal, isRewound, err
 }

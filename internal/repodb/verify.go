@@ -11,13 +11,13 @@ import (
 )
 
 // Verify reads the whole database. It fails with status.Corrupt unless that is intact
-// and has reached snapshot.Seq.
+// and has reached snapshot.Seq. If snapshot.EffectID is set, the database must also retain that version.
 func Verify(dataDirectory string, snapshot model.Snapshot) error {
 	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(r *reader) error {
 		if err := withDatabase(GetPath(dataDirectory, snapshot.Repo), readParameters, snapshot.Repo, (*database).verifyStructure); err != nil {
 			return err
 		}
-		if err := cmp.Or(r.verifyRows(), r.verifyJournal()); err != nil {
+		if err := cmp.Or(r.verifyRows(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
 			return err
 		}
 		return r.readEvents(getOldestCursor(r.getTableSeq()), r.getTableSeq(), func(model.RefEvent) bool { return true })
@@ -85,6 +85,17 @@ func (r *reader) verifyJournal() error {
 	summary := r.tableVersion.Summary
 	for index := 0; err == nil && index < len(effects); index++ {
 		summary, err = summary.Advance(&effects[index])
+	}
+	return err
+}
+
+func (r *reader) verifyEffectID(snapshot model.Snapshot) error {
+	if snapshot.EffectID == 0 {
+		return nil
+	}
+	id, err := r.findEffectID(snapshot.Seq)
+	if err == nil && id != snapshot.EffectID {
+		return status.Errorf(status.Corrupt, "seq %d has effect id %x, expected %x", snapshot.Seq, id, snapshot.EffectID)
 	}
 	return err
 }

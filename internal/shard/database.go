@@ -57,12 +57,27 @@ func (r *replica) repairDatabase(ctx context.Context, id model.RepoID, damage er
 		return err
 	}
 	_, err, _ = r.repairs.Do(string(id[:]), func() (any, error) {
+		if r.rewindDatabase(ctx, id) {
+			return nil, nil
+		}
 		slog.Warn("replacing a damaged repository database", "repository_id", id, "error", damage)
 		err := r.replaceDatabase(ctx, model.Snapshot{Repo: id, Seq: logged.FirstSeq - 1})
 		repairCounter.WithLabelValues(getResultLabel(err)).Inc()
 		return nil, err
 	})
 	return err
+}
+
+// rewindDatabase reports whether the logged effects have replaced those of a history that a forced
+// recovery dropped. The peers may have copies of the same file, or be gone.
+func (r *replica) rewindDatabase(ctx context.Context, id model.RepoID) bool {
+	var update catalog.DatabaseUpdate
+	var state *model.RepoState
+	err := r.viewUnreleased(id, func(c *catalog.Catalog, repository *model.Repository) {
+		update, state = c.GetDatabaseUpdate(repository), &repository.State
+	})
+	return err == nil && len(state.Epochs) > 0 && len(update.Effects.Indexes) > 0 &&
+		r.writeEffects(ctx, update, repodb.AppendEffects) == nil && r.verifyDatabase(ctx, state.GetSnapshot()) == nil
 }
 
 func (r *replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) error {
@@ -142,6 +157,7 @@ func (s *Service) serveDatabase(w http.ResponseWriter, request *http.Request) er
 	if err := decodeBody(request, &snapshot); err != nil {
 		return err
 	}
+	snapshot.EffectID = 0 // The file may have pruned that version.
 	r, err := s.getReplica(snapshot.Repo.Shard())
 	if err != nil {
 		return err

@@ -55,7 +55,7 @@ func (r *replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 	var databases []model.Snapshot
 	imported, err := r.importCatalog(ctx, source, func(key string, value []byte) {
 		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
-			databases = append(databases, model.Snapshot{Repo: repository.State.ID, Seq: repository.State.Seq})
+			databases = append(databases, repository.State.GetSnapshot())
 		}
 	})
 	if err == nil {
