@@ -20,7 +20,7 @@ func (c *Catalog) publishBlobs(repository *model.Repository, change *model.Chang
 	}
 	for _, blob := range change.RetiredBlobs {
 		if row := getRow[blobRow](&c.overlay, makeBlobKey(id, blob)); row != nil {
-			c.putRow(makeBlobKey(id, blob), &blobRow{Blob: row.Blob, AddedSeq: row.AddedSeq, RetiredSeq: seq})
+			c.putRow(makeBlobKey(id, blob), &blobRow{Blob: row.Blob, AddedSeq: row.AddedSeq, RetiredSeq: seq, IsLost: row.IsLost})
 		}
 	}
 	if len(change.RetiredBlobs) > 0 {
@@ -52,6 +52,26 @@ func (c *Catalog) ListBlobs() []model.Blob {
 		blobs = append(blobs, row.Blob)
 	}
 	return blobs
+}
+
+// ListRequiredBlobs returns the published blobs that are not lost.
+func (c *Catalog) ListRequiredBlobs() (keys []BlobKey) {
+	for suffix, row := range scanRows[blobRow](&c.overlay, blobTable, "") {
+		if !row.IsLost {
+			keys = append(keys, BlobKey{Repo: parseRepoID(suffix), Blob: row.Blob.ID})
+		}
+	}
+	return keys
+}
+
+func (c *Catalog) markBlobsLost(keys []BlobKey) {
+	for _, key := range keys {
+		if row := getRow[blobRow](&c.overlay, makeBlobKey(key.Repo, key.Blob)); row != nil {
+			lost := *row
+			lost.IsLost = true
+			c.putRow(makeBlobKey(key.Repo, key.Blob), &lost)
+		}
+	}
 }
 
 // ListVisibleBlobs returns the blobs of a repository's current snapshot.

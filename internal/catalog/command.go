@@ -46,6 +46,8 @@ type Command struct {
 	// Recovery begins an epoch or advances its phase.
 	Recovery    *Recovery  `msg:"rc,omitempty"`
 	RestorePins []PinClaim `msg:"rp,omitempty"`
+	// MarkLost lists published blobs that no replica holds after a forced recovery.
+	MarkLost []BlobKey `msg:"ml,omitempty"`
 	// PutReceipt is recorded under Idempotency.
 	PutReceipt []byte `msg:"pr,omitempty"`
 	// Expire removes a batch of repositories, receipts and revocations that expired by Time.
@@ -126,6 +128,8 @@ type RecoveryPhase uint8
 const (
 	// RestoringRevocations refuses namespace tokens, whose revocations are being copied from other shards.
 	RestoringRevocations RecoveryPhase = iota
+	// FindingLostBlobs marks the blobs whose entry a survivor had, but not their file.
+	FindingLostBlobs
 	// RestoringPins has every shard claim the pins of its forks.
 	RestoringPins
 	// AwaitingShards waits for the other recovered shards, whose claims may also concern this one.
@@ -143,6 +147,12 @@ type Recovery struct {
 
 // MayLackPins reports whether a fork may still claim a pin, or depend on a lost repository's pin.
 func (r Recovery) MayLackPins() bool { return r.Phase < ReleasingPins }
+
+// BlobKey names a blob that Repo has published.
+type BlobKey struct {
+	Repo model.RepoID `msg:"r"`
+	Blob model.BlobID `msg:"b"`
+}
 
 // PinClaim states that Key.Fork depends on Key.Parent at Seq. With Seq 0 it reads no layer of the
 // parent, but needs the parent's pins.

@@ -98,11 +98,80 @@ func (z *AddPins) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BlobKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "r"
+	o = append(o, 0x82, 0xa1, 0x72)
+	o, err = z.Repo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Repo")
+		return
+	}
+	// string "b"
+	o = append(o, 0xa1, 0x62)
+	o, err = z.Blob.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Blob")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BlobKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			bts, err = z.Repo.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
+		case "b":
+			bts, err = z.Blob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blob")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BlobKey) Msgsize() (s int) {
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + z.Blob.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -180,13 +249,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.PutReceipt == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Expire == false {
+	if z.PutReceipt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -452,11 +525,33 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "ml"
+			o = append(o, 0xa2, 0x6d, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
+			for za0004 := range z.MarkLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.MarkLost[za0004].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0004, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.MarkLost[za0004].Blob.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0004, "Blob")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutReceipt)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -928,6 +1023,54 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ml":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkLost")
+				return
+			}
+			if cap(z.MarkLost) >= int(zb0011) {
+				z.MarkLost = (z.MarkLost)[:zb0011]
+			} else {
+				z.MarkLost = make([]BlobKey, zb0011)
+			}
+			for za0004 := range z.MarkLost {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0004)
+					return
+				}
+				for zb0012 > 0 {
+					zb0012--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "MarkLost", za0004)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						bts, err = z.MarkLost[za0004].Repo.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "MarkLost", za0004, "Repo")
+							return
+						}
+					case "b":
+						bts, err = z.MarkLost[za0004].Blob.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "MarkLost", za0004, "Blob")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "MarkLost", za0004)
+							return
+						}
+					}
+				}
+			}
 		case "pr":
 			z.PutReceipt, bts, err = msgp.ReadBytesBytes(bts, z.PutReceipt)
 			if err != nil {
@@ -1042,6 +1185,10 @@ func (z *Command) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0003 := range z.RestorePins {
 		s += z.RestorePins[za0003].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0004 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0004].Repo.Msgsize() + 2 + z.MarkLost[za0004].Blob.Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutReceipt) + 3 + msgp.BoolSize
 	return

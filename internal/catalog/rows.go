@@ -31,6 +31,8 @@ type blobRow struct {
 	Blob       model.Blob `msg:"b"`
 	AddedSeq   uint64     `msg:"a"`
 	RetiredSeq uint64     `msg:"r,omitempty"`
+	// IsLost lets a replica count as complete without the blob.
+	IsLost bool `msg:"l,omitempty"`
 }
 
 type receiptRow struct {

@@ -97,15 +97,15 @@ func (s *Service) getReplicaStatus(_ context.Context, shard *model.ShardID) (*re
 		return nil, err
 	}
 	report := &replicaStatus{IsDiskFull: s.disk.checkFreeBytes(minFreeBytesForBlobs) != nil}
-	var unchecked []model.Blob
+	var unchecked []catalog.BlobKey
 	err = r.viewCatalog(func(c *catalog.Catalog) error {
 		report.AppliedIndex = c.GetAppliedIndex()
 		if r.syncedBlobVersion.Load() != r.blobVersion.Load() || len(s.config.Blobs.ListUnreliable(r.id)) > 0 {
-			unchecked = c.ListBlobs()
+			unchecked = c.ListRequiredBlobs()
 		}
 		return nil
 	})
-	report.Complete = !slices.ContainsFunc(unchecked, func(blob model.Blob) bool { return !s.config.Blobs.Has(blob.ID) })
+	report.Complete = len(s.selectMissingBlobs(unchecked).Blobs) == 0
 	return report, err
 }
 

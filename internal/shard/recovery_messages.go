@@ -8,12 +8,14 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-// The methods that shard leaders call on each other after a forced recovery.
+// The methods that a shard's leader calls after a forced recovery.
 var (
 	getRecoveryMethod     = transport.NewMethod[shardCall, catalog.Recovery](180)
 	listRevocationsMethod = transport.NewMethod[revocationsCall, revocationsResponse](181)
 	claimPinsMethod       = transport.NewMethod[claimPinsCall, claimPinsResponse](182)
 	restorePinsMethod     = transport.NewMethod[restorePinsCall, restorePinsResponse](183)
+
+	findMissingBlobsMethod = transport.NewMethod[blobList, blobList](184)
 )
 
 type shardCall struct{ Shard model.ShardID }
@@ -57,3 +59,5 @@ type restorePinsResponse struct {
 	// WithoutAncestors lists the claimed repositories that keep no ancestor pinned.
 	WithoutAncestors []model.RepoID
 }
+
+type blobList struct{ Blobs []catalog.BlobKey }

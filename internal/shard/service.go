@@ -124,6 +124,7 @@ func (s *Service) Start(host *multiraft.Host) {
 	shardapi.List.Handle(network.Mux(), s.listRepositories)
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	replicaStatusMethod.Handle(network.Mux(), s.getReplicaStatus)
+	findMissingBlobsMethod.Handle(network.Mux(), s.findMissingBlobs)
 	clockMethod.Handle(network.Mux(), readWallClock)
 	pullBlobMethod.Handle(network.Mux(), s.pullBlob)
 	buildDerivedMethod.Handle(network.Mux(), s.buildDerived)

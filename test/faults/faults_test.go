@@ -60,6 +60,7 @@ var faults = map[string]func(*harness){
 
 var shortSchedule = []string{
 	"kill-owner", "deposed-owner", "kill-workers", "interrupt-huge-push", "old-disk", "kill-all", "corrupt-databases", "empty-disk",
+	"force-recover",
 }
 
 func (h *harness) buildSchedule() (schedule []string) {

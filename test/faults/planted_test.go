@@ -34,6 +34,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"no-expected-seq", "kill-workers", checker.SingleWinner},
 		{"trust-stale-disk", "old-disk", checker.Linearizability},
 		{"early-unpin", "kill-all", checker.Content},
+		{"skip-pin-claims", "force-recover", checker.Content},
 		{"refuse-unresolved-write", "lost-response", checker.NeverApplied},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

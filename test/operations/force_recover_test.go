@@ -137,12 +137,12 @@ func (d *dataLoss) recoverAllShards() {
 	})
 }
 
-// waitForPinRelease returns once rolledBackShard has released every pin that it considers unused.
-func (d *dataLoss) waitForPinRelease() {
+// waitForLogLine waits until the log of the survivor matches pattern.
+func (d *dataLoss) waitForLogLine(pattern string) {
 	testcluster.WaitUntil(d.t, func() error {
 		log, err := os.ReadFile(d.survivor.LogPath)
-		if message := fmt.Sprintf(`after a forced recovery".* shard=%d\b`, d.rolledBackShard); err == nil && !regexp.MustCompile(message).Match(log) {
-			return fmt.Errorf("the log of node %s does not match %q", d.survivor.ID, message)
+		if err == nil && !regexp.MustCompile(pattern).Match(log) {
+			return fmt.Errorf("the log of node %s does not match %q", d.survivor.ID, pattern)
 		}
 		return err
 	})
@@ -217,7 +217,7 @@ func TestForceRecover_restoresDroppedPins(t *testing.T) {
 	}
 	require.False(t, t.Failed())
 
-	d.waitForPinRelease()
+	d.waitForLogLine(fmt.Sprintf(`restored pins.* shard=%d\b`, d.rolledBackShard))
 	for _, node := range []*testcluster.Node{d.survivor, d.gateway} { // This empties their caches.
 		node.Kill()
 		node.Start()
@@ -282,4 +282,25 @@ func TestForceRecover_replacesHistoryOfReturningReplica(t *testing.T) {
 		return d.gateway.TryCall(http.MethodPost, getRecoveryPath(uint32(d.rolledBackShard)), nil, nil)
 	})
 	d.verifyClone(name, tip)
+}
+
+func TestForceRecover_replicatesShardAlthoughPackIsLost(t *testing.T) {
+	d := startDataLoss(t)
+	damaged, intact := d.createRepository("damaged", d.rolledBackShard), d.createRepository("intact", d.rolledBackShard)
+	d.pushCommit(damaged, largeFileBytes)
+	tip := d.pushCommit(intact, 100)
+	d.dropWrites(func() { // The survivor has the entry that publishes the pack, but had not copied the pack yet.
+		for path := range d.survivor.ListFiles("blobs") {
+			require.NoError(t, os.Remove(path))
+		}
+	})
+	d.recoverAllShards()
+	for _, node := range d.lost {
+		node.RemoveData()
+		node.Start()
+	}
+	d.WaitUntilHealthy()
+	d.waitForLogLine(`lost a pack.* repository=` + damaged)
+	d.survivor.Kill()
+	d.verifyClone(intact, tip)
 }

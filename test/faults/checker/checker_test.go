@@ -44,6 +44,9 @@ func listFailedChecks(operations []operation) (checks []string) {
 	for index, current := range append([]operation{creation, newPush("base", history.OK, "", "a")}, operations...) {
 		current.Start = time.Duration(2*index) * time.Second
 		current.End = current.Start + time.Second
+		if current.Kind == history.Rollback { // Its period begins after the push of "a".
+			current.Start = timed[1].End + 1
+		}
 		timed = append(timed, &current)
 	}
 	for _, violation := range CheckHistory(timed) {
@@ -64,6 +67,8 @@ var (
 	recreation     = operation{Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second", Key: "second", TTL: 5 * time.Second}
 	failedLookup   = operation{Kind: history.Lookup, Outcome: history.NotFound, Name: "base"}
 	revocation     = operation{Kind: history.Revoke, Outcome: history.OK, TokenID: "token"}
+	rollback       = operation{Kind: history.Rollback, Outcome: history.OK, Names: []string{"base"}}
+	brokenFork     = operation{Kind: history.Read, Outcome: history.AncestorLost, Name: "fork", Repo: "fork"}
 	tokenUse       = operation{Kind: history.UseToken, Outcome: history.OK, TokenID: "token"}
 )
 
@@ -77,6 +82,9 @@ func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 		"unanswered fork is applied late":  {unansweredFork, pushB, forkOfShared, newSnapshot("b"), newProbe("fork", "a")},
 		"repository expires":               {deletion, recreation, deletion, deletion, failedLookup},
 		"complete feed":                    {pushB, newFeed(history.Update{New: "a"}, history.Update{Old: "a", New: "b"})},
+		"recovery drops a push":            {pushB, newRead("base", "b"), rollback, newRead("base", "a"), newPush("base", history.OK, "a", "c")},
+		"recovery drops a deletion":        {deletion, failedLookup, rollback, newRead("base", "a")},
+		"fork of a dropped push":           {pushB, fork, newSnapshot("b"), rollback, newRead("fork", "b"), brokenFork},
 		"token is used before revocation":  {tokenUse, revocation},
 	} {
 		require.Empty(t, listFailedChecks(operations), name)
@@ -114,6 +122,13 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"missing commit", Content, []operation{{Kind: history.Probe, Outcome: history.MissingObject, Repo: "base", Commit: "a", Refs: history.Refs{"a"}}}},
 		{"replay fails", Idempotency, []operation{{Kind: history.Create, Outcome: history.NameExists, Name: "base", Key: "create"}}},
 		{"revoked token works", Revocation, []operation{revocation, tokenUse}},
+		{"recovery drops an earlier push", Linearizability, []operation{rollback, newRead("base", "")}},
+		{"push is lost before the recovery", Linearizability, []operation{pushB, newRead("base", "a"), rollback}},
+		{"push is lost after the recovery", Linearizability, []operation{rollback, pushB, newRead("base", "a")}},
+		{"recovery drops a push of another shard", Linearizability, []operation{fork, newSnapshot("a"), newPush("fork", history.OK, "a", "b"), rollback, newRead("fork", "a")}},
+		{"dropped commit is visible", ForkIsolation, []operation{pushB, rollback, newProbe("base", "b")}},
+		{"fork loses only its pin", Content, []operation{fork, newSnapshot("a"), pushB, rollback, brokenFork}},
+		{"recovery drops a namespace revocation", Revocation, []operation{revocation, rollback, tokenUse}},
 		{"feed has a gap", EventFeed, []operation{pushB, newFeed(history.Update{Old: "a", New: "b"})}},
 		{"feed repeats an event", EventFeed, []operation{newFeed(history.Update{New: "a"}, history.Update{New: "a"})}},
 	} {
