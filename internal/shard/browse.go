@@ -22,7 +22,7 @@ func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) erro
 		return err
 	}
 	response, err := runWithRepair(ctx, l.replica, repository.State.ID, func() (*http.Response, error) {
-		return s.config.Workers.Browse(ctx, repository.State, call.RequestURI, call.Body)
+		return s.config.Workers.Browse(ctx, repository.GetActorState(), call.RequestURI, call.Body)
 	})
 	if err != nil {
 		return err

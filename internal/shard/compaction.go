@@ -7,6 +7,7 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
@@ -42,10 +43,15 @@ func (l leader) startCompaction(id model.RepoID, kind compactionKind) <-chan sin
 }
 
 func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
-	if err := l.compactionSlots.Acquire(l.ctx, 1); err != nil {
+	waiting, err := l.getLiveRepository(id)
+	if err != nil {
 		return err
 	}
-	defer l.compactionSlots.Release(1)
+	permit, err := l.compactionSlots.Acquire(l.ctx, scheduler.Request{Key: new(waiting.GetActorState()).GetFamilyKey(), IsLong: kind == majorCompaction})
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
 	if err := l.disk.checkFreeBytes(minFreeBytesForBlobs); err != nil {
 		return err
 	}
@@ -59,7 +65,7 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 		if err != nil {
 			return nil, err
 		}
-		return callActor(l.ctx, l.replica, id, actorapi.Compact, &actorapi.StageRequest{Repo: repository.State, Stage: s.id, IsMajor: kind == majorCompaction})
+		return callActor(l.ctx, l.replica, id, actorapi.Compact, &actorapi.StageRequest{Repo: repository.GetActorState(), Stage: s.id, IsMajor: kind == majorCompaction})
 	})
 	if err != nil || len(response.Staged) == 0 {
 		return err

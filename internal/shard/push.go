@@ -73,7 +73,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if err != nil {
 		return err
 	}
-	request.Repo = repository.State
+	request.Repo = repository.GetActorState()
 	prepared, err := callActor(l.ctx, l.replica, id, actorapi.Prepare, request)
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	if err != nil {
 		return nil, err
 	}
-	state := &repository.State
+	state := new(repository.GetActorState())
 	response := &shardapi.AdvertiseResponse{Advertisement: shardapi.Advertisement{Format: state.Format, DefaultBranch: state.DefaultBranch}}
 	if call.ForPush {
 		if err := l.checkPushAllowed(repository, minFreeBytesForWrites); err != nil {
@@ -70,7 +70,7 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	if err != nil {
 		return nil, err
 	}
-	request := &actorapi.FetchRequest{Repo: repository.State, ProtocolV2: call.ProtocolV2, Body: call.Body}
+	request := &actorapi.FetchRequest{Repo: repository.GetActorState(), ProtocolV2: call.ProtocolV2, Body: call.Body}
 	if response := l.recentPushes.serveFetch(request); response != nil {
 		return response, nil
 	}

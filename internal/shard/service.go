@@ -25,6 +25,7 @@ import (
 	"gitfleet/internal/multiraft"
 	"gitfleet/internal/repodb"
 	"gitfleet/internal/router"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
@@ -68,7 +69,7 @@ type Service struct {
 	load         *admission.OwnerLoad
 
 	replaySlots        *semaphore.Weighted
-	compactionSlots    *semaphore.Weighted
+	compactionSlots    *scheduler.Queue
 	databaseWriteSlots *semaphore.Weighted
 }
 
@@ -91,7 +92,7 @@ func Open(config Config) (*Service, error) {
 		disk:               diskMonitor{directory: config.DataDirectory},
 		replaySlots:        semaphore.NewWeighted(maxConcurrentReplays),
 		load:               admission.NewOwnerLoad(),
-		compactionSlots:    semaphore.NewWeighted(maxConcurrentCompactions),
+		compactionSlots:    scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
 	}, nil
 }

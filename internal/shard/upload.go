@@ -30,7 +30,7 @@ func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 		return nil, err
 	}
 	response, err := s.buildAndReplicate(ctx, request.Spool, func() (*actorapi.StageResponse, error) {
-		return l.ingestSpool(ctx, *request.Spool, &actorapi.StageRequest{Repo: repository.State, Stage: s.id, AdmittedObjects: request.AdmittedObjects})
+		return l.ingestSpool(ctx, *request.Spool, &actorapi.StageRequest{Repo: repository.GetActorState(), Stage: s.id, AdmittedObjects: request.AdmittedObjects})
 	})
 	if err != nil {
 		s.release()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +36,10 @@ func (p *Pool) Browse(ctx context.Context, state model.RepoState, requestURI str
 		method = http.MethodPost
 	}
 	var response *http.Response
-	used, err := p.runAttempts(ctx, route{repo: state.ID, usesActor: true, queue: p.queues.browse}, func(worker *process) error {
+	// A response that has begun cannot be preempted, and only these have no bounded length.
+	isLong := strings.HasPrefix(requestURI, "/archive") || strings.HasPrefix(requestURI, "/raw")
+	chosen := route{repo: state.ID, key: state.GetFamilyKey(), usesActor: true, queue: p.queues.browse, isLong: isLong, requestBytes: len(body)}
+	used, err := p.runAttempts(ctx, chosen, func(worker *process) error {
 		request, err := http.NewRequestWithContext(ctx, method, workerURL.String()+requestURI, bytes.NewReader(body))
 		if err != nil {
 			return status.Errorf(status.Invalid, "request URI %.200q is invalid", requestURI)

@@ -5,6 +5,7 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 )
@@ -22,30 +23,45 @@ const (
 // route says which worker may run a call.
 type route struct {
 	repo model.RepoID
+	key  scheduler.Key
 	// usesActor is false for the methods that only read or write the database and the log.
 	usesActor bool
 	// queue admits the call to an exclusive worker.
-	queue        *callQueue
-	isExclusive  bool
+	queue       *scheduler.Queue
+	isExclusive bool
+	// isLong is set for a call that is known to keep an exclusive worker beyond exclusiveQuantum.
+	isLong bool
+	// isDerivation is set for a call that calls on actors wait for.
+	isDerivation bool
 	requestBytes int
 }
 
 // lease is the right to run one call in a worker.
 type lease struct {
-	process *process
-	// shared is the slot that counts the call, or nil.
-	shared *slot
+	process            *process
+	call, requestBytes scheduler.Permit
+	// preempted ends when a short call needs the exclusive worker. It is nil for other workers.
+	preempted context.Context
 	// release may be nil. isFinished is false if the call may still be running.
 	release func(isFinished bool)
 }
 
-func (l lease) end(isFinished bool) {
-	if l.shared != nil {
-		l.shared.callCount.Add(-1)
-	}
+func (l *lease) end(isFinished bool) {
 	if l.release != nil {
 		l.release(isFinished)
 	}
+	l.requestBytes.Release()
+	l.call.Release()
+}
+
+// runAttempt stops the worker if the lease is preempted before attempt returns.
+func (l *lease) runAttempt(attempt func(*process) error) (wasPreempted bool, err error) {
+	if l.preempted == nil {
+		return false, attempt(l.process)
+	}
+	keepWorker := context.AfterFunc(l.preempted, l.process.stop)
+	err = attempt(l.process)
+	return !keepWorker(), err
 }
 
 // Call runs method in the worker of repo. It repeats the call in an exclusive worker if
@@ -85,22 +101,27 @@ func callMethod[Request, Response any](ctx context.Context, pool *Pool, chosen r
 }
 
 func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route {
-	chosen := route{repo: repo, usesActor: true, queue: p.queues.fetch}
+	chosen := route{repo: repo, key: repo.GetKey(), usesActor: true, queue: p.queues.fetch}
 	requestBytes := 0
 	switch request := request.(type) {
+	case *actorapi.ListRefsRequest:
+		chosen.key = request.Repo.GetFamilyKey()
+	case *actorapi.ForkPointRequest:
+		chosen.key = request.Repo.GetFamilyKey()
 	case *actorapi.FetchRequest:
-		requestBytes = len(request.Body)
+		chosen.key, requestBytes = request.Repo.GetFamilyKey(), len(request.Body)
 	case *actorapi.PrepareRequest:
-		chosen.queue = p.queues.write
+		chosen.key, chosen.queue = request.Repo.GetFamilyKey(), p.queues.write
 		for index := range request.Mutations {
 			requestBytes += len(request.Mutations[index].Pack) + len(request.Mutations[index].Updates)*refUpdateBytes
 		}
 	case *actorapi.StageRequest:
-		chosen.queue = p.queues.write
+		chosen.key, chosen.queue, chosen.isLong = request.Repo.GetFamilyKey(), p.queues.write, request.IsMajor
 		if methodID == actorapi.Ingest.GetID() {
 			chosen.queue, chosen.isExclusive = p.queues.upload, true
 		}
 	case *actorapi.DeriveRequest:
+		chosen.isDerivation = true
 		// Every dedicated worker may be waiting for this call.
 		chosen.queue, chosen.isExclusive = p.queues.derive, p.dedicated != nil
 		if request.IsLeaf {
@@ -111,7 +132,9 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		for _, effect := range request.Effects {
 			requestBytes += len(effect)
 		}
-	case *model.Snapshot, *actorapi.EventsRequest:
+	case *actorapi.EventsRequest:
+		chosen.key, chosen.queue, chosen.usesActor = request.Repo.GetFamilyKey(), p.queues.database, false
+	case *model.Snapshot:
 		chosen.queue, chosen.usesActor = p.queues.database, false
 	}
 	chosen.requestBytes = requestBytes
@@ -127,7 +150,14 @@ func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*proc
 		if err != nil {
 			return lease{}, err
 		}
-		if err = attempt(acquired.process); err == nil {
+		wasPreempted, err := acquired.runAttempt(attempt)
+		if wasPreempted {
+			acquired.end(false)
+			<-acquired.process.exited
+			chosen.isLong = true
+			continue
+		}
+		if err == nil {
 			return acquired, nil
 		}
 		hasDied := !acquired.process.isConnected()
@@ -151,10 +181,10 @@ func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*proc
 
 func (p *Pool) acquireLease(ctx context.Context, chosen route) (lease, error) {
 	if chosen.isExclusive {
-		return p.exclusive.acquireLease(ctx, chosen.queue)
+		return p.exclusive.acquireLease(ctx, chosen)
 	}
 	if chosen.usesActor && p.dedicated != nil {
-		return p.dedicated.acquireLease(ctx, chosen.repo)
+		return p.dedicated.acquireLease(ctx, chosen)
 	}
 	return p.getSharedWorker(chosen.repo, chosen.usesActor).acquireLease(ctx, chosen)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/scheduler"
 )
 
 // dedicatedWorkers gives each active actor a worker, and so a cgroup, of its own. A new
@@ -16,7 +17,7 @@ import (
 // See journal/worker-pool.md.
 type dedicatedWorkers struct {
 	// queue admits as many calls as there are workers, so each finds one idle or its own.
-	queue *callQueue
+	queue *scheduler.Queue
 
 	mutex    sync.Mutex
 	assigned map[model.RepoID]*dedicatedWorker
@@ -26,11 +27,13 @@ type dedicatedWorkers struct {
 type dedicatedWorker struct {
 	slot
 	repo        model.RepoID
+	callCount   int
 	idleElement *list.Element
 }
 
 func newDedicatedWorkers(processes *supervisor, config settings, count int) *dedicatedWorkers {
-	d := &dedicatedWorkers{queue: newCallQueue("actor", count), assigned: make(map[model.RepoID]*dedicatedWorker)}
+	queue := newCallQueue(scheduler.Config{Name: "dedicated", Capacity: int64(count), Share: maxRepositoryCallCount})
+	d := &dedicatedWorkers{queue: queue, assigned: make(map[model.RepoID]*dedicatedWorker)}
 	for range count {
 		w := &dedicatedWorker{slot: slot{supervisor: processes, settings: config}}
 		w.idleElement = d.idle.PushBack(w)
@@ -38,24 +41,23 @@ func newDedicatedWorkers(processes *supervisor, config settings, count int) *ded
 	return d
 }
 
-func (d *dedicatedWorkers) acquireLease(ctx context.Context, repo model.RepoID) (lease, error) {
-	if err := d.queue.acquirePermit(ctx); err != nil {
+func (d *dedicatedWorkers) acquireLease(ctx context.Context, chosen route) (acquired lease, err error) {
+	chosen.key.Family = 0
+	if acquired.call, err = acquirePermit(ctx, d.queue, scheduler.Request{Key: chosen.key}); err != nil {
 		return lease{}, err
 	}
-	w := d.assignWorker(repo)
-	release := func(bool) {
-		defer d.queue.releasePermit()
+	w := d.assignWorker(chosen.repo)
+	acquired.release = func(bool) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		if w.callCount.Add(-1) == 0 {
+		if w.callCount--; w.callCount == 0 {
 			w.idleElement = d.idle.PushBack(w)
 		}
 	}
-	current, err := w.getProcess()
-	if err != nil {
-		release(true)
+	if acquired.process, err = w.getProcess(); err != nil {
+		acquired.end(true)
 	}
-	return lease{process: current, release: release}, err
+	return acquired, err
 }
 
 func (d *dedicatedWorkers) assignWorker(repo model.RepoID) *dedicatedWorker {
@@ -67,7 +69,7 @@ func (d *dedicatedWorkers) assignWorker(repo model.RepoID) *dedicatedWorker {
 		delete(d.assigned, w.repo)
 		w.repo, d.assigned[repo] = repo, w
 	}
-	if w.callCount.Add(1) == 1 {
+	if w.callCount++; w.callCount == 1 {
 		d.idle.Remove(w.idleElement)
 	}
 	return w

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/scheduler"
 )
 
 const (
@@ -25,31 +26,30 @@ type exclusiveWorkers struct {
 	pendingCount int
 }
 
-func (e *exclusiveWorkers) acquireLease(ctx context.Context, queue *callQueue) (lease, error) {
-	if err := queue.acquirePermit(ctx); err != nil {
+func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acquired lease, err error) {
+	var preempt context.CancelFunc
+	acquired.preempted, preempt = context.WithCancel(context.Background())
+	request := scheduler.Request{Key: chosen.key, IsLong: chosen.isLong, Preempt: preempt}
+	if acquired.call, err = acquirePermit(ctx, chosen.queue, request); err != nil {
 		return lease{}, err
 	}
 	borrowed := e.takeIdle()
 	if borrowed == nil {
-		var err error
 		if borrowed, err = e.supervisor.startProcess(e.settings); err != nil {
-			queue.releasePermit()
+			acquired.end(true)
 			return lease{}, err
 		}
 	}
 	exclusiveJobs.Inc()
-	keepPriority := func() bool { return true }
-	if queue.isLowPriority {
-		keepPriority = time.AfterFunc(lowPriorityDelay, borrowed.lowerPriority).Stop
-	}
-	return lease{process: borrowed, release: func(isFinished bool) {
-		defer queue.releasePermit()
+	keepPriority := time.AfterFunc(lowPriorityDelay, borrowed.lowerPriority).Stop
+	acquired.process, acquired.release = borrowed, func(isFinished bool) {
 		if keepPriority() && isFinished {
 			e.returnProcess(borrowed)
 		} else {
 			borrowed.stop() // An abandoned call would share the memory with the next one.
 		}
-	}}, nil
+	}
+	return acquired, nil
 }
 
 // takeIdle returns the most recently used idle worker, or nil.

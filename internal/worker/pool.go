@@ -26,8 +26,6 @@ import (
 const (
 	defaultDedicatedWorkerCount = 128
 	maxDefaultSharedWorkerCount = 32
-	// maxSharedCallCount bounds the calls in progress in one shared worker.
-	maxSharedCallCount = 2048
 )
 
 // Config configures a Pool.
@@ -55,13 +53,6 @@ type Pool struct {
 	queues    exclusiveQueues
 }
 
-// exclusiveQueues separates the calls that need an exclusive worker. Calls whose pace a
-// client sets cannot starve the others. A call waits only for calls of a queue further
-// down, on any node, so the queues cannot deadlock.
-type exclusiveQueues struct {
-	upload, browse, fetch, write, derive, deriveLeaf, database *callQueue
-}
-
 // NewPool starts the shared workers.
 func NewPool(config Config) (*Pool, error) {
 	base := settings{DataDirectory: config.DataDirectory, SpillDirectory: filepath.Join(config.DataDirectory, "spill"), MaxActors: config.ActorsPerWorker}
@@ -76,15 +67,7 @@ func NewPool(config Config) (*Pool, error) {
 	heavyCallCount := min(max(coreCount/2, 2), 8)
 	p := &Pool{
 		supervisor: &supervisor{mux: config.Mux, cgroups: config.Cgroups},
-		queues: exclusiveQueues{
-			upload:     newLowPriorityQueue("upload", 16),
-			browse:     newCallQueue("browse", 8),
-			fetch:      newCallQueue("fetch", heavyCallCount),
-			write:      newCallQueue("write", heavyCallCount),
-			derive:     newCallQueue("derive", heavyCallCount),
-			deriveLeaf: newCallQueue("derive-leaf", heavyCallCount),
-			database:   newCallQueue("database", heavyCallCount),
-		},
+		queues:     newExclusiveQueues(heavyCallCount),
 	}
 	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base}
 	p.exclusive.settings.Exclusive, p.exclusive.settings.MaxActors = true, 1

@@ -22,6 +22,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 )
@@ -130,7 +131,7 @@ func TestCall_fullQueueRefusesAndDoesNotBlockOthers(t *testing.T) {
 		blocked <- struct{}{}
 		<-ctx.Done()
 	})
-	pool.queues.upload = newCallQueue("upload", 1)
+	pool.queues.upload = newCallQueue(scheduler.Config{Capacity: 1})
 	ctx, cancel := context.WithCancel(t.Context())
 	upload := func() error {
 		state := newForkState()
@@ -142,7 +143,10 @@ func TestCall_fullQueueRefusesAndDoesNotBlockOthers(t *testing.T) {
 		uploads.Go(upload)
 	}
 	<-blocked
-	require.Eventually(t, func() bool { return pool.queues.upload.waitingCount.Load() == maxQueueLength }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, waitingCount := pool.queues.upload.GetUsage()
+		return waitingCount == maxQueueLength
+	}, time.Minute, time.Millisecond)
 	require.Equal(t, status.Overloaded, status.GetCode(upload()))
 
 	_, err := CallExclusive(t.Context(), pool, model.RepoID{}, actorapi.Prepare, &actorapi.PrepareRequest{})

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// An upload's worker drops to lowPriority after lowPriorityDelay. That cannot be undone
-	// without privileges, so the delay lets the workers of short uploads be reused.
+	// An exclusive worker drops to lowPriority after lowPriorityDelay. That cannot be undone
+	// without privileges, so the delay lets the workers of short calls be reused.
 	lowPriorityDelay = 500 * time.Millisecond
 	// lowPriority is the nice value with a tenth of the default CPU weight.
 	lowPriority = 10

@@ -2,57 +2,53 @@ package worker
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"gitfleet/internal/status"
+	"gitfleet/internal/scheduler"
 )
 
 const (
 	maxQueueLength = 1024
 	queueTimeout   = time.Minute
+	// exclusiveQuantum is how long a call may keep the exclusive worker that is reserved for short calls.
+	exclusiveQuantum = 2 * time.Second
 )
 
-// callQueue limits the calls of one kind. Others wait in arrival order, within bounds.
-type callQueue struct {
-	name         string
-	permits      *semaphore.Weighted
-	waitingCount atomic.Int32
-	// isLowPriority makes long calls yield the CPU to other processes.
-	isLowPriority bool
+// exclusiveQueues separates the calls that need an exclusive worker. A call waits only for calls
+// of a queue further down, on any node, so the queues cannot deadlock.
+type exclusiveQueues struct {
+	upload, browse, fetch, write, derive, deriveLeaf, database *scheduler.Queue
 }
 
-func newCallQueue(name string, maxRunningCount int) *callQueue {
-	return &callQueue{name: name, permits: semaphore.NewWeighted(int64(maxRunningCount))}
-}
-
-func newLowPriorityQueue(name string, maxRunningCount int) *callQueue {
-	queue := newCallQueue(name, maxRunningCount)
-	queue.isLowPriority = true
-	return queue
-}
-
-func (q *callQueue) acquirePermit(ctx context.Context) error {
-	if q.permits.TryAcquire(1) {
-		return nil
+func newExclusiveQueues(heavyCallCount int) exclusiveQueues {
+	return exclusiveQueues{
+		upload:     newExclusiveQueue("upload", 2*heavyCallCount),
+		browse:     newExclusiveQueue("browse", heavyCallCount),
+		fetch:      newExclusiveQueue("fetch", heavyCallCount),
+		write:      newExclusiveQueue("write", heavyCallCount),
+		derive:     newExclusiveQueue("derive", heavyCallCount),
+		deriveLeaf: newExclusiveQueue("derive-leaf", heavyCallCount),
+		database:   newExclusiveQueue("database", heavyCallCount),
 	}
-	defer q.waitingCount.Add(-1)
-	if q.waitingCount.Add(1) > maxQueueLength {
-		return refuseCall("%d %s calls are waiting for a worker", maxQueueLength, q.name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, queueTimeout)
-	defer cancel()
-	if err := q.permits.Acquire(ctx, 1); err != nil {
-		return refuseCall("no worker became available for a call in the %s queue: %v", q.name, err)
-	}
-	return nil
 }
 
-func (q *callQueue) releasePermit() { q.permits.Release(1) }
+// newExclusiveQueue has one worker more than long calls, or the calls of one family, may occupy.
+func newExclusiveQueue(name string, longCallCount int) *scheduler.Queue {
+	return newCallQueue(scheduler.Config{
+		Name: "exclusive-" + name, Capacity: int64(longCallCount) + 1,
+		LongCapacity: int64(longCallCount), Share: int64(longCallCount), Quantum: exclusiveQuantum,
+	})
+}
 
-func refuseCall(format string, arguments ...any) error {
-	refusalCount.Inc()
-	return status.Errorf(status.Overloaded, format, arguments...)
+func newCallQueue(config scheduler.Config) *scheduler.Queue {
+	config.MaxWaiting, config.Timeout = maxQueueLength, queueTimeout
+	return scheduler.NewQueue(config)
+}
+
+func acquirePermit(ctx context.Context, queue *scheduler.Queue, request scheduler.Request) (scheduler.Permit, error) {
+	permit, err := queue.Acquire(ctx, request)
+	if err != nil {
+		refusalCount.Inc()
+	}
+	return permit, err
 }

@@ -3,38 +3,50 @@ package worker
 import (
 	"context"
 
-	"golang.org/x/sync/semaphore"
+	"gitfleet/internal/scheduler"
 )
 
-// sharedWorker admits the calls of many repositories to one worker.
+const (
+	// maxSharedCallCount bounds the calls in progress in one shared worker, and maxRepositoryCallCount
+	// those of one repository. The worker runs them in turn, so the others wait in the node.
+	maxSharedCallCount     = 2048
+	maxRepositoryCallCount = 32
+)
+
+// sharedWorker admits the calls of many repositories to one worker. The calls on actors that fill
+// it may all be waiting for an export or a derived result, so those have their own budget.
 type sharedWorker struct {
 	slot
-	actorRequestBytes, databaseRequestBytes *semaphore.Weighted
+	actorCalls, databaseCalls sharedBudget
 }
+
+type sharedBudget struct{ calls, requestBytes *scheduler.Queue }
 
 func newSharedWorker(processes *supervisor, config settings) *sharedWorker {
 	return &sharedWorker{
-		slot:                 slot{supervisor: processes, settings: config, isPermanent: true},
-		actorRequestBytes:    semaphore.NewWeighted(maxSharedRequestBytes),
-		databaseRequestBytes: semaphore.NewWeighted(maxSharedRequestBytes),
+		slot:       slot{supervisor: processes, settings: config, isPermanent: true},
+		actorCalls: newSharedBudget("shared-actor"), databaseCalls: newSharedBudget("shared-database"),
+	}
+}
+
+func newSharedBudget(name string) sharedBudget {
+	return sharedBudget{
+		calls:        newCallQueue(scheduler.Config{Name: name, Capacity: maxSharedCallCount, Share: maxRepositoryCallCount}),
+		requestBytes: newCallQueue(scheduler.Config{Name: name + "-bytes", Capacity: maxSharedRequestBytes}),
 	}
 }
 
 func (w *sharedWorker) acquireLease(ctx context.Context, chosen route) (acquired lease, err error) {
-	// The calls that fill a worker may all be waiting for an export, so those have a reserve.
-	limit, requestBytes := int32(maxSharedCallCount), w.actorRequestBytes
+	budget, request := w.actorCalls, scheduler.Request{Key: chosen.key}
+	request.Key.Family = 0
 	if !chosen.usesActor {
-		limit, requestBytes = 2*limit, w.databaseRequestBytes
+		budget = w.databaseCalls
+	} else if chosen.isDerivation {
+		budget.calls = w.databaseCalls.calls
 	}
-	acquired.shared = &w.slot
-	if size := int64(chosen.requestBytes); w.callCount.Add(1) > limit {
-		err = refuseCall("the worker of repository %s has %d calls in progress", chosen.repo, limit)
-	} else if size >= minCountedRequestBytes {
-		if err = requestBytes.Acquire(ctx, size); err == nil {
-			acquired.release = func(bool) { requestBytes.Release(size) }
-		} else {
-			err = refuseCall("the worker of repository %s has no memory for %d bytes: %v", chosen.repo, size, err)
-		}
+	acquired.call, err = acquirePermit(ctx, budget.calls, request)
+	if request.Size = int64(chosen.requestBytes); err == nil && request.Size >= minCountedRequestBytes {
+		acquired.requestBytes, err = acquirePermit(ctx, budget.requestBytes, request)
 	}
 	if err == nil {
 		acquired.process, err = w.getProcess()

@@ -15,7 +15,6 @@ type slot struct {
 
 	current    atomic.Pointer[process]
 	startMutex sync.Mutex
-	callCount  atomic.Int32
 }
 
 // getProcess returns the slot's worker, which it starts if necessary. A replacement starts
