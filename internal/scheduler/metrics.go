@@ -16,7 +16,7 @@ var (
 		Name: "gitfleet_admission_refusals_total", Help: "Requests refused by admission control.",
 	}, []string{"class"})
 	preemptionCounters = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "gitfleet_admission_preemptions_total", Help: "Long requests that were interrupted for a short one, and queued again.",
+		Name: "gitfleet_admission_preemptions_total", Help: "Requests that were interrupted to make room for another.",
 	}, []string{"class"})
 )
 

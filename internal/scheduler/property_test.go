@@ -74,7 +74,7 @@ func (m *model) checkInvariants(t *rapid.T) {
 		}
 	}
 	require.Equal(t, unitsByState, m.queue.unitsByState)
-	require.LessOrEqual(t, heldUnits[&m.queue.tree.root], config.Capacity)
+	require.LessOrEqual(t, heldUnits[&m.queue.tree.root]-unitsByState[exempt], config.Capacity)
 	require.LessOrEqual(t, unitsByState[runningLong], config.LongCapacity)
 	require.LessOrEqual(t, waitingCounts[&m.queue.tree.root], config.MaxWaiting)
 	for _, account := range m.queue.tree.accounts {
@@ -98,8 +98,9 @@ func (m *model) checkInvariants(t *rapid.T) {
 	}
 	require.False(t, len(m.requests) > 0 && heldUnits[&m.queue.tree.root] == 0, "requests wait for an idle queue")
 	// The quantum is 0, so preemptible requests above the long capacity must yield to a short one.
-	if short := m.queue.tree.findNext(shortLane); short != nil && heldUnits[&m.queue.tree.root]-unitsByState[preempted]+short.request.Size > config.Capacity {
-		require.Zero(t, m.queue.timed.Len())
+	if short := m.queue.tree.findNext(shortLane); config.Reclaim == PreemptLong && short != nil &&
+		heldUnits[&m.queue.tree.root]-unitsByState[preempted]+short.request.Size > config.Capacity {
+		require.Nil(t, m.queue.reclaimable.oldest)
 		require.LessOrEqual(t, unitsByState[runningLong]+unitsByState[demoted], config.LongCapacity)
 	}
 }
@@ -131,6 +132,7 @@ func TestQueue_keepsLimitsAndOrder(t *testing.T) {
 		m := &model{queue: NewQueue(Config{
 			Capacity: capacity, LongCapacity: rapid.Int64Range(0, capacity).Draw(t, "long capacity"),
 			Share: rapid.Int64Range(0, capacity).Draw(t, "share"), MaxWaiting: rapid.IntRange(0, 20).Draw(t, "max waiting"),
+			Reclaim: Reclaim(rapid.IntRange(0, int(ExemptLong)).Draw(t, "reclaim")),
 		})}
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.checkInvariants, "submit": m.submitRequest, "submit again": m.submitRequest,

@@ -11,7 +11,6 @@ package scheduler
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"math"
 	"sync"
@@ -37,7 +36,8 @@ type Config struct {
 	MaxWaiting int
 	// Timeout bounds each wait, unless it is 0.
 	Timeout time.Duration
-	// Quantum is the time after which a running request that has Request.Preempt counts as long.
+	Reclaim Reclaim
+	// Quantum is the time after which Reclaim applies.
 	Quantum time.Duration
 }
 
@@ -49,9 +49,8 @@ type Request struct {
 	Size int64
 	// IsLong marks work that is known to hold its units for long, or to need many.
 	IsLong bool
-	// Preempt, if set, is called at most once, when the request has run for Config.Quantum, long
-	// requests exceed Config.LongCapacity and a short one waits. It must not block or use the
-	// queue. The holder then releases its permit and asks again with IsLong, which is never preempted.
+	// Preempt, if set, lets Config.Reclaim ask a short request to release its permit. It is called
+	// at most once, and must not block or use the queue.
 	Preempt func()
 }
 
@@ -71,6 +70,7 @@ const (
 	// demoted is a short request that has exceeded the quantum.
 	demoted
 	preempted
+	exempt
 	stateCount
 )
 
@@ -84,10 +84,9 @@ type Queue struct {
 	config       Config
 	tree         tree
 	unitsByState [stateCount]int64
-	// timed and demoted hold the running requests that can be preempted, oldest first.
-	timed, demoted list.List
-	// quantumTimer runs while a short request waits behind timed ones.
-	quantumTimer *time.Timer
+	// reclaimable and demoted hold the running requests that Config.Reclaim applies to.
+	reclaimable, demoted requestList
+	wasLastGrantLong, isDispatchScheduled  bool
 }
 
 // NewQueue returns a queue whose whole capacity is free.
@@ -237,19 +236,21 @@ func (q *Queue) submit(request Request) *node {
 }
 
 func (q *Queue) hasRoom(request *node) bool {
-	return q.tree.root.heldUnits == 0 || q.tree.root.heldUnits+request.request.Size <= q.config.Capacity
+	return q.getCountedUnits() == 0 || q.getCountedUnits()+request.request.Size <= q.config.Capacity
 }
+
+func (q *Queue) getCountedUnits() int64 { return q.tree.root.heldUnits - q.unitsByState[exempt] }
 
 func (q *Queue) isWithinLongCapacity(request *node) bool {
 	return !request.request.IsLong || q.unitsByState[runningLong]+request.request.Size <= q.config.LongCapacity
 }
 
 func (q *Queue) grant(request *node, now time.Duration) {
-	request.state, request.grantedAt = runningShort, now
+	request.state, request.grantedAt, q.wasLastGrantLong = runningShort, now, request.request.IsLong
 	if request.request.IsLong {
 		request.state = runningLong
-	} else if request.request.Preempt != nil {
-		request.element = q.timed.PushBack(request)
+	} else if request.request.Preempt != nil || q.config.Reclaim == ExemptLong {
+		q.reclaimable.add(request)
 	}
 	q.unitsByState[request.state] += request.request.Size
 	q.tree.addUnits(request, request.request.Size, now, 0)
@@ -272,10 +273,8 @@ func (q *Queue) release(request *node) {
 
 // setState moves a running request to another state, and out of the list that it is in.
 func (q *Queue) setState(request *node, state requestState) {
-	if request.element != nil {
-		q.timed.Remove(request.element) // Remove ignores an element of another list.
-		q.demoted.Remove(request.element)
-		request.element = nil
+	if request.list != nil {
+		request.list.remove(request)
 	}
 	q.unitsByState[request.state] -= request.request.Size
 	if request.state = state; state != pending {
@@ -303,8 +302,8 @@ func (q *Queue) refuse(request *node) {
 func (q *Queue) dispatch() {
 	for next := q.findNext(); next != nil; next = q.findNext() {
 		if !q.hasRoom(next) {
-			if short := q.tree.findNext(shortLane); short != nil {
-				q.preemptFor(short)
+			if short := q.tree.findNext(shortLane); short != nil && q.reclaimUnits(short) {
+				continue
 			}
 			return
 		}
@@ -313,10 +312,10 @@ func (q *Queue) dispatch() {
 	}
 }
 
-// findNext prefers short requests, except that one long request may always run.
+// findNext prefers short requests, but takes turns with the long ones while none of those runs.
 func (q *Queue) findNext() *node {
 	short, long := q.tree.findNext(shortLane), q.tree.findNext(longLane)
-	if long != nil && q.isWithinLongCapacity(long) && (short == nil || q.unitsByState[runningLong] == 0) {
+	if long != nil && q.isWithinLongCapacity(long) && (short == nil || q.unitsByState[runningLong] == 0 && !q.wasLastGrantLong) {
 		return long
 	}
 	return short

@@ -133,8 +133,18 @@ func TestQueue_Acquire_longRequestsLeaveRoomAndMakeProgress(t *testing.T) {
 	})
 }
 
+func TestQueue_Release_oneUnitAlternatesBetweenLongAndShort(t *testing.T) {
+	runHarness(t, Config{Capacity: 1, MaxWaiting: 100}, func(h *harness) {
+		for range 3 {
+			h.submitRequest("long", Request{IsLong: true})
+		}
+		h.submitNames("a/1", "a/2", "a/3")
+		h.expectOrder("long", "a/1", "long", "a/2", "long", "a/3")
+	})
+}
+
 func TestQueue_Acquire_preemptsOnlyTheExcessAndOnlyForAShortRequest(t *testing.T) {
-	runHarness(t, Config{Capacity: 3, LongCapacity: 2, MaxWaiting: 100, Quantum: time.Second}, func(h *harness) {
+	runHarness(t, Config{Capacity: 3, LongCapacity: 2, MaxWaiting: 100, Reclaim: PreemptLong, Quantum: time.Second}, func(h *harness) {
 		preemptions := make(chan int, 3)
 		var permits []*Permit
 		for index := range 3 {
@@ -151,6 +161,43 @@ func TestQueue_Acquire_preemptsOnlyTheExcessAndOnlyForAShortRequest(t *testing.T
 		h.submitRequest("slow", Request{Key: NewKey("a/3"), Preempt: func() { preemptions <- 3 }})
 		time.Sleep(time.Minute)
 		require.Empty(h, preemptions)
+	})
+}
+
+func TestQueue_Acquire_preemptsTheLargestAccountForASmallerOne(t *testing.T) {
+	runHarness(t, Config{Capacity: 4, MaxWaiting: 100, Reclaim: PreemptLargest, Quantum: time.Second}, func(h *harness) {
+		preemptions := make(chan int, 4)
+		var permits []*Permit
+		for index, name := range []string{"a/hot", "a/hot", "a/x", "b/x"} {
+			h.submitRequest(name, Request{Key: NewKey(name), Preempt: func() { preemptions <- index }})
+			permits = append(permits, h.expectGrant(name))
+		}
+		h.submitNames("a/hot", "a/x")
+		time.Sleep(time.Minute)
+		require.Empty(h, preemptions)
+		start := time.Now()
+		h.submitNames("a/y")
+		require.Equal(h, 1, <-preemptions)
+		require.Equal(h, time.Second, time.Since(start))
+		permits[1].Release()
+		h.expectGrant("a/y")
+		require.Empty(h, preemptions)
+	})
+}
+
+func TestQueue_Acquire_exemptsLongRequestsFromCapacityButNotFromShare(t *testing.T) {
+	runHarness(t, Config{Capacity: 1, Share: 1, MaxWaiting: 100, Reclaim: ExemptLong, Quantum: time.Second}, func(h *harness) {
+		start := time.Now()
+		h.submitNames("a/slow", "a/slow", "a/x")
+		slow := h.expectGrant("a/slow")
+		next := <-h.finished
+		require.Equal(h, "a/x", next.name)
+		require.Equal(h, time.Second, time.Since(start))
+		next.permit.Release()
+		time.Sleep(time.Minute)
+		require.Empty(h, h.finished)
+		slow.Release()
+		h.expectGrant("a/slow")
 	})
 }
 
@@ -193,7 +240,7 @@ func TestQueue_CountPreceding_ignoresTheBacklogOfBusierAccounts(t *testing.T) {
 }
 
 func TestQueue_Acquire_uncontendedAllocatesNothing(t *testing.T) {
-	queue := NewQueue(Config{Capacity: 2, Share: 1})
+	queue := NewQueue(Config{Capacity: 2, Share: 1, Reclaim: ExemptLong})
 	var repository uint64
 	require.Zero(t, testing.AllocsPerRun(1000, func() {
 		repository++

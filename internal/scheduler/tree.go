@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"container/heap"
-	"container/list"
 	"slices"
 	"time"
 )
@@ -48,8 +47,9 @@ type node struct {
 	request   Request
 	state     requestState
 	grantedAt time.Duration
-	// element is the request's entry in Queue.timed or Queue.demoted.
-	element *list.Element
+	// list is Queue.reclaimable, Queue.demoted or nil.
+	list         *requestList
+	older, newer *node
 	// result tells a waiting goroutine whether its request was granted.
 	result chan bool
 }

@@ -155,6 +155,34 @@ func TestCall_fullQueueRefusesAndDoesNotBlockOthers(t *testing.T) {
 	require.Contains(t, []status.Code{status.Overloaded, status.Unavailable}, status.GetCode(uploads.Wait()))
 }
 
+func TestCall_preemptsALongCallForAShortOneAndRepeatsIt(t *testing.T) {
+	var isBlocking atomic.Bool
+	isBlocking.Store(true)
+	blocked := make(chan struct{})
+	pool := startPool(t, Config{WorkerCount: 1}, func(ctx context.Context, _ *Pool) {
+		if isBlocking.CompareAndSwap(true, false) {
+			close(blocked)
+			<-ctx.Done()
+		}
+	})
+	pool.queues.fetch = newCallQueue(scheduler.Config{Capacity: 2, LongCapacity: 1, Reclaim: scheduler.PreemptLong})
+	listRefs := func() error {
+		state := newForkState()
+		_, err := CallExclusive(t.Context(), pool, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: state})
+		return err
+	}
+	long, err := pool.queues.fetch.Acquire(t.Context(), scheduler.Request{IsLong: true})
+	require.NoError(t, err)
+	crashCount := readMetric(t, "gitfleet_worker_crashes_total")
+	var preempted errgroup.Group
+	preempted.Go(listRefs)
+	<-blocked
+	require.NoError(t, listRefs())
+	long.Release()
+	require.NoError(t, preempted.Wait())
+	require.Equal(t, crashCount, readMetric(t, "gitfleet_worker_crashes_total"))
+}
+
 func TestPool_oneActorPerWorkerServesMoreRepositoriesThanWorkers(t *testing.T) {
 	const workerCount = 3
 	// Every worker waits for an export at the same time.
@@ -204,7 +232,8 @@ func TestPool_forwardsHTTP(t *testing.T) {
 	require.Contains(t, string(body), testRef.ID.String())
 	_, err = pool.Browse(t.Context(), newForkState(), "/log?ref=absent", nil)
 	require.Equal(t, status.NotFound, status.GetCode(err))
-	require.Zero(t, pool.shared[0].callCount.Load())
+	callCount, _ := pool.shared[0].actorCalls.calls.GetUsage()
+	require.Zero(t, callCount)
 
 	for query, expectedStatus := range map[string]int{"worker=0": http.StatusOK, "worker=99": http.StatusBadRequest} {
 		recorder := httptest.NewRecorder()

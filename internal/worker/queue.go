@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	maxQueueLength = 1024
+	maxQueueLength = 4096
 	queueTimeout   = time.Minute
 	// exclusiveQuantum is how long a call may keep the exclusive worker that is reserved for short calls.
 	exclusiveQuantum = 2 * time.Second
@@ -36,7 +36,7 @@ func newExclusiveQueues(heavyCallCount int) exclusiveQueues {
 func newExclusiveQueue(name string, longCallCount int) *scheduler.Queue {
 	return newCallQueue(scheduler.Config{
 		Name: "exclusive-" + name, Capacity: int64(longCallCount) + 1,
-		LongCapacity: int64(longCallCount), Share: int64(longCallCount), Quantum: exclusiveQuantum,
+		LongCapacity: int64(longCallCount), Share: int64(longCallCount), Reclaim: scheduler.PreemptLong, Quantum: exclusiveQuantum,
 	})
 }
 
