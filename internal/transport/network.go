@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/connlimit"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 )
@@ -24,7 +25,6 @@ const (
 	// Otherwise TCP's exponential backoff would delay messages long after a partition ends.
 	retransmitTimeout   = 3 * time.Second
 	acceptRetryInterval = 50 * time.Millisecond
-	maxHandshakes       = 1024
 )
 
 // Config configures a Network.
@@ -209,7 +209,7 @@ func (n *Network) verifyPeerVersion(state tls.ConnectionState) error {
 }
 
 func (n *Network) acceptConnections() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes := connlimit.NewLimiter("peer", connlimit.GetHandshakeLimit())
 	for {
 		conn, err := n.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -220,9 +220,9 @@ func (n *Network) acceptConnections() {
 			time.Sleep(acceptRetryInterval)
 			continue
 		}
-		handshakes <- struct{}{}
+		handshake := handshakes.Add(conn)
 		go func() {
-			defer func() { <-handshakes }()
+			defer handshake.Remove()
 			if err := n.admitConnection(conn); err != nil {
 				conn.Close()
 				slog.Debug("reject peer connection", "error", err)
