@@ -1386,8 +1386,8 @@ func (z *RepoID) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -1404,6 +1404,10 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Epochs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Namespace == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1458,6 +1462,11 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa1, 0x73)
 				o = msgp.AppendUint64(o, z.Epochs[za0002].Seq)
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "w"
+			o = append(o, 0xa1, 0x77)
+			o = msgp.AppendUint64(o, z.Namespace)
 		}
 	}
 	return
@@ -1575,6 +1584,12 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "w":
+			z.Namespace, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Namespace")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1589,7 +1604,7 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RepoState) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + msgp.Uint64Size
 	return
 }
 

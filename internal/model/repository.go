@@ -42,12 +42,9 @@ type RepoState struct {
 	DefaultBranch string        `msg:"b"`
 	DenyForcePush bool          `msg:"d,omitempty"`
 	Lineage       Lineage       `msg:"l"`
-<<<<<<< HEAD
 	Epochs        EpochStarts   `msg:"E,omitempty"`
-=======
 	// Namespace is scheduler.Key.Namespace. It is set only by Repository.GetActorState, and never stored.
 	Namespace uint64 `msg:"w,omitempty"`
->>>>>>> 52e4e44 (Schedule worker calls and compactions fairly)
 }
 
 // GetSnapshot names the repository's own layer in this state.
