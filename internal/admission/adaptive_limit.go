@@ -45,6 +45,12 @@ func newAdaptiveLimit(minSlots, maxSlots int, targetLatency time.Duration) *adap
 	return &adaptiveLimit{minSlots: minSlots, maxSlots: maxSlots, targetLatency: targetLatency, slots: maxSlots, windowStart: time.Now()}
 }
 
+func (l *adaptiveLimit) getSlots() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.slots
+}
+
 // recordRequest counts a request that has just ended and returns the limit.
 func (l *adaptiveLimit) recordRequest(step Step, start time.Time) (slots int, hasChanged bool) {
 	now := time.Now()

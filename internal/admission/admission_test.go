@@ -3,70 +3,47 @@ package admission
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gitfleet/internal/blobstore/blobtest"
+	"gitfleet/internal/connlimit"
 	"gitfleet/internal/propertytest"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
-// enqueueWaiter returns once a new goroutine waits for a slot. That goroutine sends key when it is admitted.
-func enqueueWaiter(ctx context.Context, class *Class, key string, admitted chan<- string) {
+// enqueueWaiter returns once a new goroutine waits for a slot. That goroutine sends name when it is admitted.
+func enqueueWaiter(ctx context.Context, class *scheduler.Queue, name string, admitted chan<- string) {
 	go func() {
-		if class.Acquire(ctx, key) == nil {
-			admitted <- key
+		if _, err := class.Acquire(ctx, scheduler.Request{Key: scheduler.NewKey(name)}); err == nil {
+			admitted <- name
 		}
 	}()
 	synctest.Wait()
 }
 
-func TestClass_Release_servesKeysInRoundRobinOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		class := NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 10, QueueTimeout: time.Second})
-		require.NoError(t, class.Acquire(t.Context(), "hot"))
-		admitted := make(chan string)
-		for _, key := range []string{"hot", "hot", "hot", "a", "b"} {
-			enqueueWaiter(t.Context(), class, key, admitted)
-		}
-		running := "hot"
-		for _, expected := range []string{"hot", "a", "b", "hot", "hot"} {
-			class.Release(running)
-			running = <-admitted
-			require.Equal(t, expected, running)
-		}
-		class.Release(running)
-		require.Empty(t, class.runningByKey)
-		require.Empty(t, class.queues)
-	})
-}
-
-func TestClass_Acquire_hotKeyLeavesCapacityForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		class := NewClass("test", Limits{Slots: 2, SlotsPerKey: 1, QueueLength: 2, QueueTimeout: time.Second})
-		require.NoError(t, class.Acquire(t.Context(), "hot"))
-		enqueueWaiter(t.Context(), class, "hot", nil)
-		start := time.Now()
-		require.Equal(t, status.Overloaded, status.GetCode(class.Acquire(t.Context(), "hot")))
-		require.NoError(t, class.Acquire(t.Context(), "other"))
-		require.Equal(t, start, time.Now())
-
-		require.Equal(t, status.Overloaded, status.GetCode(class.Acquire(t.Context(), "third")))
-		require.Equal(t, time.Second, time.Since(start))
-		synctest.Wait()
-		require.Empty(t, class.queues)
-	})
+func newControllerWithSlots(slots int) *Controller {
+	controller := NewController("")
+	controller.Initial = scheduler.NewQueue(scheduler.Config{Capacity: int64(slots), MaxWaiting: 100, Timeout: time.Second})
+	controller.limit = newAdaptiveLimit(slots, slots, targetLatency)
+	return controller
 }
 
 func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController()
-		controller.Initial = NewClass("test", Limits{Slots: 1, SlotsPerKey: 1, QueueLength: 4, QueueTimeout: time.Second})
-		first, second := controller.NewTicket("a"), controller.NewTicket("b")
+		controller := newControllerWithSlots(1)
+		first, second := controller.NewTicket(t.Context(), "a"), controller.NewTicket(t.Context(), "b")
 		require.NoError(t, first.Enter(t.Context(), controller.Initial))
 		admitted := make(chan string)
 		enqueueWaiter(t.Context(), controller.Initial, "c", admitted)
@@ -82,22 +59,21 @@ func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
 func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slots = 8
-		controller := NewController()
-		class := NewClass("test", Limits{Slots: slots, SlotsPerKey: slots, QueueLength: 100, QueueTimeout: time.Second})
-		controller.Initial = class
-		for range slots {
-			require.NoError(t, class.Acquire(t.Context(), "running"))
-		}
+		controller := newControllerWithSlots(slots)
+		class := controller.Initial
+		class.ForceAcquire(scheduler.Request{Size: slots})
 		for _, key := range []string{"hot1", "hot2", "hot3"} {
 			for controller.CheckCapacity(key) == nil {
 				enqueueWaiter(t.Context(), class, key, nil)
 			}
 		}
 		// The later requests of started operations are queued although a new operation is refused.
+		_, initialCount := class.GetUsage()
 		for range 30 {
 			enqueueWaiter(t.Context(), class, "hot1", nil)
 		}
-		require.Equal(t, slots+30, class.countWaiters("hot1"))
+		_, waitingCount := class.GetUsage()
+		require.Equal(t, initialCount+30, waitingCount)
 
 		for _, key := range []string{"a", "b", "c", "d", "e"} {
 			require.NoError(t, controller.CheckCapacity(key))
@@ -124,31 +100,103 @@ func TestAdaptiveLimit_fallsOnlyWhileMostRequestsAreSlow(t *testing.T) {
 	})
 }
 
-func TestTicket_Reserve_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
+func TestTicket_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController()
-		first, second := controller.NewTicket("a"), controller.NewTicket("b")
-		require.NoError(t, first.Reserve(t.Context(), largeBudgetBytes))
-		require.Equal(t, status.Overloaded, status.GetCode(second.Reserve(t.Context(), smallBufferBytes+1)))
-		require.NoError(t, second.Reserve(t.Context(), smallBufferBytes))
+		controller := NewController("")
+		first, second := controller.NewTicket(t.Context(), "a"), controller.NewTicket(t.Context(), "b")
+		require.NoError(t, first.reserveBytes(t.Context(), largeBodyBudgetBytes))
+		require.Equal(t, status.Overloaded, status.GetCode(second.reserveBytes(t.Context(), smallBodyBytes+1)))
+		require.NoError(t, second.reserveBytes(t.Context(), smallBodyBytes))
 		first.Release()
-		require.NoError(t, second.Reserve(t.Context(), largeBudgetBytes))
+		require.NoError(t, second.reserveBytes(t.Context(), largeBodyBudgetBytes))
 	})
 }
 
+func getHeldUnits(queues ...*scheduler.Queue) (total int64) {
+	for _, queue := range queues {
+		heldUnits, _ := queue.GetUsage()
+		total += heldUnits
+	}
+	return total
+}
+
+func requireIdle(t require.TestingT, c *Controller) {
+	require.Zero(t, getHeldUnits(c.Initial, c.Continuation, c.Content, c.bodyBytes, c.transfers, c.buffers.memory, c.buffers.fileBytes))
+}
+
 func TestTicket_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
-	source := bytes.Repeat([]byte("0123456789abcdefg"), 1<<16)
+	source, directory := bytes.Repeat([]byte("0123456789abcdefg"), 1<<16), t.TempDir()
 	propertytest.Check(t, func(t *rapid.T) {
 		body := source[:rapid.IntRange(0, len(source)).Draw(t, "size")]
 		limit := rapid.IntRange(0, len(source)).Draw(t, "limit")
 		sizeHint := rapid.SampledFrom([]int{-1, 0, len(body), len(source)}).Draw(t, "size hint")
-		controller := NewController()
-		ticket := controller.NewTicket("a")
+		controller := NewController(directory)
+		ticket := controller.NewTicket(t.Context(), "a")
 		buffered, err := ticket.ReadBody(t.Context(), iotest.HalfReader(bytes.NewReader(body)), int64(sizeHint), int64(limit))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(body[:min(len(body), limit+1)], buffered))
-		require.LessOrEqual(t, int64(cap(buffered)), max(ticket.reservedBytes, unreservedBytes))
+		require.LessOrEqual(t, int64(cap(buffered)), max(getHeldUnits(controller.bodyBytes), unreservedBytes+1))
 		ticket.Release()
-		require.True(t, controller.smallBudget.TryAcquire(smallBudgetBytes) && controller.largeBudget.TryAcquire(largeBudgetBytes))
+		requireIdle(t, controller)
+	})
+}
+
+func TestTicket_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, size, memoryBytes = 20, 250 << 10, 16 * blockBytes
+		controller := NewController("")
+		controller.buffers = newBufferPool(t.TempDir(), memoryBytes, maxBufferFileBytes)
+		expected := blobtest.GenerateContent(size)
+		var clients []*io.PipeWriter
+		var requests sync.WaitGroup
+		for index := range clientCount {
+			body, client := io.Pipe()
+			clients = append(clients, client)
+			requests.Go(func() {
+				ticket := controller.NewTicket(t.Context(), fmt.Sprint("a/", index))
+				defer ticket.Release()
+				assert.NoError(t, ticket.Enter(t.Context(), controller.Content))
+				received, err := ticket.ReadBody(t.Context(), body, size, size)
+				assert.NoError(t, err)
+				assert.True(t, bytes.Equal(expected, received))
+				assert.True(t, ticket.slot.IsHeld())
+			})
+			_, _ = client.Write(expected[:size-1])
+		}
+		time.Sleep(time.Hour)
+		require.Zero(t, getHeldUnits(controller.Content, controller.bodyBytes))
+		require.EqualValues(t, memoryBytes, getHeldUnits(controller.buffers.memory))
+		for _, client := range clients {
+			_, _ = client.Write(expected[size-1:])
+			client.Close()
+		}
+		requests.Wait()
+		requireIdle(t, controller)
+	})
+}
+
+func TestTicket_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, limiter := NewController(""), connlimit.NewLimiter("test", 2*maxTransferUnits)
+		var closedCount atomic.Int32
+		capacity := min(connlimit.GetClientLimit()/2, maxTransferUnits)
+		for range capacity {
+			conn := newWorkerResponse()
+			ticket := controller.NewTicket(connlimit.NewContext(t.Context(), limiter.Add(conn)), "a/hot")
+			require.NoError(t, ticket.BeginTransfer(t.Context(), 0))
+			go func() {
+				defer ticket.Release()
+				select {
+				case <-conn.closed:
+					closedCount.Add(1)
+				case <-t.Context().Done():
+				}
+			}()
+		}
+		hot, other := controller.NewTicket(t.Context(), "a/hot"), controller.NewTicket(t.Context(), "a/other")
+		require.Equal(t, status.Overloaded, status.GetCode(hot.BeginTransfer(t.Context(), 0)))
+		require.Zero(t, closedCount.Load())
+		require.NoError(t, other.BeginTransfer(t.Context(), 0))
+		require.EqualValues(t, 1, closedCount.Load())
 	})
 }

@@ -3,6 +3,8 @@ package admission
 import (
 	"sync"
 	"time"
+
+	"gitfleet/internal/scheduler"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	ownerTargetLatency = 500 * time.Millisecond
 )
 
-var ownerRefusals = refusalCounters.WithLabelValues("owner")
+var ownerRefusals = scheduler.GetRefusalCounter("owner")
 
 // OwnerLoad detects that one node receives more requests for its repositories than it can
 // serve. A gateway cannot, because those are a minority of its requests. It counts repositories
@@ -55,4 +57,15 @@ func (o *OwnerLoad) EndRequest(key string, step Step, start time.Time) {
 	defer o.mutex.Unlock()
 	o.runningByKey.addCount(key, -1)
 	o.slots, _ = o.limit.recordRequest(step, start)
+}
+
+// keyCounts holds positive counts.
+type keyCounts map[string]int
+
+func (k keyCounts) addCount(key string, delta int) {
+	if count := k[key] + delta; count > 0 {
+		k[key] = count
+	} else {
+		delete(k, key)
+	}
 }

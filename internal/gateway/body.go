@@ -4,18 +4,12 @@ import (
 	"io"
 	"net/http"
 	"time"
-
-	"gitfleet/internal/model"
 )
 
 const longPauseTimeout = 15 * time.Minute
 
-// openBody returns the request body. A small body must arrive within the server's read timeout;
-// a large one may take any time as long as it does not stall.
+// openBody returns the request body, which may take any time as long as it does not stall.
 func openBody(writer http.ResponseWriter, request *http.Request) io.Reader {
-	if 0 <= request.ContentLength && request.ContentLength <= model.MaxInlinePackBytes {
-		return request.Body
-	}
 	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout}
 }
 
@@ -36,9 +30,7 @@ func (b *streamedBody) AllowLongPause(isAllowed bool) {
 
 func (b *streamedBody) Read(buffer []byte) (count int, _ error) {
 	if b.err == nil {
-		b.err = b.controller.SetReadDeadline(time.Now().Add(b.timeout))
-	}
-	if b.err == nil {
+		_ = b.controller.SetReadDeadline(time.Now().Add(b.timeout)) // On a closed connection the read fails too.
 		count, b.err = b.body.Read(buffer)
 	}
 	return count, b.err

@@ -87,7 +87,7 @@ func (s *Server) serveRoute(c *call, route *route) error {
 			return err
 		}
 	}
-	c.ticket = s.admission.NewTicket(key)
+	c.ticket = s.admission.NewTicket(c.ctx, key)
 	defer c.ticket.Release()
 	if route.class != nil {
 		if err := c.ticket.Enter(c.ctx, route.class); err != nil {
@@ -167,8 +167,12 @@ func (c *call) beginResponse(statusCode int, contentType string) {
 }
 
 func (c *call) sendJSON(statusCode int, body any) error {
-	c.beginResponse(statusCode, jsonType)
-	return json.NewEncoder(c.writer).Encode(body)
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
+	isRead := c.request.Method == http.MethodGet
+	return c.ticket.SendBytes(c.ctx, c.writer, append(encoded, '\n'), isRead, func() { c.beginResponse(statusCode, jsonType) })
 }
 
 // sendEmpty returns err, or sends statusCode without a body if err is nil.

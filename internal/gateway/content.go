@@ -1,31 +1,31 @@
 package gateway
 
 import (
-	"bufio"
 	"bytes"
-	"errors"
 	"io"
 	"mime"
 	"net/http"
 	"path"
 	"strconv"
+
+	"gitfleet/internal/status"
 )
 
-const (
-	// binaryProbeBytes is how much of a file Git searches for a NUL byte to call it binary.
-	binaryProbeBytes = 8000
-	// bulkContentBytes is the size from which a raw file holds a download slot.
-	bulkContentBytes = 1 << 20
-)
+// binaryProbeBytes is how much of a file Git searches for a NUL byte to call it binary.
+const binaryProbeBytes = 8000
 
 // openContent passes the call's query to the content handler at handlerPath in the repository's actor.
 func (s *Server) openContent(c *call, handlerPath string) (*http.Response, error) {
 	return s.backend.Browse(c.ctx, c.getTarget(), handlerPath+"?"+c.query.Encode(), nil)
 }
 
-func (c *call) sendStream(contentType string, body io.Reader) error {
-	c.beginResponse(http.StatusOK, contentType)
-	_, err := io.Copy(c.writer, body)
+// relayResponse sends and closes body. describe sets the header fields that depend on its first
+// bytes, and returns the content type.
+func (c *call) relayResponse(body io.ReadCloser, describe func(start []byte) string) error {
+	err := c.ticket.RelayResponse(c.ctx, c.writer, body, func(start []byte) { c.beginResponse(http.StatusOK, describe(start)) })
+	if err != nil && !c.hasBegun && status.GetCode(err) != status.Overloaded {
+		return newInterruptedError(err)
+	}
 	return err
 }
 
@@ -35,8 +35,7 @@ func (s *Server) relayJSON(handlerPath string) func(*call) error {
 		if err != nil {
 			return err
 		}
-		defer response.Body.Close()
-		return c.sendStream(jsonType, response.Body)
+		return c.relayResponse(response.Body, func([]byte) string { return jsonType })
 	}
 }
 
@@ -51,26 +50,16 @@ func (s *Server) getRawFile(c *call) error {
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	if response.ContentLength >= bulkContentBytes {
-		if err := c.ticket.Enter(c.ctx, s.admission.Download); err != nil {
-			return err
+	return c.relayResponse(response.Body, func(start []byte) string {
+		if response.ContentLength >= 0 {
+			c.writer.Header().Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
 		}
-	}
-	body := bufio.NewReaderSize(response.Body, binaryProbeBytes)
-	start, err := body.Peek(binaryProbeBytes)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return newInterruptedError(err)
-	}
-	contentType := plainTextType
-	if bytes.IndexByte(start, 0) >= 0 {
-		contentType = "application/octet-stream"
-	}
-	if response.ContentLength >= 0 {
-		c.writer.Header().Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
-	}
-	c.writer.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	return c.sendStream(contentType, body)
+		c.writer.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
+		if bytes.IndexByte(start[:min(len(start), binaryProbeBytes)], 0) >= 0 {
+			return "application/octet-stream"
+		}
+		return plainTextType
+	})
 }
 
 func (s *Server) getArchive(c *call) error {
@@ -78,8 +67,9 @@ func (s *Server) getArchive(c *call) error {
 	if err != nil {
 		return err
 	}
-	defer response.Body.Close()
-	disposition := mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(c.subject) + ".tar.gz"})
-	c.writer.Header().Set("Content-Disposition", disposition)
-	return c.sendStream("application/gzip", response.Body)
+	return c.relayResponse(response.Body, func([]byte) string {
+		disposition := mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(c.subject) + ".tar.gz"})
+		c.writer.Header().Set("Content-Disposition", disposition)
+		return "application/gzip"
+	})
 }

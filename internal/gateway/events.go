@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -29,6 +30,9 @@ func (s *Server) streamEvents(c *call) error {
 	// A reconnecting EventSource repeats its original URL, so the header takes precedence.
 	seq, err := parseEventCursor(cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("cursor")), &record.State)
 	if err != nil {
+		return err
+	}
+	if err := c.ticket.BeginTransfer(c.ctx, 0); err != nil {
 		return err
 	}
 	c.writer.Header().Set("X-Accel-Buffering", "no")
@@ -60,13 +64,18 @@ func (s *Server) relayEvents(c *call, target shardapi.Target, seq uint64, epochs
 			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
 			return
 		}
+		var output bytes.Buffer
 		for i := range response.Events {
-			writeRefEvent(c.writer, api.EventRefUpdate, describeEvent(target.ID, response.Epochs, &response.Events[i]))
+			writeRefEvent(&output, api.EventRefUpdate, describeEvent(target.ID, response.Epochs, &response.Events[i]))
 		}
 		if len(response.Events) == 0 {
-			_, _ = io.WriteString(c.writer, ": keepalive\n\n")
+			output.WriteString(": keepalive\n\n")
 		}
 		seq, epochs = response.LastSeq, response.Epochs
+		if err := c.ticket.SendBytes(ctx, c.writer, output.Bytes(), true, func() {}); err != nil {
+			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
+			return
+		}
 	}
 }
 

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"gitfleet/api"
-	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
 	"gitfleet/internal/gateway/statuspage"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
@@ -22,7 +22,7 @@ type route struct {
 	permission auth.Permission
 	handler    func(*call) error
 	// class is nil for operator endpoints, which must answer on an overloaded node.
-	class   *admission.Class
+	class   *scheduler.Queue
 	metrics *operationMetrics
 	// parameters lists the accepted query parameters, separated by spaces.
 	parameters string
@@ -47,8 +47,8 @@ func (s *Server) listRoutes() []route {
 		{"GET", repositoryPath + "/tree", auth.Read, s.relayJSON("/tree"), content, contentMetrics, "ref path cursor limit"},
 		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, content, contentMetrics, "ref path"},
 		{"GET", repositoryPath + "/compare", auth.Read, s.relayJSON("/compare"), content, contentMetrics, "base head cursor limit"},
-		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, s.admission.Download, contentMetrics, "ref path"},
-		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, s.admission.Feed, feedMetrics, "cursor"},
+		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, content, contentMetrics, "ref path"},
+		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, content, feedMetrics, "cursor"},
 
 		{"POST", "/v1/tokens", auth.Manage, s.mintToken, initial, catalogMetrics, ""},
 		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, initial, catalogMetrics, ""},

@@ -51,6 +51,8 @@ type Config struct {
 	Network   *transport.Network
 	Directory model.Directory
 	Cluster   Cluster
+	// TemporaryDirectory holds the bytes that wait for slow clients.
+	TemporaryDirectory string
 	// WorkerProfiles serves /debug/pprof/ requests that have a worker parameter. It may be nil.
 	WorkerProfiles http.HandlerFunc
 	// PublicURL is the base of every `remote`. If it is empty, the request's host is used.
@@ -77,7 +79,7 @@ type Server struct {
 // New returns a server and registers its internal methods on config.Network.
 func New(config Config) (*Server, error) {
 	config.PublicURL = strings.TrimRight(config.PublicURL, "/")
-	s := &Server{config: config, backend: config.Backend, authority: auth.NewAuthority(config.Secret), admission: admission.NewController()}
+	s := &Server{config: config, backend: config.Backend, authority: auth.NewAuthority(config.Secret), admission: admission.NewController(config.TemporaryDirectory)}
 	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
 		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
 		if err != nil {

@@ -212,7 +212,7 @@ func (n *node) startGateway() (err error) {
 	backend := router.New(n.network, n.directory)
 	backend.GetWitness = n.host.GetWitness
 	n.gateway, err = gateway.New(gateway.Config{
-		Backend: backend, Secret: n.secret, Blobs: n.blobs, Streamer: packstream.New(n.cache),
+		Backend: backend, Secret: n.secret, Blobs: n.blobs, Streamer: packstream.New(n.cache), TemporaryDirectory: n.blobs.GetTemporaryDirectory(),
 		Network: n.network, Directory: n.directory, Cluster: n.placement, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 	})

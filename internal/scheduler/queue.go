@@ -85,8 +85,8 @@ type Queue struct {
 	tree         tree
 	unitsByState [stateCount]int64
 	// reclaimable and demoted hold the running requests that Config.Reclaim applies to.
-	reclaimable, demoted requestList
-	wasLastGrantLong, isDispatchScheduled  bool
+	reclaimable, demoted                  requestList
+	wasLastGrantLong, isDispatchScheduled bool
 }
 
 // NewQueue returns a queue whose whole capacity is free.

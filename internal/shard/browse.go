@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"io"
 	"maps"
 	"net/http"
 
@@ -27,8 +28,11 @@ func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
+	defer response.Body.Close()
 	maps.Copy(w.Header(), response.Header)
 	w.WriteHeader(response.StatusCode)
-	abortStreamOnError(s.spooler.relayResponse(w, response.Body))
+	// The gateway reads at the worker's speed, whatever that of its client.
+	_, err = io.Copy(w, response.Body)
+	abortStreamOnError(err)
 	return nil
 }

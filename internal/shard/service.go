@@ -65,7 +65,6 @@ type Service struct {
 	derived      derivedCaches
 	disk         diskMonitor
 	requests     requestSampler
-	spooler      *responseSpooler
 	load         *admission.OwnerLoad
 
 	replaySlots        *semaphore.Weighted
@@ -99,7 +98,7 @@ func Open(config Config) (*Service, error) {
 
 // Start serves requests on the groups of host. It precedes host.Start.
 func (s *Service) Start(host *multiraft.Host) {
-	s.host, s.spooler = host, s.newResponseSpooler()
+	s.host = host
 	handleOnLeader(s, shardapi.Create, leader.createRepository)
 	handleOnLeader(s, shardapi.Get, leader.readRepository)
 	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)

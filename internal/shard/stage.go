@@ -63,11 +63,18 @@ func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build 
 	self, membership := s.leader.config.Network.Self(), s.leader.group.GetStatus()
 	peers := slices.DeleteFunc(slices.Concat(membership.Voters, membership.Learners), func(node model.NodeID) bool { return node == self })
 	copyErrors := make(chan error, len(peers))
+	copying, stopCopying := context.WithCancel(s.leader.ctx)
+	var copies sync.WaitGroup
 	for _, peer := range peers {
-		go func() { copyErrors <- s.copyTo(peer, spool) }()
+		copies.Go(func() { copyErrors <- s.copyTo(copying, peer, spool) })
 	}
+	go func() {
+		defer stopCopying()
+		copies.Wait()
+	}()
 	response, err := build()
 	if err != nil || len(response.Staged) == 0 {
+		stopCopying() // The spool may still grow for long.
 		return response, err
 	}
 	s.blobs, s.staged = response.Blobs, response.Staged
@@ -91,11 +98,11 @@ func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build 
 }
 
 // copyTo stores the blobs on node. It may outlive the request, which needs only a quorum.
-func (s *stage) copyTo(node model.NodeID, spool *model.Blob) error {
+func (s *stage) copyTo(ctx context.Context, node model.NodeID, spool *model.Blob) error {
 	network := s.leader.config.Network
 	if spool != nil {
 		// After a failure, the loop below copies the pack from this node instead.
-		_, _ = pullBlobMethod.Call(s.leader.ctx, network.Peer(node), &pullBlobCall{ID: s.id.NewBlobID(0), Source: *spool})
+		_, _ = pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: s.id.NewBlobID(0), Source: *spool})
 	}
 	select {
 	case <-s.built:
@@ -104,7 +111,7 @@ func (s *stage) copyTo(node model.NodeID, spool *model.Blob) error {
 	}
 	for _, blob := range s.blobs {
 		blob.Node = network.Self()
-		if _, err := pullBlobMethod.Call(s.leader.ctx, network.Peer(node), &pullBlobCall{ID: blob.ID, Source: blob}); err != nil {
+		if _, err := pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: blob.ID, Source: blob}); err != nil {
 			return err
 		}
 	}

@@ -12,9 +12,6 @@ import (
 // v2. That saves git one request and costs about 68 bytes a ref.
 const maxDowngradeRefs = 64
 
-// bulkRefCount is the number of refs from which an advertisement counts as a download.
-const bulkRefCount = bulkResponseBytes / 64
-
 func (e *exchange) advertiseFetch(ctx context.Context) error {
 	isV2, refLimit := e.request.isProtocolV2(), 0
 	if isV2 {
@@ -31,7 +28,7 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	} else {
 		buffer.data = protocol.AppendUploadPackAdvertisement(buffer.data, advertisement.Format, advertisement.DefaultBranch, &advertisement.Refs)
 	}
-	return e.sendBuffer(Header{ContentType: "application/x-git-upload-pack-advertisement"}, buffer)
+	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-upload-pack-advertisement"}, buffer)
 }
 
 // advertisePush closes the connection. libcurl silently repeats a POST when a reused
@@ -44,15 +41,14 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	}
 	buffer := getBuffer()
 	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs)
-	return e.sendBuffer(Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true}, buffer)
+	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true}, buffer)
 }
 
 func (e *exchange) getAdvertisement(ctx context.Context, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
-	advertisement, err := e.Backend.Advertise(ctx, e.target, forPush, refLimit)
-	if err == nil && len(advertisement.Refs.Refs) >= bulkRefCount {
-		err = e.ticket.Enter(ctx, e.Admission.Download)
+	if err := e.ticket.Enter(ctx, e.Admission.Initial); err != nil {
+		return nil, err
 	}
-	return advertisement, err
+	return e.Backend.Advertise(ctx, e.target, forPush, refLimit)
 }
 
 // isGit reports whether userAgent is "git/" and a version. Other clients may lose features in

@@ -1,12 +1,13 @@
 package smarthttp
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
 	"time"
 
-	"gitfleet/internal/blobstore"
+	"gitfleet/internal/admission"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
@@ -31,34 +32,24 @@ func (e *exchange) allowLongPause(isAllowed bool) {
 	}
 }
 
-// errPushEnded stops the upload of a push that the owner has already refused.
-var errPushEnded = errors.New("the push ended before its pack was received")
-
-// pendingPush is a call of Backend.Push on another goroutine. Its result is valid once done is closed.
-type pendingPush struct {
-	done   chan struct{}
-	result *model.PushResult
-	err    error
-}
-
-func startPush(ctx context.Context, backend shardapi.Backend, request *shardapi.PushRequest) *pendingPush {
-	push := &pendingPush{done: make(chan struct{})}
-	go func() {
-		defer close(push.done)
-		defer panics.Recover(&push.err, status.OutcomeUnknown)
-		push.result, push.err = backend.Push(ctx, request)
-	}()
-	return push
-}
-
-// serveLargePush serves a push whose commands or pack exceed the inline limit.
-func (e *exchange) serveLargePush(ctx context.Context, body io.Reader) error {
-	if err := e.ticket.Enter(ctx, e.Admission.Upload); err != nil {
+// serveLargePush serves a push whose commands or pack exceed the inline limit. Its body is prefix followed by rest.
+func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Reader) error {
+	received, err := e.ticket.HoldBytes(ctx, prefix)
+	if err != nil {
 		return err
 	}
+	defer received.Close()
 	e.allowLongPause(true)
-	commands, err := protocol.ReadPushRequest(e.ticket.NewReservingReader(ctx, body))
-	if status.GetCode(err) == status.LimitExceeded && discardBody(body) {
+	if err := skipToLargePack(io.MultiReader(received.NewReader(), io.TeeReader(rest, received))); err != nil {
+		return admission.NewReadError(received.Size(), err)
+	}
+	e.allowLongPause(false)
+	data, err := e.ticket.LoadBytes(ctx, received)
+	if err != nil {
+		return err
+	}
+	commands, packStart, err := parsePush(data)
+	if status.GetCode(err) == status.LimitExceeded && e.discardBody(rest) {
 		e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
 		return e.sendFatalError(err)
 	}
@@ -66,112 +57,125 @@ func (e *exchange) serveLargePush(ctx context.Context, body io.Reader) error {
 		return err
 	}
 	if err := e.checkPushOptions(commands); err != nil {
-		if !discardBody(body) {
-			return err
-		}
-		return e.sendReport(commands, nil, err)
-	}
-	packStart, err := e.ticket.ReadBody(ctx, body, model.MaxInlinePackBytes, model.MaxInlinePackBytes)
-	if err != nil {
-		return err
+		return e.rejectPush(ctx, received, rest, nil, err)
 	}
 	if len(commands.Updates) == 0 || !commands.HasPack() && len(packStart) > model.MaxInlinePackBytes {
 		return status.Errorf(status.Invalid, "the push contains a pack but neither creates nor updates a ref")
 	}
 	if len(packStart) > model.MaxInlinePackBytes {
-		return e.serveSpooledPush(ctx, commands, packStart, body)
+		received.Close()
+		return e.serveSpooledPush(ctx, data[:len(data)-len(packStart)], packStart, rest, commands.SideBand)
 	}
-	request := e.newPushRequest(commands)
-	if request.Pack, err = selectPack(commands, packStart); err != nil {
-		return e.sendReport(commands, nil, err)
-	}
-	return e.awaitPush(commands, startPush(ctx, e.Backend, request))
+	return e.awaitPush(ctx, e.startPush(ctx, received, nil, false), commands.SideBand)
 }
 
-// serveSpooledPush writes the pack to a spool, from which the replicas read while it grows.
-func (e *exchange) serveSpooledPush(ctx context.Context, commands *protocol.PushRequest, packStart []byte, body io.Reader) error {
-	// From here on a stalled client occupies a worker.
-	e.allowLongPause(false)
-	spool, err := e.Blobs.CreateSpool()
+// skipToLargePack reads the commands of a push without keeping them, and then enough of the pack
+// to tell whether that exceeds the inline limit. It leaves malformed commands to the parser.
+func skipToLargePack(body io.Reader) (err error) {
+	body = bufio.NewReader(body)
+	packets := pktline.NewReader(io.LimitReader(body, protocol.MaxPushHeadBytes))
+	for err == nil {
+		_, _, err = packets.ReadPacket() // The signature of a pack is not a valid length.
+	}
+	if errors.Is(err, pktline.ErrMalformed) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		_, err = io.CopyN(io.Discard, body, model.MaxInlinePackBytes+1)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func loadPush(ctx context.Context, ticket *admission.Ticket, received *admission.Buffer) (commands *protocol.PushRequest, rest []byte, err error) {
+	data, err := ticket.LoadBytes(ctx, received)
 	if err != nil {
-		return newSpoolError(err)
+		return nil, nil, err
 	}
-	defer spool.Remove()
-	request := e.newPushRequest(commands)
-	request.Spool = new(spool.Blob())
-	ctx, cancelPush := context.WithCancel(ctx)
-	defer cancelPush()
-	push := startPush(ctx, e.Backend, request)
-	uploadErr := fillSpool(spool, packStart, body, push.done)
-	spool.Finish(uploadErr)
-	if uploadErr == nil {
-		return e.awaitPush(commands, push)
+	return parsePush(data)
+}
+
+// rejectPush answers a push that has ended with result or err before all of body was read.
+func (e *exchange) rejectPush(ctx context.Context, received *admission.Buffer, body io.Reader, result *model.PushResult, err error) error {
+	if result, err = convertRejection(result, err); err != nil {
+		return err
 	}
-	cancelPush() // Otherwise the failed spool would be offered to the owner until the failover timeout.
-	<-push.done
-	// No replica can complete its copy of a failed spool, so the push was not applied.
-	if !errors.Is(uploadErr, errPushEnded) {
-		push.result, push.err = nil, uploadErr
+	if !e.discardBody(body) {
+		return status.Errorf(status.Invalid, "the push was rejected and its body is incomplete: %s", result.UnpackError)
 	}
-	result, err := convertRejection(push.result, push.err)
+	commands, _, err := loadPush(ctx, &e.ticket, received)
 	if err != nil {
 		return err
 	}
-	if !discardBody(body) {
-		return status.Errorf(status.Invalid, "the push was rejected and its body is incomplete: %s", result.UnpackError)
-	}
-	return e.sendReport(commands, result, nil)
-}
-
-// fillSpool copies packStart and then body to spool. It reuses packStart as its buffer.
-func fillSpool(spool *blobstore.Spool, packStart []byte, body io.Reader, pushDone <-chan struct{}) error {
-	var size int64
-	var readErr error
-	for chunk := packStart; ; {
-		if size += int64(len(chunk)); size > pack.MaxPackBytes {
-			return status.Errorf(status.LimitExceeded, "the pack exceeds the limit of %d bytes", int64(pack.MaxPackBytes))
-		}
-		if _, err := spool.Write(chunk); err != nil {
-			return newSpoolError(err)
-		}
-		if readErr == io.EOF {
-			return nil
-		}
-		if readErr != nil {
-			return status.Errorf(status.Invalid, "read pack after %d bytes: %v", size, readErr)
-		}
-		select {
-		case <-pushDone:
-			return errPushEnded
-		default:
-		}
-		var count int
-		count, readErr = body.Read(packStart)
-		chunk = packStart[:count]
-	}
-}
-
-func newSpoolError(err error) error {
-	return status.Errorf(status.Unavailable, "this node cannot spool the pack; nothing was applied: %v", err)
+	return e.sendReport(ctx, commands, result, nil)
 }
 
 // discardBody reports whether it reached the end of body. Git reads a report only after it
 // has sent its whole request.
-func discardBody(body io.Reader) bool {
+func (e *exchange) discardBody(body io.Reader) bool {
+	e.ticket.Leave()
 	_, err := io.CopyN(io.Discard, body, pack.MaxPackBytes)
 	return errors.Is(err, io.EOF)
 }
 
+// pendingPush is a call of Backend.Push on another goroutine. The other fields are valid once
+// done is closed. commands is nil only if admission refused the push.
+type pendingPush struct {
+	cancel   context.CancelFunc
+	done     chan struct{}
+	commands *protocol.PushRequest
+	result   *model.PushResult
+	err      error
+}
+
+// startPush pushes the commands in received, with the pack in spool or, if that is nil, the one that
+// follows them. The push has its own ticket, which it returns while the request may be blocked on the client.
+func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, spool *model.Blob, isLong bool) *pendingPush {
+	push := &pendingPush{done: make(chan struct{})}
+	ctx, push.cancel = context.WithCancel(ctx)
+	go func() {
+		defer close(push.done)
+		defer push.cancel()
+		defer panics.Recover(&push.err, status.OutcomeUnknown)
+		ticket := e.Admission.NewTicket(context.Background(), e.target.Name)
+		defer ticket.Release()
+		var rest []byte
+		if push.err = ticket.EnterUpload(ctx, isLong); push.err == nil {
+			push.commands, rest, push.err = loadPush(ctx, &ticket, received)
+		}
+		if push.err != nil {
+			return
+		}
+		request := e.newPushRequest(push.commands)
+		if request.Spool = spool; spool == nil {
+			request.Pack, push.err = selectPack(push.commands, rest)
+		}
+		if push.err == nil {
+			push.result, push.err = e.Backend.Push(ctx, request)
+		}
+	}()
+	return push
+}
+
+func (p *pendingPush) isDone() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // awaitPush sends the report of push, whose request body has been read completely.
 // The first keepalive commits the status to 200, so it is sent only for a slow push.
-func (e *exchange) awaitPush(commands *protocol.PushRequest, push *pendingPush) error {
+func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand bool) error {
+	e.ticket.WaitForBackend()
 	var keepalives <-chan time.Time
-	if commands.SideBand {
+	if hasSideBand {
 		keepalives = time.Tick(keepaliveInterval)
 	}
 	select {
 	case <-push.done:
-		return e.sendReport(commands, push.result, push.err)
+		return e.sendReport(ctx, push.commands, push.result, push.err)
 	case <-keepalives:
 	}
 	e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
@@ -181,7 +185,7 @@ func (e *exchange) awaitPush(commands *protocol.PushRequest, push *pendingPush) 
 		_ = e.response.Flush()
 		select {
 		case <-push.done:
-			return e.finishReport(commands, push)
+			return e.finishReport(ctx, push)
 		case <-keepalives:
 		}
 	}
@@ -189,11 +193,11 @@ func (e *exchange) awaitPush(commands *protocol.PushRequest, push *pendingPush) 
 
 // finishReport ends a response that has begun. Only an error that guarantees that nothing was
 // applied becomes a message; any other is returned, which aborts the connection.
-func (e *exchange) finishReport(commands *protocol.PushRequest, push *pendingPush) error {
+func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
 	result, err := convertRejection(push.result, push.err)
 	switch status.GetCode(err) {
 	case "":
-		_, err = e.response.Write(protocol.AppendPushReport(nil, commands, result))
+		err = e.ticket.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	case status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated:
 		err = e.sendFatalError(err)
 	}

@@ -38,11 +38,13 @@ func (e *exchange) servePush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	buffered := bytes.NewBuffer(body)
 	if len(body) > model.MaxInlinePackBytes {
-		return e.serveLargePush(ctx, io.MultiReader(buffered, decoded.reader))
+		return e.serveLargePush(ctx, body, decoded.reader)
 	}
-	commands, err := protocol.ReadPushRequest(buffered)
+	if err := e.ticket.Enter(ctx, e.Admission.Continuation); err != nil {
+		return err
+	}
+	commands, rest, err := parsePush(body)
 	if err != nil {
 		return err
 	}
@@ -51,14 +53,21 @@ func (e *exchange) servePush(ctx context.Context) error {
 		return nil
 	}
 	if err := e.checkPushOptions(commands); err != nil {
-		return e.sendReport(commands, nil, err)
+		return e.sendReport(ctx, commands, nil, err)
 	}
 	request := e.newPushRequest(commands)
-	if request.Pack, err = selectPack(commands, buffered.Bytes()); err != nil {
-		return e.sendReport(commands, nil, err)
+	if request.Pack, err = selectPack(commands, rest); err != nil {
+		return e.sendReport(ctx, commands, nil, err)
 	}
 	result, err := e.Backend.Push(ctx, request)
-	return e.sendReport(commands, result, err)
+	return e.sendReport(ctx, commands, result, err)
+}
+
+// parsePush returns the commands in body, and the bytes that follow them.
+func parsePush(body []byte) (commands *protocol.PushRequest, rest []byte, err error) {
+	unread := bytes.NewBuffer(body)
+	commands, err = protocol.ReadPushRequest(unread)
+	return commands, unread.Bytes(), err
 }
 
 func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
@@ -76,7 +85,7 @@ func selectPack(commands *protocol.PushRequest, rest []byte) ([]byte, error) {
 	return rest, nil
 }
 
-func (e *exchange) sendReport(commands *protocol.PushRequest, result *model.PushResult, err error) error {
+func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushRequest, result *model.PushResult, err error) error {
 	result, err = convertRejection(result, err)
 	if err != nil {
 		return err
@@ -84,7 +93,7 @@ func (e *exchange) sendReport(commands *protocol.PushRequest, result *model.Push
 	buffer := getBuffer()
 	buffer.data = protocol.AppendPushReport(buffer.data, commands, result)
 	// The report ends the command, and closing first saves packets.
-	return e.sendBuffer(Header{ContentType: pushResultType, CloseConnection: true}, buffer)
+	return e.sendBuffer(ctx, Header{ContentType: pushResultType, CloseConnection: true}, buffer)
 }
 
 // convertRejection turns an error that the content of a push caused into a report,

@@ -86,12 +86,9 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	if isProbe(request) {
 		return serveProbe(request, response)
 	}
-	class := s.Admission.Continuation
-	if request.Operation != Fetch && request.Operation != Push {
-		class = s.Admission.Initial
-	}
+	isInitial := request.Operation != Fetch && request.Operation != Push
 	// Git sends Basic credentials only after a challenge, which has passed this check.
-	if class == s.Admission.Initial && !strings.HasPrefix(request.Authorization, "Basic ") {
+	if isInitial && !strings.HasPrefix(request.Authorization, "Basic ") {
 		if s.Backend.IsOwnerOverloaded(request.Name) {
 			return admission.ErrOverloaded
 		}
@@ -106,11 +103,8 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	if err != nil {
 		return err
 	}
-	e := exchange{Service: s, request: request, response: response, target: target, ticket: s.Admission.NewTicket(target.Name)}
+	e := exchange{Service: s, request: request, response: response, target: target, ticket: s.Admission.NewTicket(ctx, target.Name)}
 	defer e.ticket.Release()
-	if err := e.ticket.Enter(ctx, class); err != nil {
-		return err
-	}
 	switch request.Operation {
 	case AdvertiseFetch:
 		return e.advertiseFetch(ctx)
@@ -144,7 +138,7 @@ func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
 func (r *Request) isProtocolV2() bool { return strings.Contains(r.GitProtocol, "version=2") }
 
 // maxPooledBytes is the largest response that is assembled in a pooled buffer and written at once.
-const maxPooledBytes = 64 << 10
+const maxPooledBytes = admission.SmallResponseBytes
 
 // responseBuffer is an io.Writer whose content the protocol's Append functions can extend.
 type responseBuffer struct{ data []byte }
@@ -159,13 +153,18 @@ func (b *responseBuffer) Write(data []byte) (int, error) {
 }
 
 // sendBuffer sends buffer as the complete response and returns it to the pool.
-func (e *exchange) sendBuffer(header Header, buffer *responseBuffer) error {
-	header.ContentLength = int64(len(buffer.data))
-	e.response.Begin(header)
-	_, err := e.response.Write(buffer.data)
-	if cap(buffer.data) <= 2*maxPooledBytes {
-		buffer.data = buffer.data[:0]
-		responseBuffers.Put(buffer)
+func (e *exchange) sendBuffer(ctx context.Context, header Header, buffer *responseBuffer) error {
+	if cap(buffer.data) > 2*maxPooledBytes {
+		return e.sendBytes(ctx, header, buffer.data)
 	}
+	err := e.sendBytes(ctx, header, buffer.data)
+	buffer.data = buffer.data[:0]
+	responseBuffers.Put(buffer)
 	return err
+}
+
+// sendBytes sends data as the complete response.
+func (e *exchange) sendBytes(ctx context.Context, header Header, data []byte) error {
+	header.ContentLength = int64(len(data))
+	return e.ticket.SendBytes(ctx, e.response, data, e.request.Operation != Push, func() { e.response.Begin(header) })
 }

@@ -45,7 +45,7 @@ func (r *responseRecorder) HasBegun() bool { return r.header != nil }
 func (r *responseRecorder) Flush() error { return nil }
 
 func serveBody(t *testing.T, backend shardapi.Backend, request Request, body []byte) (*responseRecorder, error) {
-	service := Service{Backend: backend, Authority: auth.NewAuthority(nil), Admission: admission.NewController()}
+	service := Service{Backend: backend, Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir())}
 	request.Name, request.Authorization = "team/app", "Bearer "+auth.DeriveAdminToken(nil)
 	request.ContentLength, request.Body = int64(len(body)), bytes.NewReader(body)
 	response := &responseRecorder{}

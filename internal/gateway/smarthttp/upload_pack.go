@@ -16,9 +16,6 @@ import (
 
 const (
 	fetchResultType = "application/x-git-upload-pack-result"
-	// bulkResponseBytes is the size from which a response can block on a slow client. It then
-	// holds a download slot instead of a slot for small requests.
-	bulkResponseBytes = 256 << 10
 	// The delays between plans add up to about five seconds.
 	initialPlanBackoff = 80 * time.Millisecond
 	maxPlanBackoff     = 3 * time.Second
@@ -40,11 +37,9 @@ func (e *exchange) serveFetch(ctx context.Context) error {
 	}
 	if stream != nil {
 		defer stream.Close()
-		return e.sendPack(ctx, result, stream, func() (*packstream.Stream, error) { return e.replanFetch(ctx, body, result) })
+		return e.sendPack(ctx, body, result, stream)
 	}
-	e.response.Begin(Header{ContentType: fetchResultType, ContentLength: int64(len(result.Prefix))})
-	_, err = e.response.Write(result.Prefix)
-	return err
+	return e.sendBytes(ctx, Header{ContentType: fetchResultType}, result.Prefix)
 }
 
 func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
@@ -57,7 +52,10 @@ func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
 	if len(body) > protocol.MaxUploadRequestBytes {
 		return nil, status.Errorf(status.LimitExceeded, "the fetch request exceeds the limit of %d bytes", protocol.MaxUploadRequestBytes)
 	}
-	return body, err
+	if err != nil {
+		return nil, err
+	}
+	return body, e.ticket.Enter(ctx, e.Admission.Continuation)
 }
 
 // planFetch returns the owner's response and its pack, if it has one. A plan may name a derived
@@ -95,7 +93,8 @@ func (e *exchange) replanFetch(ctx context.Context, body []byte, previous *actor
 	return nil, packstream.ErrPlanChanged
 }
 
-func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse, stream *packstream.Stream, replan packstream.ReplanFunc) error {
+func (e *exchange) sendPack(ctx context.Context, body []byte, result *actorapi.FetchResponse, stream *packstream.Stream) error {
+	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, body, result) }
 	header := Header{ContentType: fetchResultType, ContentLength: int64(len(result.Prefix)) + stream.Size(result.SideBand)}
 	if result.SideBand {
 		header.ContentLength += int64(len(pktline.FlushPacket))
@@ -106,12 +105,10 @@ func (e *exchange) sendPack(ctx context.Context, result *actorapi.FetchResponse,
 		if err := writeFetchResult(buffer, result, stream, replan); err != nil {
 			return err
 		}
-		return e.sendBuffer(header, buffer)
+		return e.sendBuffer(ctx, header, buffer)
 	}
-	if header.ContentLength >= bulkResponseBytes {
-		if err := e.ticket.Enter(ctx, e.Admission.Download); err != nil {
-			return err
-		}
+	if err := e.ticket.BeginTransfer(ctx, int64(len(body)+result.Msgsize())); err != nil {
+		return err
 	}
 	e.response.Begin(header)
 	return writeFetchResult(e.response, result, stream, replan)

@@ -1,0 +1,113 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"gitfleet/internal/connlimit"
+	"gitfleet/internal/scheduler"
+)
+
+// unreservedBytes is the size up to which the connection limit alone bounds a request's memory.
+const unreservedBytes = 16 << 10
+
+// Ticket is what one request holds. It is used by one goroutine.
+type Ticket struct {
+	controller *Controller
+	key        scheduler.Key
+	conn       *connlimit.Entry
+
+	// class is the queue of slot, or nil. initialSlot accompanies a slot of Continuation.
+	class             *scheduler.Queue
+	slot, initialSlot scheduler.Permit
+	enteredAt         time.Time
+	bodyBytes         scheduler.Permit
+	transfer          scheduler.Permit
+}
+
+// NewTicket returns an empty ticket for an authenticated request on the repository or namespace
+// name. It protects the connection in ctx from eviction. The caller releases it.
+func (c *Controller) NewTicket(ctx context.Context, name string) Ticket {
+	conn := connlimit.FromContext(ctx)
+	conn.SetBusy(true)
+	return Ticket{controller: c, key: scheduler.NewKey(name), conn: conn}
+}
+
+// Enter gives up the current slot, if any, and takes one of class.
+func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) (err error) {
+	t.releaseSlot()
+	t.conn.SetBusy(true)
+	if t.slot, err = class.Acquire(ctx, scheduler.Request{Key: t.key}); err != nil {
+		return err
+	}
+	if class == t.controller.Continuation {
+		t.initialSlot = t.controller.Initial.ForceAcquire(scheduler.Request{Key: t.key})
+	}
+	t.class, t.enteredAt = class, time.Now()
+	return nil
+}
+
+// EnterUpload takes a slot for a large push. isLong is set if its pack is still arriving.
+func (t *Ticket) EnterUpload(ctx context.Context, isLong bool) (err error) {
+	t.releaseSlot()
+	t.slot, err = t.controller.uploads.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
+	return err
+}
+
+// Leave returns the slot and the reserved memory before a wait for the client. Outside a
+// transfer, the connection may then be evicted like an idle one.
+func (t *Ticket) Leave() {
+	t.releaseSlot()
+	t.bodyBytes.Release()
+	t.conn.SetBusy(t.transfer.IsHeld())
+}
+
+// BeginTransfer is Leave before a long exchange with the client, during which the caller keeps
+// retainedBytes in memory. If transfers are scarce and another repository has fewer, the
+// connection may be closed. A second call keeps the permit of the first.
+func (t *Ticket) BeginTransfer(ctx context.Context, retainedBytes int64) (err error) {
+	if !t.transfer.IsHeld() {
+		conn := t.conn
+		conn.SetBusy(true)
+		t.releaseSlot()
+		t.transfer, err = t.controller.transfers.Acquire(ctx, scheduler.Request{
+			Key: t.key, Size: 1 + retainedBytes/transferUnitBytes, Preempt: func() { go conn.Close() },
+		})
+	}
+	t.Leave()
+	return err
+}
+
+// WaitForBackend returns everything, but keeps the connection from being evicted. It precedes a
+// wait for work that another ticket has admitted.
+func (t *Ticket) WaitForBackend() {
+	t.Release()
+	t.conn.SetBusy(true)
+}
+
+// Release returns everything.
+func (t *Ticket) Release() {
+	t.transfer.Release()
+	t.Leave()
+}
+
+// reserveBytes replaces the reservation. The old one ends first, so that no holder waits for another.
+func (t *Ticket) reserveBytes(ctx context.Context, size int64) (err error) {
+	if t.bodyBytes.Release(); size > unreservedBytes {
+		t.bodyBytes, err = t.controller.bodyBytes.Acquire(ctx, scheduler.Request{Key: t.key, Size: size, IsLong: size > smallBodyBytes})
+	}
+	return err
+}
+
+func (t *Ticket) releaseSlot() {
+	t.slot.Release()
+	t.initialSlot.Release()
+	switch t.class {
+	case nil:
+	case t.controller.Initial:
+		t.controller.adaptSlots(FirstStep, t.enteredAt)
+	case t.controller.Continuation:
+		t.controller.adaptSlots(LaterStep, t.enteredAt)
+	}
+	t.class = nil
+}
