@@ -46,7 +46,7 @@ holds. The command that begins an epoch costs O(1), and blobs, pruning and relea
 | Refuse writes until all pins are back | One unavailable shard would stop the recovered one |
 | Suspend all collection | Needs a branch in every collector, and keeps every version instead of one |
 | Recreate a dropped parent as a deleted record | Fails for two dropped forks in a row, because nobody knows the first one's id |
-| A fork whose parent is gone pins its ancestors itself | Chosen. The periodic check of pins releases these |
+| A fork whose parent is gone pins its ancestors itself | Chosen. At first only the periodic check of pins released these, which took over 80 s in the harness. The fork's record now lists them |
 
 The last option needs a second phase. A shard may release a dropped fork's pin only when every other
 recovered shard has had its forks claim theirs.
@@ -68,7 +68,8 @@ not recorded yet.
 Treating every write of the dropped period as "unknown" would also excuse a write that reappears, and
 any stale read in that period. The harness instead stops the writes while it kills the survivor, and
 kills the other two replicas 3 s apart, so that no other shard loses anything. The checker then runs
-unchanged on both branches of the history.
+unchanged on both branches of the history. One such fault makes it report a broken fork on 0b2bdf3, and
+with the planted bug `skip-pin-claims`.
 
 ## Not solved
 

@@ -130,6 +130,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.advanceRecovery(command.Recovery)
 	case command.RestorePins != nil:
 		c.restorePins(command.RestorePins)
+	case command.RecordPins != nil:
+		c.recordPinnedAncestors(command.RecordPins)
 	case command.MarkLost != nil:
 		c.markBlobsLost(command.MarkLost)
 	case command.Expire:

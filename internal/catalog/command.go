@@ -46,6 +46,8 @@ type Command struct {
 	// Recovery begins an epoch or advances its phase.
 	Recovery    *Recovery  `msg:"rc,omitempty"`
 	RestorePins []PinClaim `msg:"rp,omitempty"`
+	// RecordPins adds each Parent to the PinnedAncestors of its Fork.
+	RecordPins []PinClaim `msg:"ra,omitempty"`
 	// MarkLost lists published blobs that no replica holds after a forced recovery.
 	MarkLost []BlobKey `msg:"ml,omitempty"`
 	// PutReceipt is recorded under Idempotency.

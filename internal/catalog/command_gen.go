@@ -170,8 +170,8 @@ func (z *BlobKey) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(22)
-	var zb0001Mask uint32 /* 22 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -249,17 +249,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.PutReceipt == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Expire == false {
+	if z.PutReceipt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -525,33 +529,45 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
-			// string "ml"
-			o = append(o, 0xa2, 0x6d, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
-			for za0004 := range z.MarkLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.MarkLost[za0004].Repo.MarshalMsg(o)
+			// string "ra"
+			o = append(o, 0xa2, 0x72, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
+			for za0004 := range z.RecordPins {
+				o, err = z.RecordPins[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0004, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0004].Blob.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0004, "Blob")
+					err = msgp.WrapError(err, "RecordPins", za0004)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "ml"
+			o = append(o, 0xa2, 0x6d, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
+			for za0005 := range z.MarkLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.MarkLost[za0005].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0005, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.MarkLost[za0005].Blob.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0005, "Blob")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutReceipt)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1023,49 +1039,68 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "ml":
+		case "ra":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RecordPins")
+				return
+			}
+			if cap(z.RecordPins) >= int(zb0011) {
+				z.RecordPins = (z.RecordPins)[:zb0011]
+			} else {
+				z.RecordPins = make([]PinClaim, zb0011)
+			}
+			for za0004 := range z.RecordPins {
+				bts, err = z.RecordPins[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RecordPins", za0004)
+					return
+				}
+			}
+		case "ml":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0011) {
-				z.MarkLost = (z.MarkLost)[:zb0011]
+			if cap(z.MarkLost) >= int(zb0012) {
+				z.MarkLost = (z.MarkLost)[:zb0012]
 			} else {
-				z.MarkLost = make([]BlobKey, zb0011)
+				z.MarkLost = make([]BlobKey, zb0012)
 			}
-			for za0004 := range z.MarkLost {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0005 := range z.MarkLost {
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0004)
+					err = msgp.WrapError(err, "MarkLost", za0005)
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "MarkLost", za0004)
+						err = msgp.WrapError(err, "MarkLost", za0005)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.MarkLost[za0004].Repo.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0005].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0004, "Repo")
+							err = msgp.WrapError(err, "MarkLost", za0005, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.MarkLost[za0004].Blob.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0005].Blob.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0004, "Blob")
+							err = msgp.WrapError(err, "MarkLost", za0005, "Blob")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0004)
+							err = msgp.WrapError(err, "MarkLost", za0005)
 							return
 						}
 					}
@@ -1187,8 +1222,12 @@ func (z *Command) Msgsize() (s int) {
 		s += z.RestorePins[za0003].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0004 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0004].Repo.Msgsize() + 2 + z.MarkLost[za0004].Blob.Msgsize()
+	for za0004 := range z.RecordPins {
+		s += z.RecordPins[za0004].Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0005 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0005].Repo.Msgsize() + 2 + z.MarkLost[za0005].Blob.Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutReceipt) + 3 + msgp.BoolSize
 	return

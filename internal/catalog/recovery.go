@@ -83,6 +83,16 @@ func (c *Catalog) restorePins(claims []PinClaim) {
 	}
 }
 
+func (c *Catalog) recordPinnedAncestors(claims []PinClaim) {
+	for _, claim := range claims {
+		if current := c.GetRepository(claim.Key.Fork); current != nil && !slices.Contains(current.PinnedAncestors, claim.Key.Parent) {
+			fork := *current
+			fork.PinnedAncestors = append(slices.Clip(fork.PinnedAncestors), claim.Key.Parent)
+			c.putRepository(&fork)
+		}
+	}
+}
+
 // listInheritedClaims yields, with repetitions, a claim of fork for each layer that it inherits,
 // or that it inherited when one of its own forks was made.
 func (c *Catalog) listInheritedClaims(fork *model.Repository) iter.Seq[PinClaim] {

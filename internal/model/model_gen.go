@@ -1612,8 +1612,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -1646,6 +1646,10 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.PinCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.PinnedAncestors == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1707,6 +1711,14 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendInt(o, z.PinCount)
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "A"
+			o = append(o, 0xa1, 0x41)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedAncestors)))
+			for za0002 := range z.PinnedAncestors {
+				o = msgp.AppendBytes(o, (z.PinnedAncestors[za0002])[:])
+			}
 		}
 	}
 	return
@@ -1806,6 +1818,25 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PinCount")
 				return
 			}
+		case "A":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PinnedAncestors")
+				return
+			}
+			if cap(z.PinnedAncestors) >= int(zb0003) {
+				z.PinnedAncestors = (z.PinnedAncestors)[:zb0003]
+			} else {
+				z.PinnedAncestors = make([]RepoID, zb0003)
+			}
+			for za0002 := range z.PinnedAncestors {
+				bts, err = msgp.ReadExactBytes(bts, (z.PinnedAncestors[za0002])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "PinnedAncestors", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1820,7 +1851,7 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Repository) Msgsize() (s int) {
-	s = 1 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize
+	s = 1 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize)))
 	return
 }
 

@@ -78,6 +78,8 @@ type Repository struct {
 	InheritedBytes int64 `msg:"y,omitempty"`
 	// PinCount is the number of forks that hold a snapshot of this repository.
 	PinCount int `msg:"k,omitempty"`
+	// PinnedAncestors lists what the fork pins besides its parent, which a forced recovery dropped.
+	PinnedAncestors []RepoID `msg:"A,omitempty"`
 }
 
 // Change is the part of an effect that the catalog records.

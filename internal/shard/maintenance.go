@@ -94,8 +94,11 @@ func (l leader) settleRepository(repository *model.Repository) error {
 		return err
 	}
 	l.config.Workers.Evict(id)
-	if !repository.ParentID.IsZero() {
-		if _, err := router.Call(l.ctx, l.router, unpinMethod, &pinCall{Key: catalog.PinKey{Parent: repository.ParentID, Fork: id}}); err != nil {
+	for _, pinned := range append([]model.RepoID{repository.ParentID}, repository.PinnedAncestors...) {
+		if pinned.IsZero() {
+			continue
+		}
+		if _, err := router.Call(l.ctx, l.router, unpinMethod, &pinCall{Key: catalog.PinKey{Parent: pinned, Fork: id}}); err != nil {
 			return err
 		}
 	}

@@ -40,6 +40,11 @@ func (l leader) claimPins(ctx context.Context, call *claimPinsCall) (*claimPinsR
 		}
 		return direct
 	})
+	for page := range slices.Chunk(claims, claimPageSize) {
+		if err == nil {
+			_, err = l.propose(&catalog.Command{RecordPins: page})
+		}
+	}
 	if err == nil {
 		_, err = l.sendClaims(ctx, claims)
 	}
