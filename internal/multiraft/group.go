@@ -140,6 +140,12 @@ func (g *Group) waitForOutcome(ctx context.Context, done future[any]) error {
 	}
 }
 
+// ExcuseVoter lets a leaderless replica proceed without node, which the operator has removed;
+// see core.Replica.ExcuseVoter.
+func (g *Group) ExcuseVoter(node model.NodeID) {
+	g.host.executor.submit(func() { g.replica.ExcuseVoter(node) })
+}
+
 // TransferLeadership returns once the caught-up voter node leads, or fails within about a second.
 func (g *Group) TransferLeadership(ctx context.Context, node model.NodeID) (err error) {
 	if g.host.executor.submitAndWait(func() { err = g.replica.TransferLeadership(node) }); err != nil {

@@ -49,6 +49,8 @@ type Config struct {
 	// GetReplicas returns the presumed replicas of a shard, preferred leader first. An empty
 	// replica asks them for the membership. It must not block or call the Host.
 	GetReplicas func(model.ShardID) []model.NodeID
+	// GetClusterVersion is model.Directory.GetClusterVersion.
+	GetClusterVersion func() model.ClusterVersion
 	// OnLiveness, if not nil, is told when a node that shares a group starts or stops being
 	// heard and healthy. Calls come from one goroutine.
 	OnLiveness func(node model.NodeID, live bool)
@@ -129,16 +131,29 @@ func (h *Host) Bootstrap(shard model.ShardID, voters []model.NodeID) error {
 	if self := h.config.Network.Self(); !slices.Contains(voters, self) {
 		return status.Errorf(status.Invalid, "voters %v of shard %d do not include node %d", voters, shard, self)
 	}
-	if err := h.openGroup(shard, voters); err != nil {
+	if err := h.openGroup(shard, voters, nil); err != nil {
 		return err
 	}
 	return h.waitForSync(h.ctx)
 }
 
 // Join starts a replica of shard, which catches up from the group's leader. It is idempotent.
-func (h *Host) Join(shard model.ShardID) error { return h.openGroup(shard, nil) }
+func (h *Host) Join(shard model.ShardID) error { return h.openGroup(shard, nil, nil) }
 
-func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID) error {
+// Recreate destroys the replica of a lost shard and starts an empty one. One node is given the
+// voters of the new group and creates it; the others pass nil.
+func (h *Host) Recreate(shard model.ShardID, voters []model.NodeID) error {
+	// Remove destroys only the files of an open replica.
+	if err := cmp.Or(h.Join(shard), h.Remove(shard)); err != nil {
+		return err
+	}
+	if err := h.openGroup(shard, nil, voters); err != nil {
+		return err
+	}
+	return h.waitForSync(h.ctx)
+}
+
+func (h *Host) openGroup(shard model.ShardID, bootstrapVoters, recreatedVoters []model.NodeID) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	if h.ctx.Err() != nil {
@@ -153,7 +168,11 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters []model.NodeID) er
 	}
 	checkpoint := stateMachine.GetCheckpoint()
 	a := newApplication(h, stateMachine, checkpoint.Index)
-	h.executor.submitAndWait(func() { a.replica = h.node.OpenReplica(shard, a, checkpoint, bootstrapVoters) })
+	h.executor.submitAndWait(func() {
+		if a.replica = h.node.OpenReplica(shard, a, checkpoint, bootstrapVoters); len(recreatedVoters) > 0 {
+			a.replica.Recreate(recreatedVoters)
+		}
+	})
 	groups := maps.Clone(*h.groups.Load())
 	groups[shard] = &Group{host: h, shard: shard, replica: a.replica, application: a}
 	h.groups.Store(&groups)

@@ -183,6 +183,7 @@ func (n *node) startReplicas() (err error) {
 	n.host, err = multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "log"), Network: n.network, CheckpointBytes: n.config.CheckpointBytes,
 		OpenStateMachine: n.openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: n.placement.RecordLiveness,
+		GetClusterVersion: n.directory.GetClusterVersion,
 	})
 	if err != nil {
 		return err

@@ -32,7 +32,7 @@ func startService(t *testing.T, name string) *Service {
 	host, err := multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(dataDirectory, "log"), Network: network, CheckpointBytes: 16 << 20,
 		OpenStateMachine: func(model.ShardID) (multiraft.StateMachine, error) { return s.OpenStateMachine() },
-		GetReplicas:      directory.GetReplicas, OnLiveness: s.RecordLiveness,
+		GetReplicas:      directory.GetReplicas, OnLiveness: s.RecordLiveness, GetClusterVersion: directory.GetClusterVersion,
 	})
 	require.NoError(t, err)
 	require.NoError(t, host.Start())

@@ -50,6 +50,7 @@ func startLeader(t *testing.T, handleUnpin func(context.Context, *pinCall) (*act
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	s.host, err = multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(directory, "log"), Network: network, OpenStateMachine: s.OpenStateMachine, GetReplicas: cluster.GetReplicas,
+		GetClusterVersion: cluster.GetClusterVersion,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.host.Close()) })

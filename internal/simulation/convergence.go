@@ -10,11 +10,11 @@ import (
 	"gitfleet/internal/placement/plan"
 )
 
-// runUntil polls condition and reports a violation if it does not hold in time.
-func (s *simulation) runUntil(description string, condition func() bool) {
+// runUntil polls condition and reports a violation of promise if it does not hold in time.
+func (s *simulation) runUntil(promise, description string, condition func() bool) {
 	for deadline := s.now + convergenceTimeout; !condition(); s.runFor(250 * time.Millisecond) {
 		if s.now >= deadline {
-			reportViolation("P8: %v without faults did not produce %s%s", convergenceTimeout, description, s.describeReplicas())
+			reportViolation("%s: %v without faults did not produce %s%s", promise, convergenceTimeout, description, s.describeReplicas())
 		}
 	}
 }
@@ -37,7 +37,7 @@ func (s *simulation) describeReplicas() string {
 }
 
 func (s *simulation) waitForConvergence() {
-	s.runUntil("healthy shards", func() bool { return !slices.ContainsFunc(s.placement.Shards, s.isUnhealthy) })
+	s.runUntil("P8", "healthy shards", func() bool { return !slices.ContainsFunc(s.placement.Shards, s.isUnhealthy) })
 }
 
 // isUnhealthy is false if exactly the planned nodes hold shard, follow its preferred leader, and
@@ -62,7 +62,7 @@ func (s *simulation) checkFinalState() {
 			s.nodesByID[holder].getReplica(id.Shard()).checkRepository(id, *s.checker.getObservedState(id))
 		}
 	}
-	s.runUntil("empty catalogs", func() bool {
+	s.runUntil("P8", "empty catalogs", func() bool {
 		isEmpty := true
 		for shard, history := range s.checker.shards {
 			for repository := range history.reference.ListByID(model.RepoID{}) {

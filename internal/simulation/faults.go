@@ -13,18 +13,23 @@ type faultState struct {
 	// kinds is the subset of the faults that this history uses.
 	kinds        []func(*node)
 	meanDuration time.Duration
+	// lastDeadline is the end of the last fault with a drawn duration.
+	lastDeadline time.Duration
 	// triggerRate is the probability of a fault right after an election, step or snapshot.
 	triggerRate float64
 	// damagedNode has lost durable data that it has not regained yet. The promises cover one such
 	// node at a time, in addition to any number of other faults.
 	damagedNode *node
+	// removedUntil is when damagedNode, if it was removed by mistake, returns; or 0.
+	removedUntil time.Duration
 	// images holds earlier states of each disk, from after the last damage was repaired.
 	images map[*node][]*disk
 }
 
 func (s *simulation) startFaults() {
 	kinds := []func(*node){s.crashNode, s.crashCluster, s.restartGracefully, s.pauseNode, s.partitionNetwork,
-		s.isolateNode, s.failDisk, s.emptyDisk, s.rollBackDisk, s.corruptLog, s.loseCheckpoint}
+		s.isolateNode, s.failDisk, s.emptyDisk, s.rollBackDisk, s.corruptLog, s.loseCheckpoint,
+		s.declareUnhealthy, s.removeUnreachableNode}
 	s.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	s.faults = faultState{isEnabled: true, kinds: kinds[:2+s.random.IntN(len(kinds)-1)], images: map[*node][]*disk{},
 		meanDuration: drawElement(s, 200*time.Millisecond, time.Second, 3*time.Second), triggerRate: drawElement(s, 0, 0.1, 0.4)}
@@ -61,7 +66,9 @@ func (s *simulation) injectFaultSoon() {
 }
 
 func (s *simulation) drawFaultDuration() time.Duration {
-	return min(s.drawDelay(s.faults.meanDuration), faultDuration/2)
+	duration := min(s.drawDelay(s.faults.meanDuration), faultDuration/2)
+	s.faults.lastDeadline = max(s.faults.lastDeadline, s.now+duration)
+	return duration
 }
 
 // crashNode ends the process and loses some or all of its unsynced records.
@@ -84,16 +91,43 @@ func (s *simulation) crashCluster(*node) {
 }
 
 func (s *simulation) restartGracefully(n *node) {
+	s.stopProcess(n, drawElement(s, s.drawDelay(200*time.Millisecond), voterChangeTimeout))
+}
+
+// stopProcess hands over, waits up to timeout for changes of voters, and restarts the node.
+func (s *simulation) stopProcess(n *node, timeout time.Duration) {
 	p := n.process
 	if p == nil {
 		return
 	}
 	s.recordEvent("hand_over", n)
-	p.runTask(p.core.StartHandOver)
-	p.scheduleTask(s.drawDelay(200*time.Millisecond), func() {
+	deadline := s.now + timeout
+	var poll func()
+	poll = func() {
+		if s.now < deadline && p.core.HasPendingVoterChanges() {
+			p.scheduleTask(50*time.Millisecond, poll)
+			return
+		}
 		p.core.Close()
+		if s.now >= n.diskFailsUntil && timeout == voterChangeTimeout {
+			n.disk.syncedOffset = n.disk.endOffset // Host.Close syncs the log.
+		}
 		s.crashNode(n)
+	}
+	p.runTask(func() {
+		p.core.StartHandOver()
+		p.scheduleTask(min(timeout, s.drawDelay(200*time.Millisecond)), poll)
 	})
+}
+
+func (s *simulation) declareUnhealthy(n *node) {
+	if p := n.process; p != nil {
+		s.recordEvent("unhealthy", n)
+		p.runTask(func() {
+			p.core.SetHealthy(false)
+			p.scheduleTask(s.drawFaultDuration(), func() { p.core.SetHealthy(true) })
+		})
+	}
 }
 
 func (s *simulation) pauseNode(n *node) {
@@ -159,7 +193,7 @@ func (s *simulation) isDamageRepaired() bool {
 	if n == nil {
 		return true
 	}
-	if n.process == nil || n.disk.syncedOffset < n.disk.endOffset ||
+	if n.process == nil || !s.isRemovalOver() || n.disk.syncedOffset < n.disk.endOffset ||
 		slices.ContainsFunc(n.disk.records, func(record logRecord) bool { return record.data == nil }) {
 		return false
 	}

@@ -18,6 +18,8 @@ type node struct {
 	placement *plan.Map
 	// process is nil while the node is down.
 	process *process
+	// isLost keeps the node down.
+	isLost bool
 	// tickInterval deviates from core.TickInterval, because clocks run at different rates.
 	tickInterval, meanSyncLatency time.Duration
 	// Until diskFailsUntil no sync completes and every checkpoint fails.
@@ -38,7 +40,7 @@ type process struct {
 }
 
 func (s *simulation) startProcess(n *node) {
-	if n.process != nil {
+	if n.process != nil || n.isLost {
 		return
 	}
 	s.recordEvent("start", n)
@@ -142,6 +144,8 @@ func (p *process) Send(to model.NodeID, batch []byte) {
 func (p *process) GetReplicas(shard model.ShardID) []model.NodeID {
 	return p.node.placement.Shards[shard].ListHolders()
 }
+
+func (p *process) GetClusterVersion() model.ClusterVersion { return model.SupportedClusterVersion }
 
 // ReportLiveness is unused: faults mark nodes as dead directly, whether they are or not.
 func (p *process) ReportLiveness(model.NodeID, bool) {}

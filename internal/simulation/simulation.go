@@ -116,8 +116,16 @@ func Run(options Options) (counters Counters, err error) {
 	s.startFaults()
 	s.startWorkload()
 	s.runFor(faultDuration)
-	s.stopFaults()
-	s.waitForConvergence()
+	ending := s.random.IntN(3)
+	if ending == 0 {
+		s.checkRemovalAfterLoss()
+	} else {
+		s.stopFaults()
+		s.waitForConvergence()
+	}
+	if ending == 1 {
+		s.checkRestartsAfterLoss()
+	}
 	s.checkFinalState()
 	s.counters["events"] = int(s.eventCount)
 	return s.counters, nil

@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"gitfleet/internal/model"
 )
 
@@ -27,14 +29,35 @@ func (r *Replica) demoteLostVoter() {
 	}
 }
 
+// allowsDemotion is false while a leader may run a release without isDepartingAcknowledgment.
+func (n *Node) allowsDemotion() bool {
+	return n.config.Environment.GetClusterVersion() >= model.ClusterVersion2
+}
+
 // canDemote reports whether f is lost and a quorum without it is in better condition. A voter that
 // is unhealthy but still answers is kept unless that quorum is healthy.
 func (r *Replica) canDemote(f *follower) bool {
 	isSilent := r.node.now-min(f.lastHeardTick, f.peer.lastHeardTick) >= lossTimeoutTicks
-	return (isSilent || r.node.isLost(f.peer) && r.node.isHealthy()) && r.checkMembershipIsStable() == nil &&
+	return (isSilent || r.node.isLost(f.peer) && r.node.isHealthy()) && r.node.allowsDemotion() && r.checkMembershipIsStable() == nil &&
 		r.hasQuorum(func(other *follower) bool {
 			return other != f && (isSilent || !other.peer.isUnhealthy) && r.isCaughtUp(other, r.getProgress(other.peer.id))
 		})
+}
+
+// isDepartingAcknowledgment reports whether response would help to commit the change that leaves
+// two voters without its sender. Both of those have to store that change: a stale disk takes its
+// floor only from the other one. With an excused voter, no other disk is stale.
+func (r *Replica) isDepartingAcknowledgment(response *raftpb.Message) bool {
+	for _, pending := range slices.Backward(r.log.memberships) {
+		if pending.index <= r.dispatched.Index {
+			break
+		}
+		if pending.index <= response.GetIndex() && len(pending.voters) == minVoterCount && len(r.dispatched.Voters) > minVoterCount &&
+			!slices.Contains(pending.voters, model.NodeID(response.GetFrom())) && !response.GetReject() {
+			return r.leadership == nil || !r.leadership.hasExcusedVoter
+		}
+	}
+	return false
 }
 
 // demotion implements Proposal. A failed demotion is proposed again by a later tick.
@@ -53,12 +76,12 @@ func (d demotion) Complete(_ any, err error) {
 // one of its groups is about to demote a voter or to regain its third one.
 func (n *Node) HasPendingVoterChanges() bool {
 	n.advanceReplicas()
-	return slices.ContainsFunc(n.replicas, (*Replica).hasPendingVoterChange)
+	return n.allowsDemotion() && slices.ContainsFunc(n.replicas, (*Replica).hasPendingVoterChange)
 }
 
 func (r *Replica) hasPendingVoterChange() bool {
 	n, voters := r.node, r.dispatched.Voters
-	if !slices.Contains(voters, n.config.Self) || r.isAwaitingReports() {
+	if !r.isVoter() || r.isAwaitingReports() {
 		return false
 	}
 	liveCount, hasSuspect := 1, false
@@ -66,8 +89,9 @@ func (r *Replica) hasPendingVoterChange() bool {
 		if node != n.config.Self {
 			p := n.getPeer(node)
 			liveCount += int(encodeBool(n.isLive(node)))
-			// A peer that stops together with this node is part of a shutdown of the cluster.
-			hasSuspect = hasSuspect || p.lastHealthyTick <= n.handOverTick ||
+			// The first tick's heartbeats may predate the hand-over. A peer that stops together with
+			// this node is part of a shutdown of the cluster.
+			hasSuspect = hasSuspect || p.lastHealthyTick <= n.handOverTick+1 ||
 				n.now-p.lastHealthyTick > 2*HeartbeatTicks && !p.declinesLeadership
 		}
 	}

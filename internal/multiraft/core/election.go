@@ -65,7 +65,7 @@ func (r *Replica) tickLeadership() {
 func (r *Replica) canCampaign() bool {
 	isLastResort := r.leader == 0 && r.node.now-r.election.leaderlessTick >= lastResortTicks && !r.node.isLogStalled()
 	return (r.node.canLead() || isLastResort) && r.log.commit-r.dispatched.Index <= maxCampaignBacklog &&
-		r.canVoteFor(r.log.getLast()) && slices.Contains(r.dispatched.Voters, r.node.config.Self)
+		r.canVoteFor(r.log.getLast()) && r.isVoter()
 }
 
 // forgetLeader ends the follower's refusal to vote, which lasts as long as it knows a leader.

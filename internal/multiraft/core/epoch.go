@@ -16,6 +16,15 @@ func (r *Replica) beginEpoch() {
 	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
 }
 
+// Recreate starts an empty history of a lost group in a new epoch. It is called on one of voters,
+// directly after OpenReplica without a state. The others catch up from that one.
+func (r *Replica) Recreate(voters []model.NodeID) {
+	r.beginEpoch()
+	r.writeBootstrapEntry(r.log.term, voters)
+	r.loadState(Position{})
+	r.startRecovery()
+}
+
 // discardDroppedHistory reports whether request proves that a forced recovery has dropped entries
 // which this replica holds as committed. The replica then starts again from a snapshot.
 func (r *Replica) discardDroppedHistory(request *raftpb.Message) bool {

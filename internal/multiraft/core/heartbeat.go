@@ -86,6 +86,10 @@ func (r *Replica) handleSupport(from model.NodeID, term, minimumSnapshotIndex ui
 		return
 	}
 	switch progress := r.getProgress(from); {
+	case minimumSnapshotIndex > r.log.commit && minimumSnapshotIndex <= r.log.getLast().index:
+		// The follower had applied that entry, and this leader may need it to commit anything.
+		r.log.commit = minimumSnapshotIndex
+		r.restartRaft()
 	case progress.State == tracker.StateSnapshot:
 		r.renewSnapshotOffer(from, progress.PendingSnapshot, minimumSnapshotIndex)
 	case progress.State == tracker.StateProbe || progress.Match < r.log.getLast().index:

@@ -60,8 +60,8 @@ func decodeMembershipChange(data []byte) (*raftpb.ConfChange, membership, error)
 	return change, result, d.err
 }
 
-func (r *Replica) writeBootstrapEntry(voters []model.NodeID) {
-	r.writeCommittedChange(1, Promote, voters[0], membership{voters: slices.Sorted(slices.Values(voters))})
+func (r *Replica) writeBootstrapEntry(term uint64, voters []model.NodeID) {
+	r.writeCommittedChange(term, Promote, voters[0], membership{voters: slices.Sorted(slices.Values(voters))})
 }
 
 // writeCommittedChange appends a membership entry and commits it without asking any peer.

@@ -66,7 +66,7 @@ func (n *Node) OpenReplica(shard model.ShardID, application Application, checkpo
 	n.replicas, n.replicasByShard[shard] = append(n.replicas, r), r
 	if _, wasRemoved := n.tombstones[shard]; len(bootstrapVoters) > 0 && checkpoint.Index == 0 &&
 		log.term == 0 && log.getLast().index == 0 && !wasRemoved {
-		r.writeBootstrapEntry(bootstrapVoters)
+		r.writeBootstrapEntry(1, bootstrapVoters)
 	}
 	r.loadState(checkpoint)
 	r.startRecovery()

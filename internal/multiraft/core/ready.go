@@ -136,10 +136,10 @@ func (r *Replica) isSuperseded(response *raftpb.Message, nextIndex int) bool {
 }
 
 func (r *Replica) deliverResponse(response *raftpb.Message) {
-	if model.NodeID(response.GetTo()) == r.node.config.Self {
-		r.stepRaft(response)
-	} else {
+	if model.NodeID(response.GetTo()) != r.node.config.Self {
 		r.node.sendRaftMessage(r.shard, response)
+	} else if response.GetType() != raftpb.MsgAppResp || !r.isDepartingAcknowledgment(response) {
+		r.stepRaft(response)
 	}
 }
 

@@ -31,6 +31,10 @@ type recovery struct {
 	floor      entryID
 	// isForced excuses the voters that have not reported within peerTimeoutTicks.
 	isForced bool
+	// excused holds the nodes of ExcuseVoter.
+	excused []model.NodeID
+	// rewriteOffset is the end of the records of replaceLastPeer.
+	rewriteOffset uint64
 }
 
 func (r *Replica) startRecovery() {
@@ -58,7 +62,7 @@ func (r *Replica) canVoteFor(last entryID) bool {
 }
 
 func (r *Replica) tickRecovery() {
-	if r.isAwaitingReports() {
+	if r.isAwaitingReports() && !r.isRewriting() {
 		r.evaluateReports()
 	}
 	switch {
@@ -76,8 +80,11 @@ func (r *Replica) tickRecovery() {
 }
 
 func (r *Replica) requestReports(isRefresh bool) {
+	if r.isRewriting() {
+		return
+	}
 	_, required := r.findVoters()
-	nodes := slices.Concat(required, r.recovery.contacts, r.node.config.Environment.GetReplicas(r.shard))
+	nodes := slices.Concat(required, r.recovery.contacts, r.dispatched.Learners, r.node.config.Environment.GetReplicas(r.shard))
 	slices.Sort(nodes)
 	for _, node := range slices.Compact(nodes) {
 		if node != r.node.config.Self && (isRefresh || !r.hasReported(node)) {
@@ -94,7 +101,7 @@ func (r *Replica) findVoters() (newest report, required []model.NodeID) {
 	best := newest
 	for _, node := range slices.Sorted(maps.Keys(r.recovery.reports)) {
 		candidate := r.recovery.reports[node]
-		if candidate.committed.index > newest.committed.index {
+		if newest.committed.isBefore(candidate.committed) {
 			newest = candidate
 		}
 		if best.last.isBefore(candidate.last) {
@@ -108,7 +115,7 @@ func (r *Replica) findVoters() (newest report, required []model.NodeID) {
 }
 
 func (r *Replica) handleReport(from model.NodeID, received report) {
-	if r.recovery == nil || r.recovery.request.nonce != received.nonce {
+	if r.recovery == nil || r.recovery.request.nonce != received.nonce || r.isRewriting() {
 		return
 	}
 	r.recovery.reports[from] = received
@@ -154,6 +161,8 @@ func (r *Replica) evaluateReports() {
 			r.removeMissingVoters(missing)
 		}
 		r.admitReplica(floor)
+	case len(missing) == 1 && slices.Contains(r.recovery.excused, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
+		r.proceedWithout(missing[0], newest, floor)
 	}
 }
 

@@ -68,8 +68,7 @@ func (r *Replica) GetStatus() Status {
 	r.processReady()
 	current := Status{Leader: r.leader, Term: r.log.term, Applied: r.applied, Voters: r.dispatched.Voters,
 		Learners: r.dispatched.Learners, Recovering: r.recovery != nil || r.snapshot.isRunning}
-	self := r.node.config.Self
-	current.IsVoter = slices.Contains(current.Voters, self) && slices.Contains(r.log.getMembership(r.log.getLast().index).voters, self)
+	current.IsVoter = r.isVoter() && slices.Contains(r.log.getMembership(r.log.getLast().index).voters, r.node.config.Self)
 	if r.leadership != nil {
 		r.visitFollowers(func(f *follower, progress tracker.Progress) {
 			if r.isCaughtUp(f, progress) && !f.peer.isUnhealthy {
@@ -79,6 +78,8 @@ func (r *Replica) GetStatus() Status {
 	}
 	return current
 }
+
+func (r *Replica) isVoter() bool { return slices.Contains(r.dispatched.Voters, r.node.config.Self) }
 
 // loadState continues from a state machine that is durably at position.
 func (r *Replica) loadState(position Position) {
@@ -172,6 +173,9 @@ func (r *Replica) handleRaftMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp:
 		if r.markFollowerHeard(model.NodeID(message.GetFrom()), message.GetTerm()) != nil && !r.isConsistentResponse(message) {
+			return
+		}
+		if r.isDepartingAcknowledgment(message) {
 			return
 		}
 		r.needsEmptyAppends = r.needsEmptyAppends || message.GetReject()

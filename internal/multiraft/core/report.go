@@ -90,7 +90,11 @@ type reportSender struct {
 
 func (n *Node) handleReportRequest(from model.NodeID, shard model.ShardID, request reportRequest) {
 	r := n.replicasByShard[shard]
-	if r != nil {
+	if r != nil && r.isRewriting() {
+		return
+	}
+	// The indexes of an earlier epoch say nothing about this one.
+	if r != nil && model.GetRecoveryEpoch(request.committed.term) >= model.GetRecoveryEpoch(r.dispatched.Term) {
 		if r.adoptCommit(request.committed); request.committed.index > r.election.fence.index {
 			r.election.fence = membership{index: request.committed.index, voters: request.voters}
 		}

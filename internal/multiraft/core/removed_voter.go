@@ -1,0 +1,106 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"gitfleet/internal/model"
+)
+
+// If a machine is lost before its demotion commits, only the operator can say that it is gone.
+// Its disk is then the one disk that a group may lose, so the others are current, and every
+// committed entry is on one of them. Unlike ForceRecover, this drops no committed entry.
+
+// ExcuseVoter lets the replica proceed without node, which the operator has removed.
+// It has no effect while node is heard, and is repeated for as long as node is a member.
+func (r *Replica) ExcuseVoter(node model.NodeID) {
+	if r.processReady(); r.isClosed || r.isRewriting() || r.node.isLive(node) {
+		return
+	}
+	if r.leadership != nil && slices.Contains(r.dispatched.Voters, node) {
+		r.leadership.hasExcusedVoter = true
+		if r.log.isDurable() { // Repeat an acknowledgment that isDepartingAcknowledgment may have dropped.
+			acknowledgment := newRaftMessage(raftpb.MsgAppResp, r.leader, r.leader, r.log.term)
+			*acknowledgment.Index = r.log.getLast().index
+			r.stepRaft(acknowledgment)
+		}
+	}
+	if r.leader != 0 {
+		return
+	}
+	voters := r.dispatched.Voters
+	if r.recovery != nil {
+		voters = r.recovery.request.voters
+	}
+	if !r.isAwaitingReports() && len(voters) == minVoterCount && slices.Contains(voters, node) && slices.Contains(voters, r.node.config.Self) {
+		r.startRecovery() // No election can succeed, so node has to be replaced.
+	}
+	if r.recovery == nil {
+		return
+	}
+	if !slices.Contains(r.recovery.excused, node) {
+		r.recovery.excused = append(r.recovery.excused, node)
+	}
+	// A report from before the loss must not set a floor that only the lost disk reaches.
+	if received, found := r.recovery.reports[node]; found {
+		received.last, received.latestIndex, received.nonce = received.committed, 0, 0
+		r.recovery.reports[node] = received
+		r.evaluateReports()
+	}
+}
+
+// proceedWithout admits the replica although the excused voter has not reported, unless a committed
+// entry may be on no other disk.
+func (r *Replica) proceedWithout(excused model.NodeID, newest report, floor entryID) {
+	self := r.node.config.Self
+	isEmpty := func(node model.NodeID) bool {
+		return node == self && r.log.getLast().index == 0 || node != self && node != excused && r.recovery.reports[node].last.index == 0
+	}
+	switch {
+	case r.recovery.isAdmitted:
+		r.admitReplica(floor)
+	case !slices.Contains(newest.voters, self) || slices.ContainsFunc(newest.voters, isEmpty) || r.snapshot.isInstalling || !r.log.isDurable():
+	case len(newest.voters) > minVoterCount || !slices.Contains(newest.voters, excused):
+		r.node.config.Logger.Warn("proceeding without the report of a removed node", "shard", r.shard, "peer_id", excused)
+		r.adoptCommit(newest.committed)
+		r.beginEpoch()
+		r.admitReplica(floor)
+	case r.log.hasEntry(newest.committed):
+		r.replaceLastPeer(excused, newest)
+	}
+}
+
+// replaceLastPeer gives the vote of excused, the only other voter, to a learner. Nothing can have
+// been committed without this replica, unless excused has applied a pending promotion.
+func (r *Replica) replaceLastPeer(excused model.NodeID, newest report) {
+	current := r.log.getMembership(r.log.getLast().index)
+	if !slices.Equal(current.voters, newest.voters) {
+		// Both voters elect each leader, so no leader replaces an entry that one of them has. Once the
+		// promotion counts as committed, an election preserves what excused and the new voter committed.
+		r.log.commit = current.index
+		r.log.writeState()
+		return
+	}
+	var successor model.NodeID
+	for _, node := range current.learners {
+		if r.hasReported(node) && (successor == 0 || r.recovery.reports[successor].last.isBefore(r.recovery.reports[node].last)) {
+			successor = node
+		}
+	}
+	if successor == 0 {
+		return // A single voter would acknowledge entries that are on one disk.
+	}
+	r.node.config.Logger.Warn("replacing a removed voter", "shard", r.shard, "peer_id", excused, "successor_id", successor)
+	r.beginEpoch()
+	current = current.applyChange(Promote, successor)
+	r.writeCommittedChange(r.log.term, Promote, successor, current)
+	r.writeCommittedChange(r.log.term, AddLearner, excused, current.applyChange(AddLearner, excused))
+	r.recovery.rewriteOffset = r.log.writtenOffset
+}
+
+// isRewriting reports whether the entries of replaceLastPeer could still be lost in a crash. Until
+// then the replica neither applies nor reports them.
+func (r *Replica) isRewriting() bool {
+	return r.recovery != nil && r.recovery.rewriteOffset > r.node.log.syncedOffset
+}
