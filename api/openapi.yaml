@@ -328,6 +328,18 @@ paths:
         "204":
           description: Writes that only the unreachable replicas stored are lost.
         default: { $ref: "#/components/responses/Error" }
+  /v1/cluster/shards/{shard}/recreate:
+    parameters:
+      - { name: shard, in: path, required: true, description: "0 is the system shard.", schema: { type: integer } }
+    post:
+      operationId: recreateShard
+      summary: Recreate a shard empty after the loss of all its replicas
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      responses:
+        "204":
+          description: The shard has a leader and no repository. The request is refused with 409 if a reachable replica has data.
+        default: { $ref: "#/components/responses/Error" }
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPI

@@ -28,3 +28,8 @@ func (c *Client) RemoveNode(ctx context.Context, node string) error {
 func (c *Client) ForceRecover(ctx context.Context, shard uint32) error {
 	return c.sendMutation(ctx, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/force-recover", shard), nil, nil)
 }
+
+// RecreateShard starts shard again without any repository, after all its replicas were lost.
+func (c *Client) RecreateShard(ctx context.Context, shard uint32) error {
+	return c.sendMutation(ctx, http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard), nil, nil)
+}

@@ -29,6 +29,6 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand())
 	root.AddCommand(newRepoCommand(), newTokenCommand(), newCredentialCommand())
-	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand())
+	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())
 	return root
 }

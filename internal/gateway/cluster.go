@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 
@@ -24,11 +25,17 @@ func (s *Server) removeNode(c *call) error {
 	return c.sendEmpty(http.StatusNoContent, s.config.Cluster.RemoveNode(c.ctx, c.request.PathValue("node")))
 }
 
-func (s *Server) forceRecover(c *call) error {
+func (s *Server) forceRecover(c *call) error { return s.recoverShard(c, s.config.Cluster.ForceRecover) }
+
+func (s *Server) recreateShard(c *call) error {
+	return s.recoverShard(c, s.config.Cluster.RecreateShard)
+}
+
+func (s *Server) recoverShard(c *call, operation func(context.Context, model.ShardID) error) error {
 	text, shardCount := c.request.PathValue("shard"), s.config.Directory.GetShardCount()
 	shard, err := strconv.Atoi(text)
 	if err != nil || shard < 0 || shard > shardCount {
 		return status.Errorf(status.Invalid, "shard is %.40q: expected an integer from 0 to %d", text, shardCount)
 	}
-	return c.sendEmpty(http.StatusNoContent, s.config.Cluster.ForceRecover(c.ctx, model.ShardID(shard)))
+	return c.sendEmpty(http.StatusNoContent, operation(c.ctx, model.ShardID(shard)))
 }

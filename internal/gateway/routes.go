@@ -58,6 +58,7 @@ func (s *Server) listRoutes() []route {
 		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, nil, adminMetrics, ""},
 		{"DELETE", "/v1/cluster/nodes/{node}", auth.Administer, s.removeNode, nil, adminMetrics, ""},
 		{"POST", "/v1/cluster/shards/{shard}/force-recover", auth.Administer, s.forceRecover, nil, adminMetrics, ""},
+		{"POST", "/v1/cluster/shards/{shard}/recreate", auth.Administer, s.recreateShard, nil, adminMetrics, ""},
 	}
 }
 

@@ -40,6 +40,7 @@ type Cluster interface {
 	DrainNode(ctx context.Context, name string) error
 	RemoveNode(ctx context.Context, name string) error
 	ForceRecover(ctx context.Context, shard model.ShardID) error
+	RecreateShard(ctx context.Context, shard model.ShardID) error
 }
 
 // Config configures a Server.

@@ -9,7 +9,6 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/placement/plan"
 	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
 	"gitfleet/internal/wait"
 )
 
@@ -18,18 +17,8 @@ const electionTimeout = 10 * time.Second
 
 // DrainNode starts moving every replica off the named node.
 func (s *Service) DrainNode(ctx context.Context, name string) error {
-	return s.callNodeMethod(ctx, drainNodeMethod, name)
-}
-
-// RemoveNode removes a drained or unreachable node. The replicas of an unreachable node are
-// replaced without a grace period.
-func (s *Service) RemoveNode(ctx context.Context, name string) error {
-	return s.callNodeMethod(ctx, removeNodeMethod, name)
-}
-
-func (s *Service) callNodeMethod(ctx context.Context, method transport.Method[nodeRequest, empty], name string) error {
 	return retryDuringElection(ctx, func(ctx context.Context) error {
-		_, err := callLeader(ctx, s, model.SystemShard, method, &nodeRequest{name})
+		_, err := callLeader(ctx, s, model.SystemShard, drainNodeMethod, &nodeRequest{name})
 		return err
 	})
 }
@@ -76,16 +65,6 @@ func (s *Service) handleDrainNode(_ context.Context, request *nodeRequest) (*emp
 	})
 }
 
-func (s *Service) handleRemoveNode(_ context.Context, request *nodeRequest) (*empty, error) {
-	return s.updateNode(request.Name, func(current *plan.Map, node *plan.Node) error {
-		if count := current.CountReplicas()[node.ID]; count > 0 && node.Liveness == plan.Live && !node.Removed {
-			return status.Errorf(status.Conflict, "node %s is running and holds %d replicas; drain it first", node.Name, count)
-		}
-		node.Removed = true
-		return nil
-	})
-}
-
 // updateNode commits the record of the named node after change has modified a copy of it.
 func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) error) (*empty, error) {
 	defer s.leaderSignal.Notify()
@@ -120,15 +99,20 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	case len(survivors) == len(holders):
 		return status.Errorf(status.Conflict, "all %d replicas of shard %d are reachable and will elect a leader", len(holders), shard)
 	case !slices.ContainsFunc(survivors, func(replica replicaState) bool { return replica.HasData }):
-		return status.Errorf(status.Conflict, "no reachable replica of shard %d has data", shard)
+		return status.Errorf(status.Conflict, "no reachable replica of shard %d has data; recreate-shard makes it usable again, empty", shard)
 	}
 	for _, survivor := range survivors {
 		if _, err := forceRecoverMethod.Call(ctx, s.Network.Peer(survivor.Node), s.newReplicaRequest(shard)); err != nil {
 			return err
 		}
 	}
+	return s.waitForRecovery(ctx, view, shard)
+}
+
+// waitForRecovery returns once shard has a leader again.
+func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard model.ShardID) error {
 	return retryDuringElection(ctx, func(ctx context.Context) (err error) {
-		if findLeader(s.observeNodes(ctx, view.Map, holders).replicas[shard]) == nil {
+		if findLeader(s.observeNodes(ctx, view.Map, view.Shards[shard].ListHolders()).replicas[shard]) == nil {
 			return status.Errorf(status.OutcomeUnknown, "the recovery of shard %d is still running", shard)
 		}
 		if shard == model.SystemShard {

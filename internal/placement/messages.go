@@ -15,13 +15,15 @@ import (
 
 // Methods that any node serves.
 var (
-	describeMethod       = transport.NewMethod[empty, description](20)
-	discoverMethod       = transport.NewMethod[greeting, discoverResponse](21)
-	stageMapMethod       = transport.NewMethod[plan.Map, empty](22)
-	activateMapMethod    = transport.NewMethod[activateRequest, empty](23)
-	prepareReplicaMethod = transport.NewMethod[replicaRequest, empty](24)
-	forceRecoverMethod   = transport.NewMethod[replicaRequest, empty](25)
-	getCheckpointMethod  = transport.NewMethod[empty, storedMap](31)
+	describeMethod        = transport.NewMethod[empty, description](20)
+	discoverMethod        = transport.NewMethod[greeting, discoverResponse](21)
+	stageMapMethod        = transport.NewMethod[plan.Map, empty](22)
+	activateMapMethod     = transport.NewMethod[activateRequest, empty](23)
+	prepareReplicaMethod  = transport.NewMethod[replicaRequest, empty](24)
+	forceRecoverMethod    = transport.NewMethod[replicaRequest, empty](25)
+	getCheckpointMethod   = transport.NewMethod[empty, storedMap](31)
+	excuseVoterMethod     = transport.NewMethod[nodeRequest, empty](33)
+	recreateReplicaMethod = transport.NewMethod[recreateRequest, empty](34)
 )
 
 // confirmRemovalMethod is served by the leader of the request's shard.
@@ -89,6 +91,12 @@ type replicaRequest struct {
 	// WillLead is set before a leadership transfer, which requires MinFreeBytes of disk space.
 	WillLead     bool  `msg:"l"`
 	MinFreeBytes int64 `msg:"f"`
+}
+
+type recreateRequest struct {
+	Shard model.ShardID `msg:"s"`
+	// Voters is set for the one node that creates the group.
+	Voters []model.NodeID `msg:"v"`
 }
 
 type nodeRequest struct {

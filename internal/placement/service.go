@@ -90,6 +90,8 @@ func (s *Service) Start(host *multiraft.Host) {
 	activateMapMethod.Handle(mux, s.handleActivateMap)
 	prepareReplicaMethod.Handle(mux, s.handlePrepareReplica)
 	forceRecoverMethod.Handle(mux, s.handleForceRecover)
+	excuseVoterMethod.Handle(mux, s.handleExcuseVoter)
+	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)
 	getCheckpointMethod.Handle(mux, s.handleGetCheckpoint)
 	confirmRemovalMethod.Handle(mux, s.handleConfirmRemoval)
 	reportMethod.Handle(mux, s.handleReport)

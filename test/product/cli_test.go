@@ -131,6 +131,7 @@ func TestCommandLineDrainsAndRemovesNode(t *testing.T) {
 	require.Equal(t, "removed n1\n", cli.runCommand("remove", "n1"))
 	require.Len(t, runJSON[api.Cluster](cli, "status").Nodes, 3)
 	cli.requireFailure("--accept-data-loss", "force-recover", "1")
+	cli.requireFailure("--accept-data-loss", "recreate-shard", "1")
 }
 
 func TestRaceExample(t *testing.T) {

@@ -64,6 +64,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"POST", "/v1/cluster/nodes/absent/drain", nil, administrators, 404},
 		{"DELETE", "/v1/cluster/nodes/absent", nil, administrators, 404},
 		{"POST", "/v1/cluster/shards/9999/force-recover", nil, administrators, 400},
+		{"POST", "/v1/cluster/shards/9999/recreate", nil, administrators, 400},
 		{"GET", "/debug/pprof/heap", nil, administrators, 200},
 		{"DELETE", path, nil, writers, 204},
 		{"DELETE", "/v1/namespaces/" + namespace, nil, managers, 200},

@@ -1,0 +1,177 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+func getRecreationPath(shard model.ShardID) string {
+	return fmt.Sprintf("/v1/cluster/shards/%d/recreate", shard)
+}
+
+func waitUntilDemoted(c *testcluster.Cluster, node *testcluster.Node) {
+	c.WaitForStatus(func(status *api.Cluster) bool {
+		return status.LeaderlessShards == 0 &&
+			!slices.ContainsFunc(status.UnhealthyShards, func(shard api.UnhealthyShard) bool { return slices.Contains(shard.Voters, node.ID) })
+	})
+}
+
+func startNodes(nodes ...*testcluster.Node) {
+	for _, node := range nodes {
+		node.Start()
+	}
+}
+
+// removeOnce sends one removal, as soon as gateway accepts connections.
+func removeOnce(t *testing.T, gateway, removed *testcluster.Node) {
+	t.Helper()
+	testcluster.WaitUntil(t, func() error { return gateway.TryCall(http.MethodGet, "/healthz", nil, nil) })
+	gateway.Call(http.MethodDelete, getNodePath(removed), nil, nil)
+}
+
+func TestLostMachine_blocksNoLaterRestart(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 3})
+	lost, first, second := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	data := createDataset(t, first.Client)
+	c.WaitUntilHealthy()
+	lost.Kill()
+	first.Restart()
+	data.pushCommits(first.Client)
+
+	c.KillAll()
+	second.RemoveData()
+	startNodes(first, second)
+	second.WaitUntilReady()
+	data.verifyClones(second.Client)
+
+	// A node is ready once it votes again, so the next one may then fail.
+	lost.Start()
+	lost.WaitUntilReady()
+	first.Kill()
+	data.pushCommits(lost.Client)
+}
+
+func TestRemove_restoresServiceWithoutPlacementLeader(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 5, ShardCount: 5})
+	data := createDataset(t, c.Nodes[0].Client)
+	lost := c.GetNode(c.WaitUntilBalanced().PlacementLeader)
+	c.KillAll()
+	startNodes(slices.Delete(slices.Clone(c.Nodes), lost.Index, lost.Index+1)...)
+	gateway := c.GetRunningNode()
+	require.Empty(t, c.WaitForStatus(func(*api.Cluster) bool { return true }).PlacementLeader)
+
+	removeOnce(t, gateway, lost)
+	require.Len(t, c.WaitUntilBalanced().Nodes, 4)
+	data.verifyClones(gateway.Client)
+	data.pushCommits(gateway.Client)
+
+	lost.Start()
+	c.WaitForStatus(func(status *api.Cluster) bool {
+		return len(status.Nodes) == 5 && status.Nodes[lost.Index].LeaderCount > 0
+	})
+	data.verifyClones(lost.Client)
+}
+
+func TestRemove_replacesOneOfTwoVotersByTheLearner(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	survivor, demoted, lost := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	data := createDataset(t, survivor.Client)
+	demoted.Kill()
+	waitUntilDemoted(c, demoted)
+	data.pushCommits(survivor.Client)
+	lost.Kill()
+	demoted.Start()
+
+	removeOnce(t, survivor, lost)
+	data.verifyClones(demoted.Client)
+	data.pushCommits(demoted.Client)
+}
+
+func TestRemove_doesNotExcuseAVoterBesideAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	survivor, emptied, lost := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	data := createDataset(t, survivor.Client)
+	c.KillAll()
+	emptied.RemoveData()
+	startNodes(survivor, emptied)
+	testcluster.WaitUntil(t, func() error { return emptied.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
+	require.Equal(t, http.StatusServiceUnavailable, survivor.Send(http.MethodDelete, getNodePath(lost), nil).StatusCode)
+	require.Equal(t, 2, survivor.GetStatus().LeaderlessShards)
+	lost.Start()
+	data.verifyClones(survivor.Client)
+}
+
+func TestRecreateShard_makesItsNamesUsableAgain(t *testing.T) {
+	t.Parallel()
+	const shardCount, lostShard = 4, 1
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: shardCount})
+	c.WaitUntilBalanced()
+	data := createDataset(t, c.Nodes[0].Client)
+	name := data.parents[lostShard-1]
+	require.Equal(t, http.StatusConflict, c.Nodes[0].Send(http.MethodPost, getRecreationPath(lostShard), nil).StatusCode)
+	var previous api.Repository
+	c.Nodes[0].Call(http.MethodGet, "/v1/repos/"+name, nil, &previous)
+	var lost []*testcluster.Node
+	for _, id := range c.Nodes[0].GetPlacement(name).Replicas {
+		lost = append(lost, c.GetNode(id))
+	}
+	// Any other shard that these nodes shared is lost as well, or has to be recovered.
+	for _, node := range lost {
+		node.Kill()
+	}
+	gateway := c.GetRunningNode()
+	require.Equal(t, http.StatusConflict, gateway.Send(http.MethodPost, getRecreationPath(lostShard), nil).StatusCode)
+	for _, node := range lost {
+		node.RemoveData()
+		node.Start()
+	}
+	for _, node := range lost {
+		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
+	}
+	gateway.Call(http.MethodPost, getRecreationPath(lostShard), nil, nil)
+	for shard := range model.ShardID(shardCount + 1) {
+		require.Contains(t, []int{http.StatusNoContent, http.StatusConflict}, gateway.Send(http.MethodPost, getRecreationPath(shard), nil).StatusCode)
+	}
+	c.WaitUntilHealthy()
+
+	require.Equal(t, http.StatusNotFound, gateway.Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+	gateway.Call(http.MethodGet, "/v1/repos?namespace=data", nil, nil)
+	require.NotEqual(t, previous.ID, gateway.CreateRepository(name).ID)
+	data.parents, data.tips = []string{name}, map[string]string{}
+	data.pushCommits(gateway.Client)
+	c.KillAll()
+	c.StartAll()
+	data.verifyClones(gateway.Client)
+}
+
+func TestRecreateShard_refillsTheSystemShardFromTheCachedMap(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: 1})
+	data := createDataset(t, c.Nodes[0].Client)
+	holders, clusterID := c.Nodes[0].GetPlacement(data.parents[0]).Replicas, c.Nodes[0].GetStatus().ID
+	lost := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(holders, node.ID) })
+	for _, node := range lost {
+		node.Kill()
+		node.RemoveData()
+	}
+	for _, node := range lost {
+		node.Start()
+		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
+	}
+	c.GetNode(holders[0]).Call(http.MethodPost, getRecreationPath(model.SystemShard), nil, nil)
+	require.Equal(t, clusterID, c.WaitUntilHealthy().ID)
+	c.AddNode()
+	data.verifyClones(lost[0].Client)
+}
