@@ -44,4 +44,5 @@ var (
 	statisticsMethod = transport.NewMethod[actorapi.Empty, actorStatistics](86)
 	// trimMethod returns the memory of an exclusive worker's last call to the system.
 	trimMethod = transport.NewMethod[actorapi.Empty, actorapi.Empty](87)
+	pingMethod = transport.NewMethod[actorapi.Empty, actorapi.Empty](88)
 )

@@ -30,6 +30,7 @@ var (
 	cpuSeconds    = usage.addCounter("gitfleet_worker_cpu_seconds_total", "User and system CPU time of running and exited workers.")
 	startCount    = usage.addCounter("gitfleet_worker_starts_total", "Worker processes started.")
 	crashCount    = usage.addCounter("gitfleet_worker_crashes_total", "Workers that exited without being stopped by the node.")
+	hangCount     = usage.addCounter("gitfleet_worker_hangs_total", "Workers that the node killed because they made no progress.")
 	oomKillCount  = usage.addCounter("gitfleet_worker_oom_kills_total", "Workers killed at the memory limit of their cgroup.")
 	exclusiveJobs = usage.addCounter("gitfleet_worker_exclusive_calls_total", "Calls that ran in an exclusive worker.")
 	refusalCount  = usage.addCounter("gitfleet_worker_refusals_total", "Calls refused because a worker queue was full or too slow.")

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,11 +37,18 @@ func (s *slot) getProcess() (*process, error) {
 	}
 	s.current.Store(started)
 	if s.isPermanent {
-		go func() {
-			<-started.exited
-			time.Sleep(restartDelay)
-			_, _ = s.getProcess() // After a failure, the next call tries again and reports it.
-		}()
+		go s.replaceAfterExit(started)
 	}
 	return started, nil
+}
+
+// replaceAfterExit retries until it succeeds, because a node without workers receives no calls.
+func (s *slot) replaceAfterExit(previous *process) {
+	<-previous.exited
+	for {
+		time.Sleep(restartDelay)
+		if _, err := s.getProcess(); err == nil || errors.Is(err, errClosed) {
+			return
+		}
+	}
 }

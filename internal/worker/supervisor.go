@@ -1,9 +1,11 @@
 package worker
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/cgroup"
@@ -18,19 +20,23 @@ var errClosed = status.Errorf(status.Unavailable, "the worker pool is closed")
 
 // supervisor starts worker processes and cleans up after them.
 type supervisor struct {
-	mux     *transport.Mux
-	cgroups *cgroup.Hierarchy
+	mux      *transport.Mux
+	cgroups  *cgroup.Hierarchy
+	failures failureSeries
 
-	mutex     sync.Mutex
-	processes []*process // in order of start
+	mutex sync.Mutex
+	// processes is in order of start. It is read without mutex, which is held during an exec that may hang.
+	processes atomic.Pointer[[]*process]
 	closed    bool
 	unreaped  sync.WaitGroup
 }
 
 // startProcess returns a worker that is in its cgroup and ready for calls.
 func (s *supervisor) startProcess(config settings) (*process, error) {
+	start := time.Now()
 	started, err := s.addProcess(config)
 	if err == nil {
+		go s.watchProgress(started)
 		if err = started.attachCgroup(s.cgroups); err == nil {
 			err = started.waitUntilReady()
 		}
@@ -41,7 +47,8 @@ func (s *supervisor) startProcess(config settings) (*process, error) {
 		}
 	}
 	if err != nil {
-		return nil, status.Errorf(status.Unavailable, "start worker: %v", err)
+		s.failures.recordFailure(start)
+		return nil, fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "start worker"), err)
 	}
 	return started, nil
 }
@@ -54,7 +61,7 @@ func (s *supervisor) addProcess(config settings) (*process, error) {
 	}
 	started, err := spawnProcess(config, s.mux)
 	if err == nil {
-		s.processes = append(s.processes, started)
+		s.processes.Store(new(append(slices.Clone(s.listProcesses()), started)))
 		s.unreaped.Add(1)
 	}
 	return started, err
@@ -76,13 +83,14 @@ func (s *supervisor) reapProcess(p *process) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.processes = slices.DeleteFunc(s.processes, func(other *process) bool { return other == p })
+	s.processes.Store(new(slices.DeleteFunc(slices.Clone(s.listProcesses()), func(other *process) bool { return other == p })))
 }
 
 func (s *supervisor) listProcesses() []*process {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Clone(s.processes)
+	if processes := s.processes.Load(); processes != nil {
+		return *processes
+	}
+	return nil
 }
 
 func (s *supervisor) close() {

@@ -1,0 +1,67 @@
+package worker
+
+import (
+	"context"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/actorapi"
+)
+
+func stopAllWorkers(pool *Pool) {
+	for _, p := range pool.supervisor.listProcesses() {
+		_ = p.command.Process.Signal(syscall.SIGSTOP) // It may have exited.
+	}
+}
+
+func TestCall_repeatsCallsOfHungWorkers(t *testing.T) {
+	pool := startPool(t, Config{WorkerCount: 2}, nil)
+	state := newForkState()
+	request := &actorapi.ListRefsRequest{Repo: state}
+	_, err := CallExclusive(t.Context(), pool, state.ID, actorapi.ListRefs, request)
+	require.NoError(t, err)
+	hangCountBefore := readMetric(t, "gitfleet_worker_hangs_total")
+
+	stopAllWorkers(pool)
+	_, err = CallExclusive(t.Context(), pool, state.ID, actorapi.ListRefs, request)
+	require.NoError(t, err)
+	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
+	require.Greater(t, readMetric(t, "gitfleet_worker_hangs_total"), hangCountBefore)
+}
+
+func TestCall_slowCallIsNoHang(t *testing.T) {
+	pool := startPool(t, Config{WorkerCount: 1}, func(context.Context, *Pool) { time.Sleep(maxBlockedTime + 2*pingInterval) })
+	worker := pool.shared[0].current.Load()
+	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
+	require.True(t, worker.isConnected())
+}
+
+func TestPool_GetStall_lastsWhileReplacementsHang(t *testing.T) {
+	pool := startPool(t, Config{WorkerCount: 1}, nil)
+	require.Eventually(t, func() bool {
+		stopAllWorkers(pool)
+		return pool.GetStall() > maxBlockedTime+pingInterval
+	}, time.Minute, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return pool.GetStall() == 0 && pool.shared[0].current.Load().isConnected() }, time.Minute, 20*time.Millisecond)
+	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
+}
+
+func TestThreadSampler_distinguishesBusyBlockedAndStopped(t *testing.T) {
+	startSampler := func(script string) *threadSampler {
+		command := exec.Command("sh", "-c", script)
+		require.NoError(t, command.Start())
+		t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+		return &threadSampler{pid: command.Process.Pid}
+	}
+	for script, expected := range map[string][2]bool{"while :; do :; done": {true, false}, "exec sleep 600": {}, "kill -STOP $$": {false, true}} {
+		sampler := startSampler(script)
+		require.Eventually(t, func() bool {
+			isBusy, isStopped := sampler.takeSample()
+			return [2]bool{isBusy, isStopped} == expected
+		}, time.Minute, time.Millisecond, script)
+	}
+}
