@@ -71,6 +71,9 @@ kills the other two replicas 3 s apart, so that no other shard loses anything. T
 unchanged on both branches of the history. One such fault makes it report a broken fork on 0b2bdf3, and
 with the planted bug `skip-pin-claims`.
 
+The first checker was wrong about requests that span the recovery: a fetch or a REST commit may name a
+commit that was advertised before it and dropped by it. Only such a commit is excused.
+
 ## Not solved
 
 - A fork of a dropped version works for as long as its layers are cached, and accepts pushes meanwhile.

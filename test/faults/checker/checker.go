@@ -115,7 +115,7 @@ func (c *checker) buildIndexes() {
 
 func (c *checker) checkContent() {
 	for _, operation := range c.operations {
-		if operation.Defect != "" {
+		if operation.Defect != "" && (operation.Defect != history.MissingObjectsDefect || !c.namesDroppedCommit(operation)) {
 			c.reportf(Content, "%s", operation)
 		}
 	}

@@ -33,6 +33,10 @@ func newProbe(repo, commit string) operation {
 	return operation{Kind: history.Probe, Outcome: history.OK, Name: repo, Repo: repo, Commit: commit}
 }
 
+func newFailedFetch(commit string) operation {
+	return operation{Kind: history.Read, Outcome: history.Failed, Name: "base", Repo: "base", Commit: commit, Defect: history.MissingObjectsDefect}
+}
+
 func newFeed(updates ...history.Update) operation {
 	return operation{Kind: history.Feed, Outcome: history.OK, Name: "base", Repo: "base", Events: slices.Collect(slices.Chunk(updates, 1))}
 }
@@ -85,6 +89,7 @@ func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 		"recovery drops a push":            {pushB, newRead("base", "b"), rollback, newRead("base", "a"), newPush("base", history.OK, "a", "c")},
 		"recovery drops a deletion":        {deletion, failedLookup, rollback, newRead("base", "a")},
 		"fork of a dropped push":           {pushB, fork, newSnapshot("b"), rollback, newRead("fork", "b"), brokenFork},
+		"fetch of a dropped commit":        {pushB, rollback, newFailedFetch("b")},
 		"token is used before revocation":  {tokenUse, revocation},
 	} {
 		require.Empty(t, listFailedChecks(operations), name)
@@ -129,6 +134,8 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"dropped commit is visible", ForkIsolation, []operation{pushB, rollback, newProbe("base", "b")}},
 		{"fork loses only its pin", Content, []operation{fork, newSnapshot("a"), pushB, rollback, brokenFork}},
 		{"recovery drops a namespace revocation", Revocation, []operation{revocation, rollback, tokenUse}},
+		{"commit is missing before the recovery", Content, []operation{pushB, newFailedFetch("b"), rollback}},
+		{"surviving commit is missing", Content, []operation{pushB, rollback, newFailedFetch("a")}},
 		{"feed has a gap", EventFeed, []operation{pushB, newFeed(history.Update{Old: "a", New: "b"})}},
 		{"feed repeats an event", EventFeed, []operation{newFeed(history.Update{New: "a"}, history.Update{New: "a"})}},
 	} {

@@ -53,6 +53,21 @@ func (c *checker) isDropped(operation *history.Operation) bool {
 	return rollback != nil && (!operation.IsWrite() || operation.End < rollback.End && operation.Outcome != history.Unknown)
 }
 
+// namesDroppedCommit reports whether operation needs a commit of its repository that was advertised
+// before a recovery, and that the recovery dropped before the response.
+func (c *checker) namesDroppedCommit(operation *history.Operation) bool {
+	isDroppedCommit := func(commit string) bool {
+		push := c.origins[commit].push
+		if push == nil || push.Repo != operation.Repo {
+			return false
+		}
+		rollback := c.findRollback(push.Name, push)
+		return rollback != nil && push.Start < rollback.End && operation.End > rollback.End &&
+			(c.isDropped(push) || operation.Start < rollback.End)
+	}
+	return isDroppedCommit(operation.Commit) || slices.ContainsFunc(operation.Updates, func(update history.Update) bool { return isDroppedCommit(update.Parent) })
+}
+
 // hasDroppedParent reports whether fork may have read a state of its parent that a recovery undid.
 func (c *checker) hasDroppedParent(fork *history.Operation) bool {
 	return c.findRollback(fork.ParentName, fork) != nil

@@ -44,7 +44,7 @@ func (c *checker) checkProbe(probe *history.Operation) {
 	reachesCommit := func(tip string) bool { return c.isAncestor(probe.Commit, tip) }
 	if probe.Outcome == history.OK {
 		c.checkCommit(probe, probe.Commit)
-	} else if probe.Outcome == history.MissingObject && slices.ContainsFunc(probe.Refs[:], reachesCommit) {
+	} else if probe.Outcome == history.MissingObject && slices.ContainsFunc(probe.Refs[:], reachesCommit) && !c.namesDroppedCommit(probe) {
 		c.reportf(Content, "a commit that is reachable from the advertised refs is missing: %s", probe)
 	}
 }

@@ -60,6 +60,10 @@ const (
 	AncestorLost Outcome = "ancestor_lost"
 )
 
+// MissingObjectsDefect is the Defect of a response that lacks Commit, or the parent of an update,
+// although an earlier response advertised it.
+const MissingObjectsDefect = "an advertised commit is missing, or a valid pack was rejected"
+
 // RefNames are the refs that the history describes. The checker relies on two properties of the
 // workload: every pushed value is new, and only the last ref is ever deleted. That one changes
 // only in an atomic push with the first. A repository therefore never returns to an earlier state.
@@ -95,7 +99,7 @@ type Operation struct {
 	TTL        time.Duration `json:",omitempty"`
 	// Ref is the index of the one ref that was read, or to which a fork is restricted.
 	Ref *int `json:",omitempty"`
-	// Commit is the target of a Probe, or the commit to which a fork is restricted.
+	// Commit is the target of a Probe or a failed fetch, or the commit to which a fork is restricted.
 	Commit   string     `json:",omitempty"`
 	Refs     Refs       `json:",omitzero"`
 	Updates  []Update   `json:",omitempty"`

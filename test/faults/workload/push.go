@@ -147,7 +147,7 @@ func classifyRejection(push *history.Operation, reasons map[string]string) {
 			push.Outcome = history.Failed
 		}
 		if missingPattern.MatchString(reason) {
-			push.Defect = "a valid pack was rejected"
+			push.Defect = history.MissingObjectsDefect
 		}
 	}
 	if slices.ContainsFunc(push.Updates, func(update history.Update) bool { return !update.IsRejected }) {

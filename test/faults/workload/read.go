@@ -77,7 +77,7 @@ func (s *session) fetchRef() {
 			operation.Defect = err.Error()
 		}
 	} else if missingPattern.MatchString(err.Error()) {
-		operation.Defect = "an advertised commit is missing"
+		operation.Commit, operation.Defect = tip.id.String(), history.MissingObjectsDefect
 	}
 	s.recordOperation(operation, err)
 }

@@ -37,6 +37,10 @@ func (s *session) commitOverREST() {
 	wasUnanswered := false
 	push.Outcome = s.repeatUntilAnswered(func() *history.Operation {
 		push.Defect, err = send(s)
+		if gitclient.GetStatus(err) == http.StatusBadRequest {
+			push.Defect = history.MissingObjectsDefect
+			return &history.Operation{Outcome: history.MissingObject}
+		}
 		wasUnanswered = wasUnanswered || classifyError(err) == history.Unknown
 		return &history.Operation{Outcome: classifyError(err)}
 	}).Outcome
