@@ -9,13 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/bench/neighbour"
 	"gitfleet/bench/report"
 	"gitfleet/test/testcluster"
 )
 
-// TestMain lets the launcher start the test binary as the peer.
+// TestMain lets the launcher start the test binary as the peer, and as a tenant.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "peer" {
+	if len(os.Args) > 1 && (os.Args[1] == "peer" || os.Args[1] == neighbour.CommandName) {
 		main()
 		return
 	}
@@ -65,6 +66,18 @@ func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 				require.Positive(t, result.SumServerCores(), output)
 			}
 		})
+	}
+}
+
+func TestNeighbours_runsEveryTenant(t *testing.T) {
+	arguments := "neighbours --scale=0.002 --rate=50 --sessions=8 --clients=4 --warmup=0s --duration=200ms"
+	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t))
+	for _, name := range neighbour.ListNames() {
+		require.Regexp(t, "(?m)^"+name+" +0 ", output)
+	}
+	require.NotContains(t, output, "tenant: ")
+	for _, result := range reports {
+		require.Empty(t, result.Errors)
 	}
 }
 

@@ -65,6 +65,10 @@ func (r *runner) runAll(ctx context.Context) error {
 		r.seed = rand.Uint64()
 	}
 	fmt.Fprintf(r.output, "seed %d\n", r.seed)
+	if summarizer, ok := r.scenario.(scenario.SelfReporting); ok {
+		summarizer.SetOutput(r.output)
+		r.output = io.Discard
+	}
 	err := r.runTargets(ctx)
 	if err == nil && len(r.reports) > 1 {
 		report.PrintComparison(r.output, r.reports)

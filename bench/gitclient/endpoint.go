@@ -28,6 +28,8 @@ type Endpoint struct {
 	Timeout time.Duration
 	// TLS is nil for an http URL. As with separate git processes, no TLS session is resumed.
 	TLS *tls.Config
+	// WrapSocket, if set, replaces each new TCP connection.
+	WrapSocket func(net.Conn) net.Conn
 
 	host    string
 	address string
@@ -65,6 +67,9 @@ func (e *Endpoint) dial(deadline time.Time) (net.Conn, error) {
 	}
 	if err := conn.SetDeadline(deadline); err != nil {
 		return nil, errors.Join(err, conn.Close())
+	}
+	if e.WrapSocket != nil {
+		conn = e.WrapSocket(conn)
 	}
 	if e.TLS != nil {
 		return tls.Client(conn, e.TLS), nil

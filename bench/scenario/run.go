@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -31,6 +32,11 @@ const (
 type Scenario interface {
 	// Execute returns an error if it could not finish. The outcomes of requests go to run's report.
 	Execute(ctx context.Context, run *Run) error
+}
+
+// SelfReporting is a Scenario that prints a summary of its many reports, which are not printed.
+type SelfReporting interface {
+	SetOutput(io.Writer)
 }
 
 // Run is the environment of one execution of a scenario.
