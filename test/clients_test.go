@@ -111,6 +111,17 @@ func TestClients_dulwichPartialCloneOmitsBlobs(t *testing.T) {
 	require.NotContains(t, types, "blob")
 }
 
+// commitOverlappingFiles extends three files that each share two thirds of their lines with the next.
+// The first versions form a delta chain, on whose links the later versions depend.
+func commitOverlappingFiles(source *gittest.Repository, version int) {
+	stream := "commit refs/heads/main\ncommitter Test <test@example.com> 1800000000 +0000\ndata 0\nfrom refs/heads/main^0\n"
+	for number := range 3 {
+		content := fmt.Sprintf("%x\n%x\n", testcluster.GenerateBytes(1, 6000)[1000*number:][:3000], testcluster.GenerateBytes(uint64(2+number), 20*version))
+		stream += fmt.Sprintf("M 100644 inline overlapping%d\ndata %d\n%s\n", number, len(content), content)
+	}
+	source.RunGitWithInput([]byte(stream), "fast-import", "--quiet")
+}
+
 // TestClients_generatedHistories has every client clone and fetch a repository after single
 // pushes, after enough pushes for a compaction, and in a fork at an older commit.
 func TestClients_generatedHistories(t *testing.T) {
@@ -122,9 +133,13 @@ func TestClients_generatedHistories(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(seed), 1))
 			source, fileCount := gittest.NewRepository(t, object.SHA1), []int{3, 400}[seed%2]
 			name, node := fmt.Sprint("histories/seed", seed), chooseElement(random, cluster.Nodes...)
+			version := 0
 			pushCommits := func(pushCount, editCount int) {
 				for range pushCount {
 					source.AddCommits(chooseElement(random, 1, 1, 1, 1, 11), editCount, fileCount)
+					if version++; version < 4 || random.IntN(4) == 0 {
+						commitOverlappingFiles(source, version)
+					}
 					source.RunGit("push", node.GetRemote(name), "main")
 				}
 			}
