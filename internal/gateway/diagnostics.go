@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/status"
 )
 
@@ -21,7 +22,7 @@ func (s *Server) newMonitorMux() *http.ServeMux {
 // NewMonitorServer returns a server of the health checks and metrics alone. On an address of its
 // own, they do not wait in the listen queue of an overloaded node.
 func (s *Server) NewMonitorServer() *http.Server {
-	return &http.Server{Handler: s.newMonitorMux(), ReadTimeout: stallTimeout, WriteTimeout: stallTimeout, MaxHeaderBytes: maxHeaderBytes}
+	return &http.Server{Handler: s.newMonitorMux(), ReadTimeout: stallTimeout, WriteTimeout: stallTimeout, MaxHeaderBytes: httpserver.MaxHeadBytes}
 }
 
 func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }

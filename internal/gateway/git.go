@@ -29,7 +29,7 @@ var (
 	refusalHeader, refusalBody     = newGitError(status.Overloaded, admission.ErrOverloaded.Error())
 )
 
-// serveGit serves a request of the fast path or of net/http, and reports its error.
+// serveGit serves a Git request, and reports its error.
 func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, response smarthttp.ResponseWriter) {
 	record := requestRecord{
 		method: request.Method, path: request.Path, remoteAddress: request.RemoteAddress, id: request.RequestID,

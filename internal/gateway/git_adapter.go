@@ -3,29 +3,42 @@ package gateway
 import (
 	"net/http"
 	"strconv"
+	"strings"
 
 	"gitfleet/api"
 	"gitfleet/internal/bulk"
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
 )
 
-// adaptGitRequest serves a Git request of net/http.
+// adaptGitRequest passes a Git request to package smarthttp.
 func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
-	slot, _ := request.Context().Value(bulkSlotKey{}).(*bulk.Slot)
 	s.serveGit(request.Context(), &smarthttp.Request{
-		Operation:       operation,
-		Name:            name,
-		Method:          request.Method,
-		Path:            request.URL.Path,
-		RemoteAddress:   getRemoteAddress(request),
-		Authorization:   request.Header.Get("Authorization"),
-		GitProtocol:     request.Header.Get("Git-Protocol"),
-		UserAgent:       request.UserAgent(),
-		ContentEncoding: request.Header.Get("Content-Encoding"),
-		RequestID:       request.Header.Get(api.RequestIDHeader),
-		ContentLength:   request.ContentLength,
-		Body:            openBody(writer, request),
-	}, &gitResponse{ResponseWriter: writer, slot: slot})
+		Operation:        operation,
+		Name:             name,
+		Method:           request.Method,
+		Path:             request.URL.Path,
+		RemoteAddress:    getRemoteAddress(request),
+		Authorization:    request.Header.Get("Authorization"),
+		GitProtocol:      request.Header.Get("Git-Protocol"),
+		UserAgent:        request.UserAgent(),
+		ContentEncoding:  request.Header.Get("Content-Encoding"),
+		RequestID:        request.Header.Get(api.RequestIDHeader),
+		IsDirect:         operation == smarthttp.AdvertisePush && request.ProtoMinor > 0 && !request.Close && !isForwarded(request.Header),
+		StartsConnection: httpserver.StartsConnection(writer),
+		ContentLength:    request.ContentLength,
+		Body:             openBody(writer, request),
+	}, &gitResponse{ResponseWriter: writer, slot: bulk.FindSlot(writer)})
+}
+
+// isForwarded reports whether a proxy has added a field to header.
+func isForwarded(header http.Header) bool {
+	for name := range header {
+		if name == "Forwarded" || name == "Via" || name == "X-Real-Ip" || strings.HasPrefix(name, "X-Forwarded-") {
+			return true
+		}
+	}
+	return false
 }
 
 // gitResponse implements smarthttp.ResponseWriter and bulk.Writer.

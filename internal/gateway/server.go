@@ -5,9 +5,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -17,7 +15,7 @@ import (
 	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
 	"gitfleet/internal/blobstore"
-	"gitfleet/internal/gateway/fastpath"
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
 	"gitfleet/internal/packstream"
@@ -27,8 +25,7 @@ import (
 
 const (
 	// stallTimeout ends a connection whose client neither sends nor receives.
-	stallTimeout   = time.Minute
-	maxHeaderBytes = 64 << 10
+	stallTimeout = time.Minute
 	// maxConnections bounds the memory of idle and waiting clients.
 	maxConnections = 20_000
 )
@@ -70,69 +67,54 @@ type Server struct {
 	admission *admission.Controller
 	git       *smarthttp.Service
 	mux       *http.ServeMux
-	http      *http.Server
-	fastPath  *fastpath.Server
-	tlsConfig *tls.Config
+	http      *httpserver.Server
 	// stopping ends when Shutdown starts. Ref feeds would otherwise never finish.
-	stopping context.Context
+	stopping  context.Context
+	stopFeeds context.CancelFunc
 }
 
 // New returns a server and registers its internal methods on config.Network.
 func New(config Config) (*Server, error) {
 	config.PublicURL = strings.TrimRight(config.PublicURL, "/")
 	s := &Server{config: config, backend: config.Backend, authority: auth.NewAuthority(config.Secret), admission: admission.NewController(config.TemporaryDirectory)}
-	if config.TLSCertificateFile != "" || config.TLSKeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", config.TLSCertificateFile, config.TLSKeyFile, err)
-		}
-		// HTTP/2 is not offered: a push relies on HTTP/1.1's Connection: close.
-		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
+	tlsConfig, err := loadTLSConfig(config.TLSCertificateFile, config.TLSKeyFile)
+	if err != nil {
+		return nil, err
 	}
-	s.git = &smarthttp.Service{Backend: s.backend, Authority: s.authority, Admission: s.admission, Blobs: config.Blobs, Streamer: config.Streamer}
+	s.git = &smarthttp.Service{Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: s.admission, Blobs: config.Blobs, Streamer: config.Streamer}
 	s.mux = s.newMux()
-	s.http = &http.Server{
-		Handler:        http.HandlerFunc(s.serveClientRequest),
-		ConnContext:    attachLifetime,
-		ReadTimeout:    stallTimeout,
-		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
-	}
-	fastPathConfig := fastpath.Config{StallTimeout: stallTimeout, MaxConnections: maxConnections}
-	if s.tlsConfig == nil {
-		fastPathConfig.Handler = s.serveGit
-	}
-	s.fastPath = fastpath.NewServer(fastPathConfig)
-	stopping, stop := context.WithCancel(context.Background())
-	s.stopping = stopping
-	s.http.RegisterOnShutdown(stop)
+	s.http = httpserver.New(httpserver.Config{Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, MaxConnections: maxConnections})
+	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
 	getTrafficMethod.Handle(config.Network.Mux(), encodeLocalTraffic)
 	return s, nil
 }
 
-// Serve accepts connections until Shutdown, after which it returns nil.
-func (s *Server) Serve(tcpListener *net.TCPListener) error {
-	listener, err := s.fastPath.Intercept(tcpListener)
+// loadTLSConfig returns nil if neither file is named.
+func loadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
+	if certificateFile == "" && keyFile == "" {
+		return nil, nil
+	}
+	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
 	if err != nil {
-		return fmt.Errorf("accept client connections: %w", err)
+		return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", certificateFile, keyFile, err)
 	}
-	listener = clientListener{listener}
-	if s.tlsConfig != nil {
-		listener = tls.NewListener(listener, s.tlsConfig)
-	}
-	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return &tls.Config{
+		Certificates: []tls.Certificate{certificate},
+		// HTTP/2 is not offered: a push relies on the order of the requests in a connection.
+		NextProtos: []string{"http/1.1"},
+		// No git process can use the session ticket of another.
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
 }
+
+// Serve accepts the connections of a result of httpserver.Listen until Shutdown.
+func (s *Server) Serve(listener net.Listener) { s.http.Serve(listener) }
 
 // Shutdown stops accepting connections and waits for running requests. When ctx ends, it aborts them.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.fastPath.Shutdown(ctx)
-	if err := s.http.Shutdown(ctx); err != nil {
-		return errors.Join(err, s.http.Close())
-	}
-	return nil
+	s.stopFeeds()
+	return s.http.Shutdown(ctx)
 }
 
 // ServeHTTP implements http.Handler.

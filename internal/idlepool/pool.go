@@ -1,4 +1,4 @@
-// Package idlepool keeps idle goroutines for reuse, because their stacks have already grown.
+// Package idlepool runs tasks on reused goroutines, whose stacks have already grown.
 package idlepool
 
 import (
@@ -9,67 +9,84 @@ import (
 
 const (
 	maxIdleCount = 512
-	// trimInterval without a use ends a member, so that the memory of a burst is returned.
+	// trimInterval without a task ends a goroutine, so that the memory of a burst is returned.
 	trimInterval = 10 * time.Second
 )
 
-// Member is the handle of an idle goroutine.
-type Member interface {
-	// Stop ends the goroutine. It must not block.
-	Stop()
-}
+// Pool is a bounded stack of idle goroutines. It is safe for concurrent use.
+type Pool[Task any] struct {
+	run func(Task)
 
-// Pool is a bounded stack of idle members. Its zero value is empty. It is safe for concurrent use.
-type Pool[T Member] struct {
 	mutex sync.Mutex
-	idle  []T
-	// unusedCount members at the bottom of idle have not been taken since the last trim.
+	// Each idle goroutine receives from its channel, and ends when that is closed.
+	idle []chan Task
+	// unusedCount goroutines at the bottom of idle have had no task since the last trim.
 	unusedCount     int
 	isTrimScheduled bool
 	isClosed        bool
 }
 
-// Take returns the most recently used member, whose memory is still cached.
-func (p *Pool[T]) Take() (member T, found bool) {
+// New returns a pool that passes each task to run.
+func New[Task any](run func(Task)) *Pool[Task] { return &Pool[Task]{run: run} }
+
+// Go runs task on the most recently used goroutine, whose memory is still cached, or on a new one
+// if none is idle. It does not block.
+func (p *Pool[Task]) Go(task Task) {
+	tasks := p.takeIdle()
+	if tasks == nil {
+		tasks = make(chan Task, 1)
+		go p.runTasks(tasks)
+	}
+	tasks <- task
+}
+
+func (p *Pool[Task]) runTasks(tasks chan Task) {
+	for task := range tasks {
+		if p.run(task); !p.addIdle(tasks) {
+			return
+		}
+	}
+}
+
+func (p *Pool[Task]) takeIdle() chan Task {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	last := len(p.idle) - 1
 	if last < 0 {
-		return member, false
+		return nil
 	}
-	member, p.idle[last] = p.idle[last], member
+	tasks := p.idle[last]
 	p.idle, p.unusedCount = p.idle[:last], min(p.unusedCount, last)
-	return member, true
+	return tasks
 }
 
-// Put keeps member, or stops it if the pool is full or closed.
-func (p *Pool[T]) Put(member T) {
+func (p *Pool[Task]) addIdle(tasks chan Task) (isAdded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed || len(p.idle) == maxIdleCount {
-		member.Stop()
-		return
+		return false
 	}
-	p.idle = append(p.idle, member)
+	p.idle = append(p.idle, tasks)
 	p.scheduleTrim()
+	return true
 }
 
-// Close stops the idle members, and those of later calls to Put.
-func (p *Pool[T]) Close() {
+// Close ends the idle goroutines, and the others after their tasks.
+func (p *Pool[Task]) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true
 	p.stopOldest(len(p.idle))
 }
 
-func (p *Pool[T]) scheduleTrim() {
+func (p *Pool[Task]) scheduleTrim() {
 	if !p.isTrimScheduled && len(p.idle) > 0 {
 		p.isTrimScheduled = true
 		time.AfterFunc(trimInterval, p.trimUnused)
 	}
 }
 
-func (p *Pool[T]) trimUnused() {
+func (p *Pool[Task]) trimUnused() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.stopOldest(p.unusedCount)
@@ -77,9 +94,9 @@ func (p *Pool[T]) trimUnused() {
 	p.scheduleTrim()
 }
 
-func (p *Pool[T]) stopOldest(count int) {
-	for _, member := range p.idle[:count] {
-		member.Stop()
+func (p *Pool[Task]) stopOldest(count int) {
+	for _, tasks := range p.idle[:count] {
+		close(tasks)
 	}
 	p.idle = slices.Delete(p.idle, 0, count)
 	p.unusedCount = len(p.idle)

@@ -1,7 +1,7 @@
 package idlepool
 
 import (
-	"sync/atomic"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,43 +9,51 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-type member struct{ stopCount atomic.Int64 }
+// runTogether returns once count tasks have run at the same time. synctest fails a test that leaves a goroutine behind.
+func runTogether(pool *Pool[chan struct{}], count int) {
+	release := make(chan struct{})
+	for range count {
+		pool.Go(release)
+	}
+	synctest.Wait()
+	close(release)
+	synctest.Wait()
+}
 
-func (m *member) Stop() { m.stopCount.Add(1) }
+func listIdle(pool *Pool[chan struct{}]) []chan chan struct{} {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return slices.Clone(pool.idle)
+}
 
-func TestPool_stopsOnlyUnusedMembers(t *testing.T) {
+func waitForRelease(release chan struct{}) { <-release }
+
+func TestPool_stopsOnlyUnusedGoroutines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var pool Pool[*member]
-		unused, used := new(member), new(member)
-		pool.Put(unused)
-		pool.Put(used)
+		pool := New(waitForRelease)
+		runTogether(pool, 2)
+		used := listIdle(pool)[1]
 		for range 3 {
 			time.Sleep(trimInterval) // The time is virtual.
 			synctest.Wait()
-			taken, _ := pool.Take()
-			require.Same(t, used, taken)
-			pool.Put(used)
+			runTogether(pool, 1)
 		}
-		require.Equal(t, []int64{1, 0}, []int64{unused.stopCount.Load(), used.stopCount.Load()})
+		require.Equal(t, []chan chan struct{}{used}, listIdle(pool))
 
 		time.Sleep(2 * trimInterval)
 		synctest.Wait()
-		_, found := pool.Take()
-		require.False(t, found || pool.isTrimScheduled)
-		require.EqualValues(t, 1, used.stopCount.Load())
+		require.Empty(t, listIdle(pool))
+		require.False(t, pool.isTrimScheduled)
 	})
 }
 
-func TestPool_Put_stopsMemberIfFullOrClosed(t *testing.T) {
+func TestPool_Go_keepsNoGoroutineIfFullOrClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var pool Pool[*member]
-		shared := new(member)
-		for range maxIdleCount + 1 {
-			pool.Put(shared)
-		}
-		require.EqualValues(t, 1, shared.stopCount.Load())
+		pool := New(waitForRelease)
+		runTogether(pool, maxIdleCount+1)
+		require.Len(t, listIdle(pool), maxIdleCount)
 		pool.Close()
-		pool.Put(shared)
-		require.EqualValues(t, maxIdleCount+2, shared.stopCount.Load())
+		runTogether(pool, 1)
+		require.Empty(t, listIdle(pool))
 	})
 }

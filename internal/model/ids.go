@@ -105,8 +105,8 @@ func (id BlobID) Stage() Stage {
 
 func (id BlobID) String() string { return hex.EncodeToString(id[:]) }
 
-// Witness states that a replica had not voted in a term after Term when a read arrived at its
-// node. The shard's leader counts that as the replica's answer to a ReadIndex round.
+// Witness states that a replica had not voted in a term after Term at some moment after a read
+// began. The shard's leader counts that as the replica's answer to a ReadIndex round.
 // The zero value states nothing.
 type Witness struct {
 	Node NodeID `msg:"n"`

@@ -64,7 +64,7 @@ func (g *Group) ConfirmLeadership(ctx context.Context) (term uint64, err error) 
 	return g.ConfirmWithWitness(ctx, model.Witness{})
 }
 
-// ConfirmWithWitness is ConfirmLeadership for a read that began before witness was taken.
+// ConfirmWithWitness is ConfirmLeadership for a read whose result is used only if witness holds.
 func (g *Group) ConfirmWithWitness(ctx context.Context, witness model.Witness) (term uint64, err error) {
 	done := readFutures.Get().(future[uint64])
 	g.host.executor.submit(func() { g.replica.ConfirmWithWitness(witness, done) })

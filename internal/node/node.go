@@ -17,7 +17,7 @@ import (
 	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/durable"
 	"gitfleet/internal/gateway"
-	"gitfleet/internal/gateway/fastpath"
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/model"
 	"gitfleet/internal/multiraft"
 	"gitfleet/internal/packstream"
@@ -210,26 +210,20 @@ func (n *node) openStateMachine(id model.ShardID) (multiraft.StateMachine, error
 }
 
 func (n *node) startGateway() (err error) {
-	backend := router.New(n.network, n.directory)
-	backend.GetWitness = n.host.GetWitness
 	n.gateway, err = gateway.New(gateway.Config{
-		Backend: backend, Secret: n.secret, Blobs: n.blobs, Streamer: packstream.New(n.cache), TemporaryDirectory: n.blobs.GetTemporaryDirectory(),
+		Backend: router.New(n.network, n.directory), Secret: n.secret, Blobs: n.blobs, Streamer: packstream.New(n.cache), TemporaryDirectory: n.blobs.GetTemporaryDirectory(),
 		Network: n.network, Directory: n.directory, Cluster: n.placement, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 	})
 	if err != nil {
 		return err
 	}
-	listener, err := fastpath.Listen(n.config.ListenAddress)
+	listener, err := httpserver.Listen(n.config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("bind client address: %w", err)
 	}
 	n.network.Serve()
-	go func() {
-		if err := n.gateway.Serve(listener); err != nil {
-			n.reportFailure(err)
-		}
-	}()
+	go n.gateway.Serve(listener)
 	return nil
 }
 

@@ -14,7 +14,9 @@ import (
 
 // Advertise implements shardapi.Backend.
 func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
-	response, err := Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, Witness: r.findWitness(&target)})
+	response, err := readWithWitness(r, &target, func(witness model.Witness) (*shardapi.AdvertiseResponse, error) {
+		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, Witness: witness})
+	})
 	if err != nil {
 		r.overloaded.recordFailure(err)
 		return nil, err
@@ -27,16 +29,9 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 
 // Fetch implements shardapi.Backend.
 func (r *Router) Fetch(ctx context.Context, target shardapi.Target, protocolV2 bool, body []byte) (*actorapi.FetchResponse, error) {
-	return Call(ctx, r, shardapi.Fetch, &shardapi.FetchCall{Target: target, ProtocolV2: protocolV2, Body: body, Witness: r.findWitness(&target)})
-}
-
-// findWitness saves the leader a ReadIndex round if this node is one of its followers.
-func (r *Router) findWitness(target *shardapi.Target) model.Witness {
-	shardCount := r.directory.GetShardCount()
-	if shardCount == 0 {
-		return model.Witness{}
-	}
-	return r.GetWitness(target.FindShard(shardCount))
+	return readWithWitness(r, &target, func(witness model.Witness) (*actorapi.FetchResponse, error) {
+		return Call(ctx, r, shardapi.Fetch, &shardapi.FetchCall{Target: target, ProtocolV2: protocolV2, Body: body, Witness: witness})
+	})
 }
 
 // Push implements shardapi.Backend. A spooled pack is uploaded before the attempt that

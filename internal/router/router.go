@@ -39,9 +39,6 @@ var retryCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // Router implements shardapi.Backend.
 type Router struct {
-	// GetWitness returns the witness of this node's replica of a shard. Advertise and Fetch need it.
-	GetWitness func(model.ShardID) model.Witness
-
 	network    *transport.Network
 	directory  model.Directory
 	routes     sync.Map // model.ShardID -> *route
@@ -52,6 +49,9 @@ type Router struct {
 type route struct {
 	leader         atomic.Uint64
 	committedIndex atomic.Uint64
+	// witness is the last answer of a follower, or nil.
+	witness            atomic.Pointer[model.Witness]
+	isSearchingWitness atomic.Bool
 }
 
 // New returns a router that finds replicas in directory.

@@ -17,7 +17,7 @@ type leader struct {
 	*replica
 	group *multiraft.Group
 	term  uint64
-	// witness comes from the gateway of the request, if that has a replica.
+	// witness is what the gateway of the request verifies before it uses the response.
 	witness model.Witness
 }
 

@@ -121,6 +121,7 @@ func (s *Service) Start(host *multiraft.Host) {
 	handleOnLeader(s, restorePinsMethod, leader.restorePins)
 
 	network := s.config.Network
+	shardapi.GetWitness.HandleInline(network.Mux(), func(call *shardapi.WitnessCall) *model.Witness { return new(host.GetWitness(call.Shard)) })
 	shardapi.List.Handle(network.Mux(), s.listRepositories)
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	replicaStatusMethod.Handle(network.Mux(), s.getReplicaStatus)

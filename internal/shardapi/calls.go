@@ -58,6 +58,13 @@ type AdvertiseCall struct {
 	Witness  model.Witness
 }
 
+// WitnessCall names the shard of GetWitness.
+//
+//msgp:tuple WitnessCall
+type WitnessCall struct {
+	Shard model.ShardID
+}
+
 // AdvertiseResponse is an advertisement and a committed log index.
 type AdvertiseResponse struct {
 	Advertisement Advertisement

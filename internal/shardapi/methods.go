@@ -27,6 +27,9 @@ var (
 // ListHotRepositories returns the busiest repositories that one node owns.
 var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104)
 
+// GetWitness returns the term of any replica, or zero if it may not answer a ReadIndex round.
+var GetWitness = transport.NewMethod[WitnessCall, model.Witness](105)
+
 // BrowsePath is the internal HTTP path that takes an encoded BrowseCall.
 const BrowsePath = "/browse"
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -19,27 +20,28 @@ import (
 
 const readBufferBytes = 128 << 10
 
-// MaxLingerBytes is how much input a server discards, after its last response, before it resets
-// the connection.
-const MaxLingerBytes = 64 << 20
-
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 // Conn buffers the reads of a non-blocking descriptor, and holds the buffer only while
 // it has unread bytes. It allows one reader and one writer at a time.
 type Conn struct {
 	net.Conn
-	// StallTimeout, if positive, fails a Write that makes no progress for that long.
-	StallTimeout time.Duration
-	raw          syscall.RawConn
-	bulkSlot     bulk.Slot
+	// stallTimeout, if positive, fails a Write that makes no progress for that long.
+	stallTimeout time.Duration
+	// delaysAcknowledgments is set if the socket was accepted without TCP_QUICKACK.
+	delaysAcknowledgments bool
+	// hasUnansweredInput is set between a read and the next write.
+	hasUnansweredInput atomic.Bool
+	raw                syscall.RawConn
+	bulkSlot           bulk.Slot
 
-	input      *[readBufferBytes]byte
-	unread     []byte
-	readErr    error
-	output     []byte
-	writeErr   error
-	hasStalled bool
+	input        *[readBufferBytes]byte
+	unread       []byte
+	readErr      error
+	output       []byte
+	isLastOutput bool
+	writeErr     error
+	hasStalled   bool
 	// The method values are stored to avoid an allocation per call.
 	readCallback, writeCallback func(descriptor uintptr) bool
 }
@@ -49,6 +51,13 @@ func Wrap(conn net.Conn) *Conn {
 	raw, _ := conn.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
 	s := &Conn{Conn: conn, raw: raw}
 	s.readCallback, s.writeCallback = s.tryRead, s.tryWrite
+	return s
+}
+
+// WrapClient takes over a connection that was accepted without TCP_QUICKACK.
+func WrapClient(conn net.Conn, stallTimeout time.Duration) *Conn {
+	s := Wrap(conn)
+	s.stallTimeout, s.delaysAcknowledgments = stallTimeout, true
 	return s
 }
 
@@ -71,14 +80,18 @@ func (s *Conn) Read(output []byte) (int, error) {
 
 func (s *Conn) tryRead(descriptor uintptr) (done bool) {
 	input := readBuffers.Get().(*[readBufferBytes]byte)
-	count, errno := Receive(descriptor, input[:])
+	count, errno := transferBytes(unix.SYS_RECVFROM, descriptor, input[:], 0)
 	if errno == 0 && count > 0 {
 		s.input, s.unread = input, input[:count]
+		s.hasUnansweredInput.Store(s.delaysAcknowledgments)
 		return true
 	}
 	readBuffers.Put(input)
 	switch errno {
 	case unix.EAGAIN:
+		if s.hasUnansweredInput.Swap(false) {
+			sendAcknowledgment(descriptor)
+		}
 		return false
 	case 0:
 		s.readErr = io.EOF
@@ -88,7 +101,30 @@ func (s *Conn) tryRead(descriptor uintptr) (done bool) {
 	return true
 }
 
+// sendAcknowledgment sends a delayed ACK, for which a client with Nagle's algorithm may be waiting.
+// The value 2 leaves later ones delayed. A failure costs only time.
+func sendAcknowledgment(descriptor uintptr) {
+	value := int32(2)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}
+
+// WriteLast writes data and ends the output. The FIN shares the last packet.
+func (s *Conn) WriteLast(data []byte) error {
+	s.isLastOutput = true
+	_, err := s.Write(data)
+	return err
+}
+
+// Reset closes the connection so that the peer sees an error instead of EOF.
+func (s *Conn) Reset() {
+	_ = s.raw.Control(func(descriptor uintptr) { // Both calls fail only after Close.
+		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+	s.Close()
+}
+
 func (s *Conn) Write(data []byte) (int, error) {
+	s.hasUnansweredInput.Store(false)
 	s.output = data
 	err := s.raw.Write(s.writeCallback)
 	count := len(data) - len(s.output)
@@ -104,12 +140,16 @@ func (s *Conn) Write(data []byte) (int, error) {
 }
 
 func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
+	flags := unix.MSG_NOSIGNAL
+	if s.isLastOutput {
+		flags |= unix.MSG_MORE
+	}
 	for len(s.output) > 0 {
-		count, errno := Send(descriptor, s.output, 0)
+		count, errno := transferBytes(unix.SYS_SENDTO, descriptor, s.output[:min(len(s.output), maxWriteBytes)], flags)
 		if errno == unix.EAGAIN {
 			s.bulkSlot.Release()
-			if s.StallTimeout > 0 {
-				s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.StallTimeout)) == nil
+			if s.stallTimeout > 0 {
+				s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil
 			}
 			return false
 		}
@@ -119,22 +159,16 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 		}
 		s.output = s.output[count:]
 	}
+	if s.isLastOutput {
+		_, _, _ = syscall.RawSyscall(unix.SYS_SHUTDOWN, descriptor, unix.SHUT_WR, 0) // The next read fails too if this does.
+	}
 	return true
 }
 
 // maxWriteBytes bounds the duration of a raw system call, which cannot be preempted.
 const maxWriteBytes = 512 << 10
 
-// Receive reads from a non-blocking socket into buffer, which is not empty.
-func Receive(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
-	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer, 0)
-}
-
-// Send writes a prefix of data, which is not empty, to a non-blocking socket.
-func Send(descriptor uintptr, data []byte, flags int) (int, syscall.Errno) {
-	return transferBytes(unix.SYS_SENDTO, descriptor, data[:min(len(data), maxWriteBytes)], flags|unix.MSG_NOSIGNAL)
-}
-
+// transferBytes receives into or sends a prefix of data, which is not empty.
 func transferBytes(trap, descriptor uintptr, data []byte, flags int) (int, syscall.Errno) {
 	for {
 		count, _, errno := syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(flags), 0, 0)

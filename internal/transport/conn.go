@@ -55,8 +55,8 @@ var callPool = sync.Pool{New: func() any { return &outgoingCall{result: make(cha
 // NewConn serves mux on a local connection, which it takes over. The other process's
 // exit closes such a connection, so calls on it never fail because of silence.
 func NewConn(conn net.Conn, mux *Mux) *Conn {
-	c := newUnstartedConn(mux, &executor{})
-	context.AfterFunc(c.lifetime, c.executor.close)
+	c := newUnstartedConn(mux, newExecutor())
+	context.AfterFunc(c.lifetime, c.executor.Close)
 	if _, hasDescriptor := conn.(syscall.Conn); hasDescriptor {
 		conn = socket.Wrap(conn)
 	}

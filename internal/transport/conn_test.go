@@ -55,7 +55,7 @@ func TestConn_staysOpenAfterArbitraryPayloads(t *testing.T) {
 }
 
 func TestConn_fullQueueRefusesCallsAndMessages(t *testing.T) {
-	conn := newUnstartedConn(NewMux(), &executor{})
+	conn := newUnstartedConn(NewMux(), newExecutor())
 	defer conn.Close()
 	require.True(t, conn.enqueueMessage(make([]byte, maxQueuedBytes)))
 	require.False(t, conn.enqueueMessage(nil))

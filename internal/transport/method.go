@@ -53,6 +53,10 @@ func newAllocator[T any]() func() message {
 // the connection closes, or after it returns. A nil response stands for the zero value.
 // A panic in the handler fails only its call, with OutcomeUnknown.
 func (m Method[Request, Response]) Handle(mux *Mux, handle func(context.Context, *Request) (*Response, error)) {
+	m.register(mux, false, handle)
+}
+
+func (m Method[Request, Response]) register(mux *Mux, isInline bool, handle func(context.Context, *Request) (*Response, error)) {
 	run := func(ctx context.Context, request message) (_ message, err error) {
 		defer panics.Recover(&err, status.OutcomeUnknown)
 		response, err := handle(ctx, any(request).(*Request))
@@ -64,7 +68,7 @@ func (m Method[Request, Response]) Handle(mux *Mux, handle func(context.Context,
 		}
 		return any(response).(message), nil
 	}
-	if !mux.handlers[m.id].CompareAndSwap(nil, &handler{newRequest: m.newRequest, run: run}) {
+	if !mux.handlers[m.id].CompareAndSwap(nil, &handler{newRequest: m.newRequest, run: run, isInline: isInline}) {
 		panic(fmt.Sprintf("transport: method id %d already has a handler", m.id))
 	}
 }
@@ -85,6 +89,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, to Endpoint, reques
 type handler struct {
 	newRequest func() message
 	run        func(context.Context, message) (message, error)
+	isInline   bool
 }
 
 // Mux maps method ids to handlers. Handlers may be added while it serves calls.

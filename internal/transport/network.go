@@ -15,6 +15,7 @@ import (
 
 	"gitfleet/internal/connlimit"
 	"gitfleet/internal/model"
+	"gitfleet/internal/socket"
 	"gitfleet/internal/status"
 )
 
@@ -45,7 +46,7 @@ type Network struct {
 	tlsConfig *tls.Config
 	listener  net.Listener
 	mux       *Mux
-	executor  executor
+	executor  *executor
 	streams   *streamService
 	onMessage atomic.Pointer[func(model.NodeID, []byte)]
 	// peers maps a model.NodeID, or the address of a seed, to its *peer.
@@ -73,7 +74,7 @@ func NewNetwork(config Config) (*Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind peer address: %w", err)
 	}
-	n := &Network{config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), conns: map[*Conn]struct{}{}}
+	n := &Network{config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{}}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.streams = newStreamService(n)
 	return n, nil
@@ -103,7 +104,7 @@ func (n *Network) Close() {
 		conn.Close()
 	}
 	n.streams.close()
-	n.executor.close()
+	n.executor.Close()
 }
 
 // Peer returns the endpoint of a node, which connects on first use.
@@ -144,7 +145,7 @@ func (n *Network) OnMessage(receive func(from model.NodeID, payload []byte)) {
 
 // newConn returns an unstarted connection that closes with the network.
 func (n *Network) newConn() *Conn {
-	conn := newUnstartedConn(n.mux, &n.executor)
+	conn := newUnstartedConn(n.mux, n.executor)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if n.conns == nil {
@@ -160,9 +161,9 @@ func (n *Network) newConn() *Conn {
 	return conn
 }
 
-func (n *Network) startConn(conn *Conn, stream *secureConn, remote model.NodeID) {
+func (n *Network) startConn(conn *Conn, stream *socket.SecureConn, remote model.NodeID) {
 	// The option only shortens recovery, so a failure to set it is ignored.
-	_ = stream.getSocket().Control(func(descriptor uintptr) {
+	_ = stream.GetSocket().Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmitTimeout.Milliseconds()))
 	})
 	openConnections.Inc()
@@ -175,7 +176,7 @@ func (n *Network) startConn(conn *Conn, stream *secureConn, remote model.NodeID)
 }
 
 // dial connects to seedAddress if it is set. Otherwise it connects to node and verifies its id.
-func (n *Network) dial(ctx context.Context, node model.NodeID, seedAddress, protocol string) (*secureConn, error) {
+func (n *Network) dial(ctx context.Context, node model.NodeID, seedAddress, protocol string) (*socket.SecureConn, error) {
 	config := n.tlsConfig.Clone()
 	config.NextProtos, config.ServerName = []string{protocol}, clusterHostName
 	address := seedAddress

@@ -116,12 +116,15 @@ func (c *Conn) startHandler(header frameHeader, payload []byte) (err error) {
 	if _, err := request.UnmarshalMsg(payload); err != nil {
 		return status.Errorf(status.Invalid, "decode %T: %v", request, err)
 	}
+	if found.isInline {
+		return c.runInline(header.callID, found, request)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	if err := c.addIncoming(header.callID, cancel); err != nil {
 		cancel()
 		return err
 	}
-	c.executor.submit(incomingCall{conn: c, id: header.callID, handler: found, request: request, ctx: ctx, cancel: cancel})
+	c.executor.Go(incomingCall{conn: c, id: header.callID, handler: found, request: request, ctx: ctx, cancel: cancel})
 	return nil
 }
 

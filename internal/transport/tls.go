@@ -12,10 +12,8 @@ import (
 	"fmt"
 	"math/big"
 	"net"
-	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"gitfleet/internal/model"
@@ -29,8 +27,6 @@ const (
 	// clusterHostName is in every certificate. It is the expected name of a seed, whose id is unknown.
 	clusterHostName  = "gitfleet.invalid"
 	handshakeTimeout = 5 * time.Second
-	// recordBatchBytes of plaintext are encrypted for each write to the socket.
-	recordBatchBytes = 256 << 10
 )
 
 // certificateTime replaces the clock in certificate checks, so clock jumps have no effect.
@@ -108,78 +104,16 @@ func newTLSConfig(secret []byte, self model.NodeID) (*tls.Config, error) {
 	}, nil
 }
 
-// secureConn is a TLS connection that sends the records of one Write in one system call;
-// crypto/tls alone issues one for every 16 KB.
-type secureConn struct {
-	net.Conn
-	records *recordWriter
-}
-
 // performHandshake secures conn as the side that newSide (tls.Client or tls.Server)
 // selects. It closes conn on failure.
 func performHandshake(ctx context.Context, conn net.Conn, config *tls.Config,
-	newSide func(net.Conn, *tls.Config) *tls.Conn) (*secureConn, tls.ConnectionState, error) {
+	newSide func(net.Conn, *tls.Config) *tls.Conn) (*socket.SecureConn, tls.ConnectionState, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	records := &recordWriter{Conn: socket.Wrap(conn)}
-	side := newSide(records, config)
+	side := socket.Secure(socket.Wrap(conn), config, newSide)
 	if err := side.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return nil, tls.ConnectionState{}, fmt.Errorf("TLS handshake with %s: %w", conn.RemoteAddr(), err)
 	}
-	return &secureConn{Conn: side, records: records}, side.ConnectionState(), nil
-}
-
-func (c *secureConn) Write(data []byte) (int, error) {
-	written := 0
-	for part := range slices.Chunk(data, recordBatchBytes) {
-		c.records.beginBatch()
-		_, err := c.Conn.Write(part)
-		if flushErr := c.records.flushBatch(); err == nil {
-			err = flushErr
-		}
-		if err != nil {
-			return written, err
-		}
-		written += len(part)
-	}
-	return written, nil
-}
-
-// Close omits the close_notify alert, which could block. Frames and HTTP detect truncation.
-func (c *secureConn) Close() error { return c.records.Close() }
-
-func (c *secureConn) getSocket() *socket.Conn { return c.records.Conn.(*socket.Conn) }
-
-// recordWriter collects the writes between beginBatch and flushBatch.
-type recordWriter struct {
-	net.Conn
-	// mutex is needed because crypto/tls also writes alerts from Read.
-	mutex sync.Mutex
-	batch *buffer
-}
-
-func (w *recordWriter) Write(data []byte) (int, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.batch == nil {
-		return w.Conn.Write(data)
-	}
-	w.batch.data = append(w.batch.data, data...)
-	return len(data), nil
-}
-
-func (w *recordWriter) beginBatch() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.batch = acquireBuffer()
-}
-
-func (w *recordWriter) flushBatch() error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_, err := w.Conn.Write(w.batch.data)
-	releaseBuffer(w.batch)
-	w.batch = nil
-	return err
+	return side, side.ConnectionState(), nil
 }

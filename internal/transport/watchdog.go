@@ -54,9 +54,9 @@ type watchdog struct {
 }
 
 // startWatched starts a connection to another node.
-func (c *Conn) startWatched(stream *secureConn, onMessage func(payload []byte)) {
+func (c *Conn) startWatched(stream *socket.SecureConn, onMessage func(payload []byte)) {
 	c.mutex.Lock()
-	c.watchdog, c.onMessage = &watchdog{socket: stream.getSocket()}, onMessage
+	c.watchdog, c.onMessage = &watchdog{socket: stream.GetSocket()}, onMessage
 	c.mutex.Unlock()
 	c.start(stream)
 }

@@ -127,6 +127,12 @@ func newCommitRequest(branch, parent, path, content string) api.CommitRequest {
 	}
 }
 
+func newOrphanRequest(branch, path, content string) api.CommitRequest {
+	request := newCommitRequest(branch, "", path, content)
+	request.Orphan = true
+	return request
+}
+
 // createCommit returns the id of the new commit.
 func (f *fixture) createCommit(name string, input api.CommitRequest) string {
 	f.t.Helper()

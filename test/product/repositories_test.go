@@ -133,7 +133,7 @@ func TestSettingsAndMetadata(t *testing.T) {
 	require.Nil(t, update(api.UpdateRequest{ReadOnly: new(true), TTLSeconds: new(int64(0))}).ExpiresAt)
 	_, err = workTree.TryGit("push", remote, "main:other")
 	require.ErrorContains(t, err, "read-only")
-	f.requireStatus(403, f.AdminToken, "POST", "/v1/repos/team/app/commits", newCommitRequest("other", "", "a", "a"))
+	f.requireStatus(403, f.AdminToken, "POST", "/v1/repos/team/app/commits", newOrphanRequest("other", "a", "a"))
 
 	fork := f.Nodes[2].ForkRepository("team/app", "team/fork")
 	require.Equal(t, []int64{0, repository.SizeBytes}, []int64{fork.SizeBytes, fork.InheritedBytes})

@@ -79,7 +79,7 @@ func TestStatusPage(t *testing.T) {
 	f.createWithReadme("team/baseline")
 	f.Nodes[0].ForkRepository("team/baseline", "team/parent")
 	token := f.Nodes[0].ForkRepository("team/parent", "team/app").Token
-	f.createCommit("team/app", newCommitRequest(markup, "", "page.html", "<!doctype html>"+markup))
+	f.createCommit("team/app", newOrphanRequest(markup, "page.html", "<!doctype html>"+markup))
 	f.Nodes[0].DeleteRepository("team/baseline")
 	f.Nodes[0].CreateRepository("team/baseline")
 

@@ -49,7 +49,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"GET", path + "/placement", nil, readers, 200},
 		{"GET", path + "/refs", nil, readers, 200},
 		{"GET", path + "/commits", nil, readers, 200},
-		{"POST", path + "/commits", newCommitRequest("topic", "", "a", "a"), writers, 201},
+		{"POST", path + "/commits", newOrphanRequest("topic", "a", "a"), writers, 201},
 		{"GET", path + "/commits/main", nil, readers, 200},
 		{"GET", path + "/tree", nil, readers, 200},
 		{"GET", path + "/raw?path=README", nil, readers, 200},
@@ -188,7 +188,7 @@ func TestForkTokenOpensNeitherParentNorSiblingNorReusedName(t *testing.T) {
 			f.requireStatus(403, token, "GET", path+suffix, nil)
 		}
 		f.requireStatus(403, token, "POST", path+"/forks", api.ForkRequest{Name: "team/copy"})
-		f.requireStatus(403, token, "POST", path+"/commits", newCommitRequest("topic", "", "a", "a"))
+		f.requireStatus(403, token, "POST", path+"/commits", newOrphanRequest("topic", "a", "a"))
 		f.requireStatus(403, token, "DELETE", path, nil)
 		remote := f.Nodes[2].WithToken(token).GetRemote(name)
 		for _, arguments := range [][]string{{"fetch", remote}, {"push", remote, "main:topic"}} {

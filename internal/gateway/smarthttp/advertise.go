@@ -31,17 +31,16 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-upload-pack-advertisement"}, buffer)
 }
 
-// advertisePush closes the connection. libcurl silently repeats a POST when a reused
-// connection closes without a response, and the repeat of an applied push would be reported
-// as rejected. It does not repeat the first request of a connection.
+// advertisePush closes the connection unless a copy of the push would be recognized; see resend.go.
 func (e *exchange) advertisePush(ctx context.Context) error {
 	advertisement, err := e.getAdvertisement(ctx, true, 0)
 	if err != nil {
 		return err
 	}
 	buffer := getBuffer()
-	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs)
-	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true}, buffer)
+	keepsConnection := e.canKeepPushConnection(e.request)
+	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs, keepsConnection)
+	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: !keepsConnection}, buffer)
 }
 
 func (e *exchange) getAdvertisement(ctx context.Context, forPush bool, refLimit int) (*shardapi.Advertisement, error) {

@@ -26,9 +26,9 @@ type PausableBody interface {
 	AllowLongPause(isAllowed bool)
 }
 
-func (e *exchange) allowLongPause(isAllowed bool) {
-	if body, ok := e.request.Body.(PausableBody); ok {
-		body.AllowLongPause(isAllowed)
+func allowLongPause(body io.Reader, isAllowed bool) {
+	if pausable, ok := body.(PausableBody); ok {
+		pausable.AllowLongPause(isAllowed)
 	}
 }
 
@@ -39,11 +39,11 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 		return err
 	}
 	defer received.Close()
-	e.allowLongPause(true)
+	allowLongPause(e.request.Body, true)
 	if err := skipToLargePack(io.MultiReader(received.NewReader(), io.TeeReader(rest, received))); err != nil {
 		return admission.NewReadError(received.Size(), err)
 	}
-	e.allowLongPause(false)
+	allowLongPause(e.request.Body, false)
 	data, err := e.ticket.LoadBytes(ctx, received)
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func loadPush(ctx context.Context, ticket *admission.Ticket, received *admission
 
 // rejectPush answers a push that has ended with result or err before all of body was read.
 func (e *exchange) rejectPush(ctx context.Context, received *admission.Buffer, body io.Reader, result *model.PushResult, err error) error {
-	if result, err = convertRejection(result, err); err != nil {
+	if result, err = e.convertRejection(result, err); err != nil {
 		return err
 	}
 	if !e.discardBody(body) {
@@ -194,12 +194,14 @@ func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand
 // finishReport ends a response that has begun. Only an error that guarantees that nothing was
 // applied becomes a message; any other is returned, which aborts the connection.
 func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
-	result, err := convertRejection(push.result, push.err)
+	result, err := e.convertRejection(push.result, push.err)
 	switch status.GetCode(err) {
 	case "":
 		err = e.ticket.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	case status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated:
-		err = e.sendFatalError(err)
+		if !e.resend.hasMarker() {
+			err = e.sendFatalError(err)
+		}
 	}
 	return err
 }

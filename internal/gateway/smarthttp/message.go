@@ -17,6 +17,9 @@ type Request struct {
 	RemoteAddress netip.AddrPort
 	// Authorization, GitProtocol, UserAgent, ContentEncoding and RequestID are the values of those headers.
 	Authorization, GitProtocol, UserAgent, ContentEncoding, RequestID string
+	// IsDirect is set if the connection can be kept and no header shows a proxy. StartsConnection
+	// is set for the first request of a connection.
+	IsDirect, StartsConnection bool
 	// ContentLength is negative for a chunked body.
 	ContentLength int64
 	Body          io.Reader

@@ -2,7 +2,9 @@ package smarthttp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 
 	"gitfleet/internal/git/pktline"
@@ -86,7 +88,7 @@ func selectPack(commands *protocol.PushRequest, rest []byte) ([]byte, error) {
 }
 
 func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushRequest, result *model.PushResult, err error) error {
-	result, err = convertRejection(result, err)
+	result, err = e.convertRejection(result, err)
 	if err != nil {
 		return err
 	}
@@ -96,11 +98,17 @@ func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushReques
 	return e.sendBuffer(ctx, Header{ContentType: pushResultType, CloseConnection: true}, buffer)
 }
 
-// convertRejection turns an error that the content of a push caused into a report,
-// because Git displays a report but not the body of a failed POST.
-func convertRejection(result *model.PushResult, err error) (*model.PushResult, error) {
+// convertRejection turns an error that the content of a push caused into a report, because Git
+// displays a report but not the body of a failed POST. For a possible copy it does the reverse.
+func (e *exchange) convertRejection(result *model.PushResult, err error) (*model.PushResult, error) {
 	if code := status.GetCode(err); code == status.Invalid || code == status.LimitExceeded {
-		return &model.PushResult{UnpackError: err.Error()}, nil
+		result, err = &model.PushResult{UnpackError: err.Error()}, nil
 	}
-	return result, err
+	if err != nil {
+		return nil, err
+	}
+	if reason := cmp.Or(result.UnpackError, cmp.Or(result.Rejections...)); reason != "" && e.resend.hasMarker() {
+		return nil, errors.New(reason)
+	}
+	return result, nil
 }

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/auth"
 	"gitfleet/internal/blobstore"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
 	"gitfleet/internal/packstream"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
@@ -35,6 +36,7 @@ const (
 // Service serves the Git requests of one gateway.
 type Service struct {
 	Backend   shardapi.Backend
+	Directory model.Directory
 	Authority *auth.Authority
 	Admission *admission.Controller
 	Blobs     *blobstore.Store
@@ -77,6 +79,8 @@ type exchange struct {
 	response ResponseWriter
 	target   shardapi.Target
 	ticket   admission.Ticket
+	// resend is nil unless the request may be a copy of a push.
+	resend *resendDetector
 }
 
 // Serve answers request. If it fails before response.Begin, the caller sends the error as
@@ -86,6 +90,15 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	if isProbe(request) {
 		return serveProbe(request, response)
 	}
+	resend := watchForResend(request)
+	err := s.serveOperation(ctx, request, response, resend)
+	if err != nil && resend.hasMarker() {
+		return reportUnknownOutcome(response, err)
+	}
+	return err
+}
+
+func (s *Service) serveOperation(ctx context.Context, request *Request, response ResponseWriter, resend *resendDetector) error {
 	isInitial := request.Operation != Fetch && request.Operation != Push
 	// Git sends Basic credentials only after a challenge, which has passed this check.
 	if isInitial && !strings.HasPrefix(request.Authorization, "Basic ") {
@@ -103,7 +116,7 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	if err != nil {
 		return err
 	}
-	e := exchange{Service: s, request: request, response: response, target: target, ticket: s.Admission.NewTicket(ctx, target.Name)}
+	e := exchange{Service: s, request: request, response: response, target: target, ticket: s.Admission.NewTicket(ctx, target.Name), resend: resend}
 	defer e.ticket.Release()
 	switch request.Operation {
 	case AdvertiseFetch:

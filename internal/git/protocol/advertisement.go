@@ -14,6 +14,9 @@ const (
 	ReceivePackService = "git-receive-pack"
 )
 
+// ReportStatusV2 is a capability of a push. Its report is that of "report-status" unless a ref is rewritten.
+const ReportStatusV2 = "report-status-v2"
+
 const (
 	uploadPackCapabilities = "multi_ack_detailed no-done thin-pack side-band-64k ofs-delta shallow " +
 		"deepen-since deepen-not deepen-relative no-progress include-tag filter " +
@@ -92,11 +95,14 @@ func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 
 // AppendReceivePackAdvertisement appends the response body of
 // GET info/refs?service=git-receive-pack.
-func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList) []byte {
+func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList, offersReportV2 bool) []byte {
 	encoder := advertisementEncoder{
 		buffer:       appendServiceHeader(buffer, ReceivePackService, len(list.Refs)+len(list.Haves)),
 		format:       format,
 		capabilities: receivePackCapabilities,
+	}
+	if offersReportV2 {
+		encoder.capabilities = ReportStatusV2 + " " + receivePackCapabilities
 	}
 	for index := range list.Refs {
 		encoder.appendRef(list.Refs[index].ID, list.Refs[index].Name, "")

@@ -117,7 +117,7 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 		switch string(capability) {
 		case "atomic":
 			r.Atomic = true
-		case "report-status":
+		case "report-status", ReportStatusV2:
 			r.ReportStatus = true
 		case "side-band-64k":
 			r.SideBand = true

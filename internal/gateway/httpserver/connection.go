@@ -1,0 +1,195 @@
+package httpserver
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"gitfleet/internal/panics"
+	"gitfleet/internal/socket"
+)
+
+const (
+	// inputBufferBytes holds the head and the body of a typical push.
+	inputBufferBytes = 4 << 10
+	// maxLingerBytes of input are discarded after the last response. More reset the connection.
+	maxLingerBytes = 64 << 20
+	// deadlineStepsPerTimeout bounds how often a connection moves its read deadline.
+	deadlineStepsPerTimeout = 16
+)
+
+// stream is a socket.Conn or a socket.SecureConn.
+type stream interface {
+	io.ReadWriter
+	WriteLast(data []byte) error
+}
+
+// buffers is the memory that connections reuse.
+type buffers struct {
+	// input reads from the connection's stream. Its limit is that of a head while one is parsed.
+	input    io.LimitedReader
+	reader   *bufio.Reader
+	response response
+}
+
+var bufferPool = sync.Pool{New: func() any {
+	return &buffers{reader: bufio.NewReaderSize(nil, inputBufferBytes), response: response{header: http.Header{}}}
+}}
+
+// connection is an accepted socket. One goroutine serves it.
+type connection struct {
+	*buffers
+	server *Server
+	socket *socket.Conn
+	stream stream
+	// tlsState is nil for plain HTTP.
+	tlsState      *tls.ConnectionState
+	remoteAddress string
+	readDeadline  time.Time
+	requestCount  int
+
+	mutex sync.Mutex
+	// cancelRequest is nil between requests.
+	cancelRequest context.CancelFunc
+	isClosed      bool
+}
+
+func newConnection(server *Server, accepted net.Conn) *connection {
+	wrapped := socket.WrapClient(accepted, server.config.StallTimeout)
+	return &connection{server: server, socket: wrapped, stream: wrapped}
+}
+
+func (c *connection) serve() {
+	defer c.server.removeConnection(c)
+	defer c.socket.Close()
+	defer logPanic()
+	c.remoteAddress = c.socket.RemoteAddr().String()
+	c.extendReadDeadline()
+	if !c.performHandshake() {
+		return
+	}
+	c.buffers = bufferPool.Get().(*buffers)
+	c.input.R = c.stream
+	c.reader.Reset(&c.input)
+	for c.serveRequest() {
+		c.extendReadDeadline()
+	}
+	c.input.R, c.response.state = nil, responseState{}
+	bufferPool.Put(c.buffers)
+}
+
+// logPanic must be deferred directly. It confines a panic to the function that defers it.
+func logPanic() {
+	if value := recover(); value != nil && value != any(http.ErrAbortHandler) {
+		slog.Error(panics.LogMessage, "value", fmt.Sprint(value), "stack", string(debug.Stack()))
+	}
+}
+
+func (c *connection) performHandshake() (ok bool) {
+	if c.server.config.TLS == nil {
+		return true
+	}
+	secure := socket.Secure(c.socket, c.server.config.TLS, tls.Server)
+	err := secure.Handshake()
+	if recordErr, isRecordErr := errors.AsType[tls.RecordHeaderError](err); isRecordErr && recordErr.Conn != nil {
+		_ = c.socket.WriteLast(formatRefusal(http.StatusBadRequest, "this port expects HTTPS")) // The client may be gone.
+	}
+	if err != nil {
+		slog.Debug("TLS handshake failed", "remote_address", c.remoteAddress, "error", err)
+		return false
+	}
+	c.stream, c.tlsState = secure, new(secure.ConnectionState())
+	return true
+}
+
+// extendReadDeadline leaves a deadline that is nearly right, which saves a timer update a request.
+func (c *connection) extendReadDeadline() {
+	timeout := c.server.config.StallTimeout
+	if deadline := time.Now().Add(timeout); deadline.Sub(c.readDeadline).Abs() > timeout/deadlineStepsPerTimeout {
+		_ = c.setReadDeadline(deadline) // The next read fails too if this does.
+	}
+}
+
+func (c *connection) setReadDeadline(deadline time.Time) error {
+	c.readDeadline = deadline
+	return c.socket.SetReadDeadline(deadline)
+}
+
+// serveRequest waits for a request and answers it. It reports whether another one may follow.
+func (c *connection) serveRequest() (isReusable bool) {
+	request, err := c.readRequest()
+	if refusal, isRefused := errors.AsType[*requestError](err); isRefused {
+		if c.stream.WriteLast(formatRefusal(refusal.statusCode, refusal.message)) == nil {
+			c.discardInput()
+		}
+	}
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	if !c.setCancelRequest(cancel) {
+		return false
+	}
+	c.extendReadDeadline()
+	c.requestCount++
+	request = request.WithContext(ctx)
+	c.response.reset(c, request, cancel)
+	isReusable = c.response.finish(c.runHandler(request))
+	c.setCancelRequest(nil)
+	if !isReusable && c.response.state.err == nil {
+		c.discardInput()
+	}
+	return isReusable
+}
+
+func (c *connection) runHandler(request *http.Request) (hasReturned bool) {
+	defer logPanic()
+	c.server.config.Handler.ServeHTTP(&c.response, request)
+	return true
+}
+
+// discardInput follows the last response, and returns when the client closes. Input at a closed
+// socket would cause a reset, which destroys the responses that are still in transit.
+func (c *connection) discardInput() {
+	c.extendReadDeadline()
+	c.input.N = math.MaxInt64
+	_, _ = c.reader.Discard(maxLingerBytes) // Every outcome ends the connection.
+}
+
+func (c *connection) setCancelRequest(cancel context.CancelFunc) (isOpen bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cancelRequest = cancel
+	return !c.isClosed
+}
+
+// closeIfIdle closes the connection unless a handler is running. It is safe for concurrent use.
+func (c *connection) closeIfIdle() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cancelRequest == nil {
+		c.isClosed = true
+		c.socket.Close()
+	}
+}
+
+// abort closes the connection and cancels its request. It is safe for concurrent use.
+func (c *connection) abort() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	if c.socket.Close(); c.cancelRequest != nil {
+		c.cancelRequest()
+	}
+}

@@ -1,0 +1,33 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// deferredAcceptSeconds is how long the kernel withholds a connection that has sent nothing.
+const deferredAcceptSeconds = 1
+
+// Listen returns a listener whose sockets need few system calls and packets.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	raw, _ := listener.(*net.TCPListener).SyscallConn() // It fails only for a nil listener.
+	// TCP_DEFER_ACCEPT makes the first read of an accepted socket succeed. Without TCP_QUICKACK,
+	// a response carries the acknowledgment of its request.
+	_ = raw.Control(func(descriptor uintptr) {
+		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferredAcceptSeconds))
+	})
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}

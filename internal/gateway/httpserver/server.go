@@ -1,0 +1,143 @@
+// Package httpserver serves HTTP/1.x to an http.Handler, with or without TLS.
+//
+// A Git command opens a connection for about three small requests, so the cost of a connection
+// dominates. Unlike http.Server, this server reuses goroutines and buffers, starts no goroutine
+// for a request, and sends the end of a connection in the packet of the last response. Parsing
+// is that of net/http. See journal/http-server.md.
+//
+// A request's context ends when a write fails, the handler returns or Shutdown aborts it. It does
+// not end at EOF, which only means that no further request follows.
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"gitfleet/internal/idlepool"
+	"gitfleet/internal/wait"
+)
+
+const (
+	acceptRetryInterval = 250 * time.Millisecond
+	// shutdownGrace lets a Git command that has sent its first request send the others.
+	shutdownGrace        = time.Second
+	shutdownPollInterval = 5 * time.Millisecond
+)
+
+var openConnections = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "gitfleet_http_connections", Help: "Open client connections.",
+})
+
+// Config configures a Server.
+type Config struct {
+	// Handler must not retain its arguments.
+	Handler http.Handler
+	// TLS is nil for plain HTTP.
+	TLS *tls.Config
+	// StallTimeout limits the wait for a request, for its body, and for room to write.
+	StallTimeout time.Duration
+	// MaxConnections are open at a time. Further ones wait in the kernel's accept queue.
+	MaxConnections int
+}
+
+// Server serves the connections of one listener.
+type Server struct {
+	config     Config
+	goroutines *idlepool.Pool[*connection]
+	// connectionSlots has an element for each open connection.
+	connectionSlots chan struct{}
+	// accepting ends when Shutdown starts.
+	accepting     context.Context
+	stopAccepting context.CancelFunc
+	// isClosing makes each connection end after its current request.
+	isClosing atomic.Bool
+
+	mutex       sync.Mutex
+	connections map[*connection]struct{}
+}
+
+// New returns a server without a listener.
+func New(config Config) *Server {
+	s := &Server{
+		config: config, goroutines: idlepool.New((*connection).serve),
+		connectionSlots: make(chan struct{}, config.MaxConnections), connections: map[*connection]struct{}{},
+	}
+	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
+	return s
+}
+
+// Serve accepts the connections of a result of Listen until Shutdown.
+func (s *Server) Serve(listener net.Listener) {
+	context.AfterFunc(s.accepting, func() { listener.Close() })
+	for {
+		s.connectionSlots <- struct{}{}
+		accepted, err := listener.Accept()
+		if err == nil {
+			s.startConnection(accepted)
+			continue
+		}
+		if <-s.connectionSlots; errors.Is(err, net.ErrClosed) {
+			return
+		}
+		slog.Warn("cannot accept a client connection; retrying", "error", err)
+		wait.Sleep(s.accepting, acceptRetryInterval)
+	}
+}
+
+func (s *Server) startConnection(accepted net.Conn) {
+	c := newConnection(s, accepted)
+	openConnections.Inc()
+	s.mutex.Lock()
+	s.connections[c] = struct{}{}
+	s.mutex.Unlock()
+	s.goroutines.Go(c)
+}
+
+func (s *Server) removeConnection(c *connection) {
+	s.mutex.Lock()
+	delete(s.connections, c)
+	s.mutex.Unlock()
+	openConnections.Dec()
+	<-s.connectionSlots
+}
+
+// visitConnections returns the number of open connections.
+func (s *Server) visitConnections(visit func(*connection)) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		visit(c)
+	}
+	return len(s.connections)
+}
+
+// Shutdown stops accepting connections and waits for running requests. When ctx ends, it aborts
+// them and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.goroutines.Close()
+	s.stopAccepting()
+	start := time.Now()
+	closeAfterGrace := func(c *connection) {
+		if time.Since(start) > shutdownGrace {
+			s.isClosing.Store(true)
+			c.closeIfIdle()
+		}
+	}
+	for s.visitConnections(closeAfterGrace) > 0 {
+		if !wait.Sleep(ctx, shutdownPollInterval) {
+			s.visitConnections((*connection).abort)
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package product
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/test/testcluster"
+)
+
+// pushCutter is a TCP proxy that can close a connection at the POST of a push.
+type pushCutter struct {
+	address         string
+	connectionCount atomic.Int32
+	// dropsRequest and dropsResponse apply to the next push.
+	dropsRequest, dropsResponse atomic.Bool
+}
+
+func startPushCutter(t *testing.T, target string) *pushCutter {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	p := &pushCutter{address: listener.Addr().String()}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			p.connectionCount.Add(1)
+			go p.relayConnection(client, target)
+		}
+	}()
+	return p
+}
+
+// filterWriter fails instead of writing the bytes that isDropped selects.
+type filterWriter struct {
+	output    io.Writer
+	isDropped func([]byte) bool
+}
+
+func (w filterWriter) Write(data []byte) (int, error) {
+	if w.isDropped(data) {
+		return 0, io.ErrClosedPipe
+	}
+	return w.output.Write(data)
+}
+
+func (p *pushCutter) relayConnection(client net.Conn, target string) {
+	defer client.Close()
+	server, err := net.Dial("tcp", target)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer server.Close()
+		_, _ = io.Copy(filterWriter{server, func(data []byte) bool {
+			return bytes.HasPrefix(data, []byte("POST")) && p.dropsRequest.Swap(false)
+		}}, client)
+	}()
+	_, _ = io.Copy(filterWriter{client, func(data []byte) bool {
+		return bytes.Contains(data, []byte("receive-pack-result")) && p.dropsResponse.Swap(false)
+	}}, server)
+}
+
+func TestPush_resentByGitIsNeverReportedAsRejected(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	node.CreateRepository("team/app")
+	_, address, _ := strings.Cut(node.URL, "://")
+	proxy := startPushCutter(t, address)
+	remote := strings.Replace(node.GetRemote("team/app"), address, proxy.address, 1)
+	workTree := testcluster.NewWorkTree(t)
+	requireTip := func(expected string) {
+		t.Helper()
+		require.Contains(t, workTree.RunGit("ls-remote", node.GetRemote("team/app"), "main"), expected)
+	}
+
+	tip := workTree.CommitFile("a", []byte("a"))
+	workTree.RunGit("push", remote, "main")
+	requireTip(tip)
+	require.EqualValues(t, 1, proxy.connectionCount.Load())
+
+	for seed, size := range []int{100, 600 << 10} {
+		tip = workTree.CommitFile("lost-request", testcluster.GenerateBytes(uint64(2*seed), size))
+		proxy.dropsRequest.Store(true)
+		workTree.RunGit("push", remote, "main")
+		requireTip(tip)
+		require.False(t, proxy.dropsRequest.Load())
+
+		tip = workTree.CommitFile("lost-response", testcluster.GenerateBytes(uint64(2*seed+1), size))
+		proxy.dropsResponse.Store(true)
+		_, err := workTree.TryGit("push", remote, "main")
+		require.ErrorContains(t, err, "an earlier copy may have been applied")
+		require.NotContains(t, err.Error(), "rejected]")
+		requireTip(tip)
+	}
+
+	// The hook moves the branch between the advertisement and the POST.
+	hooks := t.TempDir()
+	hook := "#!/bin/sh\ngit push -q --no-verify --force " + node.GetRemote("team/app") + " main~2:main\n"
+	require.NoError(t, os.WriteFile(filepath.Join(hooks, "pre-push"), []byte(hook), 0o700))
+	workTree.CommitFile("loser", nil)
+	_, err := workTree.TryGit("-c", "core.hooksPath="+hooks, "push", remote, "main")
+	require.ErrorContains(t, err, "main -> main (fetch first)")
+}
