@@ -33,7 +33,19 @@ func (a API) CreateRepository(name string) (Repository, error) {
 
 // ForkRepository forks parent under the given name.
 func (a API) ForkRepository(parent, name string) (Repository, error) {
-	return a.requestRepository(http.MethodPost, "/v1/repos/"+parent+"/forks", creation{name}, name)
+	return a.ForkWithOptions(parent, ForkRequest{Name: name})
+}
+
+// ForkRequest describes a fork. With Ref or Commit, the fork has only that history.
+type ForkRequest struct {
+	Name   string `json:"name"`
+	Ref    string `json:"ref,omitempty"`
+	Commit string `json:"commit,omitempty"`
+}
+
+// ForkWithOptions creates the fork of parent that request describes.
+func (a API) ForkWithOptions(parent string, request ForkRequest) (Repository, error) {
+	return a.requestRepository(http.MethodPost, "/v1/repos/"+parent+"/forks", request, request.Name)
 }
 
 // GetRepository returns the repository with the given name.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"os"
@@ -16,31 +17,56 @@ func (s *server) hasRepository(name string) bool {
 	return err == nil
 }
 
+var initArguments = []string{"init", "--bare", "--template=", "--initial-branch=main"}
+
 func (s *server) createRepository(w http.ResponseWriter, r *http.Request) {
-	s.initializeRepository(w, r, "init", "--bare", "--template=", "--initial-branch=main")
+	s.initializeRepository(w, r, func(path string, _ gitclient.ForkRequest) error {
+		_, err := stockgit.Run(s.directory, nil, append(initArguments, path)...)
+		return err
+	})
 }
 
 func (s *server) forkRepository(w http.ResponseWriter, r *http.Request, parent string) {
-	s.initializeRepository(w, r, "-c", fsyncSetting, "clone", "--bare", "--template=", "--shared", s.getPath(parent))
+	s.initializeRepository(w, r, func(path string, request gitclient.ForkRequest) error {
+		if revision := cmp.Or(request.Commit, request.Ref); revision != "" {
+			return forkAtRevision(s.getPath(parent), path, revision)
+		}
+		_, err := stockgit.Run(s.directory, nil, "-c", fsyncSetting, "clone", "--bare", "--template=", "--shared", s.getPath(parent), path)
+		return err
+	})
 }
 
-// initializeRepository runs git with arguments and the path of the repository that the body names.
-func (s *server) initializeRepository(w http.ResponseWriter, r *http.Request, arguments ...string) {
-	var repository gitclient.Repository
-	if json.NewDecoder(r.Body).Decode(&repository) != nil || !namePattern.MatchString(repository.Name) {
+// forkAtRevision creates a fork whose only ref is main. Unlike gitfleet's, it can read every object of the parent.
+func forkAtRevision(parentPath, path, revision string) error {
+	commit, err := stockgit.Run(parentPath, nil, "rev-parse", "--verify", "--end-of-options", revision)
+	if err == nil {
+		_, err = stockgit.Run(parentPath, nil, append(initArguments, path)...)
+	}
+	if err == nil {
+		err = os.WriteFile(filepath.Join(path, "objects/info/alternates"), []byte(filepath.Join(parentPath, "objects")), 0o600)
+	}
+	if err == nil {
+		_, err = stockgit.Run(path, nil, "-c", fsyncSetting, "update-ref", "refs/heads/main", commit)
+	}
+	return err
+}
+
+// initializeRepository calls initialize with the path of the repository that the body names.
+func (s *server) initializeRepository(w http.ResponseWriter, r *http.Request, initialize func(path string, request gitclient.ForkRequest) error) {
+	var request gitclient.ForkRequest
+	if json.NewDecoder(r.Body).Decode(&request) != nil || !namePattern.MatchString(request.Name) {
 		http.Error(w, "body has no valid name", http.StatusBadRequest)
 		return
 	}
-	if s.hasRepository(repository.Name) {
+	if s.hasRepository(request.Name) {
 		http.Error(w, "name exists", http.StatusConflict)
 		return
 	}
-	if _, err := stockgit.Run(s.directory, nil, append(arguments, s.getPath(repository.Name))...); err != nil {
+	if err := initialize(s.getPath(request.Name), request); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	repository.ID, repository.Token = repository.Name, s.computeToken(repository.Name)
-	writeJSON(w, http.StatusCreated, repository)
+	writeJSON(w, http.StatusCreated, gitclient.Repository{ID: request.Name, Name: request.Name, Token: s.computeToken(request.Name)})
 }
 
 func (s *server) getRepository(w http.ResponseWriter, _ *http.Request, name string) {

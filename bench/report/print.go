@@ -38,6 +38,7 @@ func (r *Report) Print(output io.Writer) {
 		r.Operations[name].printRow(table, name, r.GetSeconds())
 	}
 	table.Flush()
+	r.printCosts(output)
 	r.printExamples(output, "slowest", r.Slowest)
 	r.printExamples(output, "error", r.Errors)
 	r.printExamples(output, "WRONG", r.WrongAnswers)
@@ -60,6 +61,19 @@ func (r *Report) Print(output io.Writer) {
 		fmt.Fprintf(output, "server CPU: %.2f cores (median node %.2f, busiest %.2f), %.0f us/operation, %.1f operations/s per core\n",
 			cores, nodes[len(nodes)/2], nodes[len(nodes)-1], cores/throughput*1e6, throughput/cores)
 	}
+}
+
+// printCosts writes the means of the operations that ran alone.
+func (r *Report) printCosts(output io.Writer) {
+	table, header := newTable(output), "operation, alone\tserver CPU ms\tpack bytes\n"
+	for _, name := range slices.Sorted(maps.Keys(r.Operations)) {
+		if series := r.Operations[name]; series.ServerCPUSeconds > 0 {
+			count := series.Outcomes[Completed]
+			fmt.Fprintf(table, "%s%s\t%.1f\t%d\n", header, name, series.ServerCPUSeconds*1e3/float64(count), series.PackBytes/max(count, 1))
+			header = ""
+		}
+	}
+	table.Flush()
 }
 
 func (r *Report) printExamples(output io.Writer, label string, examples []Request) {

@@ -58,14 +58,7 @@ func (s *Burst) Execute(ctx context.Context, run *Run) error {
 	if err := r.prepareParent(ctx); err != nil {
 		return err
 	}
-	// The pusher shares this process with the clients. Without a thread for each, or while their
-	// buffers grow, its latency includes seconds of waiting for the generator's own scheduler.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + s.ClientCount))
-	run.clones.AllocateBuffers(s.ClientCount)
-	if err := run.waitForStart(ctx); err != nil {
-		return err
-	}
-	if err := run.measureWindow(func() error { return r.runBurst(ctx) }); err != nil {
+	if err := r.measureBurst(ctx, r.forkAndClone); err != nil {
 		return err
 	}
 	err := runTasks(ctx, s.ForkCount, s.ClientCount, func(ctx context.Context, index int) error {
@@ -107,7 +100,19 @@ func (r *Run) readHead(source repository) (object.ID, error) {
 	return object.ID{}, errors.Join(fmt.Errorf("cannot read HEAD of %q", source.name), err)
 }
 
-func (r *burstRun) runBurst(ctx context.Context) error {
+// measureBurst runs useFork for each fork as the measured window, while the parent receives pushes.
+func (r *burstRun) measureBurst(ctx context.Context, useFork func(ctx context.Context, index int) error) error {
+	// The pusher shares this process with the clients. Without a thread for each, or while their
+	// buffers grow, its latency includes seconds of waiting for the generator's own scheduler.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + r.ClientCount))
+	r.run.clones.AllocateBuffers(r.ClientCount)
+	if err := r.run.waitForStart(ctx); err != nil {
+		return err
+	}
+	return r.run.measureWindow(func() error { return r.runBurst(ctx, useFork) })
+}
+
+func (r *burstRun) runBurst(ctx context.Context, useFork func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pushContext, stopPushes := context.WithCancel(ctx)
 	defer stopPushes()
@@ -116,7 +121,7 @@ func (r *burstRun) runBurst(ctx context.Context) error {
 	}
 	group.Go(func() error {
 		defer stopPushes()
-		return runTasks(ctx, r.ForkCount, r.ClientCount, r.forkAndClone)
+		return runTasks(ctx, r.ForkCount, r.ClientCount, useFork)
 	})
 	return group.Wait()
 }

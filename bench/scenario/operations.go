@@ -3,11 +3,9 @@ package scenario
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
-	"time"
 
 	"gitfleet/bench/gitclient"
 	"gitfleet/bench/stockgit"
@@ -111,16 +109,8 @@ func (s *operationScript) addCommits(pack []byte, tip object.ID) {
 }
 
 func (s *operationScript) timeOperation(operation string, perform func(*attempt) error) {
-	if s.err != nil {
-		return
-	}
-	meter := s.run.Deployment.NewCPUMeter()
-	a := s.run.beginAttempt(s.size+": "+operation, s.repository, time.Now())
-	if err := a.recordResult(perform(&a)); err != nil {
-		s.err = fmt.Errorf("%s: %w", a.Operation, err)
-	}
-	for _, used := range meter.Update() {
-		s.run.Recorder.AddServerCPU(a.Operation, used)
+	if s.err == nil {
+		s.err = s.run.timeOperation(s.size+": "+operation, s.repository, perform)
 	}
 }
 
@@ -131,19 +121,8 @@ func (s *operationScript) timeREST(operation string, call func(gitclient.API) (a
 	})
 }
 
-// placeholderURL is the URL of every remote. Each command rewrites it to that of a random node.
-const placeholderURL = "bench://origin"
-
 func (s *operationScript) timeGit(operation, directory string, arguments ...string) {
-	s.timeOperation(operation, func(a *attempt) error {
-		url := a.node.FormatRemote(s.repository, s.run.Deployment.AdminToken)
-		settings := []string{"-c", "url." + url + ".insteadOf=" + placeholderURL, "-c", "core.fsync=none", "-c", "maintenance.auto=false"}
-		if s.run.CertificateFile != "" {
-			settings = append(settings, "-c", "http.sslCAInfo="+s.run.CertificateFile)
-		}
-		_, err := stockgit.Run(filepath.Join(s.directory, directory), nil, append(settings, arguments...)...)
-		return err
-	})
+	s.timeOperation(operation, func(a *attempt) error { return a.runGit(filepath.Join(s.directory, directory), nil, arguments...) })
 }
 
 func (s *operationScript) timeClone(operation, directory string, options ...string) {

@@ -20,6 +20,8 @@ type ownedRef struct {
 	isUncertain bool
 	// shallows is the writer's shallow boundary.
 	shallows []object.ID
+	// labelSuffix puts the pushes in a row of their own.
+	labelSuffix string
 }
 
 func (o *ownedRef) checkRefs(refs gitclient.Refs) error {
@@ -28,7 +30,7 @@ func (o *ownedRef) checkRefs(refs gitclient.Refs) error {
 
 // pushPack sets ref to tip. After an error, the next call for ref must have the same tip.
 func (r *Run) pushPack(ref *ownedRef, tip object.ID, pack []byte, start time.Time) error {
-	a := r.beginAttempt("push", ref.repository.name, start)
+	a := r.beginAttempt("push"+ref.labelSuffix, ref.repository.name, start)
 	a.PackBytes = int64(len(pack))
 	err := a.getRemote(ref.repository.token).PushWith(func(refs gitclient.Refs) (gitclient.PushRequest, error) {
 		if ref.isUncertain && refs.Find(ref.name) == tip {

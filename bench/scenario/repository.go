@@ -108,16 +108,19 @@ func (r *Run) cloneRepository(request cloneRequest, start time.Time) error {
 	return a.recordResult(err)
 }
 
-// checkListedRefs passes the result of `git ls-remote` to checkRefs.
+// listRefs passes the result of `git ls-remote` to checkRefs.
+func (r *Run) listRefs(source repository, checkRefs func(gitclient.Refs) error) error {
+	a := r.beginAttempt("ls-remote", source.name, time.Now())
+	refs, err := a.getRemote(source.token).ListRefs()
+	if err == nil {
+		err = checkRefs(refs)
+	}
+	return a.recordResult(err)
+}
+
+// checkListedRefs is listRefs with retries.
 func (r *Run) checkListedRefs(ctx context.Context, source repository, checkRefs func(gitclient.Refs) error) error {
-	return retryStep(ctx, func() error {
-		a := r.beginAttempt("ls-remote", source.name, time.Now())
-		refs, err := a.getRemote(source.token).ListRefs()
-		if err == nil {
-			err = checkRefs(refs)
-		}
-		return a.recordResult(err)
-	})
+	return retryStep(ctx, func() error { return r.listRefs(source, checkRefs) })
 }
 
 func checkRef(refs gitclient.Refs, name string, expected object.ID) error {

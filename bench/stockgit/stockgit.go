@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"strings"
 )
 
 // NewCommand returns a git command that runs in directory.
@@ -24,12 +23,18 @@ func NewCommand(directory string, arguments ...string) *exec.Cmd {
 // Run returns the trimmed output of a git command; input may be nil. The error omits the
 // arguments, which may contain a token.
 func Run(directory string, input io.Reader, arguments ...string) (string, error) {
+	output, err := RunWithEnvironment(directory, nil, input, arguments...)
+	return string(bytes.TrimSpace(output)), err
+}
+
+// RunWithEnvironment is Run with further environment variables. It returns the exact output.
+func RunWithEnvironment(directory string, environment []string, input io.Reader, arguments ...string) ([]byte, error) {
 	var messages bytes.Buffer
 	command := NewCommand(directory, arguments...)
-	command.Stdin, command.Stderr = input, &messages
+	command.Env, command.Stdin, command.Stderr = append(command.Env, environment...), input, &messages
 	output, err := command.Output()
 	if err != nil {
-		return "", fmt.Errorf("git: %w: %.500s", err, bytes.TrimSpace(messages.Bytes()))
+		return nil, fmt.Errorf("git: %w: %.500s", err, bytes.TrimSpace(messages.Bytes()))
 	}
-	return strings.TrimSpace(string(output)), nil
+	return output, nil
 }

@@ -56,17 +56,46 @@ type CloneChecker struct {
 	// A larger clone is copied to a file only if it is the first or uncopied is not empty, and
 	// only one at a time. That bounds disk use to one pack and its indexed copy.
 	hasUsedFile, isUsingFile bool
+	// deferred holds the copies that Wait verifies. Further ones may take deferrableBytes.
+	deferred        map[cloneKey][]byte
+	deferrableBytes int
 }
 
 // NewCloneChecker returns a checker that has verified nothing yet.
 func NewCloneChecker() *CloneChecker {
-	c := &CloneChecker{memoryLimit: 16 << 20, submitted: map[cloneKey]bool{}, uncopied: map[cloneKey]bool{}}
+	c := &CloneChecker{memoryLimit: 16 << 20, submitted: map[cloneKey]bool{}, uncopied: map[cloneKey]bool{}, deferred: map[cloneKey][]byte{}}
 	c.verifications.SetLimit(runtime.GOMAXPROCS(0))
 	return c
 }
 
+// DeferVerification leaves the verification of up to 8 GiB of further clones to Wait, so that
+// it takes no CPU time from a load with many distinct clones.
+func (c *CloneChecker) DeferVerification() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.deferrableBytes = 8 << 30
+}
+
+// deferCopy reports whether it has kept a copy of data for Wait.
+func (c *CloneChecker) deferCopy(key cloneKey, data []byte) bool {
+	c.mutex.Lock()
+	c.deferrableBytes -= len(data)
+	isDeferred := c.deferrableBytes > 0
+	c.mutex.Unlock()
+	if isDeferred {
+		data = bytes.Clone(data)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.deferred[key] = data
+	}
+	return isDeferred
+}
+
 // Wait returns the first error of the verifications, after every Clone has been closed.
 func (c *CloneChecker) Wait() error {
+	for key, data := range c.deferred {
+		c.verifications.Go(func() error { return verifyClone(bytes.NewReader(data), key) })
+	}
 	err := c.verifications.Wait()
 	if err == nil && len(c.uncopied) > 0 {
 		err = fmt.Errorf("%w: %d distinct packs above %d bytes", ErrUnverified, len(c.uncopied), c.memoryLimit)
@@ -184,7 +213,8 @@ func (c *Clone) Submit(tip object.ID, kind CloneKind, shallows []object.ID) erro
 	if !slices.Equal(shallows, expected) {
 		return Errorf("%s clone has the shallow list %v, expected %v", kind, shallows, expected)
 	}
-	if key := (cloneKey{tip, kind, c.digest.Sum64()}); c.checker.registerClone(key, !c.isLarge || c.tail != nil) {
+	key := cloneKey{tip, kind, c.digest.Sum64()}
+	if c.checker.registerClone(key, !c.isLarge || c.tail != nil) && (c.isLarge || !c.checker.deferCopy(key, c.head)) {
 		c.references.Add(1)
 		c.checker.verifications.Go(func() error {
 			defer c.Close()
@@ -202,6 +232,10 @@ func (c *Clone) verifyCopy(key cloneKey) error {
 		}
 		data = io.MultiReader(data, c.tail)
 	}
+	return verifyClone(data, key)
+}
+
+func verifyClone(data io.Reader, key cloneKey) error {
 	directory, err := os.MkdirTemp("", "bench-verify-")
 	if err != nil {
 		return err

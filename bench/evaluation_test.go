@@ -1,0 +1,35 @@
+package main
+
+import (
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/bench/large/dataset"
+	"gitfleet/bench/report"
+	"gitfleet/test/testcluster"
+)
+
+func TestEvaluation_runsEveryCaseOnGitfleetAndThePeer(t *testing.T) {
+	t.Parallel()
+	source, err := dataset.Cache{Directory: t.TempDir(), Scale: 0.0005}.Prepare("history")
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "reports.json")
+	arguments := "evaluation --samples=2 --listed-forks=3 --pushes=3 --idle=0s --forks=4 --commits=2 --clients=2 --seed=1"
+	output, err := runBench(t, append(strings.Fields(arguments), "--repository", source, "--json", path, "--data-dir", t.TempDir(),
+		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--targets", testcluster.GetExecutable(t)+",peer")...)
+	require.NoError(t, err, output)
+	reports, err := report.ReadFile(path)
+	require.NoError(t, err)
+	require.Len(t, reports, 4)
+	for index := 0; index < len(reports); index += 2 {
+		cases, batch := reports[index], reports[index+1]
+		require.Empty(t, append(cases.Errors, batch.Errors...))
+		require.Positive(t, cases.Operations["incremental: fetch 10 behind, first"].PackBytes, output)
+		require.EqualValues(t, 3, cases.Operations["ls-remote: ls-remote"].Outcomes[report.Completed], output)
+		require.EqualValues(t, 4, batch.Operations["push"].Outcomes[report.Completed], output)
+	}
+}
