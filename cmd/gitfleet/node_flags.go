@@ -52,7 +52,7 @@ func (b *byteSize) Set(text string) error {
 
 // String is exact, because `cluster` passes the result to its nodes.
 func (b *byteSize) String() string {
-	if *b%humanize.MiByte == 0 {
+	if *b != 0 && *b%humanize.MiByte == 0 {
 		return fmt.Sprintf("%dMiB", int64(*b)/humanize.MiByte)
 	}
 	return strconv.FormatInt(int64(*b), 10)

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +10,9 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/repodb"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
@@ -20,6 +23,10 @@ const (
 	// packReferenceBytes is the cost of listing a pack in the stores of an actor's versions.
 	packReferenceBytes = 192
 )
+
+// Decoding and sorting refs takes up to decodedEffectFactor times their encoded size, and the
+// result retainedEffectFactor times.
+const decodedEffectFactor, retainedEffectFactor = 6, 2
 
 // version is the immutable state of a repository at one sequence number.
 type version struct {
@@ -63,26 +70,40 @@ func (a *actor) addCommitted(newest *version) {
 	a.committed[0], a.prepared = newest, nil
 }
 
-// estimateSize takes the largest version, since versions share almost all their memory.
+// estimateSize takes the largest version, since versions share their packs, and adds the refs
+// that each older version does not share with its successor.
 func (a *actor) estimateSize() int64 {
-	size := a.prepared.estimateSize()
+	size, olderRefBytes, newer := a.prepared.estimateSize(), int64(0), a.prepared
 	for _, committed := range a.committed {
-		size = max(size, committed.estimateSize())
+		if committed != nil && newer != nil {
+			olderRefBytes += committed.own.GetUnsharedRefBytes(newer.own)
+		}
+		size, newer = max(size, committed.estimateSize()), committed
 	}
-	return actorOverheadBytes + size
+	return actorOverheadBytes + size + olderRefBytes
 }
 
-// getVersion returns the repository's actor and the version that state names.
+// getVersion returns the repository's actor and the version that state names. Both stay
+// resident until the end of the call.
 func (h *Host) getVersion(ctx context.Context, state *model.RepoState) (*actor, *version, error) {
-	active := h.resident.getActor(state.ID, state.Lineage.Ancestors)
+	active := h.resident.pinActor(ctx, state.ID, state.Lineage.Ancestors)
 	found, err := h.advanceActor(ctx, active, state)
 	if found == nil && err == nil {
 		found, err = h.loadVersion(ctx, state, new(layer.Layer))
 	}
-	if err == nil {
-		active.verifyDueIndexes(found)
+	if isSizeError(err) {
+		h.resident.removeActor(state.ID)
 	}
-	return active, found, err
+	if err != nil {
+		return nil, nil, err
+	}
+	active.verifyDueIndexes(found)
+	return active, found, nil
+}
+
+// getStore returns the objects of v for the call that ctx belongs to.
+func (v *version) getStore(ctx context.Context) *odb.Store {
+	return v.store.WithAccount(quota.FromContext(ctx))
 }
 
 // advanceActor returns the version that state names, or nil if that is older than the cached ones.
@@ -113,16 +134,19 @@ func (h *Host) advanceActor(ctx context.Context, active *actor, state *model.Rep
 		return nil, err
 	}
 	active.committed, active.prepared = [len(active.committed)]*version{loaded}, nil
-	h.resident.resizeActor(state.ID, active, active.estimateSize())
-	return loaded, nil
+	return loaded, h.resident.resizeActor(state.ID, active, active.estimateSize())
 }
 
 // setPrepared saves the next call the cost of loading prepared, if that commits.
-func (h *Host) setPrepared(repo model.RepoID, active *actor, prepared *version) {
+func (h *Host) setPrepared(repo model.RepoID, active *actor, prepared *version) error {
+	if h.isTooLarge(estimateLayerSize(prepared.own)) {
+		h.resident.removeActor(repo)
+		return errActorTooLarge
+	}
 	active.mutex.Lock()
 	defer active.mutex.Unlock()
 	active.prepared = prepared
-	h.resident.resizeActor(repo, active, active.estimateSize())
+	return h.resident.resizeActor(repo, active, active.estimateSize())
 }
 
 func (h *Host) loadVersion(ctx context.Context, state *model.RepoState, base *layer.Layer) (*version, error) {
@@ -130,7 +154,7 @@ func (h *Host) loadVersion(ctx context.Context, state *model.RepoState, base *la
 	if err != nil {
 		return nil, err
 	}
-	own, err := h.loadOwnLayer(ctx, model.Snapshot{Repo: state.ID, Seq: state.Seq}, base)
+	own, err := h.loadOwnLayer(ctx, state.GetKey(), model.Snapshot{Repo: state.ID, Seq: state.Seq}, base)
 	if err != nil {
 		return nil, err
 	}
@@ -150,58 +174,79 @@ func (h *Host) buildVersion(ctx context.Context, inherited *inheritance, own *la
 }
 
 // loadOwnLayer advances loaded to snapshot, from this node's database and log.
-func (h *Host) loadOwnLayer(ctx context.Context, snapshot model.Snapshot, loaded *layer.Layer) (*layer.Layer, error) {
+func (h *Host) loadOwnLayer(ctx context.Context, key scheduler.Key, snapshot model.Snapshot, loaded *layer.Layer) (*layer.Layer, error) {
 	if loaded.Seq == snapshot.Seq {
 		return loaded, nil
 	}
-	if err := h.ownLoads.Acquire(ctx, 1); err != nil {
+	permit, err := h.ownLoads.Acquire(ctx, scheduler.Request{Key: key})
+	if err != nil {
 		return nil, err
 	}
-	defer h.ownLoads.Release(1)
-	var err error
+	defer permit.Release()
 	for err == nil && loaded.Seq < snapshot.Seq {
 		loaded, err = h.advanceLayer(ctx, snapshot, loaded)
+	}
+	if errors.Is(err, quota.ErrOverLimit) || err == nil && h.isTooLarge(estimateLayerSize(loaded)) {
+		return nil, errActorTooLarge
 	}
 	return loaded, err
 }
 
 // advanceLayer applies at least one of the effects between loaded and snapshot.
 func (h *Host) advanceLayer(ctx context.Context, snapshot model.Snapshot, loaded *layer.Layer) (*layer.Layer, error) {
-	checkpointSeq, encoded, err := h.readEffects(ctx, snapshot, loaded.Seq)
+	account := quota.FromContext(ctx)
+	logged, err := h.readEffects(ctx, snapshot, loaded.Seq)
 	if err != nil {
 		return nil, err
 	}
-	if checkpointSeq > loaded.Seq {
-		h.waitForOutput()
-		if loaded, err = repodb.Load(h.dataDirectory, snapshot, checkpointSeq); err != nil {
+	defer account.Refund(logged.chargedBytes)
+	encoded := logged.encoded
+	if logged.checkpointSeq > loaded.Seq {
+		if loaded, err = repodb.Load(account, h.dataDirectory, snapshot, logged.checkpointSeq); err != nil {
 			return nil, err
 		}
-		encoded = encoded[min(uint64(len(encoded)), loaded.Seq-checkpointSeq):]
+		encoded = encoded[min(uint64(len(encoded)), loaded.Seq-logged.checkpointSeq):]
 	}
 	if len(encoded) == 0 {
 		return loaded, nil
 	}
-	return h.decodeLayer(ctx, sumLengths(encoded), func() (*layer.Layer, error) {
-		effects, err := layer.DecodeEffects(encoded)
-		if err != nil {
-			return nil, err
-		}
-		return loaded.Apply(effects)
-	})
+	if err := account.Charge(retainedEffectFactor * sumLengths(encoded)); err != nil {
+		return nil, err
+	}
+	effects, err := layer.DecodeEffects(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return loaded.Apply(effects)
 }
 
-// readEffects locates at least one of the effects in (afterSeq, until.Seq]. Those up to
-// checkpointSeq, which is afterSeq if there are none, are in the database; encoded follows.
-func (h *Host) readEffects(ctx context.Context, until model.Snapshot, afterSeq uint64) (checkpointSeq uint64, encoded [][]byte, err error) {
-	request := actorapi.EffectsRequest{Repo: until.Repo, AfterSeq: afterSeq, UntilSeq: until.Seq}
-	response, err := actorapi.ReadEffects.Call(ctx, h.node, &request)
+// loggedEffects locates effects. Those up to checkpointSeq are in the database; encoded follows.
+type loggedEffects struct {
+	checkpointSeq uint64
+	encoded       [][]byte
+	// chargedBytes have been charged for decoding encoded.
+	chargedBytes int64
+}
+
+// readEffects locates at least one of the effects in (afterSeq, until.Seq]. checkpointSeq is
+// afterSeq if the database has none of them.
+func (h *Host) readEffects(ctx context.Context, until model.Snapshot, afterSeq uint64) (logged loggedEffects, err error) {
+	var response *actorapi.EffectsResponse
+	logged.chargedBytes, err = requestCharged(ctx, decodedEffectFactor, func(maxBytes int64) (_ int64, err error) {
+		request := actorapi.EffectsRequest{Repo: until.Repo, AfterSeq: afterSeq, UntilSeq: until.Seq, MaxBytes: maxBytes}
+		if response, err = actorapi.ReadEffects.Call(ctx, h.node, &request); err != nil {
+			return 0, err
+		}
+		return response.OmittedBytes, nil
+	})
 	if err != nil {
-		return 0, nil, err
+		return logged, err
 	}
 	if response.FirstSeq <= afterSeq || response.FirstSeq == afterSeq+1 && len(response.Effects) == 0 {
-		return 0, nil, status.Errorf(status.Unavailable, "this replica of repository %s has no effect after seq %d, expected seq %d",
+		return logged, status.Errorf(status.Unavailable, "this replica of repository %s has no effect after seq %d, expected seq %d",
 			until.Repo, afterSeq, until.Seq)
 	}
-	checkpointSeq = min(response.FirstSeq-1, until.Seq)
-	return checkpointSeq, response.Effects[:min(uint64(len(response.Effects)), until.Seq-checkpointSeq)], nil
+	logged.checkpointSeq = min(response.FirstSeq-1, until.Seq)
+	logged.encoded = response.Effects[:min(uint64(len(response.Effects)), until.Seq-logged.checkpointSeq)]
+	return logged, nil
 }

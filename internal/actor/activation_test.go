@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"testing"
@@ -11,8 +12,8 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/repodb"
 	"gitfleet/internal/status"
 )
@@ -75,8 +76,8 @@ func TestResidentSet_sweepsUntilEmpty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		host := NewHost(Config{MaxResidentBytes: 1 << 20})
 		for range 2 {
-			host.resident.getActor(model.RepoID{1}, nil)
-			host.resident.addLayer(model.Snapshot{Seq: 1}, new(sharedLayer), 1)
+			host.resident.pinActor(t.Context(), model.RepoID{1}, nil)
+			require.NoError(t, host.resident.addLayer(model.Snapshot{Seq: 1}, new(sharedLayer), 1))
 			time.Sleep(2 * idleSweepInterval) // The time is virtual.
 			synctest.Wait()
 			require.Zero(t, host.GetStatistics().ResidentBytes)
@@ -94,7 +95,7 @@ func TestHost_evictsActorsBeforeTheirLayers(t *testing.T) {
 	first := parent.fork()
 	tip := first.pushCommit(mainBranch)
 	snapshot := first.state.Lineage.Ancestors[0]
-	shared := host.resident.getLayer(snapshot)
+	shared := host.resident.pinLayer(t.Context(), snapshot)
 	repos := []model.RepoID{parent.state.ID, first.state.ID}
 	for range 200 {
 		fork := parent.fork()
@@ -103,49 +104,59 @@ func TestHost_evictsActorsBeforeTheirLayers(t *testing.T) {
 		require.LessOrEqual(t, host.GetStatistics().ResidentBytes, int64(maxBytes))
 	}
 	require.Greater(t, host.GetStatistics().EvictionCount, int64(100))
-	require.Same(t, shared, host.resident.getLayer(snapshot))
+	require.Same(t, shared, host.resident.pinLayer(t.Context(), snapshot))
 	require.Equal(t, tip, collectRefs(first.openView())[mainBranch])
 
 	host.Evict(repos)
 	require.Zero(t, host.GetStatistics().ResidentBytes)
 }
 
-func TestHost_OpenView_needsExclusiveWhileLargeLayersAreInUse(t *testing.T) {
-	node := newTestNode(t)
-	var parents [2]*testRepository
-	for index := range parents {
-		parents[index] = node.createRepository()
-		commit := parents[index].pushCommit(mainBranch)
-		updates := make([]model.RefUpdate, maxInUseBytes/2000)
-		for number := range updates {
-			updates[number] = newUpdate(fmt.Sprintf("tags/%01000d", number), object.ID{}, commit)
-		}
-		parents[index].push(newMutation(nil, updates...))
+// createRepositoryWithRefs returns a repository whose refs occupy about size bytes.
+func (n *testNode) createRepositoryWithRefs(size int) *testRepository {
+	r := n.createRepository()
+	commit := r.pushCommit(mainBranch)
+	updates := make([]model.RefUpdate, size/1100)
+	for number := range updates {
+		updates[number] = newUpdate(fmt.Sprintf("tags/%01000d", number), object.ID{}, commit)
 	}
-	var views []*View
-	for range 3 {
-		view, err := node.host.OpenView(t.Context(), &parents[0].fork().state)
-		require.NoError(t, err)
-		views = append(views, view)
-	}
-	for _, view := range views {
-		_, err := node.host.OpenView(t.Context(), &parents[1].state)
-		require.Equal(t, status.NeedsExclusive, status.GetCode(err))
-		view.Release()
-	}
-	_, err := node.host.OpenView(t.Context(), &parents[1].state)
-	require.NoError(t, err)
+	r.push(newMutation(nil, updates...))
+	return r
 }
 
-func TestHost_decodeLayer_boundsInputAndDecodedBytes(t *testing.T) {
-	host := NewHost(Config{WaitForOutput: func() {}})
-	_, err := host.decodeLayer(t.Context(), maxInUseBytes, func() (*layer.Layer, error) {
-		require.False(t, host.transientBytes.TryAcquire(1))
-		return host.decodeLayer(t.Context(), minCountedLayerBytes, nil)
-	})
-	require.Equal(t, status.NeedsExclusive, status.GetCode(err))
-	require.Zero(t, host.inUse.totalBytes)
-	require.True(t, host.transientBytes.TryAcquire(maxTransientBytes))
+func TestHost_RunCall_pinsActorsWithinResidentBudget(t *testing.T) {
+	node := newTestNode(t)
+	first, second := node.createRepositoryWithRefs(600<<10), node.createRepositoryWithRefs(600<<10)
+	node.restartHosts()
+	node.host.resident.maxBytes = 1 << 20
+	openView := func(r *testRepository) error {
+		_, err := runCall(t.Context(), node.host, (*Host).OpenView, &r.state)
+		return err
+	}
+	require.NoError(t, node.host.RunCall(t.Context(), func(ctx context.Context) error {
+		_, err := node.host.OpenView(ctx, &first.state)
+		require.Equal(t, status.NeedsExclusive, status.GetCode(openView(second)))
+		require.NoError(t, openView(first))
+		return err
+	}))
+	require.NoError(t, openView(second))
+	require.Equal(t, 1, node.host.GetStatistics().ActorCount)
+}
+
+func TestHost_RunCall_refusesLayersAboveLimit(t *testing.T) {
+	node := newTestNode(t)
+	large := node.createRepositoryWithRefs(quota.MaxLayerBytes + 1<<20)
+	fork := large.fork()
+	for range 2 { // From the log, and then from the database.
+		node.restartHosts()
+		for r, expected := range map[*testRepository]status.Code{large: status.ActorTooLarge, fork: status.LineageTooLarge} {
+			_, err := runCall(t.Context(), node.host, (*Host).OpenView, &r.state)
+			require.Equal(t, expected, status.GetCode(err))
+		}
+		require.Zero(t, node.host.GetStatistics().ResidentBytes)
+		if large.checkpointSeq == 0 {
+			large.checkpoint()
+		}
+	}
 }
 
 func TestHost_ReadEvents_spansDatabaseAndLog(t *testing.T) {

@@ -3,7 +3,6 @@ package actor
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"runtime"
 	"slices"
@@ -15,15 +14,14 @@ import (
 	"gitfleet/internal/git/repack"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 )
 
 const (
-	// maxSharedMergeBytes is the largest input, packs and indexes, that a shared worker merges.
-	maxSharedMergeBytes = 16 << 20
 	// mergeBytesPerObject approximates the index entry of an object and its state during a merge.
 	mergeBytesPerObject = 256
-	// maxSharedMergeObjectBytes is the largest object that a shared worker may have to rebuild.
-	maxSharedMergeObjectBytes = 4 << 20
+	// copySpeedup is how much faster a merge copies a byte than a push indexes it.
+	copySpeedup = 2
 )
 
 // Compact implements actorapi.Compact.
@@ -41,12 +39,11 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	if first < end {
 		defer verifyIndexes(committed.store.ListPacks()[first:end])
 		merge := func(packOutput, indexOutput io.Writer) error {
-			return repack.Merge(ctx, committed.store, first, end, packOutput, indexOutput)
+			return repack.Merge(ctx, committed.getStore(ctx), first, end, packOutput, indexOutput)
 		}
-		inputBytes, maxObjectBytes := measurePacks(committed.store.ListPacks()[first:end])
-		switch {
-		case !h.exclusive && (inputBytes > maxSharedMergeBytes || maxObjectBytes > maxSharedMergeObjectBytes):
-			err = h.requireExclusive(fmt.Sprintf("merge of %d bytes", inputBytes))
+		inputBytes := measurePacks(committed.store.ListPacks()[first:end])
+		switch err = quota.FromContext(ctx).Spend(inputBytes / copySpeedup); {
+		case err != nil:
 		case input.AncestorCount > 0 && inputBytes <= model.MaxInlinePackBytes:
 			// A fork is waiting, and one log entry is faster than two replicated blobs.
 			work.Pack, err = mergeInline(merge)
@@ -79,15 +76,11 @@ func planCompaction(committed *version, isMajor bool) (input *compaction, first,
 	}, first, end
 }
 
-// measurePacks stops examining objects once inputBytes exceeds maxSharedMergeBytes.
-func measurePacks(packs []*odb.Pack) (inputBytes, maxObjectBytes int64) {
+func measurePacks(packs []*odb.Pack) (inputBytes int64) {
 	for _, opened := range packs {
 		inputBytes += opened.Index.GetPackSize() + int64(opened.Index.Len())*mergeBytesPerObject
-		for position := uint32(0); position < opened.Index.Len() && inputBytes <= maxSharedMergeBytes; position++ {
-			maxObjectBytes = max(maxObjectBytes, opened.Index.GetEntry(position).Size)
-		}
 	}
-	return inputBytes, maxObjectBytes
+	return inputBytes
 }
 
 func computeKeyDigest(packs []*odb.Pack) uint64 {
@@ -126,6 +119,9 @@ func (d *draft) addCompaction(ctx context.Context, input *compaction, merged *la
 	case 0:
 		replaced = d.replacePacks(input, merged)
 	case len(inherited.layers): // A lineage only ever becomes shorter.
+		if err := quota.FromContext(ctx).Charge(decodedEffectFactor * inherited.sumRefBytes(input.KeptAncestorCount)); err != nil {
+			return err
+		}
 		d.replaceAncestors(input.KeptAncestorCount, merged)
 		inherited, err = d.host.loadInheritance(ctx, inherited.format, *d.change.Lineage)
 	}
@@ -140,12 +136,20 @@ func (d *draft) addCompaction(ctx context.Context, input *compaction, merged *la
 	if err != nil {
 		return err
 	}
-	d.inherited, d.store, d.refs = inherited, compacted.store, compacted.refs
+	d.inherited, d.store, d.refs = inherited, compacted.getStore(ctx), compacted.refs
 	if replaced != nil {
 		d.host.objects.MoveObjects(replaced, d.store.ListPacks()[len(inherited.packs)+own.SearchPack(merged.Ordinal)].Index)
 		runtime.KeepAlive(replaced)
 	}
 	return nil
+}
+
+// sumRefBytes returns the memory of the refs of all but the oldest skippedCount layers.
+func (i *inheritance) sumRefBytes(skippedCount int) (size int64) {
+	for _, ancestor := range i.layers[skippedCount:] {
+		size += ancestor.GetRefBytes()
+	}
+	return size
 }
 
 // replacePacks returns the input of the merge, or nil if that is no longer in the repository.

@@ -2,19 +2,22 @@ package actor
 
 import (
 	"context"
+	"os"
 	"sync"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/repodb"
+	"gitfleet/internal/scheduler"
 )
 
 const (
-	// connectionBytes approximates the memory of a SQLite connection, which is outside the Go heap.
-	connectionBytes = 512 << 10
 	// maxEventUpdates ends a response of ReadEvents, unless it has no event yet.
 	maxEventUpdates = 10_000
+	// verifiedCopyCount is the memory for verifying a database that is one large event, relative to its size.
+	verifiedCopyCount = 4
 )
 
 // checkpointLocks serializes the checkpoints of a repository, by the last byte of its id.
@@ -25,26 +28,28 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	lock := &h.checkpoints[request.Repo[len(request.Repo)-1]]
 	lock.Lock()
 	defer lock.Unlock()
-	maxEffectBytes := 0 // Effects are decoded one at a time.
-	for _, effect := range request.Effects {
-		maxEffectBytes = max(maxEffectBytes, len(effect))
-	}
-	release, err := h.reserveBytes(ctx, connectionBytes+sumLengths(request.Effects)+decodedBytesFactor*int64(maxEffectBytes))
-	if err != nil {
+	// The node has reserved the memory for the effects. The work is mostly the copy of the file.
+	if err := quota.FromContext(ctx).Spend(h.getDatabaseSize(request.Repo)); err != nil {
 		return nil, err
 	}
-	defer release()
 	return nil, repodb.Checkpoint(h.dataDirectory, request)
 }
 
 // VerifyDatabase implements actorapi.VerifyDatabase.
 func (h *Host) VerifyDatabase(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Empty, error) {
-	release, err := h.reserveBytes(ctx, connectionBytes)
-	if err != nil {
+	if err := quota.FromContext(ctx).Charge(verifiedCopyCount * h.getDatabaseSize(snapshot.Repo)); err != nil {
 		return nil, err
 	}
-	defer release()
 	return nil, repodb.Verify(h.dataDirectory, *snapshot)
+}
+
+// getDatabaseSize returns 0 after an error, which the use of the file reports.
+func (h *Host) getDatabaseSize(repo model.RepoID) int64 {
+	info, err := os.Stat(repodb.GetPath(h.dataDirectory, repo))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }
 
 // ReadEvents implements actorapi.ReadEvents. It does not activate the actor.
@@ -63,14 +68,14 @@ func (h *Host) ReadEvents(ctx context.Context, request *actorapi.EventsRequest) 
 	}
 	until := model.Snapshot{Repo: request.Repo.ID, Seq: request.Repo.Seq}
 	for response.LastSeq < until.Seq && hasSpace() {
-		checkpointSeq, encoded, err := h.readEffects(ctx, until, response.LastSeq)
-		if err == nil && checkpointSeq > response.LastSeq {
-			err = repodb.ReadEvents(h.dataDirectory, until.Repo, response.LastSeq, checkpointSeq, addEvent)
+		logged, err := h.readLoggedEvents(ctx, request.Repo.GetKey(), until, response.LastSeq)
+		if err == nil && logged.checkpointSeq > response.LastSeq {
+			err = repodb.ReadEvents(quota.FromContext(ctx), h.dataDirectory, until.Repo, response.LastSeq, logged.checkpointSeq, addEvent)
 		}
 		if err != nil {
 			return nil, err
 		}
-		effects, err := layer.DecodeEffectsInPlace(encoded)
+		effects, err := layer.DecodeEffectsInPlace(logged.encoded)
 		if err != nil {
 			return nil, err
 		}
@@ -79,4 +84,18 @@ func (h *Host) ReadEvents(ctx context.Context, request *actorapi.EventsRequest) 
 		}
 	}
 	return response, nil
+}
+
+// readLoggedEvents is readEffects for a call that keeps the ref updates of the result.
+func (h *Host) readLoggedEvents(ctx context.Context, key scheduler.Key, until model.Snapshot, afterSeq uint64) (loggedEffects, error) {
+	permit, err := h.ownLoads.Acquire(ctx, scheduler.Request{Key: key})
+	if err != nil {
+		return loggedEffects{}, err
+	}
+	defer permit.Release()
+	logged, err := h.readEffects(ctx, until, afterSeq)
+	if err != nil {
+		return logged, err
+	}
+	return logged, quota.FromContext(ctx).Charge(retainedEffectFactor * sumLengths(logged.encoded))
 }

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/status"
 )
 
@@ -27,8 +28,7 @@ const (
 	reachableSetVersion = 1
 	derivedCloneVersion = 2
 
-	rebuiltEntryCacheBytes = 4 << 20
-	maxCachedVisibleSets   = 16
+	maxCachedVisibleSets = 16
 )
 
 // derivedCache holds the results that the actors of one worker share.
@@ -39,7 +39,7 @@ type derivedCache struct {
 
 func newDerivedCache() *derivedCache {
 	visibleSets, _ := lru.New[[16]byte, *revwalk.Set](maxCachedVisibleSets) // Fails only for a size below 1.
-	return &derivedCache{rebuiltEntries: odb.NewCache(rebuiltEntryCacheBytes, ""), visibleSets: visibleSets}
+	return &derivedCache{rebuiltEntries: odb.NewCache(quota.RebuiltEntryCacheBytes, ""), visibleSets: visibleSets}
 }
 
 // deriveSpec is the content of actorapi.DeriveRequest.Spec. It asks for the result of
@@ -81,11 +81,7 @@ func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byt
 		return nil, err
 	}
 	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Lineage.RestrictedCount == 0}
-	response, err := actorapi.Derive.Call(ctx, h.node, request)
-	if err != nil {
-		return nil, err
-	}
-	return response.Data, nil
+	return h.awaitDerived(ctx, request)
 }
 
 // Derive lets the clone do without the shared result after any failure but overload.
@@ -100,10 +96,9 @@ func (e *fetchEnvironment) Derive(derivation *uploadpack.Derivation) (*uploadpac
 	if err != nil {
 		return nil, err
 	}
-	e.releaseMemory()
 	data, err := e.host.requestDerived(e.ctx, spec, key)
 	if err != nil {
-		if e.ctx.Err() != nil || status.GetCode(err) == status.Overloaded {
+		if code := status.GetCode(err); e.ctx.Err() != nil || code == status.Overloaded || code == status.NeedsExclusive {
 			return nil, err
 		}
 		slog.Warn("planning a clone without its derived pack", "repo_id", state.ID, "error", err)
@@ -158,7 +153,6 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 		return nil, status.Errorf(status.Conflict, "lineage yields derive key %x instead of %x", key, request.Key)
 	}
 	environment := &fetchEnvironment{ctx: ctx, host: h}
-	defer environment.releaseMemory()
 	response := &actorapi.DeriveResponse{}
 	if spec.Clone == nil {
 		response.Data, err = encodeReachableSet(store, spec.Root, environment.CheckCost)

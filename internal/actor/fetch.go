@@ -10,14 +10,13 @@ import (
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 )
 
 const (
-	// maxSharedCost is the work, about 100 ms, after which a traversal needs an exclusive worker.
-	maxSharedCost revwalk.Cost = 100_000_000
-	// traversalBytes is the memory that a traversal reserves once it is no longer trivial.
-	traversalBytes   = 6 << 20
 	spoolBufferBytes = 128 << 10
+	// spoolBytes covers the buffer and the inline bytes of the plan that needed the spool.
+	spoolBytes = 2 << 20
 )
 
 // Fetch implements actorapi.Fetch.
@@ -28,7 +27,6 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 	}
 	defer view.Release()
 	environment := &fetchEnvironment{ctx: ctx, host: h, view: view}
-	defer environment.releaseMemory()
 	response, err := uploadpack.Serve(uploadpack.Repository{
 		Store:              view.Store,
 		InheritedPackCount: view.InheritedPackCount,
@@ -48,29 +46,9 @@ type fetchEnvironment struct {
 	host *Host
 	// view is nil while a derived result is built.
 	view *View
-	// release is nil unless traversalBytes are reserved.
-	release func()
 }
 
-func (e *fetchEnvironment) CheckCost(spent revwalk.Cost) (err error) {
-	if spent > maxSharedCost {
-		if err := e.host.requireExclusive("the fetch exceeds the CPU budget of a shared worker"); err != nil {
-			return err
-		}
-	}
-	if e.release != nil {
-		return e.ctx.Err()
-	}
-	e.release, err = e.host.reserveBytes(e.ctx, traversalBytes)
-	return err
-}
-
-func (e *fetchEnvironment) releaseMemory() {
-	if e.release != nil {
-		e.release()
-		e.release = nil
-	}
-}
+func (e *fetchEnvironment) CheckCost(revwalk.Cost) error { return e.ctx.Err() }
 
 func (e *fetchEnvironment) GetPackBlob(source *odb.Pack) model.Blob {
 	return source.Data.(*blobReader).blob
@@ -81,6 +59,9 @@ func (e *fetchEnvironment) OpenBlob(blob model.Blob) (uploadpack.BlobReader, err
 }
 
 func (e *fetchEnvironment) CreateBlob() (uploadpack.BlobWriter, error) {
+	if err := quota.FromContext(e.ctx).Charge(spoolBytes); err != nil {
+		return nil, err
+	}
 	file, err := e.host.blobs.CreateLocal(e.ctx, e.view == nil)
 	if err != nil {
 		return nil, err

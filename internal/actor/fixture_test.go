@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 	"gitfleet/internal/transport/transporttest"
@@ -58,8 +59,15 @@ func newTestNode(t testing.TB) *testNode {
 		start := max(request.AfterSeq, r.checkpointSeq)
 		return &actorapi.EffectsResponse{FirstSeq: start + 1, Effects: r.effects[start:max(start, min(request.UntilSeq, start+maxEffectCount))]}, nil
 	})
-	actorapi.GetLayer.Handle(n.mux, func(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
-		return n.host.ExportLayer(ctx, &request.Snapshot)
+	actorapi.GetLayer.Handle(n.mux, func(_ context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
+		whole, err := tryCallHost(n, (*Host).ExportLayer, &request.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		if size := int64(len(whole.Data)); request.MaxBytes > 0 && size > request.MaxBytes {
+			return &actorapi.InheritResponse{OmittedBytes: size}, nil
+		}
+		return &actorapi.InheritResponse{Data: whole.Data}, nil
 	})
 	actorapi.Derive.Handle(n.mux, func(_ context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
 		if n.interceptDerive != nil {
@@ -75,15 +83,23 @@ func newTestNode(t testing.TB) *testNode {
 
 func (n *testNode) restartHosts() {
 	config := Config{DataDirectory: n.directory, SpillDirectory: n.directory, Node: n.mux, WaitForOutput: func() {}, MaxResidentBytes: 32 << 20}
-	n.host = NewHost(config)
-	config.Exclusive = true
 	n.exclusiveHost = NewHost(config)
+	config.Quota = quota.NewPool(func(int) {})
+	n.host = NewHost(config)
+}
+
+func runCall[Q, R any](ctx context.Context, host *Host, method func(*Host, context.Context, *Q) (*R, error), request *Q) (response *R, err error) {
+	err = host.RunCall(ctx, func(ctx context.Context) (err error) {
+		response, err = method(host, ctx, request)
+		return err
+	})
+	return response, err
 }
 
 func tryCallHost[Q, R any](n *testNode, method func(*Host, context.Context, *Q) (*R, error), request *Q) (*R, error) {
-	response, err := method(n.host, n.t.Context(), request)
-	if status.GetCode(err) == status.NeedsExclusive {
-		return method(n.exclusiveHost, n.t.Context(), request)
+	response, err := runCall(n.t.Context(), n.host, method, request)
+	if status.GetCode(err) == status.NeedsExclusive || isSizeError(err) {
+		return runCall(n.t.Context(), n.exclusiveHost, method, request)
 	}
 	return response, err
 }

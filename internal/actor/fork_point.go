@@ -25,6 +25,7 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 		return nil, err
 	}
 	defer runtime.KeepAlive(parent)
+	parent.store = parent.getStore(ctx)
 	start, err := parent.findStartRef(ctx, request)
 	if err != nil {
 		return nil, err

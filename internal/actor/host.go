@@ -6,25 +6,16 @@
 package actor
 
 import (
-	"context"
+	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
-)
-
-// Budgets of one worker, in addition to Config.MaxResidentBytes.
-const (
-	objectCacheBytes  = 12 << 20
-	maxTransientBytes = 24 << 20
-	// maxConcurrentLoads bounds the reads of a repository's own state, and separately the
-	// requests for inherited layers, so that a burst of activations cannot exhaust memory.
-	maxConcurrentLoads = 8
 )
 
 // Config configures a Host.
@@ -36,8 +27,8 @@ type Config struct {
 	Node transport.Endpoint
 	// WaitForOutput blocks while earlier responses occupy too much memory.
 	WaitForOutput func()
-	// Exclusive is set in a worker that runs one call at a time.
-	Exclusive bool
+	// Quota is nil in a worker that runs one call at a time.
+	Quota *quota.Pool
 	// MaxResidentBytes bounds the actors and inherited layers that stay in memory.
 	MaxResidentBytes int64
 	// MaxActors additionally bounds the number of actors, unless it is 0.
@@ -47,63 +38,56 @@ type Config struct {
 // Host runs the actors of one worker. It is safe for concurrent use.
 type Host struct {
 	dataDirectory string
-	exclusive     bool
+	quota         *quota.Pool
 	node          transport.Endpoint
 	waitForOutput func()
 	blobs         *chunkcache.Client
 	objects       *odb.Cache
 	derived       *derivedCache
 	resident      *residentSet
-	inUse         inUseSet
 	blobPacks     blobPackCache
 
-	transientBytes *semaphore.Weighted
 	// A holder of ownLoads never waits for another worker, so ExportLayer, which
 	// holders of layerLoads wait for, always makes progress.
-	ownLoads    *semaphore.Weighted
-	layerLoads  *semaphore.Weighted
+	ownLoads    *scheduler.Queue
+	layerLoads  *scheduler.Queue
 	layerFlight singleflight.Group
 	deltaBases  *deltaBaseCache
 	checkpoints checkpointLocks
+
+	deriveFlight    singleflight.Group
+	deriveWaitCount atomic.Int32
 }
 
 // NewHost returns a host without active actors.
 func NewHost(config Config) *Host {
-	objects := odb.NewCache(objectCacheBytes, config.SpillDirectory)
+	objects := odb.NewCache(quota.ObjectCacheBytes, config.SpillDirectory)
 	return &Host{
-		dataDirectory:  config.DataDirectory,
-		exclusive:      config.Exclusive,
-		node:           config.Node,
-		waitForOutput:  config.WaitForOutput,
-		blobs:          chunkcache.NewClient(config.Node),
-		objects:        objects,
-		derived:        newDerivedCache(),
-		resident:       newResidentSet(config.MaxResidentBytes, config.MaxActors, objects),
-		inUse:          inUseSet{layers: make(map[model.Snapshot]inUseLayer)},
-		transientBytes: semaphore.NewWeighted(maxTransientBytes),
-		ownLoads:       semaphore.NewWeighted(maxConcurrentLoads),
-		deltaBases:     newDeltaBaseCache(),
-		layerLoads:     semaphore.NewWeighted(maxConcurrentLoads),
+		dataDirectory: config.DataDirectory,
+		quota:         config.Quota,
+		node:          config.Node,
+		waitForOutput: config.WaitForOutput,
+		blobs:         chunkcache.NewClient(config.Node),
+		objects:       objects,
+		derived:       newDerivedCache(),
+		resident:      newResidentSet(config, objects),
+		ownLoads:      newLoadQueue("own-loads"),
+		deltaBases:    newDeltaBaseCache(),
+		layerLoads:    newLoadQueue("layer-loads"),
 	}
 }
 
-// requireExclusive fails with status.NeedsExclusive in a shared worker.
-func (h *Host) requireExclusive(reason string) error { return checkExclusive(h.exclusive, reason) }
+func newLoadQueue(name string) *scheduler.Queue {
+	return scheduler.NewQueue(scheduler.Config{Name: name, Capacity: quota.MaxLoads, MaxWaiting: scheduler.Unlimited})
+}
 
-func checkExclusive(exclusive bool, reason string) error {
-	if exclusive {
+// requireExclusive fails with status.NeedsExclusive in a shared worker.
+func (h *Host) requireExclusive(reason string) error {
+	if h.quota == nil {
 		return nil
 	}
 	return status.Errorf(status.NeedsExclusive, "an exclusive worker is required: %s", reason)
 }
 
-// reserveBytes waits for a share of the memory budget of running calls. The holder must
-// not call GetLayer or Derive, which may need this budget.
-func (h *Host) reserveBytes(ctx context.Context, size int64) (release func(), err error) {
-	size = min(size, maxTransientBytes)
-	if err := h.transientBytes.Acquire(ctx, size); err != nil {
-		return nil, err
-	}
-	h.waitForOutput()
-	return func() { h.transientBytes.Release(size) }, nil
-}
+// isTooLarge reports whether layers of size bytes need an exclusive worker.
+func (h *Host) isTooLarge(size int64) bool { return h.quota != nil && size > quota.MaxLayerBytes }

@@ -3,6 +3,7 @@ package actor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ import (
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/panics"
+	"gitfleet/internal/quota"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
@@ -24,6 +27,8 @@ const (
 	// layerTimeout bounds the load of a layer, which no single caller may cancel.
 	layerTimeout  = time.Minute
 	maxDeltaBases = 256
+	// layerCopyCount covers the received frame, its payload and the decoded layer.
+	layerCopyCount = 3
 )
 
 // sharedLayer is a decoded ancestor. All forks in a worker share it.
@@ -59,20 +64,26 @@ func (h *Host) openLineage(ctx context.Context, format object.Format, lineage mo
 	if err != nil {
 		return nil, err
 	}
-	return h.newStore(inherited, nil), nil
+	return h.newStore(inherited, nil).WithAccount(quota.FromContext(ctx)), nil
 }
 
 func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineage model.Lineage) (*inheritance, error) {
-	ancestors, err := loadMissing(lineage.Ancestors, h.resident.getLayer, func(snapshot model.Snapshot) (*sharedLayer, error) {
+	pinLayer := func(snapshot model.Snapshot) *sharedLayer { return h.resident.pinLayer(ctx, snapshot) }
+	ancestors, err := loadMissing(lineage.Ancestors, pinLayer, func(snapshot model.Snapshot) (*sharedLayer, error) {
 		return h.awaitLayer(ctx, snapshot)
 	})
 	if err != nil {
 		return nil, err
 	}
 	inherited := &inheritance{format: format, lineage: lineage, layers: make([]*layer.Layer, len(ancestors))}
+	var size int64
 	for index, ancestor := range ancestors {
+		size += estimateLayerSize(ancestor.Layer)
 		inherited.layers[index] = ancestor.Layer
 		inherited.packs = append(inherited.packs, ancestor.openPacks...)
+	}
+	if h.isTooLarge(size) {
+		return nil, errLineageTooLarge
 	}
 	inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
 	if lineage.RestrictedCount > 0 {
@@ -123,9 +134,14 @@ func loadMissing[Key, Value any](keys []Key, getCached func(Key) *Value, load fu
 // awaitLayer joins or starts the one load of snapshot.
 func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
 	select {
-	case result := <-h.layerFlight.DoChan(fmt.Sprint(snapshot), func() (_ any, err error) {
-		defer panics.Recover(&err, status.Internal)
-		return h.loadLayer(snapshot)
+	case result := <-h.layerFlight.DoChan(fmt.Sprint(snapshot), func() (loaded any, err error) {
+		err = h.RunCall(context.Background(), func(ctx context.Context) (err error) {
+			if loaded, err = h.loadLayer(ctx, snapshot); errors.Is(err, quota.ErrOverLimit) {
+				return errLineageTooLarge
+			}
+			return err
+		})
+		return loaded, err
 	}):
 		if result.Err != nil {
 			return nil, fmt.Errorf("load ancestor %s at seq %d: %w", snapshot.Repo, snapshot.Seq, result.Err)
@@ -136,32 +152,41 @@ func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*shared
 	}
 }
 
-func (h *Host) loadLayer(snapshot model.Snapshot) (*sharedLayer, error) {
-	if cached := h.resident.getLayer(snapshot); cached != nil {
+func (h *Host) loadLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
+	if cached := h.resident.pinLayer(ctx, snapshot); cached != nil {
 		return cached, nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), layerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, layerTimeout)
 	defer cancel()
-	if err := h.layerLoads.Acquire(ctx, 1); err != nil {
+	permit, err := h.layerLoads.Acquire(ctx, scheduler.Request{Key: snapshot.Repo.GetKey()})
+	if err != nil {
 		return nil, err
 	}
-	defer h.layerLoads.Release(1)
+	defer permit.Release()
 	base := h.findDeltaBase(snapshot.Repo)
-	delta, err := actorapi.GetLayer.Call(ctx, h.node, &actorapi.LayerRequest{Snapshot: snapshot, Base: base.GetSnapshot(snapshot.Repo)})
+	var delta *actorapi.InheritResponse
+	_, err = requestCharged(ctx, layerCopyCount, func(maxBytes int64) (_ int64, err error) {
+		request := &actorapi.InheritRequest{Snapshot: snapshot, Base: base.GetSnapshot(snapshot.Repo), MaxBytes: maxBytes}
+		if delta, err = actorapi.GetLayer.Call(ctx, h.node, request); err != nil {
+			return 0, err
+		}
+		return delta.OmittedBytes, nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	loaded := new(sharedLayer)
-	applyDelta := func() (*layer.Layer, error) { return base.ApplyEncodedDelta(delta.Data) }
-	if loaded.Layer, err = h.decodeLayer(ctx, int64(len(delta.Data)), applyDelta); err != nil {
+	if loaded.Layer, err = base.ApplyEncodedDelta(delta.Data); err != nil {
 		return nil, err
+	}
+	if h.isTooLarge(estimateLayerSize(loaded.Layer)) {
+		return nil, errLineageTooLarge
 	}
 	if loaded.openPacks, err = h.openPacks(ctx, loaded.Packs); err != nil {
 		return nil, err
 	}
-	h.resident.addLayer(snapshot, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
 	h.deltaBases.Add(snapshot.Repo, weak.Make(loaded.Layer))
-	return loaded, nil
+	return loaded, h.resident.addLayer(snapshot, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
 }
 
 // deltaBaseCache refers to the last loaded layer of each ancestor, without keeping it in memory.
@@ -181,7 +206,7 @@ func (h *Host) findDeltaBase(repo model.RepoID) *layer.Layer {
 // ExportLayer implements actorapi.ExportLayer. It bypasses the actor, whose activation
 // may be waiting for another export.
 func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
-	own, err := h.loadOwnLayer(ctx, *snapshot, new(layer.Layer))
+	own, err := h.loadOwnLayer(ctx, snapshot.Repo.GetKey(), *snapshot, new(layer.Layer))
 	if err != nil {
 		return nil, err
 	}
@@ -189,5 +214,9 @@ func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*acto
 		return nil, status.Errorf(status.NotFound, "repository %s has effect id %x at seq %d, expected %x: a forced recovery lost the snapshot",
 			snapshot.Repo, own.EffectID, snapshot.Seq, snapshot.EffectID)
 	}
-	return &actorapi.Payload{Data: layer.Encode(own.ComputeDelta(new(layer.Layer)))}, nil
+	delta := own.ComputeDelta(new(layer.Layer))
+	if err := quota.FromContext(ctx).Charge(2 * int64(delta.Msgsize())); err != nil { // The payload and its frame.
+		return nil, err
+	}
+	return &actorapi.Payload{Data: layer.Encode(delta)}, nil
 }

@@ -47,6 +47,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		return nil, err
 	}
 	d := h.newDraft(&request.Repo, committed)
+	d.store = committed.getStore(ctx)
 	defer runtime.KeepAlive(d)
 	stagedWork, err := d.addCompactions(ctx, request.Mutations)
 	if err != nil {
@@ -68,7 +69,9 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		if result, err = d.buildVersion(); err != nil {
 			return nil, err
 		}
-		h.setPrepared(request.Repo.ID, active, result)
+		if err := h.setPrepared(request.Repo.ID, active, result); err != nil {
+			return nil, err
+		}
 		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs
 		requestCompactions(response, result.own)
 	}
@@ -127,5 +130,5 @@ func (d *draft) buildVersion() (*version, error) {
 	for _, stored := range own.Packs {
 		d.change.SizeBytes += stored.GetSize()
 	}
-	return &version{inherited: d.inherited, own: own, store: d.store, refs: d.inherited.refs.WithLayer(own)}, nil
+	return &version{inherited: d.inherited, own: own, store: d.store.WithAccount(nil), refs: d.inherited.refs.WithLayer(own)}, nil
 }

@@ -1,9 +1,11 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/ingest"
@@ -43,10 +45,25 @@ func (d *draft) addPush(ctx context.Context, mutationIndex int, mutation *actora
 	if err != nil {
 		return model.PushResult{}, err
 	}
+	if err := p.chargeChanges(); err != nil {
+		return model.PushResult{}, err
+	}
 	if p.checkCreations(changes); !p.isRejected() {
 		p.acceptChanges(changes, work.Pack)
 	}
 	return p.getResult(), nil
+}
+
+// chargeChanges accounts for the search for conflicting names, and for merging the changes into
+// the refs, which happens in checkCreations, in acceptChanges and for the new version.
+func (p *push) chargeChanges() error {
+	const mergeCount, lookupWorkBytes = 3, 128
+	lookupCount := 0
+	for _, update := range p.iterateRemaining {
+		lookupCount += strings.Count(update.Name, "/")
+	}
+	account := p.store.GetAccount()
+	return cmp.Or(account.Spend(int64(lookupCount)*lookupWorkBytes), account.Charge(mergeCount*p.draft.refs.EstimateChangeBytes(len(p.mutation.Updates))))
 }
 
 // addPackToStore adds the pack of work, or the mutation's small pack if work is nil, to p.store.
@@ -68,10 +85,8 @@ func (p *push) indexSmallPack(ctx context.Context, data []byte) (*staged, error)
 	if len(data) == 0 {
 		return &staged{}, nil
 	}
-	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.draft.host.exclusive, p.mutation.AdmittedObjects...)
+	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.mutation.AdmittedObjects...)
 	switch {
-	case errors.Is(err, ingest.ErrNeedsExclusive):
-		return nil, checkExclusive(false, err.Error())
 	case errors.Is(err, pack.ErrInvalid):
 		return newRejectedPack(err), nil
 	case err != nil:

@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"gitfleet/internal/git/object"
@@ -130,6 +131,9 @@ func (p *push) checkCreations(changes []layer.RefChange) {
 		}
 	}
 	names := refNamespace{existing: p.draft.refs.WithChanges(deletions)}
+	if len(changes) > 1 {
+		names.created, names.isAdded = p.listSortedNames(), make(map[string]bool)
+	}
 	totals := names.existing.GetTotals()
 	if p.mutation.Atomic {
 		names.existing = p.draft.refs
@@ -144,7 +148,7 @@ func (p *push) checkCreations(changes []layer.RefChange) {
 		} else if conflict := names.findConflict(update.Name); conflict != "" {
 			p.rejectUpdate(index, fmt.Sprintf("'%s' exists; cannot create '%s'", conflict, update.Name))
 		} else if totals = increased; index+1 < len(changes) {
-			names.add(update.Name)
+			names.isAdded[update.Name] = true
 		}
 	}
 }
@@ -155,29 +159,36 @@ var reasonRefLimit = fmt.Sprintf("limit exceeded: a repository has at most %d re
 // refNamespace finds refs that a client could not store together, such as a and a/b.
 type refNamespace struct {
 	existing layer.Refs
-	// added maps each added name, and each of its directories, to that name.
-	added map[string]string
+	// created lists, in byte order, the names that the push may add. isAdded marks the accepted ones.
+	created []string
+	isAdded map[string]bool
 }
 
-func (n *refNamespace) add(name string) {
-	if n.added == nil {
-		n.added = make(map[string]string)
+func (p *push) listSortedNames() (names []string) {
+	for _, update := range p.iterateRemaining {
+		names = append(names, update.Name)
 	}
-	for end := len(name); end > 0; end = strings.LastIndexByte(name[:end], '/') {
-		n.added[name[:end]] = name
-	}
+	slices.Sort(names)
+	return names
 }
 
 // findConflict returns a ref that is above or below the new ref name, or "".
 func (n *refNamespace) findConflict(name string) string {
 	for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
 		directory := name[:end]
-		if _, exists := n.existing.Find(directory); exists || n.added[directory] == directory {
+		if _, exists := n.existing.Find(directory); exists || n.isAdded[directory] {
 			return directory
 		}
 	}
-	for below := range n.existing.Iterate(name + "/") {
+	prefix := name + "/"
+	for below := range n.existing.Iterate(prefix) {
 		return below.Name
 	}
-	return n.added[name]
+	index, _ := slices.BinarySearch(n.created, prefix)
+	for ; index < len(n.created) && strings.HasPrefix(n.created[index], prefix); index++ {
+		if n.isAdded[n.created[index]] {
+			return n.created[index]
+		}
+	}
+	return ""
 }

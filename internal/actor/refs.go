@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 )
 
 const (
@@ -17,21 +18,16 @@ const (
 
 // ListRefs implements actorapi.ListRefs.
 func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) (*model.RefList, error) {
-	committed, releaseVersion, err := h.acquireVersion(ctx, &request.Repo)
+	_, committed, err := h.getVersion(ctx, &request.Repo)
 	if err != nil {
 		return nil, err
 	}
-	defer releaseVersion()
 	totals := committed.refs.GetTotals()
 	if request.Limit > 0 && totals.RefCount > request.Limit {
 		return &model.RefList{Omitted: true}, nil
 	}
-	if totals.RefCount > actorapi.MaxCachedRefs {
-		release, err := h.reserveBytes(ctx, int64(totals.RefCount*listedRefBytes+totals.RefNameBytes))
-		if err != nil {
-			return nil, err
-		}
-		defer release()
+	if err := quota.FromContext(ctx).Charge(int64(totals.RefCount*listedRefBytes + 2*totals.RefNameBytes)); err != nil {
+		return nil, err
 	}
 	return committed.listRefs(), nil
 }

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"context"
 	"math"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/model"
+	"gitfleet/internal/status"
 )
 
 // idleSweepInterval without a use makes the next sweep evict an entry. Only the owner's worker
@@ -30,16 +32,20 @@ type residentEntry struct {
 	size  int64
 	// isIdle is set by a sweep and cleared by a use.
 	isIdle bool
+	// pinCount counts the running calls that use the entry.
+	pinCount int
 }
 
 // residentSet keeps actors and inherited layers in one LRU order under one byte budget.
 // Using an actor also refreshes its layers, so a layer is evicted only after the actors
-// that refer to it. Eviction drops a reference and does no I/O; running calls keep theirs.
+// that refer to it. Eviction drops a reference and does no I/O. It skips pinned entries,
+// whose memory it could not free.
 type residentSet struct {
 	maxBytes  int64
 	maxActors int
-	// objects may use the part of maxBytes that the entries do not.
-	objects *odb.Cache
+	// isShared refuses entries beyond maxBytes, and lends the unused part to objects.
+	isShared bool
+	objects  *odb.Cache
 
 	mutex sync.Mutex
 	// An actor's key has Seq 0, which no inherited layer has.
@@ -50,8 +56,11 @@ type residentSet struct {
 	isSweepScheduled bool
 }
 
-func newResidentSet(maxBytes int64, maxActors int, objects *odb.Cache) *residentSet {
-	set := &residentSet{maxBytes: maxBytes, maxActors: maxActors, objects: objects, layerCount: make(map[model.RepoID]int)}
+func newResidentSet(config Config, objects *odb.Cache) *residentSet {
+	set := &residentSet{
+		maxBytes: config.MaxResidentBytes, maxActors: config.MaxActors, isShared: config.Quota != nil,
+		objects: objects, layerCount: make(map[model.RepoID]int),
+	}
 	set.entries, _ = simplelru.NewLRU(math.MaxInt, set.subtractEntry) // Fails only for a size below 1.
 	return set
 }
@@ -73,8 +82,24 @@ func (s *residentSet) useEntry(key model.Snapshot) (*residentEntry, bool) {
 	return entry, found
 }
 
-// getActor returns the actor of repo, which has no version yet if it was not resident.
-func (s *residentSet) getActor(repo model.RepoID, ancestors []model.Snapshot) *actor {
+// pinEntry keeps entry until the end of the call that ctx belongs to, if any.
+func pinEntry(ctx context.Context, entry *residentEntry) {
+	if c, found := ctx.Value(callKey{}).(*call); found {
+		entry.pinCount++
+		c.pinned = append(c.pinned, entry)
+	}
+}
+
+func (s *residentSet) unpinEntries(c *call) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range c.pinned {
+		entry.pinCount--
+	}
+}
+
+// pinActor returns the actor of repo, which has no version yet if it was not resident.
+func (s *residentSet) pinActor(ctx context.Context, repo model.RepoID, ancestors []model.Snapshot) *actor {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key := model.Snapshot{Repo: repo}
@@ -84,57 +109,87 @@ func (s *residentSet) getActor(repo model.RepoID, ancestors []model.Snapshot) *a
 		s.entries.Add(key, entry)
 		s.statistics.ActorCount++
 		s.statistics.ActivationCount++
-		defer s.resizeEntry(entry, actorOverheadBytes)
+		s.scheduleSweep()
 	}
+	pinEntry(ctx, entry)
 	for _, ancestor := range ancestors {
-		s.useEntry(ancestor)
+		pinEntry(ctx, s.getLayerEntry(ancestor))
 	}
 	return entry.actor
 }
 
-// resizeActor records the size of an actor, unless it has been evicted.
-func (s *residentSet) resizeActor(repo model.RepoID, resized *actor, size int64) {
+// pinLayer returns the layer at snapshot, or nil. It also pins a layer that addLayer adds later.
+func (s *residentSet) pinLayer(ctx context.Context, snapshot model.Snapshot) *sharedLayer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry, found := s.entries.Peek(model.Snapshot{Repo: repo}); found && entry.actor == resized {
-		s.resizeEntry(entry, size)
-	}
+	entry := s.getLayerEntry(snapshot)
+	pinEntry(ctx, entry)
+	return entry.layer
 }
 
-func (s *residentSet) getLayer(snapshot model.Snapshot) *sharedLayer {
+// getLayerEntry returns an entry whose layer may be nil.
+func (s *residentSet) getLayerEntry(snapshot model.Snapshot) *residentEntry {
+	entry, found := s.useEntry(snapshot)
+	if !found {
+		entry = new(residentEntry)
+		s.entries.Add(snapshot, entry)
+		s.layerCount[snapshot.Repo]++
+		s.scheduleSweep()
+	}
+	return entry
+}
+
+// resizeActor records the size of an actor, unless it has been evicted.
+func (s *residentSet) resizeActor(repo model.RepoID, resized *actor, size int64) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if entry, found := s.useEntry(snapshot); found {
-		return entry.layer
+	key := model.Snapshot{Repo: repo}
+	if entry, found := s.entries.Peek(key); found && entry.actor == resized {
+		return s.resizeEntry(key, entry, size)
 	}
 	return nil
 }
 
-func (s *residentSet) addLayer(snapshot model.Snapshot, added *sharedLayer, size int64) {
+func (s *residentSet) removeActor(repo model.RepoID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.entries.Remove(snapshot)
-	entry := &residentEntry{layer: added}
-	s.entries.Add(snapshot, entry)
-	s.layerCount[snapshot.Repo]++
-	s.resizeEntry(entry, size)
+	s.entries.Remove(model.Snapshot{Repo: repo})
 }
 
-// resizeEntry evicts entries older than entry until the set is within its limits.
-func (s *residentSet) resizeEntry(entry *residentEntry, size int64) {
+func (s *residentSet) addLayer(snapshot model.Snapshot, added *sharedLayer, size int64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.getLayerEntry(snapshot)
+	entry.layer = added
+	return s.resizeEntry(snapshot, entry, size)
+}
+
+// resizeEntry evicts other entries until the set is within its limits. If pinned entries leave
+// no room in a shared worker, it evicts entry and fails.
+func (s *residentSet) resizeEntry(key model.Snapshot, entry *residentEntry, size int64) (err error) {
 	s.statistics.ResidentBytes += size - entry.size
 	entry.size = size
-	for s.statistics.ResidentBytes > s.maxBytes || s.maxActors > 0 && s.statistics.ActorCount > s.maxActors {
-		_, oldest, _ := s.entries.GetOldest()
-		if oldest == entry {
-			break
-		}
-		if s.entries.RemoveOldest(); oldest.actor != nil {
+	for remainingCount := s.entries.Len(); remainingCount > 0 && s.isOverLimit(); remainingCount-- {
+		oldestKey, oldest, _ := s.entries.GetOldest()
+		if oldest == entry || oldest.pinCount > 0 {
+			s.entries.Get(oldestKey)
+		} else if s.entries.RemoveOldest(); oldest.actor != nil {
 			s.statistics.EvictionCount++
 		}
 	}
+	if !s.isShared {
+		return nil
+	}
+	if s.statistics.ResidentBytes > s.maxBytes {
+		s.entries.Remove(key)
+		err = status.Errorf(status.NeedsExclusive, "running calls use all %d bytes for actors", s.maxBytes)
+	}
 	s.objects.SetExtraBytes(max(0, s.maxBytes-s.statistics.ResidentBytes))
-	s.scheduleSweep()
+	return err
+}
+
+func (s *residentSet) isOverLimit() bool {
+	return s.statistics.ResidentBytes > s.maxBytes || s.maxActors > 0 && s.statistics.ActorCount > s.maxActors
 }
 
 func (s *residentSet) scheduleSweep() {
@@ -149,7 +204,7 @@ func (s *residentSet) sweepIdleEntries() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, key := range s.entries.Keys() {
-		if entry, _ := s.entries.Peek(key); entry.isIdle {
+		if entry, _ := s.entries.Peek(key); entry.isIdle && entry.pinCount == 0 {
 			s.entries.Remove(key)
 		} else {
 			entry.isIdle = true
@@ -175,6 +230,13 @@ func (h *Host) Evict(repos []model.RepoID) {
 			}
 		}
 	}
+}
+
+// EvictAll drops every actor and inherited layer.
+func (h *Host) EvictAll() {
+	h.resident.mutex.Lock()
+	defer h.resident.mutex.Unlock()
+	h.resident.entries.Purge()
 }
 
 // GetStatistics returns the current counters.

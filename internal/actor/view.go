@@ -16,36 +16,18 @@ type View struct {
 	Store              *odb.Store
 	InheritedPackCount int
 	Refs               layer.Refs
-	// Exclusive is set if the call has the worker's memory to itself.
-	Exclusive bool
-
-	release func()
 }
 
 // OpenView returns the repository at exactly state.Seq and activates its actor.
-// The caller releases the view once. It may fail with status.NeedsExclusive.
+// The caller releases the view.
 func (h *Host) OpenView(ctx context.Context, state *model.RepoState) (*View, error) {
-	committed, release, err := h.acquireVersion(ctx, state)
+	_, committed, err := h.getVersion(ctx, state)
 	if err != nil {
 		return nil, err
 	}
-	h.waitForOutput()
-	return &View{
-		State:              state,
-		Store:              committed.store,
-		InheritedPackCount: len(committed.inherited.packs),
-		Refs:               committed.refs,
-		Exclusive:          h.exclusive,
-		release:            release,
-	}, nil
+	return &View{State: state, Store: committed.getStore(ctx), InheritedPackCount: len(committed.inherited.packs), Refs: committed.refs}, nil
 }
 
 // Release ends the use of the view and of every slice that aliases one of its indexes,
 // which are unmapped once they are unreachable.
-func (v *View) Release() {
-	v.release()
-	runtime.KeepAlive(v.Store)
-}
-
-// RequireExclusive fails with status.NeedsExclusive in a shared worker.
-func (v *View) RequireExclusive(reason string) error { return checkExclusive(v.Exclusive, reason) }
+func (v *View) Release() { runtime.KeepAlive(v.Store) }

@@ -179,12 +179,28 @@ type EffectsRequest struct {
 	Repo     model.RepoID
 	AfterSeq uint64
 	UntilSeq uint64
+	// MaxBytes bounds the effects of the response, unless it is 0.
+	MaxBytes int64
 }
 
-// EffectsResponse contains consecutive effects from FirstSeq, a few megabytes at most.
+// EffectsResponse contains consecutive effects from FirstSeq, about a megabyte or one effect.
 // Every effect before FirstSeq is in the repository's database; there is no database
 // to read if FirstSeq is 1.
 type EffectsResponse struct {
 	FirstSeq uint64
 	Effects  [][]byte
+	// OmittedBytes replaces Effects by their size if that exceeds MaxBytes.
+	OmittedBytes int64
+}
+
+// InheritRequest is a worker's LayerRequest. MaxBytes bounds the response, unless it is 0.
+type InheritRequest struct {
+	Snapshot, Base model.Snapshot
+	MaxBytes       int64
+}
+
+// InheritResponse has an encoded layer.Delta or, if that exceeds MaxBytes, only its size.
+type InheritResponse struct {
+	Data         []byte
+	OmittedBytes int64
 }

@@ -347,9 +347,9 @@ func (z *DeriveResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EffectsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Repo"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -361,6 +361,9 @@ func (z *EffectsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "UntilSeq"
 	o = append(o, 0xa8, 0x55, 0x6e, 0x74, 0x69, 0x6c, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.UntilSeq)
+	// string "MaxBytes"
+	o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.MaxBytes)
 	return
 }
 
@@ -400,6 +403,12 @@ func (z *EffectsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "UntilSeq")
 				return
 			}
+		case "MaxBytes":
+			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -414,16 +423,16 @@ func (z *EffectsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EffectsRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 9 + msgp.Uint64Size + 9 + msgp.Uint64Size
+	s = 1 + 5 + z.Repo.Msgsize() + 9 + msgp.Uint64Size + 9 + msgp.Uint64Size + 9 + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *EffectsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "FirstSeq"
-	o = append(o, 0x82, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x71)
+	o = append(o, 0x83, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.FirstSeq)
 	// string "Effects"
 	o = append(o, 0xa7, 0x45, 0x66, 0x66, 0x65, 0x63, 0x74, 0x73)
@@ -431,6 +440,9 @@ func (z *EffectsResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Effects {
 		o = msgp.AppendBytes(o, z.Effects[za0001])
 	}
+	// string "OmittedBytes"
+	o = append(o, 0xac, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.OmittedBytes)
 	return
 }
 
@@ -477,6 +489,12 @@ func (z *EffectsResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "OmittedBytes":
+			z.OmittedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmittedBytes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -495,6 +513,7 @@ func (z *EffectsResponse) Msgsize() (s int) {
 	for za0001 := range z.Effects {
 		s += msgp.BytesPrefixSize + len(z.Effects[za0001])
 	}
+	s += 13 + msgp.Int64Size
 	return
 }
 
@@ -1029,6 +1048,145 @@ func (z *ForkPointResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForkPointResponse) Msgsize() (s int) {
 	s = 1 + 7 + msgp.BytesPrefixSize + len(z.Effect) + 7 + z.Change.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InheritRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Snapshot"
+	o = append(o, 0x83, 0xa8, 0x53, 0x6e, 0x61, 0x70, 0x73, 0x68, 0x6f, 0x74)
+	o, err = z.Snapshot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Snapshot")
+		return
+	}
+	// string "Base"
+	o = append(o, 0xa4, 0x42, 0x61, 0x73, 0x65)
+	o, err = z.Base.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Base")
+		return
+	}
+	// string "MaxBytes"
+	o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.MaxBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InheritRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Snapshot":
+			bts, err = z.Snapshot.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Snapshot")
+				return
+			}
+		case "Base":
+			bts, err = z.Base.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Base")
+				return
+			}
+		case "MaxBytes":
+			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InheritRequest) Msgsize() (s int) {
+	s = 1 + 9 + z.Snapshot.Msgsize() + 5 + z.Base.Msgsize() + 9 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *InheritResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Data"
+	o = append(o, 0x82, 0xa4, 0x44, 0x61, 0x74, 0x61)
+	o = msgp.AppendBytes(o, z.Data)
+	// string "OmittedBytes"
+	o = append(o, 0xac, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.OmittedBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *InheritResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Data":
+			z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Data")
+				return
+			}
+		case "OmittedBytes":
+			z.OmittedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmittedBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *InheritResponse) Msgsize() (s int) {
+	s = 1 + 5 + msgp.BytesPrefixSize + len(z.Data) + 13 + msgp.Int64Size
 	return
 }
 

@@ -36,7 +36,7 @@ var (
 	// ReadEffects returns the committed effects that the database may lack.
 	ReadEffects = transport.NewMethod[EffectsRequest, EffectsResponse](80)
 	// GetLayer returns an ancestor's layer from the node's cache, a cache peer or a replica.
-	GetLayer = transport.NewMethod[LayerRequest, Payload](81)
+	GetLayer = transport.NewMethod[InheritRequest, InheritResponse](81)
 	// Derive returns the result of BuildDerived, which runs once for the cluster.
 	Derive = transport.NewMethod[DeriveRequest, DeriveResponse](82)
 )

@@ -6,12 +6,14 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/status"
 )
 
@@ -19,7 +21,9 @@ const (
 	archiveBufferBytes = 64 << 10
 	// maxSharedArchiveBytes is the largest uncompressed archive that a shared worker writes.
 	maxSharedArchiveBytes = 2 << 20
-	tarBlockBytes         = 512
+	// compressorBytes is the state of a gzip writer.
+	compressorBytes = 1 << 20
+	tarBlockBytes   = 512
 )
 
 // sendArchive streams a directory as tar.gz. Equal requests give equal bytes.
@@ -28,12 +32,26 @@ func (r *request) sendArchive() error {
 	if err != nil {
 		return err
 	}
-	if !r.view.Exclusive {
-		if err := r.checkArchiveSize(root); err != nil {
-			return err
-		}
+	if !r.account.IsLimited() {
+		return r.writeArchive(r, source, root)
 	}
-	output := bufio.NewWriterSize(r, archiveBufferBytes)
+	// A charge may be refused at any file, so a shared worker sends only a complete archive.
+	size, err := r.measureArchive(root)
+	if err == nil {
+		err = r.account.Charge(compressorBytes + 2*size)
+	}
+	var archive bytes.Buffer
+	if err == nil {
+		err = r.writeArchive(&archive, source, root)
+	}
+	if err == nil {
+		_, err = archive.WriteTo(r)
+	}
+	return err
+}
+
+func (r *request) writeArchive(destination io.Writer, source odb.Location, root object.ID) error {
+	output := bufio.NewWriterSize(destination, archiveBufferBytes)
 	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // The level is valid.
 	archive := archiveWriter{request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes), modifiedAt: r.getModificationTime(source)}
 	if err := r.walkTree("", root, archive.writeNode); err != nil {
@@ -51,26 +69,26 @@ func (r *request) getModificationTime(source odb.Location) time.Time {
 	return time.Unix(min(r.store.GetCommit(source).Time, maxJSONTime), 0)
 }
 
-// checkArchiveSize adds up sizes from the pack indexes and stops at the shared worker's limit.
-func (r *request) checkArchiveSize(root object.ID) error {
-	var size int64
-	return r.walkTree("", root, func(_ string, child node) error {
-		size += tarBlockBytes
+// measureArchive adds up sizes from the pack indexes and stops at the shared worker's limit.
+func (r *request) measureArchive(root object.ID) (size int64, err error) {
+	err = r.walkTree("", root, func(path string, child node) error {
+		size += tarBlockBytes + int64(len(path))
 		if location, found := r.store.Find(child.id); found {
 			size += r.store.GetEntry(location).Size
 		}
 		if size > maxSharedArchiveBytes {
-			return r.view.RequireExclusive("a large archive")
+			return quota.ErrOverLimit
 		}
 		return nil
 	})
+	return size, err
 }
 
 // walkTree visits every node beneath the tree id, a directory before its content. It omits empty directories.
 // It also omits the entries of an admitted tree with which an extraction could write outside its directory
 // or into .git: invalid names, and repeated ones, such as a symbolic link followed by a directory.
 func (r *request) walkTree(directory string, id object.ID, visit func(path string, child node) error) error {
-	entries, err := r.openTree(id)
+	entries, err := r.openChargedTree(id, indexedTreeFactor)
 	if err = cmp.Or(err, checkPathLength(directory)); err != nil {
 		return err
 	}

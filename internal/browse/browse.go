@@ -2,7 +2,7 @@
 // changes. It runs in a worker on one immutable view, so each response reflects one moment.
 //
 // Lists are paged and file contents are streamed, so memory does not grow with the repository.
-// Work that is too large for a shared worker asks for an exclusive one before any output.
+// Each handler charges its memory before any output, so the node can repeat it in an exclusive worker.
 package browse
 
 import (
@@ -18,25 +18,22 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
 )
 
 // request is one call of Serve.
 type request struct {
-	ctx    context.Context
-	http   *http.Request
-	query  url.Values
-	limit  int
-	view   *actor.View
-	store  *odb.Store
-	walker *revwalk.Walker
-	format object.Format
-	writer http.ResponseWriter
-	// hasOutput is set by the first Write.
-	hasOutput bool
-	// treeCount counts the calls of openTree.
-	treeCount int
+	ctx     context.Context
+	http    *http.Request
+	query   url.Values
+	limit   int
+	view    *actor.View
+	store   *odb.Store
+	account *quota.Account
+	walker  *revwalk.Walker
+	format  object.Format
+	writer  http.ResponseWriter
 	// treeIsEmpty caches isEmptyTree for the trees that contain only trees.
 	treeIsEmpty map[object.ID]bool
 }
@@ -52,20 +49,15 @@ var handlers = map[string]func(*request) error{
 	"/build-commit": (*request).sendBuiltCommit,
 }
 
-// Serve answers httpRequest from view. An error after the first byte aborts the response.
-func Serve(writer http.ResponseWriter, httpRequest *http.Request, view *actor.View) {
+// Serve answers httpRequest from view, unless it returns an error. That may follow part of the response.
+func Serve(writer http.ResponseWriter, httpRequest *http.Request, view *actor.View) error {
 	r := &request{
 		ctx: httpRequest.Context(), http: httpRequest, query: httpRequest.URL.Query(),
-		view: view, store: view.Store, format: view.State.Format, writer: writer, treeIsEmpty: map[object.ID]bool{},
+		view: view, store: view.Store, account: view.Store.GetAccount(),
+		format: view.State.Format, writer: writer, treeIsEmpty: map[object.ID]bool{},
 	}
 	r.walker = revwalk.NewWalker(r.store, revwalk.NewContextMonitor(r.ctx))
-	if err := r.runHandler(); err != nil {
-		if r.hasOutput {
-			panic(http.ErrAbortHandler)
-		}
-		writer.Header().Del("Content-Length")
-		transport.WriteError(writer, err)
-	}
+	return r.runHandler()
 }
 
 func (r *request) runHandler() (err error) {
@@ -81,8 +73,17 @@ func (r *request) runHandler() (err error) {
 
 // Write sends part of the response body.
 func (r *request) Write(data []byte) (int, error) {
-	r.hasOutput = true
+	if err := r.account.GetRefusal(); err != nil {
+		return 0, err
+	}
 	return r.writer.Write(data)
+}
+
+// chargeItem accounts for one item of a JSON response. A byte of its text may take six in
+// the encoding, whose buffer grows by doubling, and may be repeated in base64.
+func (r *request) chargeItem(textBytes int) error {
+	const itemBytes, textFactor = 512, 16
+	return r.account.Charge(itemBytes + textFactor*int64(textBytes))
 }
 
 // sendJSON writes body as one line.

@@ -14,8 +14,14 @@ import (
 	"gitfleet/internal/status"
 )
 
-// maxSharedBodyBytes is the largest commit request that a shared worker builds.
-const maxSharedBodyBytes = 512 << 10
+const (
+	// packedObjectBytes is the memory of a new object besides its content.
+	packedObjectBytes = 256
+	// maxNewObjectCount bounds the directories that the paths of one request can create.
+	maxNewObjectCount = 200_000
+	// deflateSlowdown is the work of compressing a byte, in the unit of quota.Account.Spend.
+	deflateSlowdown = 4
+)
 
 // commitBuilder collects the objects that the repository lacks. It stores nothing.
 type commitBuilder struct {
@@ -27,10 +33,8 @@ type commitBuilder struct {
 
 // sendBuiltCommit answers an api.CommitRequest with one line of JSON, the api.Commit, followed by a pack.
 func (r *request) sendBuiltCommit() error {
-	if r.http.ContentLength > maxSharedBodyBytes {
-		if err := r.view.RequireExclusive("building a large commit"); err != nil {
-			return err
-		}
+	if err := r.account.Spend(r.http.ContentLength); err != nil { // The node has reserved the memory.
+		return err
 	}
 	var input api.CommitRequest
 	if err := json.NewDecoder(r.http.Body).Decode(&input); err != nil {
@@ -124,6 +128,13 @@ func encodeCommit(treeID, parentID object.ID, input *api.CommitRequest) []byte {
 }
 
 func (b *commitBuilder) addObject(objectType object.Type, content []byte) (object.ID, error) {
+	if len(b.packed) >= maxNewObjectCount {
+		return object.ID{}, status.Errorf(status.LimitExceeded, "the commit has more than %d new files and directories", maxNewObjectCount)
+	}
+	size := int64(len(content))
+	if err := cmp.Or(b.account.Charge(packedObjectBytes+2*size), b.account.Spend(deflateSlowdown*size)); err != nil {
+		return object.ID{}, err
+	}
 	id, err := b.format.ComputeID(objectType, content)
 	if err != nil {
 		return id, status.Errorf(status.Invalid, "hash %s: %v", objectType, err)

@@ -92,6 +92,9 @@ func (c *comparison) compareNodes(path string, oldNode, newNode node) error {
 	if len(c.files) == c.limit {
 		return errPageFull
 	}
+	if err := c.chargeItem(len(path)); err != nil {
+		return err
+	}
 	file := api.ChangedFile{
 		Path: path, PathBase64: encodeUnlessUTF8(path), Status: "modified",
 		OldMode: oldNode.formatMode(), OldID: oldNode.id.String(), NewMode: newNode.formatMode(), NewID: newNode.id.String(),

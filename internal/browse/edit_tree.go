@@ -83,7 +83,7 @@ func (b *commitBuilder) editTree(id object.ID, directory string, changes []api.F
 // One commit can therefore replace a file by a directory, and the keys sort in Git's order.
 // As in Git's index, modes are canonical and there are no empty directories.
 func (b *commitBuilder) readChildren(id object.ID) (map[string]node, error) {
-	entries, err := b.openTree(id)
+	entries, err := b.openChargedTree(id, indexedTreeFactor)
 	if err != nil {
 		return nil, err
 	}

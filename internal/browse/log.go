@@ -2,6 +2,7 @@ package browse
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 
 	"gitfleet/api"
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// maxSharedSkip is the longest walk to the start of a page that a shared worker performs.
-	maxSharedSkip = 20_000
+	// skipWorkBytes is the work of walking past one commit before the start of a page.
+	skipWorkBytes = 512
 	// maxPageBytes ends a page early if its commits are very large.
 	maxPageBytes = 1 << 20
 )
@@ -64,8 +65,8 @@ func (r *request) startWalk() (*logWalk, error) {
 		return nil, status.Errorf(status.Invalid, "first_parent is %.40q: expected true or false", r.query.Get("first_parent"))
 	}
 	position, err := r.parseCursor()
-	if err == nil && position.Skip > maxSharedSkip {
-		err = r.view.RequireExclusive("a deep page of the commit log")
+	if err == nil {
+		err = r.account.Spend(skipWorkBytes * int64(min(max(position.Skip, 0), math.MaxInt32)))
 	}
 	if err != nil {
 		return nil, err
@@ -82,6 +83,9 @@ func (r *request) startWalk() (*logWalk, error) {
 }
 
 func (r *request) readCommit(location odb.Location) (api.Commit, error) {
+	if err := r.chargeItem(int(r.store.GetEntry(location).Size)); err != nil {
+		return api.Commit{}, err
+	}
 	content, err := r.readMetadata(location)
 	if err != nil {
 		return api.Commit{}, err

@@ -37,7 +37,7 @@ func (h *history) addCommit(time int, parents ...int) {
 func (h *history) openStore(t *testing.T) (*odb.Store, cursor) {
 	h.builder.AddObject(object.TypeTree, nil)
 	store, data := odb.NewStore(object.SHA1, odb.NewCache(16<<20, ""), nil), h.builder.Encode()
-	index, _, err := ingest.IndexSmallPack(t.Context(), store, data, true)
+	index, _, err := ingest.IndexSmallPack(t.Context(), store, data)
 	require.NoError(t, err)
 	return store.WithPack(gittest.OpenPack(t, index, data)), cursor{Queue: h.commits[len(h.commits)-1].Bytes()}
 }

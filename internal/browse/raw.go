@@ -8,6 +8,9 @@ import (
 	"gitfleet/internal/git/odb"
 )
 
+// streamBytes covers the window of an inflater and the buffer of a copy.
+const streamBytes = 128 << 10
+
 func (r *request) sendRawFile() error {
 	_, id, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeBlob)
 	if err != nil {
@@ -17,7 +20,7 @@ func (r *request) sendRawFile() error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkObjectSize(location); err != nil {
+	if err := r.account.Charge(streamBytes); err != nil {
 		return err
 	}
 	r.writer.Header().Set("Content-Length", strconv.FormatInt(r.store.GetEntry(location).Size, 10))

@@ -25,6 +25,9 @@ func (r *request) sendRefs() error {
 			page.NextCursor = cursor{After: []byte(page.Refs[r.limit-1].Name)}.encode()
 			break
 		}
+		if err := r.chargeItem(len(ref.Name)); err != nil {
+			return err
+		}
 		page.Refs = append(page.Refs, api.Ref{Name: ref.Name, NameBase64: encodeUnlessUTF8(ref.Name), ID: ref.ID.String(), Peeled: ref.Peeled.String()})
 	}
 	return r.sendJSON(page)

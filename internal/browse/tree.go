@@ -14,12 +14,11 @@ import (
 const (
 	// MaxPathBytes bounds a path, and so the depth of every recursion over trees.
 	MaxPathBytes = 4096
-	// maxSharedObjectBytes is the largest object that a shared worker inflates.
-	maxSharedObjectBytes = 2 << 20
-	// maxSharedTreeCount bounds the trees that one request opens in a shared worker: a few
-	// objects can describe exponentially many directories. Both walks of a small archive fit,
-	// with their searches for empty directories.
-	maxSharedTreeCount = 6 * maxSharedArchiveBytes / tarBlockBytes
+	// openTreeBytes covers the stack frame and the path of an open tree. It also bounds the work,
+	// since a few objects can describe exponentially many directories.
+	openTreeBytes = 2 << 10
+	// indexedTreeFactor is the memory of a map of a tree's entries, relative to the tree.
+	indexedTreeFactor = 6
 )
 
 // node is the object that a tree entry names, with its canonical mode. The zero value means that there is no entry.
@@ -55,15 +54,8 @@ func (n node) formatMode() string {
 	return fmt.Sprintf("%06o", uint32(n.mode))
 }
 
-func (r *request) checkObjectSize(location odb.Location) error {
-	if r.store.GetEntry(location).Size > maxSharedObjectBytes {
-		return r.view.RequireExclusive("reading a large object")
-	}
-	return nil
-}
-
 func (r *request) readMetadata(location odb.Location) ([]byte, error) {
-	if err := cmp.Or(r.ctx.Err(), r.checkObjectSize(location)); err != nil {
+	if err := r.ctx.Err(); err != nil {
 		return nil, err
 	}
 	return r.store.Read(location)
@@ -71,15 +63,18 @@ func (r *request) readMetadata(location odb.Location) ([]byte, error) {
 
 // openTree returns an iterator over the tree id. The zero id is an empty tree.
 func (r *request) openTree(id object.ID) (object.TreeIterator, error) {
-	if r.treeCount++; r.treeCount > maxSharedTreeCount {
-		if err := r.view.RequireExclusive("reading many trees"); err != nil {
-			return object.TreeIterator{}, err
-		}
-	}
+	return r.openChargedTree(id, 0)
+}
+
+// openChargedTree is openTree for a caller that allocates factor times the size of the tree.
+func (r *request) openChargedTree(id object.ID, factor int64) (object.TreeIterator, error) {
 	if id.IsZero() {
-		return r.format.IterateTree(nil), nil
+		return r.format.IterateTree(nil), r.account.Charge(openTreeBytes)
 	}
 	location, err := r.store.Locate(id)
+	if err == nil {
+		err = r.account.Charge(openTreeBytes + factor*r.store.GetEntry(location).Size)
+	}
 	if err != nil {
 		return object.TreeIterator{}, err
 	}
@@ -155,6 +150,9 @@ func (r *request) sendTree() error {
 			return r.sendJSON(page)
 		}
 		if index >= position.Skip {
+			if err := r.chargeItem(len(entries.Entry.Name)); err != nil {
+				return err
+			}
 			page.Entries = append(page.Entries, r.describeEntry(&entries.Entry))
 		}
 	}

@@ -27,23 +27,15 @@ var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", 
 
 // Hierarchy is a directory in which memory cgroups can be created.
 type Hierarchy struct {
-	directory string
-	files     *controlFiles
+	directory, mountPoint string
+	files                 *controlFiles
 }
 
 // Open finds the memory cgroup of this process, checks that it can hold limited groups,
 // and removes the empty groups of processes that no longer exist. Under cgroup v2 the
 // cgroup must be delegated, and Open moves this process into a leaf.
 func Open() (*Hierarchy, error) {
-	membership, err := os.ReadFile("/proc/self/cgroup")
-	if err != nil {
-		return nil, err
-	}
-	mounts, err := os.ReadFile("/proc/self/mountinfo")
-	if err != nil {
-		return nil, err
-	}
-	hierarchy, err := findHierarchy(string(membership), string(mounts))
+	hierarchy, err := findOwnHierarchy()
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +51,18 @@ func Open() (*Hierarchy, error) {
 	}
 	hierarchy.RemoveStaleGroups()
 	return hierarchy, probe.Remove()
+}
+
+func findOwnHierarchy() (*Hierarchy, error) {
+	membership, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := os.ReadFile("/proc/self/mountinfo")
+	if err != nil {
+		return nil, err
+	}
+	return findHierarchy(string(membership), string(mounts))
 }
 
 // findHierarchy interprets /proc/self/cgroup and /proc/self/mountinfo. On a hybrid
@@ -88,7 +92,7 @@ func findHierarchy(membership, mounts string) (*Hierarchy, error) {
 		}
 		root, mountPoint := mountEscapes.Replace(mount[3]), mountEscapes.Replace(mount[4])
 		if relative, isBeneath := cutRoot(path, root); isBeneath {
-			return &Hierarchy{directory: filepath.Join(mountPoint, relative), files: files}, nil
+			return &Hierarchy{directory: filepath.Join(mountPoint, relative), mountPoint: mountPoint, files: files}, nil
 		}
 	}
 	return nil, fmt.Errorf("memory cgroup %s is not mounted", path)

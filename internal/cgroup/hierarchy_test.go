@@ -25,11 +25,11 @@ func TestFindHierarchy(t *testing.T) {
 		membership, mounts string
 		expected           *Hierarchy
 	}{
-		"hybrid":       {"4:memory:/a/b\n1:cpu:/\n0::/c\n", mountV2 + mountCPU + mountV1, &Hierarchy{"/sys/fs/cgroup/memory/a/b", &filesV1}},
-		"container":    {"4:memory:/docker/a\n", mountContainer, &Hierarchy{"/sys/fs/cgroup/memory", &filesV1}},
-		"unified":      {"0::/system.slice/g.service\n", mountV2, &Hierarchy{"/sys/fs/cgroup/system.slice/g.service", &filesV2}},
-		"escaped":      {`0::/a\x2db.scope/e`, mountEscaped, &Hierarchy{"/c d/e", &filesV2}},
-		"namespace":    {"0::/\n", mountOuter + mountV2, &Hierarchy{"/sys/fs/cgroup", &filesV2}},
+		"hybrid":       {"4:memory:/a/b\n1:cpu:/\n0::/c\n", mountV2 + mountCPU + mountV1, &Hierarchy{"/sys/fs/cgroup/memory/a/b", "/sys/fs/cgroup/memory", &filesV1}},
+		"container":    {"4:memory:/docker/a\n", mountContainer, &Hierarchy{"/sys/fs/cgroup/memory", "/sys/fs/cgroup/memory", &filesV1}},
+		"unified":      {"0::/system.slice/g.service\n", mountV2, &Hierarchy{"/sys/fs/cgroup/system.slice/g.service", "/sys/fs/cgroup", &filesV2}},
+		"escaped":      {`0::/a\x2db.scope/e`, mountEscaped, &Hierarchy{"/c d/e", "/c d", &filesV2}},
+		"namespace":    {"0::/\n", mountOuter + mountV2, &Hierarchy{"/sys/fs/cgroup", "/sys/fs/cgroup", &filesV2}},
 		"outer mount":  {"0::/\n", mountOuter, nil},
 		"outer cgroup": {"0::/../other\n", mountV2, nil},
 		"name prefix":  {"4:memory:/docker/ab\n", mountContainer, nil},
@@ -40,6 +40,29 @@ func TestFindHierarchy(t *testing.T) {
 		found, err := findHierarchy(test.membership, test.mounts)
 		require.Equal(t, test.expected, found, name)
 		require.Equal(t, test.expected == nil, err != nil, name)
+	}
+}
+
+func TestHierarchy_applyLimits_takesLowestOfAncestors(t *testing.T) {
+	for name, test := range map[string]struct {
+		files    *controlFiles
+		contents map[string]string
+		expected int64
+	}{
+		"unlimited":       {&filesV2, map[string]string{"a/b/memory.max": "max\n", "../memory.max": "1\n"}, 9000},
+		"parent":          {&filesV2, map[string]string{"a/b/memory.max": "5000\n", "a/memory.max": "4000\n"}, 4000},
+		"container":       {&filesV2, map[string]string{"memory.max": "3000\n", "a/memory.high": "max\n"}, 3000},
+		"throttled":       {&filesV2, map[string]string{"a/memory.high": "2000\n"}, 2000},
+		"v1 unlimited":    {&filesV1, map[string]string{"a/b/memory.limit_in_bytes": "9223372036854771712\n"}, 9000},
+		"v1 hidden limit": {&filesV1, map[string]string{"a/b/memory.stat": "cache 1\nhierarchical_memory_limit 1000\n"}, 1000},
+	} {
+		mountPoint := filepath.Join(t.TempDir(), "cgroup")
+		hierarchy := Hierarchy{filepath.Join(mountPoint, "a/b"), mountPoint, test.files}
+		require.NoError(t, os.MkdirAll(hierarchy.directory, 0o700))
+		for path, content := range test.contents {
+			require.NoError(t, os.WriteFile(filepath.Join(mountPoint, path), []byte(content), 0o600))
+		}
+		require.Equal(t, test.expected, hierarchy.applyLimits(9000), name)
 	}
 }
 
@@ -59,10 +82,10 @@ func TestHierarchy_writesV2ControlFiles(t *testing.T) {
 	}
 	controllersPath := filepath.Join(directory, "cgroup.controllers")
 	require.NoError(t, os.WriteFile(controllersPath, []byte("cpu pids\n"), 0o600))
-	require.ErrorContains(t, (&Hierarchy{directory, &filesV2}).enableMemoryController(), "lists only [cpu pids]")
+	require.ErrorContains(t, (&Hierarchy{directory: directory, files: &filesV2}).enableMemoryController(), "lists only [cpu pids]")
 	require.NoError(t, os.WriteFile(controllersPath, []byte("cpu memory\n"), 0o600))
-	require.NoError(t, (&Hierarchy{directory, &filesV2}).enableMemoryController())
-	child := &Hierarchy{filepath.Join(directory, leafName), &filesV2}
+	require.NoError(t, (&Hierarchy{directory: directory, files: &filesV2}).enableMemoryController())
+	child := &Hierarchy{directory: filepath.Join(directory, leafName), files: &filesV2}
 	require.NoError(t, child.enableMemoryController())
 	group, err := child.CreateGroup(1000)
 	require.NoError(t, err)
@@ -79,7 +102,7 @@ func TestHierarchy_leavesV2LeafIfControllerCannotBeEnabled(t *testing.T) {
 	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
 		"cgroup.controllers": {Data: []byte("memory\n")}, processesFile: {}, leafName + "/" + processesFile: {},
 	}))
-	require.ErrorContains(t, (&Hierarchy{directory, &filesV2}).enableMemoryController(), "cgroup.subtree_control")
+	require.ErrorContains(t, (&Hierarchy{directory: directory, files: &filesV2}).enableMemoryController(), "cgroup.subtree_control")
 	content, err := os.ReadFile(filepath.Join(directory, processesFile))
 	require.NoError(t, err)
 	require.Equal(t, strconv.Itoa(os.Getpid()), string(content))

@@ -133,8 +133,7 @@ func (l *Layer) ApplyEncodedDelta(encoded []byte) (*Layer, error) {
 
 // EstimateUnsharedBytes returns the memory that l occupies in addition to other.
 func (l *Layer) EstimateUnsharedBytes(other *Layer) int64 {
-	unshared := Layer{runs: l.runs[l.countSharedRuns(other):]}
-	size := int64(unsafe.Sizeof(*l)) + int64(l.Msgsize()) + unshared.GetRefBytes()
+	size := int64(unsafe.Sizeof(*l)) + int64(l.Msgsize()) + l.GetUnsharedRefBytes(other)
 	for _, pack := range l.Packs {
 		if size += int64(unsafe.Sizeof(pack)); pack != other.findPack(pack.Ordinal) {
 			size += int64(unsafe.Sizeof(*pack)) + pack.GetInlineBytes()

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
@@ -87,9 +86,14 @@ func (l *Layer) HasRefEntry(name string) bool {
 // GetRefBytes returns the memory that the layer's ref entries occupy.
 func (l *Layer) GetRefBytes() (size int64) {
 	for _, run := range l.runs {
-		size += int64(cap(run.entries))*int64(unsafe.Sizeof(RefEntry{})) + run.nameBytes
+		size += int64(cap(run.entries))*EntryBytes + run.nameBytes
 	}
 	return size
+}
+
+// GetUnsharedRefBytes returns the part of GetRefBytes that l does not share with other.
+func (l *Layer) GetUnsharedRefBytes(other *Layer) int64 {
+	return (&Layer{runs: l.runs[l.countSharedRuns(other):]}).GetRefBytes()
 }
 
 // Apply returns the layer after effects. It fails like Summary.Advance.

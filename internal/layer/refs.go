@@ -2,6 +2,7 @@ package layer
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"gitfleet/internal/git/object"
@@ -54,6 +55,19 @@ func (r Refs) WithChanges(changes []RefChange) Refs {
 	}
 	r.own = appendRun(r.own, entries)
 	return r
+}
+
+// EstimateChangeBytes returns the memory that WithChanges allocates for changeCount changes.
+func (r Refs) EstimateChangeBytes(changeCount int) int64 {
+	copiedCount := changeCount
+	for _, older := range slices.Backward(r.own) {
+		if len(older.entries) > runGrowthFactor*changeCount {
+			break
+		}
+		changeCount += len(older.entries)
+		copiedCount += changeCount
+	}
+	return int64(copiedCount) * EntryBytes
 }
 
 // Add returns the totals after change.

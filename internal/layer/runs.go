@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unsafe"
 )
 
 // run is a list of entries with distinct names in byte order. A layer's refs are a list
@@ -16,6 +17,9 @@ type run struct {
 }
 
 const runGrowthFactor = 4
+
+// EntryBytes is the memory of a RefEntry without its name.
+const EntryBytes = int64(unsafe.Sizeof(RefEntry{}))
 
 func newRun(entries []RefEntry) run {
 	created := run{entries: entries}

@@ -58,10 +58,11 @@ type Cluster struct {
 	// CgroupError is the reason why the nodes default to --cgroup=off, or nil.
 	CgroupError error `json:"-"`
 
-	config  Config
-	secret  []byte
-	lock    io.Closer
-	cgroups *cgroup.Hierarchy
+	config      Config
+	secret      []byte
+	lock        io.Closer
+	cgroups     *cgroup.Hierarchy
+	memoryBytes int64
 }
 
 // Open locks config.Directory, creates its secret if necessary and defines the initial nodes
@@ -80,6 +81,10 @@ func Open(config Config) (_ *Cluster, err error) {
 	}
 	c.AdminToken = auth.DeriveAdminToken(c.secret)
 	c.cgroups, c.CgroupError = cgroup.Open()
+	if c.memoryBytes, err = cgroup.ReadMemoryLimit(); err != nil {
+		c.lock.Close()
+		return nil, err
+	}
 	for _, ports := range config.Ports {
 		c.DefineNode(ports)
 	}
@@ -111,7 +116,7 @@ func (c *Cluster) loadSecret() (err error) {
 func (c *Cluster) GetSecretPath() string { return filepath.Join(c.config.Directory, "secret") }
 
 // DefineNode appends a node that has not been started. The initial nodes divide the machine's
-// CPUs, because idle threads of oversubscribed Go schedulers spin in search of work.
+// memory, and its CPUs because idle threads of oversubscribed Go schedulers spin in search of work.
 func (c *Cluster) DefineNode(ports Ports) *Node {
 	var seeds []string
 	for _, seed := range c.config.Ports[:min(len(c.config.Ports), maxSeedCount)] {
@@ -129,6 +134,8 @@ func (c *Cluster) DefineNode(ports Ports) *Node {
 			"--seeds=" + strings.Join(seeds, ","), "--secret-file=" + c.GetSecretPath(), fmt.Sprintf("--cpus=%d", cpuCount),
 		},
 	}
+	// A variable, unlike a flag, does not stop a node of an earlier release.
+	defined.variables = []string{fmt.Sprintf("GITFLEET_MEMORY_BYTES=%d", c.memoryBytes/int64(len(c.config.Ports)))}
 	if c.CgroupError != nil {
 		defined.Command = append(defined.Command, "--cgroup=off")
 	}

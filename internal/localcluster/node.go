@@ -22,7 +22,9 @@ type Node struct {
 	PeerAddress   string   `json:"peer_address"`
 	LogPath       string   `json:"log_file"`
 
-	process *process
+	// variables are added to the environment of Command.
+	variables []string
+	process   *process
 }
 
 type process struct {
@@ -40,6 +42,7 @@ func (n *Node) Start() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.Command[0], n.Command[1:]...)
+	command.Env = append(os.Environ(), n.variables...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 	if err := command.Start(); err != nil {

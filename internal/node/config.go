@@ -28,7 +28,8 @@ type Config struct {
 
 	UseCgroups                             bool
 	CPUCount, WorkerCount, ActorsPerWorker int
-	HeapBytes, CacheBytes, CheckpointBytes int64
+	MemoryBytes, HeapBytes                 int64
+	CacheBytes, CheckpointBytes            int64
 	MaxMoves                               int
 	GracePeriod                            time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration

@@ -40,6 +40,7 @@ const (
 type node struct {
 	config Config
 	secret []byte
+	memory memoryPlan
 	// failures receives the first error that requires the node to stop.
 	failures chan error
 	// closers run in reverse order.
@@ -100,7 +101,10 @@ func (n *node) applyConfig() (err error) {
 	if err := n.config.validate(); err != nil {
 		return err
 	}
-	configureRuntime(&n.config)
+	if n.memory, err = planMemory(&n.config); err != nil {
+		return fmt.Errorf("read the memory limit: %w", err)
+	}
+	configureRuntime(n.config.CPUCount, n.memory.heapBytes)
 	n.identity = plan.Identity{Name: n.config.Name, Zone: n.config.Zone, StartedAt: time.Now().UnixNano()}
 	if n.identity.Address, n.identity.URL, err = n.config.getAdvertisedAddresses(); err != nil {
 		return err
@@ -154,7 +158,7 @@ func (n *node) startWorkers() (err error) {
 	n.cache.RegisterWorkerMethods(n.workerMux)
 	config := worker.Config{
 		DataDirectory: n.config.DataDirectory, Mux: n.workerMux,
-		WorkerCount: n.config.WorkerCount, ActorsPerWorker: n.config.ActorsPerWorker,
+		Counts: n.memory.workers, ActorsPerWorker: n.config.ActorsPerWorker,
 	}
 	if n.config.UseCgroups {
 		if config.Cgroups, err = cgroup.Open(); err != nil {

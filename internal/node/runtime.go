@@ -16,9 +16,9 @@ const (
 var heapBallast []byte
 
 // configureRuntime applies the CPU and heap settings. GOGC and GOMEMLIMIT take precedence.
-func configureRuntime(config *Config) {
-	if config.CPUCount > 0 {
-		runtime.GOMAXPROCS(config.CPUCount)
+func configureRuntime(cpuCount int, heapBytes int64) {
+	if cpuCount > 0 {
+		runtime.GOMAXPROCS(cpuCount)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
@@ -27,6 +27,6 @@ func configureRuntime(config *Config) {
 		newHeapHeadroom().watchNextCollection()
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(config.HeapBytes)
+		debug.SetMemoryLimit(heapBytes)
 	}
 }

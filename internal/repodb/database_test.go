@@ -63,7 +63,7 @@ func (h *history) checkpoint(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) err
 
 // compareVersion fails the test if the database returns a wrong layer, and returns its error otherwise.
 func (h *history) compareVersion(seq uint64) error {
-	loaded, err := Load(h.directory, model.Snapshot{Repo: h.repo, Seq: seq}, seq)
+	loaded, err := Load(nil, h.directory, model.Snapshot{Repo: h.repo, Seq: seq}, seq)
 	if err == nil {
 		require.Equal(h.t, layer.Encode(h.layers[seq].GetContents()), layer.Encode(loaded.GetContents()), "seq %d", seq)
 	}
@@ -194,9 +194,9 @@ func TestReadEvents_expiredCursorIsInvalid(t *testing.T) {
 		seqs = append(seqs, event.Seq)
 		return len(seqs) < 3
 	}
-	require.NoError(t, ReadEvents(h.directory, h.repo, 10, lastSeq, collect))
+	require.NoError(t, ReadEvents(nil, h.directory, h.repo, 10, lastSeq, collect))
 	require.Equal(t, []uint64{11, 12, 13}, seqs)
-	err := ReadEvents(h.directory, h.repo, 9, lastSeq, collect)
+	err := ReadEvents(nil, h.directory, h.repo, 9, lastSeq, collect)
 	require.Equal(t, status.Invalid, status.GetCode(err))
 	require.ErrorContains(t, err, "the oldest retained cursor is 10")
 }

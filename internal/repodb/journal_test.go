@@ -19,7 +19,7 @@ func (h *history) appendEffects(firstSeq, lastSeq uint64) bool {
 }
 
 func (h *history) listEventSeqs(afterSeq, untilSeq uint64, limit int) (seqs []uint64) {
-	require.NoError(h.t, ReadEvents(h.directory, h.repo, afterSeq, untilSeq, func(event model.RefEvent) bool {
+	require.NoError(h.t, ReadEvents(nil, h.directory, h.repo, afterSeq, untilSeq, func(event model.RefEvent) bool {
 		seqs = append(seqs, event.Seq)
 		return len(seqs) < limit
 	}))

@@ -3,10 +3,10 @@ package repodb
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/repodb/sqlitefile"
 	"gitfleet/internal/status"
 )
@@ -14,13 +14,14 @@ import (
 // Load returns the layer at snapshot.Seq, or the newest one if the database has not
 // reached that. The database must have reached requiredSeq. A version that has been
 // pruned gives status.Unavailable, since the caller can retry with a newer one.
-func Load(dataDirectory string, snapshot model.Snapshot, requiredSeq uint64) (loaded *layer.Layer, err error) {
+// account, which may be nil, is charged for the layer.
+func Load(account *quota.Account, dataDirectory string, snapshot model.Snapshot, requiredSeq uint64) (loaded *layer.Layer, err error) {
 	err = withReader(dataDirectory, snapshot.Repo, requiredSeq, func(r *reader) error {
 		chosen, err := r.chooseVersion(snapshot.Seq)
 		if err != nil {
 			return err
 		}
-		if loaded, err = r.readLayer(chosen); err != nil {
+		if loaded, err = r.readLayer(account, chosen); err != nil {
 			return err
 		}
 		effects, err := r.decodeJournalEffects(snapshot.Seq)
@@ -35,23 +36,21 @@ func Load(dataDirectory string, snapshot model.Snapshot, requiredSeq uint64) (lo
 	return loaded, err
 }
 
-// Layers of at least largeRowCount rows are read one at a time, which bounds the memory
-// of the partly read ones.
-const largeRowCount = 4096
-
-var largeReadMutex sync.Mutex
-
-func (r *reader) readLayer(chosen version) (_ *layer.Layer, err error) {
-	if chosen.RowCount >= largeRowCount {
-		largeReadMutex.Lock()
-		defer largeReadMutex.Unlock()
+func (r *reader) readLayer(account *quota.Account, chosen version) (_ *layer.Layer, err error) {
+	// A row has at least one name or pack. The estimate refuses most large layers before the scan.
+	const minRowBytes = layer.EntryBytes + 32
+	if account.IsLimited() && chosen.RowCount*minRowBytes > quota.MaxLayerBytes {
+		return nil, quota.ErrOverLimit
+	}
+	if err := account.Charge(chosen.RowCount * layer.EntryBytes); err != nil {
+		return nil, err
 	}
 	contents := layer.Contents{Summary: chosen.Summary}
 	seq := int64(chosen.Summary.Seq)
-	if contents.Packs, err = r.readPacks(seq); err != nil {
+	if contents.Packs, err = r.readPacks(account, seq); err != nil {
 		return nil, err
 	}
-	if contents.Refs, err = r.readRefs(seq, max(0, int(chosen.RowCount)-len(contents.Packs))); err != nil {
+	if contents.Refs, err = r.readRefs(account, seq, max(0, int(chosen.RowCount)-len(contents.Packs))); err != nil {
 		return nil, err
 	}
 	if rowCount := int64(len(contents.Packs) + len(contents.Refs)); rowCount != chosen.RowCount {
@@ -65,10 +64,13 @@ func isRowVisible(row *sqlitefile.Row, seq int64) bool {
 }
 
 // readPacks returns the packs that are visible at seq, sorted by ordinal.
-func (r *reader) readPacks(seq int64) (packs []*layer.Pack, err error) {
+func (r *reader) readPacks(account *quota.Account, seq int64) (packs []*layer.Pack, err error) {
 	err = r.pages.ScanTable(packsRootPage, func(row *sqlitefile.Row) error {
 		if !isRowVisible(row, seq) {
 			return nil
+		}
+		if err := account.Charge(2 * row.GetSize()); err != nil { // Load copies the record.
+			return err
 		}
 		packs = append(packs, new(layer.Pack))
 		return r.decodePack(row, packs[len(packs)-1])
@@ -78,12 +80,15 @@ func (r *reader) readPacks(seq int64) (packs []*layer.Pack, err error) {
 }
 
 // readRefs returns the entries that are visible at seq, sorted by name.
-func (r *reader) readRefs(seq int64, expectedCount int) ([]layer.RefEntry, error) {
+func (r *reader) readRefs(account *quota.Account, seq int64, expectedCount int) ([]layer.RefEntry, error) {
 	entries := make([]layer.RefEntry, 0, expectedCount)
 	var entry layer.RefEntry
 	err := r.pages.ScanTable(refsRootPage, func(row *sqlitefile.Row) error {
 		if !isRowVisible(row, seq) {
 			return nil
+		}
+		if err := account.Charge(row.GetSize() / 2); err != nil { // The row has the name twice.
+			return err
 		}
 		previousName := entry.Ref.Name
 		if err := r.decodeRef(row, &entry); err != nil {

@@ -20,7 +20,7 @@ func Verify(dataDirectory string, snapshot model.Snapshot) error {
 		if err := cmp.Or(r.verifyRows(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
 			return err
 		}
-		return r.readEvents(getOldestCursor(r.getTableSeq()), r.getTableSeq(), func(model.RefEvent) bool { return true })
+		return r.readEvents(nil, getOldestCursor(r.getTableSeq()), r.getTableSeq(), func(model.RefEvent) bool { return true })
 	})
 }
 

@@ -19,6 +19,8 @@ import (
 
 const (
 	maxEffectBatchBytes = 4 << 20
+	// maxReplayBatchBytes can be decoded within the limits of a shared worker.
+	maxReplayBatchBytes = 1 << 20
 	// A checkpoint of more than largeCheckpointDatabaseCount databases also defers the first
 	// effects of a repository to the journal, so that it keeps up with a burst of new repositories.
 	largeCheckpointDatabaseCount = 32
@@ -123,7 +125,7 @@ func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdat
 func (r *replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*actorapi.CheckpointRequest) error) error {
 	defer r.lockDatabase(update.Repo).Unlock()
 	for logged := update.Effects; len(logged.Indexes) > 0; {
-		effects, err := r.readLoggedEffects(logged.Indexes)
+		effects, err := r.readLoggedEffects(logged.Indexes, maxEffectBatchBytes)
 		if err != nil {
 			return err
 		}
@@ -137,13 +139,13 @@ func (r *replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*
 }
 
 // readLoggedEffects returns the effects at a non-empty prefix of the log indexes.
-func (r *replica) readLoggedEffects(indexes []uint64) ([][]byte, error) {
+func (r *replica) readLoggedEffects(indexes []uint64, maxBytes int) ([][]byte, error) {
 	group, err := r.getGroup()
 	if err != nil {
 		return nil, err
 	}
 	effects := make([][]byte, 0, min(len(indexes), 64))
-	for byteCount := 0; len(effects) < len(indexes) && byteCount < maxEffectBatchBytes; {
+	for byteCount := 0; len(effects) < len(indexes) && byteCount < maxBytes; {
 		data, err := group.ReadEntry(indexes[len(effects)])
 		if err != nil {
 			return nil, status.Errorf(status.Unavailable, "read entry %d of shard %d: %v", indexes[len(effects)], r.id, err)
@@ -190,6 +192,13 @@ func (s *Service) readEffects(_ context.Context, request *actorapi.EffectsReques
 		repodb.Prefetch(s.config.DataDirectory, request.Repo)
 	}
 	logged = logged.Skip(logged.CountThrough(request.AfterSeq))
-	effects, err := r.readLoggedEffects(logged.Indexes[:logged.CountThrough(request.UntilSeq)])
+	effects, err := r.readLoggedEffects(logged.Indexes[:logged.CountThrough(request.UntilSeq)], maxReplayBatchBytes)
+	var size int64
+	for _, effect := range effects {
+		size += int64(len(effect))
+	}
+	if request.MaxBytes > 0 && size > request.MaxBytes {
+		return &actorapi.EffectsResponse{FirstSeq: logged.FirstSeq, OmittedBytes: size}, nil
+	}
 	return &actorapi.EffectsResponse{FirstSeq: logged.FirstSeq, Effects: effects}, err
 }

@@ -154,8 +154,8 @@ func (c *layerCache) loadLayer(ctx context.Context, snapshot model.Snapshot) (*l
 	return loaded, err
 }
 
-// encodeDelta answers request. It sends the whole layer if request.Base is not cached.
-func (c *layerCache) encodeDelta(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
+// computeDelta returns the whole layer if request.Base is not cached.
+func (c *layerCache) computeDelta(ctx context.Context, request *actorapi.LayerRequest) (*layer.Delta, error) {
 	base, isExact := c.findClosest(request.Base)
 	if !isExact {
 		base = emptyLayer
@@ -164,7 +164,28 @@ func (c *layerCache) encodeDelta(ctx context.Context, request *actorapi.LayerReq
 	if err != nil {
 		return nil, err
 	}
-	return &actorapi.Payload{Data: layer.Encode(requested.ComputeDelta(base))}, nil
+	return requested.ComputeDelta(base), nil
+}
+
+// encodeDelta answers another node.
+func (c *layerCache) encodeDelta(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
+	delta, err := c.computeDelta(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &actorapi.Payload{Data: layer.Encode(delta)}, nil
+}
+
+// encodeBoundedDelta answers a worker.
+func (c *layerCache) encodeBoundedDelta(ctx context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
+	delta, err := c.computeDelta(ctx, &actorapi.LayerRequest{Snapshot: request.Snapshot, Base: request.Base})
+	if err != nil {
+		return nil, err
+	}
+	if size := int64(delta.Msgsize()); request.MaxBytes > 0 && size > request.MaxBytes {
+		return &actorapi.InheritResponse{OmittedBytes: size}, nil
+	}
+	return &actorapi.InheritResponse{Data: layer.Encode(delta)}, nil
 }
 
 // loadBaseAndEncodeDelta is encodeDelta for a replica. The caller's base is often from another

@@ -26,7 +26,7 @@ type layerHandler = func(context.Context, *actorapi.LayerRequest) (*actorapi.Pay
 
 func (s *Service) serveLayers() {
 	s.layers, s.exports = newLayerCache(s.fetchLayer), newLayerCache(s.exportRetainedLayer)
-	actorapi.GetLayer.Handle(s.config.WorkerMux, s.layers.encodeDelta)
+	actorapi.GetLayer.Handle(s.config.WorkerMux, s.layers.encodeBoundedDelta)
 	exportLayerMethod.Handle(s.config.Network.Mux(), countSentBytes("replica", s.exports.loadBaseAndEncodeDelta))
 	getCachedLayerMethod.Handle(s.config.Network.Mux(), countSentBytes("cache_peer", s.layers.encodeDelta))
 }

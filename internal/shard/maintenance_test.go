@@ -42,7 +42,7 @@ func startLeader(t *testing.T, handleUnpin func(context.Context, *pinCall) (*act
 	blobs, err := blobstore.Open(filepath.Join(directory, "blobs"), network, cluster)
 	require.NoError(t, err)
 	t.Cleanup(blobs.Close)
-	workers, err := worker.NewPool(worker.Config{DataDirectory: directory, Mux: transport.NewMux(), WorkerCount: 1})
+	workers, err := worker.NewPool(worker.Config{DataDirectory: directory, Mux: transport.NewMux(), Counts: worker.ComputeCounts(8<<30, 2, 1, 0)})
 	require.NoError(t, err)
 	t.Cleanup(workers.Close)
 	s, err := Open(Config{DataDirectory: directory, Network: network, Directory: cluster, Workers: workers, Blobs: blobs})

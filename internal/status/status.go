@@ -37,6 +37,10 @@ const (
 	AttemptExpired Code = "attempt_expired"
 	// NeedsExclusive asks the worker pool to repeat the call in an exclusive worker.
 	NeedsExclusive Code = "needs_exclusive"
+	// ActorTooLarge and LineageTooLarge are NeedsExclusive for every call of the repository,
+	// because of its own layer and of its inherited layers.
+	ActorTooLarge   Code = "actor_too_large"
+	LineageTooLarge Code = "lineage_too_large"
 	// Corrupt reports a damaged or missing local database, which a peer can replace.
 	Corrupt Code = "corrupt"
 	// SnapshotLost reports that a shard's leader does not retain a requested layer.

@@ -38,7 +38,7 @@ func (p *Pool) Browse(ctx context.Context, state model.RepoState, requestURI str
 	var response *http.Response
 	// A response that has begun cannot be preempted, and only these have no bounded length.
 	isLong := strings.HasPrefix(requestURI, "/archive") || strings.HasPrefix(requestURI, "/raw")
-	chosen := route{repo: state.ID, key: state.GetFamilyKey(), usesActor: true, queue: p.queues.browse, isLong: isLong, requestBytes: len(body)}
+	chosen := route{repo: state.ID, key: state.GetFamilyKey(), usesActor: true, queue: p.queues.browse, isLong: isLong, requestBytes: estimateContentBytes(requestURI, body)}
 	used, err := p.runAttempts(ctx, chosen, func(worker *process) error {
 		request, err := http.NewRequestWithContext(ctx, method, workerURL.String()+requestURI, bytes.NewReader(body))
 		if err != nil {

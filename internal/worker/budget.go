@@ -3,23 +3,12 @@ package worker
 import (
 	"fmt"
 	"runtime"
-)
 
-// MemoryLimitBytes is the limit of each worker's cgroup.
-const MemoryLimitBytes = 128 << 20
-
-const (
-	// maxUnsentBytes of responses make a worker delay further calls.
-	maxUnsentBytes = 512 << 10
-	// maxSharedRequestBytes bounds the requests in one shared worker, separately for those
-	// with and without an actor. Others wait in the node; a larger one needs an exclusive worker.
-	maxSharedRequestBytes = 6 << 20
-	// Requests below minCountedRequestBytes are bounded by their number instead.
-	minCountedRequestBytes = 4 << 10
+	"gitfleet/internal/quota"
 )
 
 // budget divides a worker's memory. What the Go runtime does not use is left for SQLite,
-// kernel structures and the page cache of packs and indexes. See journal/worker-pool.md.
+// kernel structures and the page cache of packs and indexes. See package quota.
 type budget struct {
 	// residentBytes is for actors and inherited layers; runtimeBytes includes it.
 	residentBytes int64
@@ -30,9 +19,9 @@ type budget struct {
 
 func getBudget(exclusive bool) budget {
 	if exclusive {
-		return budget{residentBytes: 4 << 20, runtimeBytes: 80 << 20, gcPercent: 100, threadCount: 4}
+		return budget{residentBytes: 24 << 20, runtimeBytes: 80 << 20, gcPercent: 100, threadCount: 4}
 	}
-	return budget{residentBytes: 32 << 20, runtimeBytes: 88 << 20, gcPercent: 800, threadCount: 1}
+	return budget{residentBytes: quota.ResidentBytes, runtimeBytes: 88 << 20, gcPercent: 800, threadCount: 1}
 }
 
 // listVariables returns the environment that configures the runtime from its start.

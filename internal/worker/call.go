@@ -15,9 +15,6 @@ const (
 	// an exclusive worker. It fails at maxDeathCount.
 	isolationDeathCount = 2
 	maxDeathCount       = 4
-
-	// refUpdateBytes approximates the memory that deciding one ref update takes.
-	refUpdateBytes = 1 << 10
 )
 
 // route says which worker may run a call.
@@ -33,7 +30,9 @@ type route struct {
 	isLong bool
 	// isDerivation is set for a call that calls on actors wait for.
 	isDerivation bool
+	// requestBytes is the memory that the call needs whatever the repository contains.
 	requestBytes int
+	affinity     affinity
 }
 
 // lease is the right to run one call in a worker.
@@ -101,20 +100,16 @@ func callMethod[Request, Response any](ctx context.Context, pool *Pool, chosen r
 }
 
 func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route {
-	chosen := route{repo: repo, key: repo.GetKey(), usesActor: true, queue: p.queues.fetch}
-	requestBytes := 0
+	chosen := route{repo: repo, key: repo.GetKey(), usesActor: true, queue: p.queues.fetch, requestBytes: estimateRequestBytes(methodID, request)}
 	switch request := request.(type) {
 	case *actorapi.ListRefsRequest:
 		chosen.key = request.Repo.GetFamilyKey()
 	case *actorapi.ForkPointRequest:
 		chosen.key = request.Repo.GetFamilyKey()
 	case *actorapi.FetchRequest:
-		chosen.key, requestBytes = request.Repo.GetFamilyKey(), len(request.Body)
+		chosen.key = request.Repo.GetFamilyKey()
 	case *actorapi.PrepareRequest:
 		chosen.key, chosen.queue = request.Repo.GetFamilyKey(), p.queues.write
-		for index := range request.Mutations {
-			requestBytes += len(request.Mutations[index].Pack) + len(request.Mutations[index].Updates)*refUpdateBytes
-		}
 	case *actorapi.StageRequest:
 		chosen.key, chosen.queue, chosen.isLong = request.Repo.GetFamilyKey(), p.queues.write, request.IsMajor
 		if methodID == actorapi.Ingest.GetID() {
@@ -129,22 +124,19 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		}
 	case *actorapi.CheckpointRequest:
 		chosen.queue, chosen.usesActor = p.queues.database, false
-		for _, effect := range request.Effects {
-			requestBytes += len(effect)
-		}
 	case *actorapi.EventsRequest:
 		chosen.key, chosen.queue, chosen.usesActor = request.Repo.GetFamilyKey(), p.queues.database, false
 	case *model.Snapshot:
 		chosen.queue, chosen.usesActor = p.queues.database, false
 	}
-	chosen.requestBytes = requestBytes
-	chosen.isExclusive = chosen.isExclusive || requestBytes > maxSharedRequestBytes
 	return chosen
 }
 
 // runAttempts repeats attempt until it succeeds or fails for a reason other than its
 // worker. After a success, the caller ends the lease.
 func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*process) error) (lease, error) {
+	chosen.isExclusive = chosen.isExclusive || !chosen.fitsSharedWorker()
+	p.chooseAffinity(&chosen)
 	for deathCount := 0; ; {
 		acquired, err := p.acquireLease(ctx, chosen)
 		if err != nil {
@@ -167,8 +159,7 @@ func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*proc
 			deathCount++
 		}
 		switch code := status.GetCode(err); {
-		case code == status.NeedsExclusive && !chosen.isExclusive:
-			chosen.isExclusive = true
+		case p.moveCall(&chosen, code):
 		case hasDied && deathCount < maxDeathCount && ctx.Err() == nil:
 			chosen.isExclusive = chosen.isExclusive || deathCount >= isolationDeathCount
 		case hasDied || code == status.OutcomeUnknown:

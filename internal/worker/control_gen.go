@@ -161,3 +161,55 @@ func (z *evictRequest) Msgsize() (s int) {
 	}
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z trimRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "EvictsActors"
+	o = append(o, 0x81, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x73, 0x41, 0x63, 0x74, 0x6f, 0x72, 0x73)
+	o = msgp.AppendBool(o, z.EvictsActors)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *trimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "EvictsActors":
+			z.EvictsActors, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EvictsActors")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z trimRequest) Msgsize() (s int) {
+	s = 1 + 13 + msgp.BoolSize
+	return
+}

@@ -2,28 +2,50 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/scheduler"
 )
 
 const (
-	// minIdleExclusiveCount workers are started ahead of demand.
-	minIdleExclusiveCount = 1
-	maxIdleExclusiveCount = 4
+	// maxUnreservedCount idle workers without a moved actor outlast trimDelay.
+	maxUnreservedCount = 4
+	// An idle worker returns its garbage to the system after trimDelay.
+	trimDelay = time.Second
+	// A reserved worker stops after reservationTimeout without a call.
+	reservationTimeout = time.Minute
 )
 
-// exclusiveWorkers lends processes to one call at a time. The call queues bound their number.
+// exclusiveWorkers lends processes to one call at a time. A worker keeps the actors of its last
+// call, and the next call with the same affinity finds them there. The worker of a moved actor is
+// reserved: another repository takes it over only if maxCount allows no new one.
 type exclusiveWorkers struct {
 	supervisor *supervisor
 	settings   settings
+	// maxCount bounds the processes. It is at least the sum of the capacities of the call queues.
+	maxCount int
 
 	mutex sync.Mutex
-	idle  []*process
-	// pendingCount counts the workers that will become idle without running another call.
-	pendingCount int
+	idle  []*idleWorker // in order of last use
+	// lentCount includes the workers that are starting for a call.
+	lentCount       int
+	isStartingSpare bool
+}
+
+type idleWorker struct {
+	process  *process
+	affinity affinity
+	// timer is nil for a worker that has not run a call.
+	timer *time.Timer
+}
+
+// affinity identifies the calls that need the same state. The zero value matches no worker.
+type affinity struct {
+	key uint64
+	// isMoved is set if no shared worker can hold that state.
+	isMoved bool
 }
 
 func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acquired lease, err error) {
@@ -33,68 +55,147 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	if acquired.call, err = acquirePermit(ctx, chosen.queue, request); err != nil {
 		return lease{}, err
 	}
-	borrowed := e.takeIdle()
-	if borrowed == nil {
-		if borrowed, err = e.supervisor.startProcess(e.settings); err != nil {
-			acquired.end(true)
-			return lease{}, err
-		}
+	borrowed, err := e.borrowProcess(ctx, chosen.affinity)
+	if err != nil {
+		e.returnProcess(nil, affinity{})
+		acquired.end(true)
+		return lease{}, err
 	}
 	exclusiveJobs.Inc()
 	keepPriority := time.AfterFunc(lowPriorityDelay, borrowed.lowerPriority).Stop
 	acquired.process, acquired.release = borrowed, func(isFinished bool) {
-		if keepPriority() && isFinished {
-			e.returnProcess(borrowed)
-		} else {
+		if !keepPriority() || !isFinished {
 			borrowed.stop() // An abandoned call would share the memory with the next one.
 		}
+		e.returnProcess(borrowed, chosen.affinity)
 	}
 	return acquired, nil
 }
 
-// takeIdle returns the most recently used idle worker, or nil.
-func (e *exclusiveWorkers) takeIdle() (taken *process) {
-	defer e.startSpare()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for len(e.idle) > 0 {
-		if taken, e.idle = e.idle[len(e.idle)-1], e.idle[:len(e.idle)-1]; taken.isConnected() {
-			return taken
+// borrowProcess returns a worker that holds no state other than that of requested.
+func (e *exclusiveWorkers) borrowProcess(ctx context.Context, requested affinity) (*process, error) {
+	taken := e.takeIdle(requested)
+	e.startSpare()
+	if taken == nil {
+		return e.supervisor.startProcess(e.settings)
+	}
+	if taken.timer != nil && !taken.affinity.matches(requested) {
+		if _, err := trimMethod.Call(ctx, taken.process.conn, &trimRequest{EvictsActors: true}); err != nil {
+			taken.process.stop() // The call fails like any other whose worker died.
 		}
 	}
-	return nil
+	return taken.process, nil
 }
 
-func (e *exclusiveWorkers) startSpare() {
-	e.addIdle(minIdleExclusiveCount, func() (*process, error) { return e.supervisor.startProcess(e.settings) })
-}
+func (a affinity) matches(other affinity) bool { return a == other && a.key != 0 }
 
-func (e *exclusiveWorkers) returnProcess(returned *process) {
-	isKept := e.addIdle(maxIdleExclusiveCount, func() (*process, error) {
-		_, err := trimMethod.Call(context.Background(), returned.conn, &actorapi.Empty{})
-		return returned, err
-	})
-	if !isKept {
-		returned.stop()
-	}
-}
-
-// addIdle runs prepare in the background, unless limit workers are or will be idle.
-func (e *exclusiveWorkers) addIdle(limit int, prepare func() (*process, error)) bool {
+// takeIdle counts one more lent worker. It returns nil if the caller has to start that.
+func (e *exclusiveWorkers) takeIdle(requested affinity) *idleWorker {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if len(e.idle)+e.pendingCount >= limit {
-		return false
+	e.idle = slices.DeleteFunc(e.idle, func(w *idleWorker) bool { return !w.process.isConnected() })
+	index := e.chooseIdle(requested)
+	if e.lentCount++; index < 0 {
+		return nil
 	}
-	e.pendingCount++
+	taken := e.idle[index]
+	if e.idle = slices.Delete(e.idle, index, index+1); taken.timer != nil {
+		taken.timer.Stop()
+	}
+	return taken
+}
+
+func (e *exclusiveWorkers) chooseIdle(requested affinity) int {
+	for index, w := range slices.Backward(e.idle) {
+		if w.affinity.matches(requested) {
+			return index
+		}
+	}
+	if index := slices.IndexFunc(e.idle, isUnreserved); index >= 0 || !e.isFull() || len(e.idle) == 0 {
+		return index
+	}
+	return 0
+}
+
+func isUnreserved(w *idleWorker) bool { return !w.affinity.isMoved }
+
+func (e *exclusiveWorkers) isFull() bool { return e.lentCount+len(e.idle) >= e.maxCount }
+
+// startSpare starts a worker ahead of demand, unless an unreserved one is idle.
+func (e *exclusiveWorkers) startSpare() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isStartingSpare || e.isFull() || slices.ContainsFunc(e.idle, isUnreserved) {
+		return
+	}
+	e.isStartingSpare = true
 	go func() {
-		prepared, err := prepare()
+		// After a failure, the next call starts a worker itself and reports the reason.
+		started, err := e.supervisor.startProcess(e.settings)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		// After a failure, the next call starts a worker itself and reports the reason.
-		if e.pendingCount--; err == nil {
-			e.idle = append(e.idle, prepared)
+		if e.isStartingSpare = false; err == nil && e.isFull() {
+			started.stop()
+		} else if err == nil {
+			e.idle = append(e.idle, &idleWorker{process: started})
 		}
 	}()
-	return true
+}
+
+// returnProcess reverses takeIdle. returned may be nil or stopped.
+func (e *exclusiveWorkers) returnProcess(returned *process, last affinity) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.lentCount--; returned.isConnected() {
+		w := &idleWorker{process: returned, affinity: last}
+		w.timer = time.AfterFunc(trimDelay, func() { e.trimIdle(w) })
+		e.idle = append(e.idle, w)
+	}
+}
+
+func (e *exclusiveWorkers) trimIdle(w *idleWorker) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !slices.Contains(e.idle, w) {
+		return
+	}
+	if w.affinity.isMoved {
+		w.timer = time.AfterFunc(reservationTimeout-trimDelay, func() {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.stopIdle(w)
+		})
+	} else if e.countUnreserved() > maxUnreservedCount {
+		e.stopIdle(w)
+		return
+	}
+	go func() { _, _ = trimMethod.Call(context.Background(), w.process.conn, &trimRequest{}) }()
+}
+
+func (e *exclusiveWorkers) countUnreserved() (count int) {
+	for _, w := range e.idle {
+		if isUnreserved(w) {
+			count++
+		}
+	}
+	return count
+}
+
+// stopIdle stops w unless a call has taken it.
+func (e *exclusiveWorkers) stopIdle(w *idleWorker) {
+	if index := slices.Index(e.idle, w); index >= 0 {
+		e.idle = slices.Delete(e.idle, index, index+1)
+		w.process.stop()
+	}
+}
+
+// cancelReservation stops the idle workers of a moved actor.
+func (e *exclusiveWorkers) cancelReservation(moved affinity) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, w := range slices.Clone(e.idle) {
+		if w.affinity == moved {
+			e.stopIdle(w)
+		}
+	}
 }

@@ -6,28 +6,29 @@ import (
 	"sync"
 )
 
-// extraThread raises GOMAXPROCS by one while any long call runs, so that a merge, a checkpoint or a derived
-// pack does not take a shared worker's only thread from pushes. See journal/main-job.md.
-type extraThread struct {
-	mutex                      sync.Mutex
-	callCount, baseThreadCount int
+// extraThreads raises GOMAXPROCS so that nothing takes a shared worker's main thread from pushes: by one
+// for each long call, and by one while any merge, checkpoint or derivation runs. See journal/main-job.md.
+type extraThreads struct {
+	mutex                                               sync.Mutex
+	baseThreadCount, longCallCount, backgroundCallCount int
 }
 
-func newExtraThread() *extraThread { return &extraThread{baseThreadCount: runtime.GOMAXPROCS(0)} }
+func newExtraThreads() *extraThreads { return &extraThreads{baseThreadCount: runtime.GOMAXPROCS(0)} }
 
-func (t *extraThread) addCalls(delta int) {
+func (t *extraThreads) addCalls(longDelta, backgroundDelta int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.callCount += delta
-	runtime.GOMAXPROCS(t.baseThreadCount + min(t.callCount, 1))
+	t.longCallCount += longDelta
+	t.backgroundCallCount += backgroundDelta
+	runtime.GOMAXPROCS(t.baseThreadCount + t.longCallCount + min(t.backgroundCallCount, 1))
 }
 
-// useExtraThread counts each call of handle as a long call.
-func useExtraThread[Request, Response any](thread *extraThread, handle func(context.Context, Request) (Response, error),
+// useExtraThread counts each call of handle as a background call.
+func useExtraThread[Request, Response any](threads *extraThreads, handle func(context.Context, Request) (Response, error),
 ) func(context.Context, Request) (Response, error) {
 	return func(ctx context.Context, request Request) (Response, error) {
-		thread.addCalls(1)
-		defer thread.addCalls(-1)
+		threads.addCalls(0, 1)
+		defer threads.addCalls(0, -1)
 		return handle(ctx, request)
 	}
 }

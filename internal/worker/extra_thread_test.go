@@ -13,7 +13,7 @@ import (
 func TestUseExtraThread_addsOneThreadForOverlappingCalls(t *testing.T) {
 	baseThreadCount := runtime.GOMAXPROCS(0)
 	var compact func(context.Context, *actorapi.StageRequest) (*actorapi.StageResponse, error)
-	compact = useExtraThread(newExtraThread(), func(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
+	compact = useExtraThread(newExtraThreads(), func(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
 		if request != nil {
 			_, err := compact(ctx, nil)
 			require.ErrorIs(t, err, context.Canceled)

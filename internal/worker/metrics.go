@@ -33,6 +33,7 @@ var (
 	hangCount     = usage.addCounter("gitfleet_worker_hangs_total", "Workers that the node killed because they made no progress.")
 	oomKillCount  = usage.addCounter("gitfleet_worker_oom_kills_total", "Workers killed at the memory limit of their cgroup.")
 	exclusiveJobs = usage.addCounter("gitfleet_worker_exclusive_calls_total", "Calls that ran in an exclusive worker.")
+	actorMoves    = usage.addCounter("gitfleet_actor_moves_total", "Times that a shared worker found an actor too large, which then runs in exclusive workers for a minute.")
 	refusalCount  = usage.addCounter("gitfleet_worker_refusals_total", "Calls refused because a worker queue was full or too slow.")
 	activations   = usage.addCounter("gitfleet_actor_activations_total", "Actors loaded into a worker.")
 	evictions     = usage.addCounter("gitfleet_actor_evictions_total", "Actors dropped to stay within a worker's budget.")

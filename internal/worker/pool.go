@@ -1,8 +1,8 @@
 // Package worker runs repository actors in child processes, each in a 128 MB cgroup.
 //
 // Pool is the node's side and Run the child's. A repository's calls go to the shared
-// worker that its id hashes to. A call that needs more memory than its share fails with
-// status.NeedsExclusive and is repeated in a worker that runs nothing else. Workers only
+// worker that its id hashes to. A call that does not fit there (see package quota) is repeated
+// in a worker that runs nothing else, and an actor that does not fit moves to one. Workers only
 // cache and compute, so any call can be repeated after a worker has died.
 package worker
 
@@ -12,7 +12,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -23,18 +22,13 @@ import (
 	"gitfleet/internal/transport"
 )
 
-const (
-	defaultDedicatedWorkerCount = 128
-	maxDefaultSharedWorkerCount = 32
-)
-
 // Config configures a Pool.
 type Config struct {
 	DataDirectory string
 	// Mux serves the methods that workers call on their node.
 	Mux *transport.Mux
-	// WorkerCount is the number of workers that keep actors; 0 chooses a default.
-	WorkerCount int
+	// Counts is a result of ComputeCounts.
+	Counts Counts
 	// ActorsPerWorker limits the actors of a worker; with 0 only the byte budget does.
 	// With 1, no two repositories are served in the same cgroup at the same time.
 	ActorsPerWorker int
@@ -51,6 +45,7 @@ type Pool struct {
 	dedicated *dedicatedWorkers
 	exclusive *exclusiveWorkers
 	queues    exclusiveQueues
+	moved     *movedActors
 }
 
 // NewPool starts the shared workers.
@@ -63,22 +58,18 @@ func NewPool(config Config) (*Pool, error) {
 		slog.Warn("the data directory is on tmpfs: files count against the memory limit of the worker that wrote them, which may be killed; use a disk or --cgroup=off",
 			"data_dir", config.DataDirectory)
 	}
-	coreCount := runtime.GOMAXPROCS(0)
-	heavyCallCount := min(max(coreCount/2, 2), 8)
 	p := &Pool{
 		supervisor: &supervisor{mux: config.Mux, cgroups: config.Cgroups},
-		queues:     newExclusiveQueues(heavyCallCount),
+		queues:     newExclusiveQueues(config.Counts.longCalls),
+		moved:      newMovedActors(),
 	}
-	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base}
-	p.exclusive.settings.Exclusive, p.exclusive.settings.MaxActors = true, 1
+	p.exclusive = &exclusiveWorkers{supervisor: p.supervisor, settings: base, maxCount: config.Counts.Exclusive}
+	p.exclusive.settings.Exclusive, p.exclusive.settings.MaxActors = true, 0
 
-	// Workers use less than half of the CPU time of a node, and fewer of them batch more calls.
-	sharedCount := cmp.Or(config.WorkerCount, min(max(coreCount/2, 2), maxDefaultSharedWorkerCount))
-	if config.ActorsPerWorker == 1 {
-		p.dedicated = newDedicatedWorkers(p.supervisor, base, cmp.Or(config.WorkerCount, defaultDedicatedWorkerCount))
-		sharedCount = heavyCallCount
+	if config.Counts.Dedicated > 0 {
+		p.dedicated = newDedicatedWorkers(p.supervisor, base, config.Counts.Dedicated)
 	}
-	if err := p.startSharedWorkers(base, sharedCount); err != nil {
+	if err := p.startSharedWorkers(base, config.Counts.Shared); err != nil {
 		p.Close()
 		return nil, err
 	}
@@ -120,6 +111,9 @@ func (p *Pool) getSharedWorker(repo model.RepoID, usesActor bool) *sharedWorker 
 func (p *Pool) Evict(repos ...model.RepoID) {
 	reposBySlot := make(map[*slot][]model.RepoID)
 	for _, repo := range repos {
+		if moved, found := p.moved.Invalidate(repo); found && moved.key == repo.GetKey().Repository {
+			p.exclusive.cancelReservation(moved)
+		}
 		owner := &p.getSharedWorker(repo, true).slot
 		if p.dedicated != nil {
 			owner = p.dedicated.markUnused(repo)

@@ -22,6 +22,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
@@ -31,6 +32,8 @@ func TestMain(m *testing.M) {
 	RunIfRequested()
 	os.Exit(m.Run())
 }
+
+const testMemoryBytes = 8 << 30
 
 var testRef = model.Ref{Name: "refs/heads/main", ID: object.NewID([]byte("01234567890123456789"))}
 
@@ -45,11 +48,15 @@ func startPool(t testing.TB, config Config, beforeGetLayer func(context.Context,
 	actorapi.ReadEffects.Handle(config.Mux, func(context.Context, *actorapi.EffectsRequest) (*actorapi.EffectsResponse, error) {
 		return &actorapi.EffectsResponse{FirstSeq: 1, Effects: [][]byte{effect}}, nil
 	})
-	actorapi.GetLayer.Handle(config.Mux, func(ctx context.Context, request *actorapi.LayerRequest) (*actorapi.Payload, error) {
+	actorapi.GetLayer.Handle(config.Mux, func(ctx context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
 		if beforeGetLayer != nil {
 			beforeGetLayer(ctx, pool)
 		}
-		return Call(ctx, pool, request.Snapshot.Repo, actorapi.ExportLayer, &request.Snapshot)
+		whole, err := Call(ctx, pool, request.Snapshot.Repo, actorapi.ExportLayer, &request.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		return &actorapi.InheritResponse{Data: whole.Data}, nil
 	})
 	return pool
 }
@@ -81,7 +88,7 @@ func readMetric(t *testing.T, name string) float64 {
 
 func TestCall_hidesWorkerDeathsUpToLimit(t *testing.T) {
 	var remainingKills atomic.Int32
-	pool := startPool(t, Config{WorkerCount: 1}, func(ctx context.Context, pool *Pool) {
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, func(ctx context.Context, pool *Pool) {
 		if remainingKills.Add(-1) >= 0 {
 			// The caller is the only worker with an actor.
 			for _, p := range pool.supervisor.listProcesses() {
@@ -104,7 +111,7 @@ func TestCall_hidesWorkerDeathsUpToLimit(t *testing.T) {
 }
 
 func TestWorker_followsLifetimeOfNode(t *testing.T) {
-	pool := startPool(t, Config{WorkerCount: 1}, nil)
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
 	worker := pool.shared[0].current.Load()
 	processGroup, err := syscall.Getpgid(worker.getPID())
 	require.NoError(t, err)
@@ -127,7 +134,7 @@ func TestWorker_followsLifetimeOfNode(t *testing.T) {
 
 func TestCall_fullQueueRefusesAndDoesNotBlockOthers(t *testing.T) {
 	blocked := make(chan struct{})
-	pool := startPool(t, Config{WorkerCount: 1}, func(ctx context.Context, _ *Pool) {
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, func(ctx context.Context, _ *Pool) {
 		blocked <- struct{}{}
 		<-ctx.Done()
 	})
@@ -159,7 +166,7 @@ func TestCall_preemptsALongCallForAShortOneAndRepeatsIt(t *testing.T) {
 	var isBlocking atomic.Bool
 	isBlocking.Store(true)
 	blocked := make(chan struct{})
-	pool := startPool(t, Config{WorkerCount: 1}, func(ctx context.Context, _ *Pool) {
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, func(ctx context.Context, _ *Pool) {
 		if isBlocking.CompareAndSwap(true, false) {
 			close(blocked)
 			<-ctx.Done()
@@ -189,7 +196,7 @@ func TestPool_oneActorPerWorkerServesMoreRepositoriesThanWorkers(t *testing.T) {
 	var arrivals sync.WaitGroup
 	var arrivalCount atomic.Int32
 	arrivals.Add(workerCount)
-	pool := startPool(t, Config{WorkerCount: workerCount, ActorsPerWorker: 1}, func(context.Context, *Pool) {
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, workerCount, 1), ActorsPerWorker: 1}, func(context.Context, *Pool) {
 		if arrivalCount.Add(1) <= workerCount {
 			arrivals.Done()
 		}
@@ -209,7 +216,7 @@ func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {
 	if err != nil {
 		t.Skip("no writable memory cgroup:", err)
 	}
-	pool := startPool(t, Config{WorkerCount: 2, Cgroups: hierarchy}, nil)
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 2, 0), Cgroups: hierarchy}, nil)
 	var memberships []string
 	for _, shared := range pool.shared {
 		membership, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", shared.current.Load().getPID()))
@@ -219,11 +226,11 @@ func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {
 	}
 	require.NotEqual(t, memberships[0], memberships[1])
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
-	require.LessOrEqual(t, readMetric(t, "gitfleet_worker_peak_bytes"), float64(MemoryLimitBytes))
+	require.LessOrEqual(t, readMetric(t, "gitfleet_worker_peak_bytes"), float64(quota.WorkerBytes))
 }
 
 func TestPool_forwardsHTTP(t *testing.T) {
-	pool := startPool(t, Config{WorkerCount: 1}, nil)
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
 	response, err := pool.Browse(t.Context(), newForkState(), "/refs", nil)
 	require.NoError(t, err)
 	body, err := io.ReadAll(response.Body)
@@ -255,7 +262,7 @@ func BenchmarkCall(b *testing.B) {
 	for _, callerCount := range []int{1, 16} {
 		b.Run(fmt.Sprint("callers=", callerCount), func(b *testing.B) {
 			start, state := readCPUTime(), newForkState()
-			pool := startPool(b, Config{WorkerCount: 1}, nil)
+			pool := startPool(b, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
 			var calls errgroup.Group
 			for range callerCount {
 				calls.Go(func() (err error) {

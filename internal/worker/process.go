@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"gitfleet/internal/cgroup"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/transport"
 )
 
@@ -85,7 +86,7 @@ func (p *process) attachCgroup(hierarchy *cgroup.Hierarchy) (err error) {
 	if hierarchy == nil {
 		return nil
 	}
-	if p.group, err = hierarchy.CreateGroup(MemoryLimitBytes); err != nil {
+	if p.group, err = hierarchy.CreateGroup(quota.WorkerBytes); err != nil {
 		return err
 	}
 	return p.group.AttachProcess(p.getPID())

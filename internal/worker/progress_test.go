@@ -19,7 +19,7 @@ func stopAllWorkers(pool *Pool) {
 }
 
 func TestCall_repeatsCallsOfHungWorkers(t *testing.T) {
-	pool := startPool(t, Config{WorkerCount: 2}, nil)
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 2, 0)}, nil)
 	state := newForkState()
 	request := &actorapi.ListRefsRequest{Repo: state}
 	_, err := CallExclusive(t.Context(), pool, state.ID, actorapi.ListRefs, request)
@@ -34,14 +34,14 @@ func TestCall_repeatsCallsOfHungWorkers(t *testing.T) {
 }
 
 func TestCall_slowCallIsNoHang(t *testing.T) {
-	pool := startPool(t, Config{WorkerCount: 1}, func(context.Context, *Pool) { time.Sleep(maxBlockedTime + 2*pingInterval) })
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, func(context.Context, *Pool) { time.Sleep(maxBlockedTime + 2*pingInterval) })
 	worker := pool.shared[0].current.Load()
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
 	require.True(t, worker.isConnected())
 }
 
 func TestPool_GetStall_lastsWhileReplacementsHang(t *testing.T) {
-	pool := startPool(t, Config{WorkerCount: 1}, nil)
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
 	require.Eventually(t, func() bool {
 		stopAllWorkers(pool)
 		return pool.GetStall() > maxBlockedTime+pingInterval

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxQueueLength = 4096
-	queueTimeout   = time.Minute
+	exclusiveQueueCount = 7
+	maxQueueLength      = 4096
+	queueTimeout        = time.Minute
 	// exclusiveQuantum is how long a call may keep the exclusive worker that is reserved for short calls.
 	exclusiveQuantum = 2 * time.Second
 )

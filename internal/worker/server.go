@@ -11,8 +11,7 @@ import (
 
 	"gitfleet/internal/actor"
 	"gitfleet/internal/actorapi"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/status"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/transport"
 )
 
@@ -49,16 +48,26 @@ func Run() error {
 	}
 	mux := transport.NewMux()
 	node := transport.NewConn(callSocket, mux)
+	threads, waitForOutput := newExtraThreads(), func() { node.WaitForQueue(quota.UnsentBytes) }
+	var calls *quota.Pool
+	if !config.Exclusive {
+		calls = quota.NewPool(func(delta int) {
+			if delta > 0 {
+				waitForOutput() // The response of the previous long call may still occupy its budget.
+			}
+			threads.addCalls(delta, 0)
+		})
+	}
 	host := actor.NewHost(actor.Config{
 		DataDirectory:    config.DataDirectory,
 		SpillDirectory:   config.SpillDirectory,
 		Node:             node,
-		WaitForOutput:    func() { node.WaitForQueue(maxUnsentBytes) },
-		Exclusive:        config.Exclusive,
+		WaitForOutput:    waitForOutput,
+		Quota:            calls,
 		MaxResidentBytes: getBudget(config.Exclusive).residentBytes,
 		MaxActors:        config.MaxActors,
 	})
-	registerActorMethods(mux, host)
+	registerActorMethods(mux, host, threads)
 	registerControlMethods(mux, host)
 	go serveHTTP(socketListener{acceptSocket}, host)
 	// This byte tells the node that the handlers are registered.
@@ -69,19 +78,18 @@ func Run() error {
 	return nil
 }
 
-func registerActorMethods(mux *transport.Mux, host *actor.Host) {
-	thread := newExtraThread()
-	registerMethod(mux, actorapi.ListRefs, host.ListRefs)
-	registerMethod(mux, actorapi.Fetch, host.Fetch)
-	registerMethod(mux, actorapi.Prepare, host.Prepare)
-	registerMethod(mux, actorapi.Ingest, host.Ingest)
-	registerMethod(mux, actorapi.Compact, useExtraThread(thread, host.Compact))
-	registerMethod(mux, actorapi.ResolveForkPoint, host.ResolveForkPoint)
-	registerMethod(mux, actorapi.ExportLayer, host.ExportLayer)
-	registerMethod(mux, actorapi.Checkpoint, useExtraThread(thread, host.Checkpoint))
-	registerMethod(mux, actorapi.ReadEvents, host.ReadEvents)
-	registerMethod(mux, actorapi.BuildDerived, useExtraThread(thread, host.BuildDerived))
-	registerMethod(mux, actorapi.VerifyDatabase, host.VerifyDatabase)
+func registerActorMethods(mux *transport.Mux, host *actor.Host, threads *extraThreads) {
+	registerMethod(mux, host, actorapi.ListRefs, host.ListRefs)
+	registerMethod(mux, host, actorapi.Fetch, host.Fetch)
+	registerMethod(mux, host, actorapi.Prepare, host.Prepare)
+	registerMethod(mux, host, actorapi.Ingest, host.Ingest)
+	registerMethod(mux, host, actorapi.Compact, useExtraThread(threads, host.Compact))
+	registerMethod(mux, host, actorapi.ResolveForkPoint, host.ResolveForkPoint)
+	registerMethod(mux, host, actorapi.ExportLayer, host.ExportLayer)
+	registerMethod(mux, host, actorapi.Checkpoint, useExtraThread(threads, host.Checkpoint))
+	registerMethod(mux, host, actorapi.ReadEvents, host.ReadEvents)
+	registerMethod(mux, host, actorapi.BuildDerived, useExtraThread(threads, host.BuildDerived))
+	registerMethod(mux, host, actorapi.VerifyDatabase, host.VerifyDatabase)
 }
 
 func registerControlMethods(mux *transport.Mux, host *actor.Host) {
@@ -93,19 +101,23 @@ func registerControlMethods(mux *transport.Mux, host *actor.Host) {
 		return new(actorStatistics(host.GetStatistics())), nil
 	})
 	pingMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorapi.Empty, error) { return nil, nil })
-	trimMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorapi.Empty, error) {
+	trimMethod.Handle(mux, func(_ context.Context, request *trimRequest) (*actorapi.Empty, error) {
+		if request.EvictsActors {
+			host.EvictAll()
+		}
 		debug.FreeOSMemory()
 		return nil, nil
 	})
 }
 
-// registerMethod reports a panic as Internal, because a worker commits nothing. The state that
-// actors share is immutable, so the other repositories of the worker are unaffected.
-func registerMethod[Request, Response any](mux *transport.Mux, method transport.Method[Request, Response],
+func registerMethod[Request, Response any](mux *transport.Mux, host *actor.Host, method transport.Method[Request, Response],
 	handle func(context.Context, *Request) (*Response, error),
 ) {
 	method.Handle(mux, func(ctx context.Context, request *Request) (response *Response, err error) {
-		defer panics.Recover(&err, status.Internal)
-		return handle(ctx, request)
+		err = host.RunCall(ctx, func(ctx context.Context) (err error) {
+			response, err = handle(ctx, request)
+			return err
+		})
+		return response, err
 	})
 }

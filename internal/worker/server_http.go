@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"io"
@@ -22,7 +23,14 @@ func serveHTTP(listener net.Listener, host *actor.Host) {
 	err := http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(stateHeader) == "" {
 			http.DefaultServeMux.ServeHTTP(w, r)
-		} else if err := serveContent(w, r, host); err != nil {
+			return
+		}
+		output := &trackingWriter{ResponseWriter: w}
+		err := host.RunCall(r.Context(), func(ctx context.Context) error { return serveContent(output, r.WithContext(ctx), host) })
+		if err != nil && output.hasOutput {
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
+			w.Header().Del("Content-Length")
 			transport.WriteError(w, err)
 		}
 	}))
@@ -30,6 +38,17 @@ func serveHTTP(listener net.Listener, host *actor.Host) {
 		slog.Error("worker cannot accept connections", "error", err)
 		os.Exit(1)
 	}
+}
+
+// trackingWriter records whether a response has begun, after which an error must abort it.
+type trackingWriter struct {
+	http.ResponseWriter
+	hasOutput bool
+}
+
+func (w *trackingWriter) Write(data []byte) (int, error) {
+	w.hasOutput = true
+	return w.ResponseWriter.Write(data)
 }
 
 func serveContent(w http.ResponseWriter, r *http.Request, host *actor.Host) error {
@@ -46,6 +65,5 @@ func serveContent(w http.ResponseWriter, r *http.Request, host *actor.Host) erro
 		return err
 	}
 	defer view.Release()
-	browse.Serve(w, r, view)
-	return nil
+	return browse.Serve(w, r, view)
 }

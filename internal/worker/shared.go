@@ -3,14 +3,16 @@ package worker
 import (
 	"context"
 
+	"gitfleet/internal/quota"
 	"gitfleet/internal/scheduler"
 )
 
 const (
-	// maxSharedCallCount bounds the calls in progress in one shared worker, and maxRepositoryCallCount
-	// those of one repository. The worker runs them in turn, so the others wait in the node.
-	maxSharedCallCount     = 2048
+	// maxRepositoryCallCount bounds the calls of one repository in a shared worker. The worker runs
+	// them in turn, so the others wait in the node.
 	maxRepositoryCallCount = 32
+	// A request that needs less than minReservedBytes is covered by quota.CallBytes.
+	minReservedBytes = 8 << 10
 )
 
 // sharedWorker admits the calls of many repositories to one worker. The calls on actors that fill
@@ -24,15 +26,16 @@ type sharedBudget struct{ calls, requestBytes *scheduler.Queue }
 
 func newSharedWorker(processes *supervisor, config settings) *sharedWorker {
 	return &sharedWorker{
-		slot:       slot{supervisor: processes, settings: config, isPermanent: true},
-		actorCalls: newSharedBudget("shared-actor"), databaseCalls: newSharedBudget("shared-database"),
+		slot:          slot{supervisor: processes, settings: config, isPermanent: true},
+		actorCalls:    newSharedBudget("shared-actor", quota.MaxActorCalls, quota.ActorRequestsBytes),
+		databaseCalls: newSharedBudget("shared-database", quota.MaxDatabaseCalls, quota.DatabaseRequestsBytes),
 	}
 }
 
-func newSharedBudget(name string) sharedBudget {
+func newSharedBudget(name string, maxCallCount, maxBytes int64) sharedBudget {
 	return sharedBudget{
-		calls:        newCallQueue(scheduler.Config{Name: name, Capacity: maxSharedCallCount, Share: maxRepositoryCallCount}),
-		requestBytes: newCallQueue(scheduler.Config{Name: name + "-bytes", Capacity: maxSharedRequestBytes}),
+		calls:        newCallQueue(scheduler.Config{Name: name, Capacity: maxCallCount, Share: maxRepositoryCallCount}),
+		requestBytes: newCallQueue(scheduler.Config{Name: name + "-bytes", Capacity: maxBytes}),
 	}
 }
 
@@ -45,7 +48,7 @@ func (w *sharedWorker) acquireLease(ctx context.Context, chosen route) (acquired
 		budget.calls = w.databaseCalls.calls
 	}
 	acquired.call, err = acquirePermit(ctx, budget.calls, request)
-	if request.Size = int64(chosen.requestBytes); err == nil && request.Size >= minCountedRequestBytes {
+	if request.Size = int64(chosen.requestBytes); err == nil && request.Size >= minReservedBytes {
 		acquired.requestBytes, err = acquirePermit(ctx, budget.requestBytes, request)
 	}
 	if err == nil {

@@ -35,7 +35,7 @@ func NewStore(t testing.TB, format object.Format, cacheBytes int64) *odb.Store {
 // PushPack indexes the pack data as a small push, and returns store with that pack.
 func PushPack(t testing.TB, store *odb.Store, data []byte) *odb.Store {
 	t.Helper()
-	index, _, err := ingest.IndexSmallPack(t.Context(), store, data, true)
+	index, _, err := ingest.IndexSmallPack(t.Context(), store, data)
 	require.NoError(t, err)
 	return store.WithPack(OpenPack(t, index, data))
 }

@@ -29,9 +29,9 @@ func admitPack(t *testing.T, store *odb.Store, data []byte, check string) (*odb.
 	refusal := ingest.IndexLargePack(t.Context(), store, bytes.NewReader(data), pack.Bytes(data), io.Discard)
 	require.ErrorContains(t, refusal, check)
 	admitted := parseAdmittedObjects(t, object.SHA1, refusal)
-	_, _, err := ingest.IndexSmallPack(t.Context(), store, data, true, admitted[1:]...)
+	_, _, err := ingest.IndexSmallPack(t.Context(), store, data, admitted[1:]...)
 	require.ErrorContains(t, err, admitted[0].String())
-	_, extended, err := ingest.IndexSmallPack(t.Context(), store, data, true, admitted...)
+	_, extended, err := ingest.IndexSmallPack(t.Context(), store, data, admitted...)
 	require.NoError(t, err)
 	return extended, admitted
 }
@@ -91,9 +91,9 @@ func TestIndexPack_boundsTheListOfViolations(t *testing.T) {
 		pushed.AddObject(object.TypeTree, encodeTree(object.ModeFile, fmt.Sprint("a/", number), blob))
 	}
 	store := newStore(t, object.SHA1)
-	_, _, refusal := ingest.IndexSmallPack(t.Context(), store, pushed.Encode(), false)
+	_, _, refusal := ingest.IndexSmallPack(t.Context(), store, pushed.Encode())
 	require.ErrorContains(t, refusal, "Only 1000 objects are listed")
-	_, _, refusal = ingest.IndexSmallPack(t.Context(), store, pushed.Encode(), false, parseAdmittedObjects(t, object.SHA1, refusal)...)
+	_, _, refusal = ingest.IndexSmallPack(t.Context(), store, pushed.Encode(), parseAdmittedObjects(t, object.SHA1, refusal)...)
 	require.Len(t, parseAdmittedObjects(t, object.SHA1, refusal), 1)
 }
 
@@ -123,7 +123,7 @@ func TestIndexPack_neverAdmitsUnparsableObjects(t *testing.T) {
 		var pushed gittest.PackBuilder
 		pushed.AddObject(object.TypeBlob, nil)
 		id := pushed.AddObject(unparsable.Type, unparsable.Content)
-		_, _, err := ingest.IndexSmallPack(t.Context(), newStore(t, object.SHA1), pushed.Encode(), false, id)
+		_, _, err := ingest.IndexSmallPack(t.Context(), newStore(t, object.SHA1), pushed.Encode(), id)
 		require.ErrorContains(t, err, reason)
 	}
 }

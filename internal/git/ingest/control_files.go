@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -100,11 +99,8 @@ func (c *controlFileChecker) loadObject(id object.ID, isStored bool) (pack.Base,
 }
 
 func (c *controlFileChecker) chargeWork(workBytes int64) error {
-	switch c.workBytes += workBytes; {
-	case c.workBytes <= cmp.Or(c.config.MaxWorkBytes, pack.BaseInflatedBytes):
-		return nil
-	case c.config.MaxWorkBytes > 0:
-		return pack.ErrOverBudget
+	if c.workBytes += workBytes; c.workBytes <= pack.BaseInflatedBytes {
+		return c.config.Space.Account.Spend(workBytes)
 	}
 	return fmt.Errorf("%w: checking .gitmodules and .gitattributes reads more than %d bytes", pack.ErrLimitExceeded, int64(pack.BaseInflatedBytes))
 }

@@ -211,7 +211,7 @@ func TestIndexPack_matchesFsckOnMutatedObjects(t *testing.T) {
 			for seed := range uint64(seedCount) {
 				h := newMutatedHistory(format, seed)
 				data := encodePack(format, h.objects)
-				_, _, err := ingest.IndexSmallPack(t.Context(), store, data, false)
+				_, _, err := ingest.IndexSmallPack(t.Context(), store, data)
 				require.Equal(t, fmt.Sprint(err), fmt.Sprint(ingest.IndexLargePack(t.Context(), store, bytes.NewReader(data), pack.Bytes(data), new(bytes.Buffer))))
 				output, gitErr := checkWithGit(t, repository, data)
 				if err == nil {
@@ -226,7 +226,7 @@ func TestIndexPack_matchesFsckOnMutatedObjects(t *testing.T) {
 						continue
 					}
 					admittedCount++
-					_, _, err = ingest.IndexSmallPack(t.Context(), store, data, false, admitted...)
+					_, _, err = ingest.IndexSmallPack(t.Context(), store, data, admitted...)
 					require.NoError(t, err, "seed %d", seed)
 				}
 				maps.Copy(stored, h.objects)

@@ -28,30 +28,20 @@ import (
 )
 
 const (
-	// sharedWorkBytes and sharedMemoryBytes bound the time and the heap that one pack
-	// takes from the other actors of a shared worker.
-	sharedWorkBytes   = 8 << 20
-	sharedMemoryBytes = 6 << 20
-	// exclusiveMemoryBytes leaves most of a 128 MB cgroup to the page cache of the spill files.
-	exclusiveMemoryBytes = 24 << 20
-	maxWorkerCount       = 4
+	// memoryBytes leaves most of a 128 MB cgroup to the page cache of the spill files.
+	memoryBytes    = 24 << 20
+	maxWorkerCount = 4
 	// maxCachedBytes limits what one push adds to the object cache.
 	maxCachedBytes   = 256 << 10
 	usualObjectCount = 12
+	// indexEntryBytes covers the copies of an entry in the index, the effect and the response.
+	indexEntryBytes = 256
 )
 
-// ErrNeedsExclusive reports a small pack that exceeds the budget of a shared worker.
-var ErrNeedsExclusive = errors.New("pack exceeds the budget of a shared worker")
-
 // IndexSmallPack admits a pack that is in memory. It returns the pack's encoded index, and store
-// with the pack. Unless exclusive is set, it uses no temporary files and may fail with
-// ErrNeedsExclusive. It caches the pack's trees and blobs, the likely bases of the next push.
-func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusive bool, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
+// with the pack. It caches the pack's trees and blobs, the likely bases of the next push.
+func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
 	config := newConfig(store, bytes.NewReader(data), pack.Bytes(data))
-	if !exclusive {
-		config.MaxWorkBytes = sharedWorkBytes
-		config.Space.MaxMemoryBytes, config.Space.MaxDiskBytes = sharedMemoryBytes, 0
-	}
 	checker := newChecker(store, &config, admitted)
 	defer checker.release()
 	candidates := cacheCandidates{objects: make([]cacheCandidate, 0, usualObjectCount)}
@@ -63,12 +53,12 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, exclusiv
 		if err := checker.verifyPack(ctx, index); err != nil {
 			return err
 		}
+		if err := store.GetAccount().Charge(int64(index.Len()) * indexEntryBytes); err != nil {
+			return err
+		}
 		encodedIndex = index.Encode()
 		return nil
 	})
-	if !exclusive && (errors.Is(err, pack.ErrOverBudget) || errors.Is(err, spill.ErrExhausted)) {
-		return nil, nil, ErrNeedsExclusive
-	}
 	if err != nil {
 		return nil, nil, classifyError(err)
 	}
@@ -116,7 +106,7 @@ func newConfig(store *odb.Store, stream io.Reader, stored io.ReaderAt) pack.Inde
 		Stream:      stream,
 		Stored:      stored,
 		Repository:  store,
-		Space:       store.GetCache().NewSpace(exclusiveMemoryBytes),
+		Space:       store.NewSpace(memoryBytes),
 		WorkerCount: 1,
 	}
 }

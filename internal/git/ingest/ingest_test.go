@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/quota"
 )
 
 func newStore(t testing.TB, format object.Format) *odb.Store {
@@ -62,24 +63,28 @@ func TestIndexPack_resolvesDeltasThatPrecedeTheirBase(t *testing.T) {
 	gittest.RequireObjects(t, store, []gittest.Object{gittest.NewBlob([]byte("abcd"))})
 }
 
+func limitStore(t *testing.T, store *odb.Store) *odb.Store {
+	return store.WithAccount(quota.NewPool(func(int) {}).OpenAccount(t.Context()))
+}
+
 func TestIndexSmallPack_needsExclusiveForLargeResultsAndBases(t *testing.T) {
 	base := bytes.Repeat([]byte("0123456789"), 100_000)
-	result := gittest.NewBlob(append(bytes.Repeat(base, 12), 'x'))
+	result := gittest.NewBlob(append(bytes.Repeat(base, 16), 'x'))
 	var first, second gittest.PackBuilder
-	first.AddRefDelta(first.AddObject(object.TypeBlob, base), gittest.EncodeDelta(len(base), 12, "x"))
+	first.AddRefDelta(first.AddObject(object.TypeBlob, base), gittest.EncodeDelta(len(base), 16, "x"))
 	second.AddRefDelta(result.ID, gittest.EncodeDelta(len(result.Content), 0, "small"))
 
 	store := newStore(t, object.SHA1)
 	for _, data := range [][]byte{first.Encode(), second.Encode()} {
-		_, _, err := ingest.IndexSmallPack(t.Context(), store, data, false)
-		require.ErrorIs(t, err, ingest.ErrNeedsExclusive)
+		_, _, err := ingest.IndexSmallPack(t.Context(), limitStore(t, store), data)
+		require.ErrorIs(t, err, quota.ErrOverLimit)
 		store = gittest.PushPack(t, store, data)
 	}
 	gittest.RequireObjects(t, store, []gittest.Object{result, gittest.NewBlob([]byte("small"))})
 }
 
 func TestIndexSmallPack_chargesTheStoredChainOfASmallBase(t *testing.T) {
-	const size, depth = 1 << 20, 100
+	const size, depth = 1 << 20, 200
 	var stored, thin gittest.PackBuilder
 	stored.AddObject(object.TypeBlob, make([]byte, size))
 	for number := range depth {
@@ -87,8 +92,8 @@ func TestIndexSmallPack_chargesTheStoredChainOfASmallBase(t *testing.T) {
 	}
 	stored.AddOffsetDelta(gittest.EncodeDelta(size+depth, 0, "small"))
 	thin.AddRefDelta(gittest.NewBlob([]byte("small")).ID, gittest.EncodeDelta(5, 1, "!"))
-	_, _, err := ingest.IndexSmallPack(t.Context(), pushLargePack(t, newStore(t, object.SHA1), stored.Encode()), thin.Encode(), false)
-	require.ErrorIs(t, err, ingest.ErrNeedsExclusive)
+	_, _, err := ingest.IndexSmallPack(t.Context(), limitStore(t, pushLargePack(t, newStore(t, object.SHA1), stored.Encode())), thin.Encode())
+	require.ErrorIs(t, err, quota.ErrOverLimit)
 }
 
 func TestIndexLargePack_spillsTablesOfManyObjects(t *testing.T) {
@@ -134,7 +139,7 @@ func BenchmarkIndexSmallPack(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for number := 0; b.Loop(); number = (number + 1) % pushCount {
-		_, _, err := ingest.IndexSmallPack(b.Context(), stores[number], packs[number], false)
+		_, _, err := ingest.IndexSmallPack(b.Context(), stores[number], packs[number])
 		require.NoError(b, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/quota"
 )
 
 func encodeCommit(tree object.ID, parents ...object.ID) []byte {
@@ -30,7 +31,7 @@ func encodeTree(mode object.Mode, name string, id object.ID) []byte {
 
 func requireRejection(t *testing.T, store *odb.Store, data []byte, reason string) {
 	t.Helper()
-	_, _, err := ingest.IndexSmallPack(t.Context(), store, data, true)
+	_, _, err := ingest.IndexSmallPack(t.Context(), store, data)
 	require.ErrorIs(t, err, pack.ErrInvalid)
 	firstLine, _, _ := strings.Cut(err.Error(), "\n")
 	require.Contains(t, firstLine, reason)
@@ -141,8 +142,8 @@ func FuzzIndexSmallPack(f *testing.F) {
 	f.Add(sample[:len(sample)-object.SHA1.Size()])
 	f.Fuzz(func(t *testing.T, entries []byte) {
 		data := pack.AppendChecksum(bytes.Clone(entries), object.SHA1)
-		index, _, err := ingest.IndexSmallPack(t.Context(), store, data, false)
-		if errors.Is(err, pack.ErrInvalid) || errors.Is(err, ingest.ErrNeedsExclusive) {
+		index, _, err := ingest.IndexSmallPack(t.Context(), limitStore(t, store), data)
+		if errors.Is(err, pack.ErrInvalid) || errors.Is(err, quota.ErrOverLimit) {
 			return
 		}
 		require.NoError(t, err)

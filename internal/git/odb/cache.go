@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/git/spill"
 )
 
 // cacheEntryOverhead approximates the heap bytes of an object's slot and its map entry.
@@ -53,11 +52,6 @@ type Cache struct {
 // NewCache returns a cache of at most maxBytes. An empty spillDirectory means os.TempDir.
 func NewCache(maxBytes int64, spillDirectory string) *Cache {
 	return &Cache{maxBytes: maxBytes, spillDirectory: spillDirectory, slotIndexes: make(map[uint64]uint32)}
-}
-
-// NewSpace returns a budget for one operation that spills beyond maxMemoryBytes.
-func (c *Cache) NewSpace(maxMemoryBytes int64) *spill.Space {
-	return &spill.Space{Directory: c.spillDirectory, MaxMemoryBytes: maxMemoryBytes, MaxDiskBytes: pack.MaxSpillBytes}
 }
 
 // CanHold reports whether Add keeps an object of the given size.

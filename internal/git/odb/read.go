@@ -34,14 +34,19 @@ func (s *Store) ReadObject(id object.ID) (object.Type, []byte, error) {
 }
 
 // Read returns the content of the object at location. The caller must not modify it.
+// The content stays charged until the end of the call.
 func (s *Store) Read(location Location) ([]byte, error) {
 	if content, found := s.getCached(location); found {
-		return content, nil
+		return content, s.account.Charge(int64(len(content)))
 	}
-	if size := s.GetEntry(location).Size; size > MaxReadBytes {
+	size := s.GetEntry(location).Size
+	if size > MaxReadBytes {
 		return nil, fmt.Errorf("%w: %s has %d bytes", ErrTooLarge, s.GetID(location), size)
 	}
-	content, buffer, err := s.Load(location, s.cache.NewSpace(readMemoryBytes))
+	if err := s.account.Charge(size); err != nil {
+		return nil, err
+	}
+	content, buffer, err := s.Load(location, s.NewSpace(readMemoryBytes))
 	if buffer != nil {
 		defer buffer.Release()
 		return bytes.Clone(content), nil
@@ -51,10 +56,14 @@ func (s *Store) Read(location Location) ([]byte, error) {
 
 // Open streams the content of the object at location, of any size, in bounded memory.
 func (s *Store) Open(location Location) (io.ReadCloser, error) {
-	if entry := s.GetEntry(location); !entry.Kind.IsDelta() {
+	entry := s.GetEntry(location)
+	if err := s.account.Spend(entry.Size); err != nil {
+		return nil, err
+	}
+	if !entry.Kind.IsDelta() {
 		return pack.OpenEntry(s.packs[location.Pack].Data, entry), nil
 	}
-	content, buffer, err := s.Load(location, s.cache.NewSpace(readMemoryBytes))
+	content, buffer, err := s.Load(location, s.NewSpace(readMemoryBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +89,9 @@ func (s *Store) getCached(location Location) ([]byte, bool) {
 // It is valid until the buffer is released; the buffer is nil if the cache owns the content.
 func (s *Store) Load(location Location, space *spill.Space) (content []byte, buffer *spill.Buffer, err error) {
 	chain, cached, err := s.collectChain(make([]Location, 0, 16), location)
+	if err == nil {
+		err = s.account.Spend(s.estimateWork(chain))
+	}
 	if err != nil {
 		return nil, nil, err
 	}

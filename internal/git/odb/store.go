@@ -15,6 +15,8 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/spill"
+	"gitfleet/internal/quota"
 )
 
 // ErrNotFound reports an object that is absent or hidden.
@@ -69,6 +71,7 @@ type Store struct {
 	filters   []filter
 	isVisible func(Location) bool
 	sequence  *packSequence
+	account   *quota.Account
 }
 
 // NewStore returns a view of packs, oldest first. The caller must not modify packs afterwards.
@@ -104,6 +107,21 @@ func (s *Store) WithVisibility(isVisible func(Location) bool) *Store {
 	restricted.isVisible = isVisible
 	restricted.detachSequence()
 	return &restricted
+}
+
+// WithAccount returns a view whose reads and spaces are charged to account, which may be nil.
+func (s *Store) WithAccount(account *quota.Account) *Store {
+	charged := *s
+	charged.account = account
+	return &charged
+}
+
+// GetAccount returns the account of the call that uses the view, or nil.
+func (s *Store) GetAccount() *quota.Account { return s.account }
+
+// NewSpace returns a budget for one operation that spills beyond maxMemoryBytes.
+func (s *Store) NewSpace(maxMemoryBytes int64) *spill.Space {
+	return &spill.Space{Directory: s.cache.spillDirectory, MaxMemoryBytes: maxMemoryBytes, MaxDiskBytes: pack.MaxSpillBytes, Account: s.account}
 }
 
 // GetFormat returns the object format.

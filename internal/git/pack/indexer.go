@@ -2,7 +2,6 @@ package pack
 
 import (
 	"context"
-	"errors"
 	"io"
 	"sync/atomic"
 
@@ -10,9 +9,6 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/spill"
 )
-
-// ErrOverBudget reports a pack that needs more work than IndexerConfig.MaxWorkBytes.
-var ErrOverBudget = errors.New("pack inflates beyond the budget of the operation")
 
 // Base is an object outside the pack on which a thin delta depends.
 type Base struct {
@@ -50,8 +46,6 @@ type IndexerConfig struct {
 
 	Repository Repository
 	Space      *spill.Space
-	// MaxWorkBytes limits the total size of the objects and of their external bases; 0 means no limit.
-	MaxWorkBytes int64
 	// WorkerCount is the number of goroutines that resolve deltas, at least 1.
 	WorkerCount int
 	// VisitObject is called for every commit, tree and tag, and for every blob of at most
@@ -114,10 +108,11 @@ func BuildIndex(ctx context.Context, config IndexerConfig, useIndex func(*Index)
 
 // chargeInflation accounts for size inflated bytes that the first packBytes of the pack cause.
 func (x *indexer) chargeInflation(size, packBytes int64) error {
-	total := x.inflatedBytes.Add(size)
-	if x.MaxWorkBytes > 0 && total > x.MaxWorkBytes {
-		return ErrOverBudget
+	const entryWorkBytes = 256
+	if err := x.Space.Account.Spend(entryWorkBytes + size); err != nil {
+		return err
 	}
+	total := x.inflatedBytes.Add(size)
 	return checkLimit("inflated size in bytes", total, BaseInflatedBytes+MaxInflationRatio*packBytes)
 }
 

@@ -66,7 +66,7 @@ func Merge(ctx context.Context, store *odb.Store, first, end int, packOutput, in
 	if entryCount > math.MaxInt32 {
 		return fmt.Errorf("cannot merge %d entries into one pack", entryCount)
 	}
-	space := store.GetCache().NewSpace(memoryBytes)
+	space := store.NewSpace(memoryBytes)
 	table, tableBuffer, err := spill.NewArray[uint64](space, 2*entryCount)
 	if err != nil {
 		return err

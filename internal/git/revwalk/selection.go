@@ -98,7 +98,7 @@ type rangeSelector struct {
 }
 
 func (s *rangeSelector) addCommitsOldestFirst() error {
-	list := s.walker.store.GetCache().NewSpace(commitListMemoryBytes).NewBuffer(8 * encodedLocationSize)
+	list := s.walker.store.NewSpace(commitListMemoryBytes).NewBuffer(8 * encodedLocationSize)
 	defer list.Release()
 	err := s.walker.WalkCommits(s.commits, func(commit odb.Location) (bool, error) {
 		if !s.objects.Add(commit) {

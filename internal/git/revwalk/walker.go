@@ -21,6 +21,8 @@ const (
 	treeCost        Cost = 4000
 	treeByteCost    Cost = 6
 	monitorInterval Cost = 2_000_000
+	// costPerByte bounds the sets, queues and responses that a traversal builds by its cost.
+	costPerByte Cost = 3
 )
 
 // Monitor is called with the total cost after about every 2 ms of work, and before any
@@ -49,6 +51,9 @@ func (w *Walker) Spend(cost Cost) error {
 	w.spent += cost
 	if w.spent-w.reported < monitorInterval {
 		return nil
+	}
+	if err := w.store.GetAccount().Charge(int64((w.spent - w.reported) / costPerByte)); err != nil {
+		return err
 	}
 	w.reported = w.spent
 	return w.monitor(w.spent)

@@ -59,7 +59,7 @@ func (s *Space) NewBuffer(expectedSize int64) *Buffer {
 // growInMemory raises the capacity to at least size if the budget allows it.
 func (b *Buffer) growInMemory(size int64) bool {
 	shift := max(bits.Len64(uint64(size-1)), minBlockShift)
-	if shift > maxBlockShift || !reserveBytes(&b.space.memoryBytes, 1<<shift-b.memoryBytes, b.space.MaxMemoryBytes) {
+	if shift > maxBlockShift || !b.space.reserveMemory(1<<shift-b.memoryBytes) {
 		return false
 	}
 	b.memoryBytes = 1 << shift
@@ -79,7 +79,7 @@ func (b *Buffer) putBlock() {
 
 func (b *Buffer) releaseMemory() {
 	b.putBlock()
-	b.space.memoryBytes.Add(-b.memoryBytes)
+	b.space.releaseMemory(b.memoryBytes)
 	b.memoryBytes = 0
 }
 
@@ -88,7 +88,7 @@ func (b *Buffer) moveToFile(size int64) (err error) {
 	if err := b.space.reserveDisk(size); err != nil {
 		return err
 	}
-	b.space.diskBytes.Add(-size)
+	b.space.releaseDisk(size)
 	if b.file, err = b.space.createFile(); err != nil {
 		return err
 	}
@@ -183,7 +183,7 @@ func (b *Buffer) Release() {
 	}
 	if b.file != nil {
 		b.space.closeFile(b.file)
-		b.space.diskBytes.Add(-b.fileBytes)
+		b.space.releaseDisk(b.fileBytes)
 	}
 	*b = Buffer{space: b.space, err: os.ErrClosed}
 }

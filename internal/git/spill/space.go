@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/quota"
 )
 
 // ErrExhausted reports that a buffer fits neither the memory nor the disk budget.
@@ -35,6 +37,8 @@ type Space struct {
 	// MaxMemoryBytes and MaxDiskBytes limit the sums of the live buffers' capacities.
 	MaxMemoryBytes int64
 	MaxDiskBytes   int64
+	// Account, which may be nil, is charged for both, because a file occupies dirty pages.
+	Account *quota.Account
 
 	memoryBytes atomic.Int64
 	diskBytes   atomic.Int64
@@ -57,7 +61,32 @@ func (s *Space) reserveDisk(size int64) error {
 	if !reserveBytes(&s.diskBytes, size, s.MaxDiskBytes) {
 		return fmt.Errorf("%w: the limit is %d bytes", ErrExhausted, s.MaxDiskBytes)
 	}
-	return nil
+	err := s.Account.Charge(size)
+	if err != nil {
+		s.diskBytes.Add(-size)
+	}
+	return err
+}
+
+func (s *Space) releaseDisk(size int64) {
+	s.diskBytes.Add(-size)
+	s.Account.Refund(size)
+}
+
+func (s *Space) reserveMemory(size int64) bool {
+	if !reserveBytes(&s.memoryBytes, size, s.MaxMemoryBytes) {
+		return false
+	}
+	if s.Account.Charge(size) != nil { // The attempt to spill reports the refusal.
+		s.memoryBytes.Add(-size)
+		return false
+	}
+	return true
+}
+
+func (s *Space) releaseMemory(size int64) {
+	s.memoryBytes.Add(-size)
+	s.Account.Refund(size)
 }
 
 func (s *Space) createFile() (*os.File, error) {

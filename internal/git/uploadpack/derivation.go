@@ -75,7 +75,7 @@ func (d *Derivation) Build(store *odb.Store, environment Environment) (*DerivedP
 
 func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, rowBytes int) error {
 	defer writer.discardSpool()
-	rows, rowsBuffer, err := spill.NewArray[uint8](writer.store.GetCache().NewSpace(tableMemoryBytes), objects.Len()*rowBytes)
+	rows, rowsBuffer, err := spill.NewArray[uint8](writer.store.NewSpace(tableMemoryBytes), objects.Len()*rowBytes)
 	if err != nil {
 		return err
 	}

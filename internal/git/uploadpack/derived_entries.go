@@ -110,7 +110,7 @@ func (d *derivedEntries) loadEntryRows(store *odb.Store) (err error) {
 	if d.RowBytes != entryRowBytes {
 		return nil
 	}
-	d.rows, d.rowsBuffer, err = spill.NewArray[uint8](store.GetCache().NewSpace(tableMemoryBytes), d.objects.Len()*entryRowBytes)
+	d.rows, d.rowsBuffer, err = spill.NewArray[uint8](store.NewSpace(tableMemoryBytes), d.objects.Len()*entryRowBytes)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func decodeLocation(key uint64) odb.Location {
 
 func newEntryTable(store *odb.Store, objects *revwalk.Set) (entryTable, error) {
 	count := objects.Len()
-	words, buffer, err := spill.NewArray[uint64](store.GetCache().NewSpace(tableMemoryBytes), 2*count)
+	words, buffer, err := spill.NewArray[uint64](store.NewSpace(tableMemoryBytes), 2*count)
 	if err != nil {
 		return entryTable{}, err
 	}

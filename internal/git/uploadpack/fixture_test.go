@@ -105,7 +105,7 @@ func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedP
 
 // storePack adds a pack as a blob, so that readCount counts the reads of it.
 func (s *server) storePack(data []byte) {
-	encodedIndex, _, err := ingest.IndexSmallPack(s.t.Context(), s.store, data, true)
+	encodedIndex, _, err := ingest.IndexSmallPack(s.t.Context(), s.store, data)
 	require.NoError(s.t, err)
 	index, err := pack.ParseIndex(encodedIndex)
 	require.NoError(s.t, err)

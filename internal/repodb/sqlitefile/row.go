@@ -35,6 +35,9 @@ type Row struct {
 
 type column struct{ serialType, start, end int64 }
 
+// GetSize returns the size of the record, without reading its overflow pages.
+func (r *Row) GetSize() int64 { return r.payloadSize }
+
 // getLocalSize returns how much of a payload is stored in its cell.
 func (f *File) getLocalSize(payloadSize int64, isTable bool) int64 {
 	pageSize := int64(f.pageSize)

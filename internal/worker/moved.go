@@ -1,0 +1,55 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/status"
+)
+
+const (
+	maxMovedActorCount = 65536
+	// After movedActorLifetime the next call tries the shared worker again, since the actor may have shrunk.
+	movedActorLifetime = time.Minute
+)
+
+// movedActors lists the repositories whose every call goes to an exclusive worker.
+type movedActors = otter.Cache[model.RepoID, affinity]
+
+func newMovedActors() *movedActors {
+	return otter.Must(&otter.Options[model.RepoID, affinity]{
+		MaximumSize:      maxMovedActorCount,
+		ExpiryCalculator: otter.ExpiryWriting[model.RepoID, affinity](movedActorLifetime),
+	})
+}
+
+// chooseAffinity sends the calls of a moved actor to its own worker, and lets other exclusive calls
+// prefer the worker that has the layers of their family.
+func (p *Pool) chooseAffinity(chosen *route) {
+	if !chosen.usesActor || chosen.isDerivation {
+		return
+	}
+	if moved, found := p.moved.GetIfPresent(chosen.repo); found {
+		chosen.affinity, chosen.isExclusive = moved, true
+	} else {
+		chosen.affinity.key = chosen.key.Family
+	}
+}
+
+// moveCall redirects a call that a shared worker refused with code, and reports whether code was a refusal.
+// The forks of a large repository share its workers, so that each worker loads the inherited layers once.
+func (p *Pool) moveCall(chosen *route, code status.Code) bool {
+	if chosen.isExclusive || code != status.NeedsExclusive && code != status.ActorTooLarge && code != status.LineageTooLarge {
+		return false
+	}
+	if chosen.isExclusive = true; code != status.NeedsExclusive && chosen.affinity.key != 0 {
+		if chosen.affinity.isMoved = true; code == status.ActorTooLarge {
+			chosen.affinity.key = chosen.key.Repository
+		}
+		p.moved.Set(chosen.repo, chosen.affinity)
+		actorMoves.Inc()
+	}
+	return true
+}

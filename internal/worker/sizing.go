@@ -1,0 +1,45 @@
+package worker
+
+import (
+	"cmp"
+
+	"gitfleet/internal/quota"
+)
+
+const (
+	maxDefaultDedicatedCount = 128
+	maxDefaultSharedCount    = 32
+	maxExclusiveCount        = 256
+	maxLongCallCount         = 8
+)
+
+// Counts bounds the processes of a pool, each of which may use quota.WorkerBytes.
+type Counts struct {
+	Shared, Dedicated, Exclusive int
+	// longCalls is the number of workers that long calls may occupy in each exclusive queue.
+	longCalls int
+}
+
+// ComputeCounts divides memoryBytes among the kinds of workers. The result exceeds it if workerCount
+// asks for that, or if it is less than one shared worker and one worker for each exclusive queue.
+func ComputeCounts(memoryBytes int64, coreCount, workerCount, actorsPerWorker int) (counts Counts) {
+	totalCount := int(memoryBytes / quota.WorkerBytes)
+	// Workers use less than half of the CPU time of a node, and fewer of them batch more calls.
+	busyCount := max(coreCount/2, 2)
+	keptCount := max(min(totalCount/2, totalCount-exclusiveQueueCount), 1)
+	if actorsPerWorker == 1 {
+		counts.Shared = min(busyCount, maxLongCallCount, max(keptCount/4, 1))
+		counts.Dedicated = cmp.Or(workerCount, min(maxDefaultDedicatedCount, max(keptCount-counts.Shared, 1)))
+	} else {
+		counts.Shared = cmp.Or(workerCount, min(busyCount, maxDefaultSharedCount, keptCount))
+	}
+	counts.Exclusive = min(max(totalCount-counts.Shared-counts.Dedicated, exclusiveQueueCount), maxExclusiveCount)
+	// The upload queue has twice as many long calls as the others.
+	counts.longCalls = min(busyCount, maxLongCallCount, (counts.Exclusive-exclusiveQueueCount)/(exclusiveQueueCount+1))
+	return counts
+}
+
+// GetMaxBytes returns the memory of all workers at their limits.
+func (c Counts) GetMaxBytes() int64 {
+	return int64(c.Shared+c.Dedicated+c.Exclusive) * quota.WorkerBytes
+}
