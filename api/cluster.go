@@ -49,6 +49,8 @@ type Node struct {
 	ReplicaCount int    `json:"replica_count"`
 	// SupportedVersion is the highest cluster version of the node's release, or 0 if it is unknown.
 	SupportedVersion int `json:"supported_version"`
+	// Fault says why a running node refuses requests. Its State is NodeDown or NodeDead.
+	Fault string `json:"fault,omitempty"`
 }
 
 // Recovery is the progress of re-replication and rebalancing.

@@ -27,6 +27,7 @@ paths:
       summary: List repositories in name order
       parameters:
         - { name: namespace, in: query, description: "By default, every namespace that the token covers.", schema: { type: string } }
+        - { name: allow_incomplete, in: query, description: "Continue without the shards that do not answer within 3 s, instead of failing.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/Cursor" }
         - { $ref: "#/components/parameters/Limit" }
       responses:
@@ -448,6 +449,8 @@ components:
       properties:
         repos: { type: array, items: { $ref: "#/components/schemas/Repository" } }
         next_cursor: { type: string, nullable: true }
+        incomplete: { type: boolean, description: "Present and true if the page may lack the repositories of unavailable_shards." }
+        unavailable_shards: { type: array, items: { type: integer } }
     CreateRequest:
       type: object
       additionalProperties: false
@@ -661,6 +664,7 @@ components:
         leader_count: { type: integer }
         replica_count: { type: integer }
         supported_version: { type: integer, description: "The highest cluster version of the node's release, or 0 if it is unknown." }
+        fault: { type: string, description: "Present if the node runs but refuses requests, because its disk or its workers make no progress. Its state is down or dead." }
     Recovery:
       type: object
       additionalProperties: false

@@ -39,6 +39,10 @@ func (r *Repository) GetAuthenticatedRemote() string {
 type RepositoryList struct {
 	Repos      []Repository `json:"repos"`
 	NextCursor NullString   `json:"next_cursor"`
+	// Incomplete is set if the page may lack the repositories of UnavailableShards. That happens
+	// only with the parameter allow_incomplete.
+	Incomplete        bool     `json:"incomplete,omitempty"`
+	UnavailableShards []uint32 `json:"unavailable_shards,omitempty"`
 }
 
 // CreateRequest creates an empty repository.

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/http"
+	"slices"
 
 	"gitfleet/api"
 )
@@ -43,6 +45,38 @@ func (c *Client) GetPlacement(ctx context.Context, name string) (*api.Placement,
 func (c *Client) ListRepositories(ctx context.Context, namespace string) iter.Seq2[api.Repository, error] {
 	return iteratePages(ctx, c, "/v1/repos", buildQuery("namespace", namespace),
 		func(page *api.RepositoryList) ([]api.Repository, api.NullString) { return page.Repos, page.NextCursor })
+}
+
+// IncompleteListError ends a listing that lacks the repositories of some shards.
+type IncompleteListError struct {
+	// UnavailableShards is in ascending order.
+	UnavailableShards []uint32
+}
+
+func (e *IncompleteListError) Error() string {
+	return fmt.Sprintf("the listing is incomplete: shards %v are unavailable", e.UnavailableShards)
+}
+
+// ListAvailableRepositories is ListRepositories, except that it continues without the shards that
+// do not answer. If there were any, the last element is an *IncompleteListError.
+func (c *Client) ListAvailableRepositories(ctx context.Context, namespace string) iter.Seq2[api.Repository, error] {
+	return func(yield func(api.Repository, error) bool) {
+		var unavailable []uint32
+		splitPage := func(page *api.RepositoryList) ([]api.Repository, api.NullString) {
+			unavailable = append(unavailable, page.UnavailableShards...)
+			slices.Sort(unavailable)
+			unavailable = slices.Compact(unavailable)
+			return page.Repos, page.NextCursor
+		}
+		for repository, err := range iteratePages(ctx, c, "/v1/repos", buildQuery("namespace", namespace, "allow_incomplete", "true"), splitPage) {
+			if !yield(repository, err) || err != nil {
+				return
+			}
+		}
+		if len(unavailable) > 0 {
+			yield(api.Repository{}, &IncompleteListError{UnavailableShards: unavailable})
+		}
+	}
 }
 
 // DeleteNamespace deletes every repository in namespace, in batches, and returns their number.

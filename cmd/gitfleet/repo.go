@@ -65,18 +65,33 @@ func newRepoForkCommand() *cobra.Command {
 }
 
 func newRepoListCommand() *cobra.Command {
-	return newClientCommand("list [NAMESPACE]", "List repositories", func(s *session, arguments []string) error {
-		repositories, err := client.Collect(s.client.ListRepositories(s.ctx, strings.TrimSuffix(cmp.Or(arguments...), "/")))
-		if err != nil {
-			return err
+	var allowsIncomplete bool
+	command := newClientCommand("list [NAMESPACE]", "List repositories", func(s *session, arguments []string) error {
+		list := s.client.ListRepositories
+		if allowsIncomplete {
+			list = s.client.ListAvailableRepositories
 		}
-		return s.printResult(repositories, func(table io.Writer) {
+		repositories := []api.Repository{}
+		var incompleteError error
+		for repository, err := range list(s.ctx, strings.TrimSuffix(cmp.Or(arguments...), "/")) {
+			if _, isIncomplete := errors.AsType[*client.IncompleteListError](err); isIncomplete {
+				incompleteError = err
+			} else if err != nil {
+				return err
+			} else {
+				repositories = append(repositories, repository)
+			}
+		}
+		return errors.Join(incompleteError, s.printResult(repositories, func(table io.Writer) {
 			fmt.Fprintln(table, "NAME\tPARENT\tSIZE\tLAST PUSH\tEXPIRES")
 			for _, r := range repositories {
 				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", r.Name, cmp.Or(r.Parent, "-"), humanize.IBytes(uint64(r.SizeBytes)), formatTime(r.LastPushAt), formatTime(r.ExpiresAt))
 			}
-		})
+		}))
 	})
+	command.Flags().BoolVar(&allowsIncomplete, "allow-incomplete", false,
+		"print what the available shards have; if a shard is missing, name it on standard error and exit with status 1")
+	return command
 }
 
 func newRepoShowCommand() *cobra.Command {

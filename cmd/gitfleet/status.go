@@ -34,6 +34,11 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s\n",
 			node.ID, node.State, cmp.Or(node.Zone, "-"), node.LeaderCount, node.ReplicaCount, node.URL, formatVersion(node.SupportedVersion))
 	}
+	for _, node := range cluster.Nodes {
+		if node.Fault != "" {
+			fmt.Fprintf(table, "\n%s\n", node.Fault)
+		}
+	}
 	if len(cluster.UnhealthyShards) > 0 {
 		fmt.Fprintln(table, "\nUNHEALTHY SHARD\tLEADER\tREPLICAS\tFULL REPLICAS")
 	}

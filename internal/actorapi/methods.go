@@ -8,23 +8,23 @@ import (
 // Methods that a node calls on a worker. Each may be repeated after the worker's death.
 var (
 	// ListRefs returns the content of a ref advertisement.
-	ListRefs = transport.NewMethod[ListRefsRequest, model.RefList](60)
+	ListRefs = transport.NewMethod[ListRefsRequest, model.RefList](60).WithTimeout(transport.WorkTimeout)
 	// Fetch answers a git-upload-pack request.
 	Fetch = transport.NewMethod[FetchRequest, FetchResponse](61)
 	// Prepare decides a batch of mutations and returns their effect.
-	Prepare = transport.NewMethod[PrepareRequest, PrepareResponse](62)
+	Prepare = transport.NewMethod[PrepareRequest, PrepareResponse](62).WithTimeout(transport.WorkTimeout)
 	// Ingest validates and indexes a large pack while it arrives.
 	Ingest = transport.NewMethod[StageRequest, StageResponse](63)
 	// Compact flattens a lineage longer than MaxAncestors, or else merges own packs.
 	Compact = transport.NewMethod[StageRequest, StageResponse](64)
 	// ResolveForkPoint computes the first effect of a restricted fork.
-	ResolveForkPoint = transport.NewMethod[ForkPointRequest, ForkPointResponse](65)
+	ResolveForkPoint = transport.NewMethod[ForkPointRequest, ForkPointResponse](65).WithTimeout(transport.WorkTimeout)
 	// ExportLayer encodes a pinned snapshot as a whole layer.Delta. Any replica can serve it.
-	ExportLayer = transport.NewMethod[model.Snapshot, Payload](66)
+	ExportLayer = transport.NewMethod[model.Snapshot, Payload](66).WithTimeout(transport.WorkTimeout)
 	// Checkpoint writes effects to the repository's database.
-	Checkpoint = transport.NewMethod[CheckpointRequest, Empty](67)
+	Checkpoint = transport.NewMethod[CheckpointRequest, Empty](67).WithTimeout(transport.WorkTimeout)
 	// ReadEvents returns committed ref updates.
-	ReadEvents = transport.NewMethod[EventsRequest, EventsResponse](68)
+	ReadEvents = transport.NewMethod[EventsRequest, EventsResponse](68).WithTimeout(transport.WorkTimeout)
 	// BuildDerived computes the result of Derive.
 	BuildDerived = transport.NewMethod[DeriveRequest, DeriveResponse](69)
 	// VerifyDatabase fails with status.Corrupt unless the database is intact and at Seq or later.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/health"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 	"gitfleet/internal/wait"
@@ -190,7 +191,7 @@ func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.BlobID, so
 			failedRounds = 0
 		}
 		if writeErr != nil || failedRounds == maxFailedRounds {
-			return cmp.Or(writeErr, firstErr, errNoSource)
+			return cmp.Or(writeErr, firstErr, health.ErrNoSource)
 		}
 		if !wait.Sleep(ctx, roundInterval) {
 			return ctx.Err()

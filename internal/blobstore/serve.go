@@ -2,15 +2,14 @@ package blobstore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/health"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
 )
 
 const (
@@ -18,8 +17,6 @@ const (
 	// ChunkTimeout bounds the transfer of one chunk from a live node.
 	ChunkTimeout = 20 * time.Second
 )
-
-var errNoSource = errors.New("no other replica is known")
 
 func (s *Store) serveChunks(request chunkfile.Request, send chunkfile.SendFunc) error {
 	id := request.Blob.ID
@@ -78,23 +75,19 @@ func (s *Store) listOtherReplicas(id model.BlobID, rotation int) []model.NodeID 
 }
 
 // FetchChunk passes one chunk of a replicated blob to consume. It tries blob.Node, if that
-// is set, and the other replicas.
+// is set, and the other replicas. If one stalls, consume may run more than once and concurrently.
 func (s *Store) FetchChunk(ctx context.Context, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
 	nodes := s.listOtherReplicas(blob.ID, index/chunkfile.ReadaheadChunks)
 	if blob.Node != 0 {
 		nodes = slices.Insert(nodes, 0, blob.Node)
 	}
-	failure := errNoSource
-	for _, node := range nodes {
-		attempt, cancel := context.WithTimeout(ctx, ChunkTimeout)
-		err := chunkfile.Request{Blob: blob, First: index, Count: 1}.Fetch(attempt, s.network, node, chunksPath, consume)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(failure, transport.ErrConnecting) {
-			failure = err
-		}
+	read := health.HedgedRead[struct{}]{Network: s.network, Sources: nodes, Read: func(ctx context.Context, node model.NodeID) (struct{}, error) {
+		ctx, cancel := context.WithTimeout(ctx, ChunkTimeout)
+		defer cancel()
+		return struct{}{}, chunkfile.Request{Blob: blob, First: index, Count: 1}.Fetch(ctx, s.network, node, chunksPath, consume)
+	}}
+	if _, err := read.Run(ctx); err != nil {
+		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from nodes %v", index, blob.ID, nodes), err)
 	}
-	return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from nodes %v", index, blob.ID, nodes), failure)
+	return nil
 }

@@ -10,7 +10,7 @@ import (
 // Methods between nodes.
 var (
 	touchMethod   = transport.NewMethod[touchRequest, empty](40)
-	discardMethod = transport.NewMethod[model.Blob, empty](41)
+	discardMethod = transport.NewMethod[model.Blob, empty](41).WithTimeout(transport.ShortTimeout)
 )
 
 // Methods that a worker calls on its node.

@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/blobstore"
 	"gitfleet/internal/blobstore/chunkfile"
+	"gitfleet/internal/health"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
@@ -96,12 +97,22 @@ func (c *Cache) fillChunk(ctx context.Context, blob model.Blob, index int, store
 		c.addStoredBytes(int64(len(chunk.Data)))
 		return nil
 	}
-	if peer := c.chooseChunkPeer(blob, index); peer != c.config.Network.Self() {
-		if c.fetchFromCache(ctx, peer, blob, index, consume) == nil {
-			return nil
+	self, peer := c.config.Network.Self(), c.chooseChunkPeer(blob, index)
+	if peer == self {
+		return c.fetchFromHolders(ctx, blob, index, consume)
+	}
+	fetch := func(ctx context.Context, source model.NodeID) (struct{}, error) {
+		if source == peer {
+			return struct{}{}, c.fetchFromCache(ctx, peer, blob, index, consume)
 		}
 		peerFailures.Inc()
+		return struct{}{}, c.fetchFromHolders(ctx, blob, index, consume)
 	}
+	_, err := health.HedgedRead[struct{}]{Network: c.config.Network, Sources: []model.NodeID{peer, self}, Read: fetch}.Run(ctx)
+	return err
+}
+
+func (c *Cache) fetchFromHolders(ctx context.Context, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
 	if isNodeLocal(blob.ID) {
 		return c.fetchFromCache(ctx, blob.Node, blob, index, consume)
 	}

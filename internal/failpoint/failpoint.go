@@ -26,6 +26,9 @@ const (
 // LowDiskSpace makes a node see 300 MiB of free space.
 const LowDiskSpace Name = "low-disk-space"
 
+// DiskProbe holds a node's probe of its disk.
+const DiskProbe Name = "disk-probe"
+
 const (
 	// DirectoryVariable is the environment variable that names the directory of the control files.
 	DirectoryVariable = "GITFLEET_FAILPOINT_DIRECTORY"

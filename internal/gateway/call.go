@@ -78,6 +78,9 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	if err := c.parseQuery(route.parameters); err != nil {
 		return err
 	}
+	if err := s.config.Network.GetFault(); err != nil && route.class != nil {
+		return err
+	}
 	key := c.subject
 	if key == "" {
 		key = c.claims.Subject

@@ -28,6 +28,10 @@ func (s *Server) NewMonitorServer() *http.Server {
 func serveHealth(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") }
 
 func (s *Server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if err := s.config.Network.GetFault(); err != nil {
+		writeJSONError(writer, err)
+		return
+	}
 	if !s.config.Cluster.IsReady() {
 		writeJSONError(writer, status.Errorf(status.Unavailable, "this node is starting or stopping"))
 		return

@@ -35,7 +35,12 @@ func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, respo
 		method: request.Method, path: request.Path, remoteAddress: request.RemoteAddress, id: request.RequestID,
 		metrics: gitMetrics[request.Operation], start: time.Now(), statusCode: http.StatusOK,
 	}
-	serve := func() error { return s.git.Serve(ctx, request, response) }
+	serve := func() error {
+		if err := s.config.Network.GetFault(); err != nil {
+			return err
+		}
+		return s.git.Serve(ctx, request, response)
+	}
 	switch err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve); {
 	case err == nil:
 		record.recordOutcome(ctx, nil)

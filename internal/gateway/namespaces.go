@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/auth"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 )
 
@@ -34,11 +36,20 @@ func (s *Server) listRepositories(c *call) error {
 	if cursor != "" && (!isKnownVersion || api.ValidateName(afterName) != nil) {
 		return status.Errorf(status.Invalid, "cursor %.220q is not a next_cursor of this endpoint", cursor)
 	}
-	records, err := s.backend.List(c.ctx, c.claims.ID, prefix, afterName, limit+1)
+	allowsIncomplete, err := strconv.ParseBool(cmp.Or(c.query.Get("allow_incomplete"), "false"))
+	if err != nil {
+		return status.Errorf(status.Invalid, "allow_incomplete is %.40q, expected true or false", c.query.Get("allow_incomplete"))
+	}
+	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
+		Token: c.claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, AllowsIncomplete: allowsIncomplete,
+	})
 	if err != nil {
 		return err
 	}
-	page := api.RepositoryList{Repos: []api.Repository{}}
+	records, page := listed.Repositories, api.RepositoryList{Repos: []api.Repository{}, Incomplete: len(listed.UnavailableShards) > 0}
+	for _, shard := range listed.UnavailableShards {
+		page.UnavailableShards = append(page.UnavailableShards, uint32(shard))
+	}
 	if len(records) > limit {
 		records = records[:limit]
 		page.NextCursor = api.NullString(api.CursorPrefix + records[limit-1].Name)
@@ -52,10 +63,11 @@ func (s *Server) listRepositories(c *call) error {
 // deleteNamespace deletes one page of repositories, so that a request has a bounded duration.
 func (s *Server) deleteNamespace(c *call) error {
 	deletion, err := recordOnce(s, c, c.subject, func() (api.NamespaceDeletion, error) {
-		records, err := s.backend.List(c.ctx, c.claims.ID, c.subject+"/", "", api.MaxPageSize+1)
+		listed, err := s.backend.List(c.ctx, shardapi.ListRequest{Token: c.claims.ID, Prefix: c.subject + "/", Limit: api.MaxPageSize + 1})
 		if err != nil {
 			return api.NamespaceDeletion{}, err
 		}
+		records := listed.Repositories
 		deletedCount, err := s.deleteRecords(c, records[:min(len(records), api.MaxPageSize)])
 		// A refusal must mean that nothing was applied, so partial progress is a success.
 		if err != nil && deletedCount == 0 {

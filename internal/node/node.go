@@ -70,7 +70,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}()
 	for _, start := range []func() error{
-		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.startReplicas, n.startGateway, n.startMonitor,
+		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.startReplicas, n.startGateway,
+		n.startHealthMonitor, n.startMonitor,
 	} {
 		if err := start(); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/placement/plan"
+	"gitfleet/internal/status"
 )
 
 const (
@@ -23,6 +24,8 @@ type observation struct {
 	responded map[model.NodeID]bool
 	// supportedVersions has an entry for each node that responded.
 	supportedVersions map[model.NodeID]model.ClusterVersion
+	// faults has the reason of each node that refuses calls.
+	faults map[model.NodeID]string
 	// replicas is indexed by shard id.
 	replicas [][]replicaState
 }
@@ -31,7 +34,7 @@ type observation struct {
 func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) *observation {
 	observed := &observation{
 		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{},
-		replicas: make([][]replicaState, len(m.Shards)),
+		faults: map[model.NodeID]string{}, replicas: make([][]replicaState, len(m.Shards)),
 	}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -45,11 +48,14 @@ func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.N
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 			defer cancel()
 			described, err := describeMethod.Call(ctx, s.Network.Peer(node), &empty{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil && status.Convert(err).IsNodeFault {
+				observed.faults[node] = err.Error()
+			}
 			if err != nil || described.Greeting.ClusterID != m.ClusterID {
 				return
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
 			observed.responded[node] = true
 			observed.supportedVersions[node] = described.Greeting.SupportedVersion.Normalize()
 			for _, replica := range described.Replicas {

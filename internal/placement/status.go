@@ -142,7 +142,7 @@ func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, 
 			ID: node.Name, URL: node.URL, Address: node.Address, Zone: node.Zone,
 			State:       getNodeState(&node, replicaCounts[id] > 0),
 			LeaderCount: leaderCounts[node.Name], ReplicaCount: replicaCounts[id],
-			SupportedVersion: int(observed.supportedVersions[id]),
+			SupportedVersion: int(observed.supportedVersions[id]), Fault: observed.faults[id],
 		}
 	}
 	// Ordering by length first puts n2 before n10.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -42,9 +43,29 @@ func TestList_returnsFullPageFromSkewedShards(t *testing.T) {
 		}
 		limit := rapid.IntRange(1, 100).Draw(t, "limit")
 		callCount.Store(0)
-		page, err := router.List(t.Context(), model.TokenID{}, "a/", "a/009", limit)
+		page, err := router.List(t.Context(), shardapi.ListRequest{Prefix: "a/", AfterName: "a/009", Limit: limit})
 		require.NoError(t, err)
-		require.Equal(t, all[10:min(10+limit, len(all))], page)
+		require.Equal(t, &shardapi.ListPage{Repositories: all[10:min(10+limit, len(all))]}, page)
 		require.Equal(t, leadsAllShards, callCount.Load() == 1)
+	})
+}
+
+func TestList_omitsUnavailableShardOnlyOnRequest(t *testing.T) {
+	router, mux := startRouter(t)
+	router.directory = shardedDirectory{router.directory}
+	const lostShard = 3
+	shardapi.List.Handle(mux, func(_ context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+		if slices.Contains(call.Shards, lostShard) {
+			return nil, status.Errorf(status.NotLeader, "no leader")
+		}
+		return &shardapi.Repositories{{Name: fmt.Sprint("a/", call.Shards[0])}}, nil
+	})
+	synctest.Test(t, func(t *testing.T) {
+		_, err := router.List(t.Context(), shardapi.ListRequest{Limit: 100})
+		require.Equal(t, status.Unavailable, status.GetCode(err))
+		page, err := router.List(t.Context(), shardapi.ListRequest{Limit: 100, AllowsIncomplete: true})
+		require.NoError(t, err)
+		require.Equal(t, []model.ShardID{lostShard}, page.UnavailableShards)
+		require.Len(t, page.Repositories, router.directory.GetShardCount()-1)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/health"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 	"gitfleet/internal/worker"
@@ -47,17 +48,26 @@ func (s *Service) locateDerived(ctx context.Context, request *actorapi.DeriveReq
 	locate := func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
 		ctx = context.WithoutCancel(ctx) // Other callers share this load.
 		nodes := slices.Clone(s.config.Directory.ListLiveNodes())
+		var builders []model.NodeID
 		for range min(len(nodes), maxBuilderCandidates) {
 			node := model.ChooseNode(nodes, key[:])
-			nodes = slices.DeleteFunc(nodes, func(other model.NodeID) bool { return other == node })
-			response, err := buildDerivedMethod.Call(ctx, s.config.Network.Peer(node), request)
-			if code := status.GetCode(err); err == nil || code == status.Invalid || code == status.LimitExceeded {
-				return response, err
-			}
+			nodes, builders = slices.DeleteFunc(nodes, func(other model.NodeID) bool { return other == node }), append(builders, node)
+		}
+		build := func(ctx context.Context, node model.NodeID) (*actorapi.DeriveResponse, error) {
+			return buildDerivedMethod.Call(ctx, s.config.Network.Peer(node), request)
+		}
+		read := health.HedgedRead[*actorapi.DeriveResponse]{Network: s.config.Network, Sources: builders, Read: build, IsFinal: isDerivationRefused}
+		if response, err := read.Run(ctx); err == nil || isDerivationRefused(err) {
+			return response, err
 		}
 		return s.buildDerived(ctx, request)
 	}
 	return s.derived.located.Get(ctx, request.Key, derivedLoader(locate))
+}
+
+func isDerivationRefused(err error) bool {
+	code := status.GetCode(err)
+	return code == status.Invalid || code == status.LimitExceeded
 }
 
 func (s *Service) buildDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {

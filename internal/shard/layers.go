@@ -6,6 +6,7 @@ import (
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/catalog"
+	"gitfleet/internal/health"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
@@ -44,29 +45,38 @@ func countSentBytes(role string, handle layerHandler) layerHandler {
 
 // fetchLayer tries this node's replica or else the cache peer, and then the other replicas.
 // Any replica that has reached snapshot may answer.
-func (s *Service) fetchLayer(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (fetched *layer.Layer, err error) {
+func (s *Service) fetchLayer(ctx context.Context, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error) {
 	self, replicas := s.config.Network.Self(), s.config.Directory.GetReplicas(snapshot.Repo.Shard())
+	var sources []model.NodeID
 	if slices.Contains(replicas, self) {
-		fetched, err = s.exports.getLayer(ctx, snapshot)
+		sources = append(sources, self)
 	} else if peer := s.config.Cache.ChoosePeer(replicas, snapshot.Repo[:]); peer != self {
-		// The rest of the timeout is left for the replicas.
-		peerContext, cancel := context.WithTimeout(ctx, layerLoadTimeout/2)
-		defer cancel()
-		fetched, err = s.requestLayer(peerContext, getCachedLayerMethod, peer, snapshot, base)
+		sources = append(sources, peer)
 	}
 	// The preferred leader, which also takes the pins and the pushes, comes last.
 	for _, node := range slices.Backward(replicas) {
-		if fetched == nil && node != self && status.GetCode(err) != status.SnapshotLost {
-			fetched, err = s.requestLayer(ctx, exportLayerMethod, node, snapshot, base)
+		if node != self {
+			sources = append(sources, node)
 		}
 	}
-	if status.GetCode(err) == status.SnapshotLost {
-		return nil, err
+	read := func(ctx context.Context, source model.NodeID) (*layer.Layer, error) {
+		if source == self {
+			return s.exports.getLayer(ctx, snapshot)
+		}
+		if slices.Contains(replicas, source) {
+			return s.requestLayer(ctx, exportLayerMethod, source, snapshot, base)
+		}
+		// The rest of the timeout is left for the replicas.
+		ctx, cancel := context.WithTimeout(ctx, layerLoadTimeout/2)
+		defer cancel()
+		return s.requestLayer(ctx, getCachedLayerMethod, source, snapshot, base)
 	}
-	if fetched == nil {
+	isLost := func(err error) bool { return status.GetCode(err) == status.SnapshotLost }
+	fetched, err := health.HedgedRead[*layer.Layer]{Network: s.config.Network, Sources: sources, Read: read, IsFinal: isLost}.Run(ctx)
+	if err != nil && !isLost(err) {
 		return nil, status.Errorf(status.Unavailable, "no replica supplied snapshot %d of repository %s: %v", snapshot.Seq, snapshot.Repo, err)
 	}
-	return fetched, nil
+	return fetched, err
 }
 
 func (s *Service) requestLayer(ctx context.Context, method layerMethod, node model.NodeID, snapshot model.Snapshot, base *layer.Layer) (*layer.Layer, error) {

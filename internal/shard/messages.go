@@ -11,16 +11,16 @@ import (
 
 // The methods that replicas and shard leaders call on each other.
 var (
-	pinMethod           = transport.NewMethod[pinCall, pinResponse](110)
-	unpinMethod         = transport.NewMethod[pinCall, actorapi.Empty](111)
-	checkForkMethod     = transport.NewMethod[checkForkCall, checkForkResponse](112)
-	replicaStatusMethod = transport.NewMethod[model.ShardID, replicaStatus](113)
-	clockMethod         = transport.NewMethod[actorapi.Empty, unixMilliseconds](114)
+	pinMethod           = transport.NewMethod[pinCall, pinResponse](110).WithTimeout(transport.WorkTimeout)
+	unpinMethod         = transport.NewMethod[pinCall, actorapi.Empty](111).WithTimeout(transport.ShortTimeout)
+	checkForkMethod     = transport.NewMethod[checkForkCall, checkForkResponse](112).WithTimeout(transport.ShortTimeout)
+	replicaStatusMethod = transport.NewMethod[model.ShardID, replicaStatus](113).WithTimeout(transport.ShortTimeout)
+	clockMethod         = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
 	pullBlobMethod      = transport.NewMethod[pullBlobCall, actorapi.Empty](115)
-	exportLayerMethod   = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](116)
+	exportLayerMethod   = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](116).WithTimeout(transport.WorkTimeout)
 	buildDerivedMethod  = transport.NewMethod[actorapi.DeriveRequest, actorapi.DeriveResponse](117)
 
-	getCachedLayerMethod = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](125)
+	getCachedLayerMethod = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](125).WithTimeout(transport.WorkTimeout)
 )
 
 type pinCall struct{ Key catalog.PinKey }

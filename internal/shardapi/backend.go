@@ -16,9 +16,7 @@ type Backend interface {
 	GetPlacement(ctx context.Context, target Target) (*Placement, error)
 	Update(ctx context.Context, target Target, settings Settings, idempotency *Idempotency) (*model.Repository, error)
 	Delete(ctx context.Context, target Target, idempotency *Idempotency) error
-	// List returns, in name order, up to limit repositories whose name starts with prefix
-	// and sorts after afterName.
-	List(ctx context.Context, token model.TokenID, prefix, afterName string, limit int) (Repositories, error)
+	List(ctx context.Context, request ListRequest) (*ListPage, error)
 
 	// IsOwnerOverloaded reports whether the owner of name has just refused an Advertise for
 	// overload. It does not block.

@@ -8,6 +8,23 @@ import (
 	"gitfleet/internal/model"
 )
 
+// ListRequest selects, in name order, up to Limit repositories whose name starts with Prefix and
+// sorts after AfterName.
+type ListRequest struct {
+	Token             model.TokenID
+	Prefix, AfterName string
+	Limit             int
+	// AllowsIncomplete makes an unavailable shard no error.
+	AllowsIncomplete bool
+}
+
+// ListPage answers a ListRequest.
+type ListPage struct {
+	Repositories Repositories
+	// UnavailableShards lists, in ascending order, the shards whose repositories may be missing.
+	UnavailableShards []model.ShardID
+}
+
 // MergeParts answers c with one call for each group of its shards. runCalls returns the
 // responses in the order of its argument. Names are spread evenly, so each group is asked for a
 // little more than its share, and again only while it may hold further names of the page.

@@ -8,24 +8,24 @@ import (
 
 // The methods that a shard's leader serves to gateways.
 var (
-	Create       = transport.NewMethod[CreateCall, WriteResponse](90)
-	Get          = transport.NewMethod[Target, model.Repository](91)
-	GetPlacement = transport.NewMethod[Target, Placement](92)
-	Update       = transport.NewMethod[ChangeCall, WriteResponse](93)
-	Delete       = transport.NewMethod[ChangeCall, WriteResponse](94)
-	List         = transport.NewMethod[ListCall, Repositories](95)
-	Advertise    = transport.NewMethod[AdvertiseCall, AdvertiseResponse](96)
+	Create       = transport.NewMethod[CreateCall, WriteResponse](90).WithTimeout(transport.WorkTimeout)
+	Get          = transport.NewMethod[Target, model.Repository](91).WithTimeout(transport.ShortTimeout)
+	GetPlacement = transport.NewMethod[Target, Placement](92).WithTimeout(transport.ShortTimeout)
+	Update       = transport.NewMethod[ChangeCall, WriteResponse](93).WithTimeout(transport.ShortTimeout)
+	Delete       = transport.NewMethod[ChangeCall, WriteResponse](94).WithTimeout(transport.ShortTimeout)
+	List         = transport.NewMethod[ListCall, Repositories](95).WithTimeout(transport.ShortTimeout)
+	Advertise    = transport.NewMethod[AdvertiseCall, AdvertiseResponse](96).WithTimeout(transport.WorkTimeout)
 	Fetch        = transport.NewMethod[FetchCall, actorapi.FetchResponse](97)
 	Upload       = transport.NewMethod[PushCall, UploadResponse](98)
-	Push         = transport.NewMethod[PushCall, WriteResponse](99)
-	Resolve      = transport.NewMethod[ResolveCall, WriteResponse](100)
-	ReadEvents   = transport.NewMethod[EventsCall, actorapi.EventsResponse](101)
-	RevokeToken  = transport.NewMethod[RevokeCall, actorapi.Empty](102)
-	Receipt      = transport.NewMethod[ReceiptCall, ReceiptResponse](103)
+	Push         = transport.NewMethod[PushCall, WriteResponse](99).WithTimeout(transport.WorkTimeout)
+	Resolve      = transport.NewMethod[ResolveCall, WriteResponse](100).WithTimeout(transport.ShortTimeout)
+	ReadEvents   = transport.NewMethod[EventsCall, actorapi.EventsResponse](101).WithTimeout(transport.WorkTimeout)
+	RevokeToken  = transport.NewMethod[RevokeCall, actorapi.Empty](102).WithTimeout(transport.ShortTimeout)
+	Receipt      = transport.NewMethod[ReceiptCall, ReceiptResponse](103).WithTimeout(transport.ShortTimeout)
 )
 
 // ListHotRepositories returns the busiest repositories that one node owns.
-var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104)
+var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104).WithTimeout(transport.ShortTimeout)
 
 // GetWitness returns the term of any replica, or zero if it may not answer a ReadIndex round.
 var GetWitness = transport.NewMethod[WitnessCall, model.Witness](105)

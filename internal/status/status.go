@@ -56,6 +56,8 @@ type Error struct {
 	Leader uint64
 	// Index is the shard's applied index for AttemptExpired.
 	Index uint64
+	// IsNodeFault is set for Unavailable if the node refuses everything because it makes no progress.
+	IsNodeFault bool `msg:",omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -32,22 +32,25 @@ type Conn struct {
 	// received is set by every read and cleared by the watchdog.
 	received atomic.Bool
 
-	mutex        sync.Mutex
-	stream       net.Conn // nil until start
-	closed       bool
-	closeTime    time.Time
-	queue        *buffer // nil if empty
-	queueEmptied sync.Cond
-	lastCallID   uint64
-	outgoing     map[uint64]*outgoingCall
-	incoming     map[uint64]context.CancelFunc
-	watchdog     *watchdog // nil if silence is not a failure
+	mutex           sync.Mutex
+	stream          net.Conn // nil until start
+	closed          bool
+	closeTime       time.Time
+	queue           *buffer // nil if empty
+	queueEmptied    sync.Cond
+	lastCallID      uint64
+	outgoing        map[uint64]*outgoingCall
+	incoming        map[uint64]context.CancelFunc
+	watchdog        *watchdog // nil if silence is not a failure
+	checksDeadlines bool
 }
 
 // outgoingCall is completed by whoever removes it from Conn.outgoing.
 type outgoingCall struct {
 	response message
 	result   chan error
+	// Conn.mutex guards remainingTime.
+	remainingTime time.Duration
 }
 
 var callPool = sync.Pool{New: func() any { return &outgoingCall{result: make(chan error, 1)} }}
@@ -125,11 +128,11 @@ func (c *Conn) closeWithCause(cause error) {
 	}
 }
 
-func (c *Conn) call(ctx context.Context, methodID uint8, request message, newResponse func() message) (message, error) {
+func (c *Conn) call(ctx context.Context, method methodSpec, request message, newResponse func() message) (message, error) {
 	call := callPool.Get().(*outgoingCall)
 	response := newResponse()
 	call.response = response
-	callID, err := c.enqueueRequest(methodID, request, call)
+	callID, err := c.enqueueRequest(method, request, call)
 	if err == nil {
 		select {
 		case err = <-call.result:
@@ -143,7 +146,7 @@ func (c *Conn) call(ctx context.Context, methodID uint8, request message, newRes
 	return response, err
 }
 
-func (c *Conn) enqueueRequest(methodID uint8, request message, call *outgoingCall) (uint64, error) {
+func (c *Conn) enqueueRequest(method methodSpec, request message, call *outgoingCall) (uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closed {
@@ -153,11 +156,12 @@ func (c *Conn) enqueueRequest(methodID uint8, request message, call *outgoingCal
 		return 0, status.Errorf(status.Overloaded, "send queue exceeds %d bytes", maxQueuedBytes)
 	}
 	c.lastCallID++
-	if err := c.enqueueLocked(frameHeader{kind: kindRequest, methodID: methodID, callID: c.lastCallID}, request); err != nil {
+	if err := c.enqueueLocked(frameHeader{kind: kindRequest, methodID: method.id, callID: c.lastCallID}, request); err != nil {
 		return 0, err
 	}
-	c.outgoing[c.lastCallID] = call
+	c.outgoing[c.lastCallID], call.remainingTime = call, method.timeout
 	c.armWatchdogLocked()
+	c.armDeadlineCheckLocked()
 	return c.lastCallID, nil
 }
 
@@ -224,6 +228,7 @@ func (c *Conn) enqueueMessage(payload []byte) (accepted bool) {
 	}
 	queue := c.openQueueLocked()
 	queue.data = append(appendHeader(queue.data, frameHeader{kind: kindMessage}, len(payload)), payload...)
+	c.expectTrafficLocked()
 	return true
 }
 

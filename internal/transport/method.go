@@ -26,12 +26,12 @@ type message interface {
 
 // Endpoint is the target of a call: a peer, a *Conn, or a *Mux in this process.
 type Endpoint interface {
-	call(ctx context.Context, methodID uint8, request message, newResponse func() message) (message, error)
+	call(ctx context.Context, method methodSpec, request message, newResponse func() message) (message, error)
 }
 
 // Method is a typed remote procedure.
 type Method[Request, Response any] struct {
-	id          uint8
+	methodSpec
 	newRequest  func() message
 	newResponse func() message
 }
@@ -39,7 +39,7 @@ type Method[Request, Response any] struct {
 // NewMethod declares the method with the given wire id. *Request and *Response must
 // have msgp's MarshalMsg and UnmarshalMsg methods.
 func NewMethod[Request, Response any](id uint8) Method[Request, Response] {
-	return Method[Request, Response]{id: id, newRequest: newAllocator[Request](), newResponse: newAllocator[Response]()}
+	return Method[Request, Response]{methodSpec{id, defaultCallTimeout}, newAllocator[Request](), newAllocator[Response]()}
 }
 
 func newAllocator[T any]() func() message {
@@ -79,7 +79,7 @@ func (m Method[Request, Response]) Call(ctx context.Context, to Endpoint, reques
 	if err := ctx.Err(); err != nil {
 		return nil, status.Errorf(status.Unavailable, "method %d was not called: %v", m.id, err)
 	}
-	response, err := to.call(ctx, m.id, any(request).(message), m.newResponse)
+	response, err := to.call(ctx, m.methodSpec, any(request).(message), m.newResponse)
 	if err != nil {
 		return nil, err
 	}
@@ -96,20 +96,25 @@ type handler struct {
 // As an Endpoint it runs the handler on the caller's goroutine, without encoding.
 type Mux struct {
 	handlers [256]atomic.Pointer[handler]
+	// refusal, if set, is the result of every call.
+	refusal atomic.Pointer[status.Error]
 }
 
 // NewMux returns a Mux without handlers.
 func NewMux() *Mux { return &Mux{} }
 
 func (m *Mux) findHandler(methodID uint8) (*handler, error) {
+	if err := m.getRefusal(); err != nil {
+		return nil, err
+	}
 	if found := m.handlers[methodID].Load(); found != nil {
 		return found, nil
 	}
 	return nil, status.Errorf(status.Unavailable, "method %d has no handler", methodID)
 }
 
-func (m *Mux) call(ctx context.Context, methodID uint8, request message, _ func() message) (message, error) {
-	found, err := m.findHandler(methodID)
+func (m *Mux) call(ctx context.Context, method methodSpec, request message, _ func() message) (message, error) {
+	found, err := m.findHandler(method.id)
 	if err != nil {
 		return nil, err
 	}

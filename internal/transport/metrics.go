@@ -11,6 +11,13 @@ var (
 	droppedMessages = newCounter("dropped_messages_total", "One-way messages refused by a closed or full connection.")
 	silentPeers     = newCounter("silent_peers_total", "Connections closed because the peer did not answer pings.")
 	failedDials     = newCounter("failed_dials_total", "Failed attempts to connect to a peer.")
+	overdueCalls    = newCounter("overdue_calls_total", "Calls that a running peer or worker did not answer within the method's timeout.")
+	relayedPeers    = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_transport_relayed_peers", Help: "Nodes that this node reaches only through a third one.",
+	})
+	openTunnels = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_transport_tunnels", Help: "Connections that this node relays between two others.",
+	})
 	openConnections = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "gitfleet_transport_connections", Help: "Open frame connections to other nodes.",
 	})

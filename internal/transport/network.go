@@ -175,26 +175,45 @@ func (n *Network) startConn(conn *Conn, stream *socket.SecureConn, remote model.
 	})
 }
 
-// dial connects to seedAddress if it is set. Otherwise it connects to node and verifies its id.
-func (n *Network) dial(ctx context.Context, node model.NodeID, seedAddress, protocol string) (*socket.SecureConn, error) {
+// destination is the node that listens on seedAddress if that is set, and otherwise node.
+type destination struct {
+	node        model.NodeID
+	seedAddress string
+	// relay is 0 for a direct connection.
+	relay model.NodeID
+}
+
+// dial returns an authenticated connection. It verifies the id of any node but a seed.
+func (n *Network) dial(ctx context.Context, to destination, protocol string) (*socket.SecureConn, error) {
 	config := n.tlsConfig.Clone()
-	config.NextProtos, config.ServerName = []string{protocol}, clusterHostName
-	address := seedAddress
-	if address == "" {
-		var ok bool
-		if address, ok = n.config.Resolve(node); !ok {
-			return nil, errors.New("address is unknown")
-		}
-		config.ServerName = formatHostName(node)
+	config.NextProtos, config.ServerName, config.VerifyConnection = []string{protocol}, clusterHostName, n.verifyPeerVersion
+	if to.seedAddress == "" {
+		config.ServerName = formatHostName(to.node)
 	}
-	config.VerifyConnection = n.verifyPeerVersion
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if protocol == protocolRelayedFrames {
+		config.NextProtos = append(config.NextProtos, protocolFrames) // A node of cluster version 1 knows only this one.
+	}
+	conn, err := n.openSocket(ctx, to)
 	if err != nil {
 		return nil, err
 	}
 	stream, _, err := performHandshake(ctx, conn, config, tls.Client)
 	return stream, err
+}
+
+func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, error) {
+	if to.relay != 0 {
+		return n.openTunnel(ctx, to.relay, to.node)
+	}
+	address := to.seedAddress
+	if address == "" {
+		var ok bool
+		if address, ok = n.config.Resolve(to.node); !ok {
+			return nil, errors.New("address is unknown")
+		}
+	}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // verifyPeerVersion keeps a release that cannot read the cluster's formats from voting, copying
@@ -241,8 +260,12 @@ func (n *Network) admitConnection(accepted net.Conn) error {
 	if err := n.verifyPeerVersion(state); err != nil && state.ServerName != clusterHostName {
 		return err
 	}
-	if state.NegotiatedProtocol == protocolHTTP {
+	switch state.NegotiatedProtocol {
+	case protocolHTTP:
 		return n.streams.serveConnection(stream)
+	case protocolRelay:
+		go n.serveRelay(stream)
+		return nil
 	}
 	remote, err := parseHostName(state.PeerCertificates[0].Subject.CommonName)
 	if err != nil {
@@ -259,6 +282,9 @@ func (n *Network) admitConnection(accepted net.Conn) error {
 	source.mutex.Lock()
 	defer source.mutex.Unlock()
 	n.startConn(conn, stream, remote)
-	source.accepted = conn
+	source.newest.Store(conn)
+	if source.relayInterval = 0; state.NegotiatedProtocol != protocolRelayedFrames {
+		source.accepted = conn
+	}
 	return nil
 }

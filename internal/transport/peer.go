@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/socket"
 	"gitfleet/internal/status"
 )
 
@@ -28,64 +30,88 @@ const (
 // with no alternative can retry; the dial's own timeouts bound such retries.
 var ErrConnecting = status.Errorf(status.Unavailable, "connection is not established yet")
 
+var lastLinkNumber atomic.Uint64
+
 // link is a connection and the dial that establishes it.
 type link struct {
 	conn        *Conn
 	established atomic.Bool
-	// dialEnded is nil for an accepted connection.
+	// relay is 0 for a direct connection. HTTP streams take the same route.
+	relay model.NodeID
+	// number keeps the idle HTTP connections of a failed link from serving its successor.
+	number uint64
+	// dialEnded is nil for a link that was established from the start.
 	dialEnded    chan struct{}
 	dialStart    time.Time
 	waitDuration time.Duration
 }
 
-// peer is the Endpoint of another node. It sends on one connection until that closes,
-// which keeps one-way messages in order. It prefers a connection that the node has
-// opened to a new dial, so that both directions share their batches.
+func newEstablishedLink(conn *Conn, relay model.NodeID) *link {
+	established := &link{conn: conn, relay: relay, number: lastLinkNumber.Add(1)}
+	established.established.Store(true)
+	return established
+}
+
+// isUsable accepts a nil link.
+func (l *link) isUsable() bool { return l != nil && l.established.Load() && l.conn.isOpen() }
+
+// peer is the Endpoint of another node. It sends on one connection until that closes or, if it is
+// relayed, until a direct one works again. That keeps one-way messages in order. It prefers a
+// connection that the node has opened to a new dial, so that both directions share their batches.
 type peer struct {
 	network *Network
 	// A seed has an address and the id 0.
 	id          model.NodeID
 	seedAddress string
 	current     atomic.Pointer[link]
+	// newest is the connection that either node has established last.
+	newest    atomic.Pointer[Conn]
+	relayDial atomic.Pointer[relayDial]
 
-	mutex    sync.Mutex
-	accepted *Conn
+	mutex         sync.Mutex
+	accepted      *Conn
+	relayInterval time.Duration
 }
 
-func (p *peer) call(ctx context.Context, methodID uint8, request message, newResponse func() message) (message, error) {
-	conn, err := p.waitForConn(ctx)
+func (p *peer) call(ctx context.Context, method methodSpec, request message, newResponse func() message) (message, error) {
+	current, err := p.waitForLink(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return conn.call(ctx, methodID, request, newResponse)
+	return current.conn.call(ctx, method, request, newResponse)
 }
 
-// waitForConn returns an established connection, or Unavailable.
-func (p *peer) waitForConn(ctx context.Context) (*Conn, error) {
+// waitForLink returns an established link, or Unavailable.
+func (p *peer) waitForLink(ctx context.Context) (*link, error) {
 	current := p.getLink()
 	if current.established.Load() {
-		return current.conn, nil
+		return current, nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, current.dialStart.Add(current.waitDuration))
-	defer cancel()
-	select {
-	case <-current.dialEnded:
-	case <-ctx.Done():
-	}
+	waitForDial(ctx, current.dialEnded, current.dialStart.Add(current.waitDuration))
 	if current.established.Load() {
-		return current.conn, nil
+		return current, nil
+	}
+	p.waitForRelay(ctx)
+	if latest := p.current.Load(); latest.isUsable() {
+		return latest, nil
 	}
 	cause := context.Cause(current.conn.lifetime)
 	if cause == nil && p.id != 0 && current.waitDuration == dialWait {
 		return nil, fmt.Errorf("connect to node %d: %w", p.id, ErrConnecting)
 	}
-	if cause == nil {
-		cause = ctx.Err()
-	}
+	cause = cmp.Or(cause, ctx.Err(), context.DeadlineExceeded)
 	if p.id == 0 {
 		return nil, status.Errorf(status.Unavailable, "connect to seed %s: %v", p.seedAddress, cause)
 	}
 	return nil, status.Errorf(status.Unavailable, "connect to node %d: %v", p.id, cause)
+}
+
+func waitForDial(ctx context.Context, ended <-chan struct{}, deadline time.Time) {
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
+	}
 }
 
 // getLink does not block. The result may still be dialing, or may have failed recently.
@@ -96,36 +122,55 @@ func (p *peer) getLink() *link {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	current := p.current.Load()
+	if current != nil && current.conn.isOpen() {
+		return current
+	}
+	isSuspected := current != nil && current.conn.hasTimedOutSince(time.Now().Add(-suspicionPeriod))
+	if current != nil && current.established.Load() {
+		if p.relayInterval = 0; isSuspected {
+			p.accepted = nil // It takes the same route, and would need as long to time out.
+		}
+	}
 	switch {
-	case current != nil && current.conn.isOpen():
 	case p.accepted.isOpen():
-		current = &link{conn: p.accepted}
-		current.established.Store(true)
+		current = newEstablishedLink(p.accepted, 0)
 	case current == nil || time.Since(current.dialStart) >= redialInterval:
-		current = p.startDialLocked(current)
+		if isSuspected || current != nil && current.relay != 0 {
+			p.startRelayDialLocked()
+		}
+		current = p.startDial(isSuspected)
 	}
 	p.current.Store(current)
 	return current
 }
 
-func (p *peer) startDialLocked(previous *link) *link {
-	next := &link{conn: p.network.newConn(), dialEnded: make(chan struct{}), dialStart: time.Now()}
-	next.waitDuration = dialWait
-	if previous != nil && previous.conn.hasTimedOutSince(next.dialStart.Add(-suspicionPeriod)) {
+func (p *peer) startDial(isSuspected bool) *link {
+	next := &link{
+		conn: p.network.newConn(), number: lastLinkNumber.Add(1),
+		dialEnded: make(chan struct{}), dialStart: time.Now(), waitDuration: dialWait,
+	}
+	if isSuspected {
 		next.waitDuration = probeWait
 	}
 	go func() {
 		defer close(next.dialEnded)
-		stream, err := p.network.dial(next.conn.lifetime, p.id, p.seedAddress, protocolFrames)
+		defer time.AfterFunc(relayDelay, p.startRelayDial).Stop()
+		stream, err := p.network.dial(next.conn.lifetime, destination{node: p.id, seedAddress: p.seedAddress}, protocolFrames)
 		if err != nil {
 			failedDials.Inc()
 			next.conn.closeWithCause(err)
+			p.startRelayDial()
 			return
 		}
-		p.network.startConn(next.conn, stream, p.id)
+		p.startConn(next.conn, stream)
 		next.established.Store(true)
 	}()
 	return next
+}
+
+func (p *peer) startConn(conn *Conn, stream *socket.SecureConn) {
+	p.network.startConn(conn, stream, p.id)
+	p.newest.Store(conn)
 }
 
 // hasTimedOutSince reports whether a timeout closed the connection after start.

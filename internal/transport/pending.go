@@ -31,7 +31,7 @@ func (m Method[Request, Response]) Start(to Endpoint, request *Request) (p Pendi
 	}
 	p.call, p.response = callPool.Get().(*outgoingCall), new(Response)
 	p.call.response = any(p.response).(message)
-	if p.callID, p.err = current.conn.enqueueRequest(m.id, any(request).(message), p.call); p.err == nil {
+	if p.callID, p.err = current.conn.enqueueRequest(m.methodSpec, any(request).(message), p.call); p.err == nil {
 		p.conn = current.conn
 	}
 	return p

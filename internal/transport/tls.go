@@ -24,6 +24,10 @@ const (
 	// ALPN selects the use of a connection.
 	protocolFrames = "gitfleet-frames/1"
 	protocolHTTP   = "gitfleet-http/1"
+	protocolRelay  = "gitfleet-relay/1"
+	// protocolRelayedFrames is protocolFrames through a relay. The receiver does not send its own
+	// calls on such a connection, because its streams would not know the relay.
+	protocolRelayedFrames = "gitfleet-relayed-frames/1"
 	// clusterHostName is in every certificate. It is the expected name of a seed, whose id is unknown.
 	clusterHostName  = "gitfleet.invalid"
 	handshakeTimeout = 5 * time.Second
@@ -97,7 +101,7 @@ func newTLSConfig(secret []byte, self model.NodeID) (*tls.Config, error) {
 		RootCAs:                     authorities,
 		ClientCAs:                   authorities,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{protocolFrames, protocolHTTP},
+		NextProtos:                  []string{protocolRelayedFrames, protocolFrames, protocolHTTP, protocolRelay},
 		Time:                        func() time.Time { return certificateTime },
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -45,12 +45,14 @@ func (d *silenceDetector) recordTick(received bool) (failed bool) {
 }
 
 // watchdog closes a connection to a silent peer. Its timer runs only while calls or
-// HTTP streams are outstanding. Conn.mutex guards it.
+// HTTP streams are outstanding, or nothing has arrived since a one-way message. Conn.mutex guards it.
 type watchdog struct {
 	silenceDetector
-	socket      *socket.Conn
-	armed       bool
-	streamCount int
+	socket         *socket.Conn
+	armed          bool
+	streamCount    int
+	expectsTraffic bool
+	wasSilent      bool
 }
 
 // startWatched starts a connection to another node.
@@ -69,12 +71,20 @@ func (c *Conn) addStreams(delta int) {
 	c.armWatchdogLocked()
 }
 
+// expectTrafficLocked makes the silence that follows a one-way message a failure.
+func (c *Conn) expectTrafficLocked() {
+	if c.watchdog != nil && !c.watchdog.expectsTraffic {
+		c.watchdog.expectsTraffic = true
+		c.armWatchdogLocked()
+	}
+}
+
 func (c *Conn) armWatchdogLocked() {
 	if c.watchdog != nil && !c.watchdog.armed {
 		c.watchdog.armed = true
 		// Silence accumulates across calls that end early by their own deadline.
 		if c.received.Swap(false) {
-			c.watchdog.silentTicks = 0
+			c.watchdog.silentTicks, c.watchdog.wasSilent = 0, false
 		}
 		time.AfterFunc(watchdogInterval, c.checkLiveness)
 	}
@@ -90,16 +100,21 @@ func (c *Conn) checkLiveness() {
 func (c *Conn) advanceWatchdog() (failed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.closed || len(c.outgoing)+c.watchdog.streamCount == 0 {
+	isInUse := len(c.outgoing)+c.watchdog.streamCount > 0
+	if c.closed || !isInUse && !c.watchdog.expectsTraffic {
 		c.watchdog.armed = false
 		return false
 	}
 	// Unread bytes mean that this process is slow, not the peer.
 	received := c.received.Swap(false) || c.watchdog.socket.HasUnreadBytes()
-	if c.watchdog.recordTick(received) {
+	w := c.watchdog
+	w.expectsTraffic = w.expectsTraffic && !received
+	// The peer's Raft heartbeats are less than two intervals apart, and make a ping unnecessary.
+	isExcused := !received && !isInUse && !w.wasSilent
+	if w.wasSilent = !received; !isExcused && w.recordTick(received) {
 		return true
 	}
-	if !received {
+	if !received && !isExcused {
 		_ = c.enqueueLocked(frameHeader{kind: kindPing}, nil) // A frame without a body always encodes.
 	}
 	time.AfterFunc(watchdogInterval, c.checkLiveness)

@@ -41,6 +41,10 @@ var faults = map[string]func(*harness){
 	"split":               (*harness).splitCluster,
 	"one-way":             (*harness).cutOneDirection,
 	"one-link":            (*harness).cutOneLink,
+	"link-down":           (*harness).breakLink,
+	"hung-workers":        (*harness).stopWorkers,
+	"no-workers":          (*harness).stopEveryWorker,
+	"hung-disk":           (*harness).freezeDisk,
 	"lost-response":       (*harness).withholdResponses,
 	"random-links":        (*harness).cutRandomLinks,
 	"slow-disk":           (*harness).delaySyncs,
@@ -60,7 +64,7 @@ var faults = map[string]func(*harness){
 
 var shortSchedule = []string{
 	"kill-owner", "deposed-owner", "kill-workers", "interrupt-huge-push", "old-disk", "kill-all", "corrupt-databases", "empty-disk",
-	"force-recover",
+	"force-recover", "link-down", "hung-workers", "hung-disk",
 }
 
 func (h *harness) buildSchedule() (schedule []string) {

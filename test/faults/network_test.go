@@ -26,6 +26,8 @@ type network struct {
 	mutex   sync.Mutex
 	changed *sync.Cond
 	isCut   partition
+	// isReset closes a connection instead of holding its bytes.
+	isReset bool
 	// nodeIndexes is indexed by process id.
 	nodeIndexes sync.Map
 }
@@ -38,10 +40,12 @@ func newNetwork(t *testing.T) *network {
 }
 
 // setPartition replaces the partition. nil heals it.
-func (n *network) setPartition(isCut partition) {
+func (n *network) setPartition(isCut partition) { n.setFault(isCut, false) }
+
+func (n *network) setFault(isCut partition, isReset bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.isCut = isCut
+	n.isCut, n.isReset = isCut, isReset
 	n.changed.Broadcast()
 }
 
@@ -66,7 +70,10 @@ func (n *network) serveProxy(listener net.Listener, index int, address string) {
 		go func() {
 			getSource := sync.OnceValue(func() int { return n.findSource(incoming) })
 			getDestination := func() int { return index }
-			n.waitForLink(getSource, getDestination)
+			if !n.waitForLink(getSource, getDestination) {
+				incoming.Close()
+				return
+			}
 			outgoing, err := net.Dial("tcp", address)
 			if err != nil {
 				incoming.Close()
@@ -83,7 +90,10 @@ func (n *network) relayBytes(input, output net.Conn, getFrom, getTo func() int) 
 	buffer := make([]byte, 64<<10)
 	for {
 		count, readErr := input.Read(buffer)
-		n.waitForLink(getFrom, getTo)
+		if !n.waitForLink(getFrom, getTo) {
+			input.Close()
+			return
+		}
 		if _, err := output.Write(buffer[:count]); err != nil || readErr != nil {
 			return
 		}
@@ -91,19 +101,23 @@ func (n *network) relayBytes(input, output net.Conn, getFrom, getTo func() int) 
 }
 
 // waitForLink identifies the ends of a connection only during a partition, because that is slow.
-func (n *network) waitForLink(getFrom, getTo func() int) {
+func (n *network) waitForLink(getFrom, getTo func() int) (isOpen bool) {
 	n.mutex.Lock()
 	isHealed := n.isCut == nil
 	n.mutex.Unlock()
 	if isHealed {
-		return
+		return true
 	}
 	from, to := getFrom(), getTo()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for n.isCut != nil && n.isCut(from, to) {
+		if n.isReset {
+			return false
+		}
 		n.changed.Wait()
 	}
+	return true
 }
 
 // findSource returns the index of the node that holds the other end of conn.

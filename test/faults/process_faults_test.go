@@ -105,11 +105,7 @@ func (h *harness) killWorkers() {
 	}
 }
 
-func killWorkersOf(node *testcluster.Node) {
-	for _, pid := range listWorkers(node) {
-		_ = syscall.Kill(pid, syscall.SIGKILL) // It fails only if the worker has just exited.
-	}
-}
+func killWorkersOf(node *testcluster.Node) { signalWorkers(listWorkers(node), syscall.SIGKILL) }
 
 // listWorkers returns the ids of the node's child processes.
 func listWorkers(node *testcluster.Node) (pids []int) {

@@ -16,7 +16,8 @@ import (
 
 var lastGeneration atomic.Uint64
 
-// FetchFunc obtains a verified chunk from another node and passes it to store.
+// FetchFunc obtains a verified chunk from another node and passes it to store. Calls of store may
+// be concurrent, and have no effect after one has succeeded.
 type FetchFunc func(ctx context.Context, index int, store func(Chunk) error) error
 
 // File is an open, reference-counted file whose chunks may be absent or damaged.

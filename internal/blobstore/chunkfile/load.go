@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -133,7 +134,17 @@ func (f *File) verifyChunk(source io.ReaderAt, index int, buffer []byte) error {
 func (f *File) getTableOffset(index int) int64 { return f.size + int64(index)*chunkTableBytes }
 
 func (f *File) fetchChunk(ctx context.Context, index int) error {
-	return f.fetch(ctx, index, func(chunk Chunk) error { return f.storeChunk(index, chunk) })
+	var mutex sync.Mutex
+	isStored := false
+	return f.fetch(ctx, index, func(chunk Chunk) (err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !isStored {
+			err = f.storeChunk(index, chunk)
+			isStored = err == nil
+		}
+		return err
+	})
 }
 
 func (f *File) replaceChunk(ctx context.Context, index int) error {

@@ -193,3 +193,12 @@ func (c *connection) abort() {
 		c.cancelRequest()
 	}
 }
+
+func (c *connection) abortIfBusy() {
+	c.mutex.Lock()
+	isBusy := c.cancelRequest != nil
+	c.mutex.Unlock()
+	if isBusy {
+		c.abort()
+	}
+}

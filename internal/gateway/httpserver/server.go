@@ -121,6 +121,9 @@ func (s *Server) visitConnections(visit func(*connection)) int {
 	return len(s.connections)
 }
 
+// AbortRequests closes every connection on which a handler is running, and cancels its request.
+func (s *Server) AbortRequests() { s.visitConnections((*connection).abortIfBusy) }
+
 // Shutdown stops accepting connections and waits for running requests. When ctx ends, it aborts
 // them and returns the error of ctx.
 func (s *Server) Shutdown(ctx context.Context) error {

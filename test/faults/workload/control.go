@@ -19,6 +19,9 @@ func (w *Workload) ListPermanentNames() (names []string) {
 	return names
 }
 
+// GetElapsedTime returns the present time on the scale of history.Operation.
+func (w *Workload) GetElapsedTime() time.Duration { return time.Since(w.startedAt) }
+
 // WaitForPush pushes to the permanent repository name through the node at url until one push
 // is acknowledged.
 func (w *Workload) WaitForPush(ctx context.Context, name, url string) error {

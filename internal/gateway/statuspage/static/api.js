@@ -1,7 +1,7 @@
 // Calls the REST API. The types list the fields that the page uses.
 
 /**
- * @typedef {{id: string, url: string, zone: string, state: string, leader_count: number, replica_count: number}} ClusterNode
+ * @typedef {{id: string, url: string, zone: string, state: string, fault?: string, leader_count: number, replica_count: number}} ClusterNode
  * @typedef {{shard: number, leader: string, replicas: string[], full_replicas: string[]}} UnhealthyShard
  * @typedef {{moving_shards: number, full_replicas: number, expected_replicas: number, balanced: boolean}} Recovery
  * @typedef {{nodes: ClusterNode[], shard_count: number, leaderless_shards: number, under_replicated_shards: number,

@@ -52,7 +52,7 @@ function renderSummary(cluster) {
 function renderNodes(cluster) {
   const rows = cluster.nodes
     .toSorted((a, b) => Number(a.state === "live") - Number(b.state === "live"))
-    .map((node) => [node.id, createBadge(NODE_SEVERITIES[node.state], node.state), node.zone || "–", node.url, node.leader_count, node.replica_count]);
+    .map((node) => [node.id, createBadge(NODE_SEVERITIES[node.state], node.fault ? `${node.state}: ${node.fault}` : node.state), node.zone || "–", node.url, node.leader_count, node.replica_count]);
   getElement("nodes").replaceChildren(createTable(["Node", "State", "Zone", "URL", "Leaders", "Replicas"], rows, "No nodes."));
 }
 
