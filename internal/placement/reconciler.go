@@ -237,18 +237,19 @@ func (s *Service) destroyReplica(ctx context.Context, shard model.ShardID) error
 	return s.host.Remove(shard)
 }
 
-// handleConfirmRemoval succeeds if the caller is outside the committed configuration, read
-// after a quorum has confirmed this node's leadership.
-func (s *Service) handleConfirmRemoval(ctx context.Context, request *replicaRequest) (*empty, error) {
-	group, _, err := s.getLedGroup(request.Shard)
+// handleConfirmRemoval succeeds if the caller is outside the committed configuration before and
+// after an empty entry commits. That entry confirms this node's leadership, and makes a quorum store
+// that the removal is committed: otherwise the loss of this node would leave them needing the caller's vote.
+func (s *Service) handleConfirmRemoval(_ context.Context, request *replicaRequest) (*empty, error) {
+	group, term, err := s.getLedGroup(request.Shard)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := group.ConfirmLeadership(ctx); err != nil {
-		return nil, err
+	isMember := func() bool { return getGroupState(group).HasMember(request.Caller) }
+	if !isMember() {
+		if _, err := group.Propose(term, nil); err != nil || !isMember() {
+			return &empty{}, err
+		}
 	}
-	if getGroupState(group).HasMember(request.Caller) {
-		return nil, status.Errorf(status.Conflict, "node %s is a member of shard %d", s.Directory.GetNodeName(request.Caller), request.Shard)
-	}
-	return &empty{}, nil
+	return nil, status.Errorf(status.Conflict, "node %s is a member of shard %d", s.Directory.GetNodeName(request.Caller), request.Shard)
 }

@@ -109,12 +109,21 @@ func (n *node) getReplica(shard model.ShardID) *replica {
 	return n.process.replicas[shard]
 }
 
-// requestRemoval destroys the replica if a confirmed leader says in time that it is no member.
+// requestRemoval destroys the replica if a leader says in time that it is no member, before and
+// after committing an empty entry.
 func (r *replica) requestRemoval() {
 	r.isRemovalPending = true
 	isConfirmed := false
-	r.readShard(r.shard, func(leader *replica) { isConfirmed = !leader.getGroup().HasMember(r.node.id) })
-	r.scheduleWork(100*time.Millisecond, func() {
+	r.callLeader(r.shard, func(leader *replica) {
+		if !leader.getGroup().HasMember(r.node.id) {
+			leader.raft.Propose(leader.servingTerm, nil, callback[any](func(_ any, err error) {
+				if err == nil {
+					leader.scheduleWork(0, func() { isConfirmed = !leader.getGroup().HasMember(r.node.id) })
+				}
+			}))
+		}
+	})
+	r.scheduleWork(200*time.Millisecond, func() {
 		if r.isRemovalPending, r.isStopped = isConfirmed, isConfirmed; isConfirmed {
 			r.core.StopReplica(r.raft)
 			r.destroyAfterSync(r.core.GetEndOffset())

@@ -34,6 +34,7 @@ var faults = map[string]func(*harness){
 	"restart":             (*harness).restartGracefully,
 	"stop-after-loss":     (*harness).stopAfterLoss,
 	"kill-after-loss":     (*harness).killAfterLoss,
+	"remove-after-loss":   (*harness).removeAfterLoss,
 	"pause-owner":         (*harness).pauseOwner,
 	"replace-node":        (*harness).replaceNode,
 	"isolate-owner":       (*harness).isolateOwner,

@@ -61,17 +61,20 @@ func startHarness(t *testing.T, seed uint64) *harness {
 	})
 	h.members = slices.Clone(h.cluster.Nodes)
 	h.registerProcesses()
-
-	var err error
 	h.startedAt = time.Now()
-	h.load, err = workload.New(t.Context(), workload.Config{URLs: h.listURLs(), AdminToken: h.cluster.AdminToken, Seed: seed, ActionsPerSecond: *actionRate})
-	require.NoError(t, err)
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	running.Go(func() { h.load.Run(ctx) })
-	h.stopLoad = func() { cancel(); running.Wait() }
+	h.startLoad(seed)
 	t.Cleanup(h.saveArtifacts(t.ArtifactDir()))
 	return h
+}
+
+// startLoad starts a new workload, with a history of its own.
+func (h *harness) startLoad(seed uint64) {
+	load, err := workload.New(h.t.Context(), workload.Config{URLs: h.listURLs(), AdminToken: h.cluster.AdminToken, Seed: seed, ActionsPerSecond: *actionRate})
+	require.NoError(h.t, err)
+	ctx, cancel := context.WithCancel(h.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { load.Run(ctx) })
+	h.load, h.stopLoad = load, func() { cancel(); running.Wait() }
 }
 
 func (h *harness) configureNode(node *testcluster.Node) {

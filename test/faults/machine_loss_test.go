@@ -1,12 +1,18 @@
 package faults
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"syscall"
+	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/test/faults/checker"
 	"gitfleet/test/testcluster"
 )
 
@@ -71,5 +77,68 @@ func killNodes(nodes ...*testcluster.Node) {
 	}
 	for _, node := range nodes {
 		node.Kill()
+	}
+}
+
+// removeAfterLoss kills other nodes together with the lost one, which one request then removes.
+// It later returns as a new member.
+func (h *harness) removeAfterLoss() {
+	lost := h.pickLostNode()
+	restarted := h.pickRestartedNodes(lost)
+	h.logf("  kill %d more nodes", len(restarted))
+	killNodes(append(restarted, lost)...)
+	h.startNodes(restarted...)
+	testcluster.WaitUntil(h.t, func() error { return restarted[0].TryCall(http.MethodGet, "/healthz", nil, nil) })
+	start := time.Now()
+	restarted[0].Call(http.MethodDelete, "/v1/cluster/nodes/"+lost.ID, nil, nil)
+	h.logf("  the removal took %.2f s", time.Since(start).Seconds())
+	h.checkLiveness(lost)
+	h.waitForThreeCopies(lost)
+	h.startNodes(lost)
+}
+
+// TestLostShardIsRecreated is not among the faults, because it loses acknowledged writes. A new
+// workload checks the promises after the recovery, while the three machines are still gone.
+func TestLostShardIsRecreated(t *testing.T) {
+	h := startHarness(t, *seed)
+	h.runLoadFor(2*time.Second, 2*time.Second)
+	survivor := h.cluster.GetNode(h.cluster.WaitUntilBalanced().PlacementLeader)
+	var name string
+	var lost []*testcluster.Node
+	for index := 0; lost == nil || slices.Contains(lost, survivor); index++ {
+		name = survivor.CreateRepository(fmt.Sprint("lost/probe-", index)).Name
+		lost = h.getReplicas(name)
+	}
+	killNodes(lost...)
+	h.members = h.listMembersExcept(lost...)
+	require.NoError(t, h.load.SetURLs(h.listURLs()))
+
+	recoverShard := func(shard uint32) {
+		path := fmt.Sprint("/v1/cluster/shards/", shard)
+		testcluster.WaitUntil(t, func() error {
+			if !slices.ContainsFunc(h.cluster.WaitForStatus(func(*api.Cluster) bool { return true }).UnhealthyShards,
+				func(unhealthy api.UnhealthyShard) bool { return unhealthy.Shard == shard && unhealthy.Leader == "" }) ||
+				survivor.TryCall(http.MethodPost, path+"/recreate", nil, nil) == nil {
+				return nil
+			}
+			return survivor.TryCall(http.MethodPost, path+"/force-recover", nil, nil)
+		})
+	}
+	recoverShard(uint32(model.SystemShard))
+	for _, node := range lost {
+		h.callUntilAccepted(http.MethodDelete, "/v1/cluster/nodes/"+node.ID)
+	}
+	for shard := range survivor.GetStatus().ShardCount {
+		recoverShard(uint32(shard + 1))
+	}
+	h.stopLoad()
+	h.members = append(h.members, h.cluster.AddNode())
+	h.registerProcesses()
+	survivor.CreateRepository(name)
+
+	h.startLoad(*seed + 1)
+	h.checkLiveness()
+	if violations := h.checkHistory(); len(violations) > 0 {
+		t.Error(checker.SummarizeViolations(violations))
 	}
 }
