@@ -125,6 +125,14 @@ func (g *Group) RemoveReplica(ctx context.Context, node model.NodeID) error {
 	return g.changeMembership(ctx, core.RemoveReplica, node)
 }
 
+// StoreMembership commits an empty entry, with which a quorum stores that the applied membership
+// is committed. Until then, the loss of this leader can leave the others needing a former voter.
+func (g *Group) StoreMembership(ctx context.Context) error {
+	done := make(future[any], 1)
+	g.host.executor.submit(func() { g.replica.Propose(g.application.servingTerm.Load(), nil, done) })
+	return g.waitForOutcome(ctx, done)
+}
+
 func (g *Group) changeMembership(ctx context.Context, change core.MembershipChange, node model.NodeID) error {
 	done := make(future[any], 1)
 	g.host.executor.submit(func() { g.replica.ChangeMembership(change, node, done) })

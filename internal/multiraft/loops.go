@@ -11,6 +11,7 @@ import (
 
 const (
 	syncRetryInterval = 250 * time.Millisecond
+	slowSyncDuration  = time.Second
 
 	// A sync that minPacedGroupCount groups waited for is followed by the next no sooner than
 	// pacedSyncInterval after its start, so that independent callers share its CPU cost. One caller,
@@ -84,7 +85,10 @@ func (h *Host) runSyncLoop() {
 			wait.Sleep(h.ctx, syncRetryInterval)
 			h.syncSignal.Notify()
 		} else {
-			syncSeconds.Observe(time.Since(startTime).Seconds())
+			duration := time.Since(startTime)
+			if syncSeconds.Observe(duration.Seconds()); duration > slowSyncDuration {
+				slog.Warn("the disk delayed a sync of the Raft log", "duration", duration)
+			}
 			h.executor.submitAndWait(func() {
 				groupCount = h.node.CountSyncingGroups()
 				h.node.ReportSynced(offset)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/placement/plan"
 )
 
 func setFreeBytes(s *Service, freeBytes int64) {
@@ -37,4 +38,18 @@ func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
 
 	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis)
 	waitUntilLeader(t, preferred)
+}
+
+func TestSpaceClassifier_limitsADiskLongerEachTimeItFills(t *testing.T) {
+	const ampleBytes = minLeaderFreeBytes + freeBytesHysteresis
+	var classifier spaceClassifier
+	now := time.Now()
+	require.Equal(t, plan.Ample, classifier.classify(minLeaderFreeBytes, now, time.Minute))
+	for _, limitedDuration := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
+		require.Equal(t, plan.Full, classifier.classify(minLeaderFreeBytes-1, now, time.Minute))
+		require.Equal(t, plan.Full, classifier.classify(ampleBytes-1, now, time.Minute))
+		now = now.Add(limitedDuration)
+		require.Equal(t, plan.Limited, classifier.classify(ampleBytes, now.Add(-time.Second), time.Minute))
+		require.Equal(t, plan.Ample, classifier.classify(ampleBytes, now, time.Minute))
+	}
 }

@@ -63,7 +63,7 @@ type report struct {
 	Greeting    greeting       `msg:"g"`
 	Reachable   []model.NodeID `msg:"r"`
 	Unreachable []model.NodeID `msg:"u"`
-	// CompletedMoves lists the moving shards that the node leads and that match their record.
+	// CompletedMoves lists the moving shards that the node, as their leader, has found to match their record.
 	CompletedMoves []shardVersion `msg:"m"`
 	// LeaderlessShards lists the shards in which the node is a voter and follows no leader.
 	LeaderlessShards []model.ShardID `msg:"l,omitempty"`

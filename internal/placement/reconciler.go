@@ -130,7 +130,11 @@ func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *m
 	leaveDisk := func(ctx context.Context) error {
 		return s.transferToAnyVoter(ctx, shard, group, state, freeBytes+freeBytesHysteresis)
 	}
-	if step.Action != plan.Wait {
+	if shard.IsMoving() && state.MatchesTarget(shard.Replicas) && !s.hasCompletedMove(shard) {
+		s.startOperation(ctx, shard.ID, plan.Step{Action: "complete_move", Node: s.self}, func(ctx context.Context) error {
+			return s.completeMove(ctx, shard, group)
+		})
+	} else if step.Action != plan.Wait {
 		s.startOperation(ctx, shard.ID, step, func(ctx context.Context) error {
 			if isDiskFull && leaveDisk(ctx) == nil {
 				return status.Errorf(status.NotLeader, "node %s gave up shard %d for lack of disk space", s.Identity.Name, shard.ID)
@@ -142,14 +146,28 @@ func (s *Service) startNextStep(ctx context.Context, shard *plan.Shard, group *m
 	}
 }
 
+// completeMove lets the next report end the move. The map then no longer names the former voter,
+// so the others must have stored that they do not need it.
+func (s *Service) completeMove(ctx context.Context, shard *plan.Shard, group *multiraft.Group) error {
+	err := group.StoreMembership(ctx)
+	if err == nil && getGroupState(group).MatchesTarget(shard.Replicas) {
+		s.completedMoves.Store(shard.ID, shard.Version)
+	}
+	return err
+}
+
+func (s *Service) hasCompletedMove(shard *plan.Shard) bool {
+	version, _ := s.completedMoves.Load(shard.ID)
+	return shard.IsMoving() && version == shard.Version
+}
+
 func isServingLeader(group *multiraft.Group) bool {
 	_, err := group.GetLeaderTerm()
 	return err == nil
 }
 
-func getGroupState(group *multiraft.Group) plan.Group { return convertStatus(group.GetStatus()) }
-
-func convertStatus(state multiraft.Status) plan.Group {
+func getGroupState(group *multiraft.Group) plan.Group {
+	state := group.GetStatus()
 	return plan.Group{Leader: state.Leader, Voters: state.Voters, Learners: state.Learners, CaughtUp: state.CaughtUp}
 }
 
@@ -238,16 +256,15 @@ func (s *Service) destroyReplica(ctx context.Context, shard model.ShardID) error
 }
 
 // handleConfirmRemoval succeeds if the caller is outside the committed configuration before and
-// after an empty entry commits. That entry confirms this node's leadership, and makes a quorum store
-// that the removal is committed: otherwise the loss of this node would leave them needing the caller's vote.
-func (s *Service) handleConfirmRemoval(_ context.Context, request *replicaRequest) (*empty, error) {
-	group, term, err := s.getLedGroup(request.Shard)
+// after a quorum has stored it, which also confirms this node's leadership.
+func (s *Service) handleConfirmRemoval(ctx context.Context, request *replicaRequest) (*empty, error) {
+	group, _, err := s.getLedGroup(request.Shard)
 	if err != nil {
 		return nil, err
 	}
 	isMember := func() bool { return getGroupState(group).HasMember(request.Caller) }
 	if !isMember() {
-		if _, err := group.Propose(term, nil); err != nil || !isMember() {
+		if err := group.StoreMembership(ctx); err != nil || !isMember() {
 			return &empty{}, err
 		}
 	}

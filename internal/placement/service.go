@@ -64,6 +64,8 @@ type Service struct {
 	peerLiveness sync.Map
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
 	lockedShards sync.Map
+	// completedMoves maps a model.ShardID to the version of the last move that this node completed.
+	completedMoves sync.Map
 	// space and orphanCheckTime belong to the node loop.
 	space           spaceClassifier
 	orphanCheckTime time.Time

@@ -74,7 +74,7 @@ func (s *Service) buildReport() *report {
 			// A verdict on a node outside every local group is no longer updated.
 			peers = append(append(peers, state.Voters...), state.Learners...)
 		}
-		if shard.IsMoving() && isServingLeader(group) && convertStatus(state).MatchesTarget(shard.Replicas) {
+		if s.hasCompletedMove(shard) {
 			built.CompletedMoves = append(built.CompletedMoves, shardVersion{id, shard.Version})
 		}
 	}

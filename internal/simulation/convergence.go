@@ -37,7 +37,18 @@ func (s *simulation) describeReplicas() string {
 }
 
 func (s *simulation) waitForConvergence() {
-	s.runUntil("P8", "healthy shards", func() bool { return !slices.ContainsFunc(s.placement.Shards, s.isUnhealthy) })
+	s.runUntil("P8", "healthy shards", s.areShardsHealthy)
+}
+
+func (s *simulation) areShardsHealthy() bool {
+	return !slices.ContainsFunc(s.placement.Shards, s.isUnhealthy)
+}
+
+// waitUntilFaultsExpire stops the faults, and waits for the last one to end and for healthy shards.
+func (s *simulation) waitUntilFaultsExpire() {
+	s.stopFaults()
+	s.runFor(max(s.faults.lastDeadline-s.now, 0) + 2*time.Second)
+	s.waitForConvergence()
 }
 
 // isUnhealthy is false if exactly the planned nodes hold shard, follow its preferred leader, and

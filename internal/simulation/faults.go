@@ -104,7 +104,7 @@ func (s *simulation) stopProcess(n *node, timeout time.Duration) {
 	deadline := s.now + timeout
 	var poll func()
 	poll = func() {
-		if s.now < deadline && p.core.HasPendingVoterChanges() {
+		if s.now < deadline && s.Bug != StopBeforeDemotion && p.core.HasPendingVoterChanges() {
 			p.scheduleTask(50*time.Millisecond, poll)
 			return
 		}
@@ -140,6 +140,7 @@ func (s *simulation) pauseNode(n *node) {
 // interruptLinks loses or holds back the traffic of the selected links for a while.
 func (s *simulation) interruptLinks(isSelected func(link) bool) {
 	name, deadlines, deadline := "drop_link", s.network.droppedUntil, s.now+s.drawFaultDuration()
+	canRelay := s.drawFault(0.5)
 	if s.drawFault(0.3) {
 		name, deadlines = "hold_link", s.network.heldUntil
 	}
@@ -147,6 +148,9 @@ func (s *simulation) interruptLinks(isSelected func(link) bool) {
 		for _, to := range s.nodes {
 			if l := (link{from, to}); from != to && isSelected(l) {
 				deadlines[l] = max(deadlines[l], deadline)
+				if delete(s.network.relaysFrom, l); canRelay {
+					s.enableRelay(l)
+				}
 				s.recordEvent(name, from, to, "until", deadline)
 			}
 		}

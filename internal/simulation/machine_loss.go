@@ -34,7 +34,6 @@ func (s *simulation) loseMachine() *node {
 func (s *simulation) restoreMachine(n *node) {
 	n.isLost = false
 	s.startProcess(n)
-	s.waitForConvergence()
 }
 
 func (s *simulation) drawSurvivors(lost *node) []*node {
@@ -45,8 +44,7 @@ func (s *simulation) drawSurvivors(lost *node) []*node {
 // checkRestartsAfterLoss loses a machine of a healthy cluster and restarts others, cleanly at once
 // or abruptly a few seconds later. Every shard must then serve without an operator.
 func (s *simulation) checkRestartsAfterLoss() {
-	s.runFor(max(s.faults.lastDeadline-s.now, 0) + 2*time.Second)
-	s.waitForConvergence()
+	s.waitUntilFaultsExpire()
 	lost := s.loseMachine()
 	if s.random.IntN(2) == 0 {
 		s.runWithPushes(demotionDuration)
@@ -134,6 +132,17 @@ func (s *simulation) excuseVoter(removed *node) {
 		for _, n := range s.nodes {
 			if r := n.getReplica(shard.ID); r != nil && n != removed && shard.HasHolder(removed.id) && s.now >= r.pausedUntil {
 				r.runTask(func() { r.raft.ExcuseVoter(removed.id) })
+			}
+		}
+	}
+}
+
+// excuseEveryPeer plants ExcuseSilentVoter: a timeout takes the place of the operator's word.
+func (p *process) excuseEveryPeer() {
+	for _, r := range p.replicas {
+		for _, peer := range p.nodes {
+			if r != nil {
+				r.raft.ExcuseVoter(peer.id)
 			}
 		}
 	}

@@ -13,6 +13,8 @@ type network struct {
 	lossRate, duplicationRate, longDelayRate float64
 	// droppedUntil and heldUntil end the loss and the buffering of everything sent on a link.
 	droppedUntil, heldUntil map[link]time.Duration
+	// relaysFrom is when a link that is cut or held starts to use a relay. See findRelay.
+	relaysFrom map[link]time.Duration
 }
 
 func (s *simulation) configureNetwork() {
@@ -23,11 +25,13 @@ func (s *simulation) configureNetwork() {
 		longDelayRate:   drawElement(s, 0, 0.02),
 		droppedUntil:    map[link]time.Duration{},
 		heldUntil:       map[link]time.Duration{},
+		relaysFrom:      map[link]time.Duration{},
 	}
 }
 
 func (s *simulation) sendBatch(l link, batch []byte) {
-	if s.counters["batch"]++; s.now < s.network.droppedUntil[l] || s.drawFault(s.network.lossRate) {
+	relay := s.findRelay(l)
+	if s.counters["batch"]++; relay == nil && s.now < s.network.droppedUntil[l] || s.drawFault(s.network.lossRate) {
 		return
 	}
 	if s.drawFault(s.network.duplicationRate) {
@@ -35,6 +39,9 @@ func (s *simulation) sendBatch(l link, batch []byte) {
 	}
 	delay := s.network.meanLatency
 	switch {
+	case relay != nil:
+		s.counters["relay"]++
+		delay += max(delay, relay.pausedUntil-s.now)
 	case s.now < s.network.heldUntil[l]:
 		delay = s.network.heldUntil[l] - s.now
 	case s.drawFault(s.network.longDelayRate):
@@ -45,7 +52,7 @@ func (s *simulation) sendBatch(l link, batch []byte) {
 	batch = bytes.Clone(batch)
 	// The batch goes to whichever process runs on arrival, even if its sender has been replaced.
 	s.schedule(delay, func() {
-		if p := l.to.process; p != nil {
+		if p := l.to.process; p != nil && (relay == nil || relay.node.process == relay) {
 			p.runTask(func() { p.receiveBatch(l.from.id, batch) })
 		}
 	})

@@ -54,6 +54,9 @@ func (p *process) scheduleReconciliation() {
 		if !p.drawFault(0.5) {
 			p.node.placement = p.placement
 		}
+		if p.Bug == ExcuseSilentVoter {
+			p.excuseEveryPeer()
+		}
 		for _, shard := range p.node.placement.Shards {
 			switch r := p.replicas[shard.ID]; {
 			case !p.isReconciling:
@@ -77,8 +80,12 @@ func (r *replica) getGroup() plan.Group {
 
 func (r *replica) takeNextStep(shard plan.Shard) {
 	group := r.getGroup()
-	if shard.IsMoving() && group.MatchesTarget(shard.Replicas) && r.placement.Shards[shard.ID].Version == shard.Version {
-		r.updatePlacement(nil, []plan.Shard{shard.CompleteMove()})
+	if shard.IsMoving() && group.MatchesTarget(shard.Replicas) {
+		r.storeMembership(func() {
+			if r.placement.Shards[shard.ID].Version == shard.Version {
+				r.updatePlacement(nil, []plan.Shard{shard.CompleteMove()})
+			}
+		})
 	}
 	step := plan.FindNextStep(shard.Replicas, group)
 	if step.Action == plan.Wait {
@@ -101,6 +108,15 @@ func (r *replica) takeNextStep(shard plan.Shard) {
 	}
 }
 
+// storeMembership is multiraft.Group.StoreMembership.
+func (r *replica) storeMembership(onSuccess func()) {
+	r.raft.Propose(r.servingTerm, nil, callback[any](func(_ any, err error) {
+		if err == nil {
+			r.scheduleWork(0, onSuccess)
+		}
+	}))
+}
+
 // getReplica returns nil if the node is down or has no replica of shard.
 func (n *node) getReplica(shard model.ShardID) *replica {
 	if n.process == nil {
@@ -116,11 +132,7 @@ func (r *replica) requestRemoval() {
 	isConfirmed := false
 	r.callLeader(r.shard, func(leader *replica) {
 		if !leader.getGroup().HasMember(r.node.id) {
-			leader.raft.Propose(leader.servingTerm, nil, callback[any](func(_ any, err error) {
-				if err == nil {
-					leader.scheduleWork(0, func() { isConfirmed = !leader.getGroup().HasMember(r.node.id) })
-				}
-			}))
+			leader.storeMembership(func() { isConfirmed = !leader.getGroup().HasMember(r.node.id) })
 		}
 	})
 	r.scheduleWork(200*time.Millisecond, func() {

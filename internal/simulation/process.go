@@ -18,6 +18,8 @@ type node struct {
 	placement *plan.Map
 	// process is nil while the node is down.
 	process *process
+	// witnesses holds the answers of this node that each gateway has seen last.
+	witnesses [dataShardCount + 1][gatewayCount]model.Witness
 	// isLost keeps the node down.
 	isLost bool
 	// tickInterval deviates from core.TickInterval, because clocks run at different rates.

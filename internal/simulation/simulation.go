@@ -36,6 +36,10 @@ const (
 	DropExpectedSeq       Bug = "drop_expected_seq"
 	TrustStaleDisk        Bug = "trust_stale_disk"
 	ReleasePinEarly       Bug = "release_pin_early"
+	TrustExpectedWitness  Bug = "trust_expected_witness"
+	ExcuseSilentVoter     Bug = "excuse_silent_voter"
+	StopBeforeDemotion    Bug = "stop_before_demotion"
+	NeverRelay            Bug = "never_relay"
 )
 
 // Options selects a history.
@@ -116,19 +120,25 @@ func Run(options Options) (counters Counters, err error) {
 	s.startFaults()
 	s.startWorkload()
 	s.runFor(faultDuration)
-	ending := s.random.IntN(3)
-	if ending == 0 {
-		s.checkRemovalAfterLoss()
-	} else {
-		s.stopFaults()
-		s.waitForConvergence()
-	}
-	if ending == 1 {
-		s.checkRestartsAfterLoss()
-	}
+	s.endFaults()
 	s.checkFinalState()
 	s.counters["events"] = int(s.eventCount)
 	return s.counters, nil
+}
+
+// endFaults heals the cluster. Most histories first leave one fault in force, and require service.
+func (s *simulation) endFaults() {
+	switch s.random.IntN(6) {
+	case 0, 1:
+		s.checkRemovalAfterLoss()
+	case 2, 3:
+		s.checkRestartsAfterLoss()
+	case 4:
+		s.checkBrokenLink()
+	default:
+		s.stopFaults()
+	}
+	s.waitForConvergence()
 }
 
 func (s *simulation) schedule(delay time.Duration, run func()) {

@@ -16,6 +16,7 @@ const (
 	// Few names and repositories make requests collide.
 	nameCount          = 12
 	maxRepositoryCount = 6
+	gatewayCount       = 8
 )
 
 type workload struct {
@@ -69,15 +70,35 @@ func (s *simulation) callLeader(shard model.ShardID, request func(*replica)) {
 }
 
 // readShard runs read on a replica whose leadership was confirmed after the call, or drops it.
+// Like a gateway, it names the answer that it expects from a witness, asks that witness at the same
+// time, and uses the read only if it gets that answer.
 func (s *simulation) readShard(shard model.ShardID, read func(*replica)) {
-	var witness model.Witness
-	if gateway := drawElement(s, s.nodes...).getReplica(shard); gateway != nil {
-		witness = gateway.raft.GetWitness()
+	witnessNode := drawElement(s, s.nodes...)
+	var expected model.Witness
+	if s.drawFault(0.8) {
+		expected = drawElement(s, witnessNode.witnesses[shard][:]...)
+	}
+	var leader *replica
+	isWitnessConfirmed := expected.Term == 0 || s.Bug == TrustExpectedWitness
+	readIfConfirmed := func() {
+		if r := leader; r != nil && isWitnessConfirmed {
+			leader = nil
+			r.scheduleWork(0, func() { read(r) })
+		}
+	}
+	if witness := witnessNode.getReplica(shard); witness != nil {
+		witness.scheduleWork(s.network.meanLatency, func() {
+			actual := witness.raft.GetWitness()
+			witnessNode.witnesses[shard][s.random.IntN(gatewayCount)] = actual
+			isWitnessConfirmed = isWitnessConfirmed || actual == expected
+			readIfConfirmed()
+		})
 	}
 	s.callLeader(shard, func(r *replica) {
-		r.raft.ConfirmWithWitness(witness, callback[uint64](func(_ uint64, err error) {
+		r.raft.ConfirmWithWitness(expected, callback[uint64](func(_ uint64, err error) {
 			if err == nil {
-				r.scheduleWork(0, func() { read(r) })
+				leader = r
+				readIfConfirmed()
 			}
 		}))
 	})

@@ -137,6 +137,7 @@ func TestLostShardIsRecreated(t *testing.T) {
 	survivor.CreateRepository(name)
 
 	h.startLoad(*seed + 1)
+	h.runLoadFor(2*time.Second, 2*time.Second)
 	h.checkLiveness()
 	if violations := h.checkHistory(); len(violations) > 0 {
 		t.Error(checker.SummarizeViolations(violations))

@@ -28,7 +28,8 @@ type peer struct {
 	// batch is the unsent batch; it is empty or starts with a header.
 	batch []byte
 
-	// lastHealthyTick is the arrival of the last heartbeat without heartbeatUnhealthy.
+	// lastHealthyTick is the arrival of the last heartbeat without heartbeatUnhealthy, or while this
+	// node was unhealthy too.
 	lastHeardTick, lastHealthyTick  uint64
 	declinesLeadership, isUnhealthy bool
 	// sharedSinceTick is the tick since which the peer shares a group with this node, or 0.

@@ -194,3 +194,51 @@ func TestMap_NewEpoch_replacesDivergedMap(t *testing.T) {
 	recovered := surviving.Apply(surviving.NewEpoch())
 	require.Equal(t, recovered, lost.Apply(recovered.GetChanges(lost.Version)))
 }
+
+func TestPlanMoves_emptiesAFullDisk(t *testing.T) {
+	m := NewMap("test", createNodes(0, 5, 0), 80)
+	node := m.Nodes[0]
+	for _, step := range []struct {
+		space         Space
+		expectedCount int
+	}{{Limited, m.CountReplicas()[node.ID]}, {Full, 0}, {Limited, 0}, {Ample, 46}} {
+		node.Space = step.space
+		m, _ = runPlanner(t, updateNodes(m, node))
+		require.InDelta(t, step.expectedCount, m.CountReplicas()[node.ID], float64(step.expectedCount)/20, "space %d", step.space)
+	}
+}
+
+func TestPlanMoves_usesAFullDiskOnlyAsLastResort(t *testing.T) {
+	m := NewMap("test", createNodes(0, 4, 0), 16)
+	nodes := slices.Clone(m.Nodes)
+	for index := range nodes {
+		nodes[index].Space = Full
+	}
+	require.Empty(t, PlanMoves(updateNodes(m, nodes...), testMaxMoves, nil))
+	nodes[0].Liveness = Dead
+	m = updateNodes(m, nodes...)
+	require.Len(t, PlanMoves(m, testMaxMoves, nil), m.CountReplicas()[nodes[0].ID])
+}
+
+func TestPlanMoves_movesThatCopyNothingHoldNoSlots(t *testing.T) {
+	m := NewMap("test", createNodes(0, 5, 0), 80)
+	dead := m.Nodes[0]
+	dead.Liveness = Dead
+	m = updateNodes(m, dead)
+	started := PlanMoves(m, 1, nil)
+	m = m.Apply(m.NewUpdate(nil, started))
+	require.Empty(t, PlanMoves(m, 1, nil))
+
+	leaderless := map[model.ShardID]bool{}
+	for _, shard := range started {
+		leaderless[shard.ID] = true
+	}
+	require.NotEmpty(t, PlanMoves(m, 1, leaderless))
+
+	// The receiver hangs, and the senders repair other shards meanwhile.
+	receiver := *m.GetNode(started[0].Joining[0])
+	receiver.Liveness = Down
+	require.True(t, slices.ContainsFunc(PlanMoves(updateNodes(m, receiver), 1, nil), func(shard Shard) bool {
+		return !shard.HasHolder(receiver.ID)
+	}))
+}

@@ -58,3 +58,13 @@ func TestFindNextStep_reachesTargetWithoutLosingCopies(t *testing.T) {
 		require.Equal(t, target[0], group.Leader)
 	})
 }
+
+func TestFindNextStep_keepsADemotedVoterUntilItsReplacementVotes(t *testing.T) {
+	target := []model.NodeID{1, 2, 4}
+	group := Group{Leader: 1, Voters: []model.NodeID{1, 2}, Learners: []model.NodeID{3, 4}, CaughtUp: []model.NodeID{2}}
+	require.Equal(t, Step{}, FindNextStep(target, group))
+	group.CaughtUp = []model.NodeID{2, 3}
+	require.Equal(t, Step{Promote, 3}, FindNextStep(target, group))
+	group.Voters, group.Learners = target, []model.NodeID{3}
+	require.Equal(t, Step{RemoveReplica, 3}, FindNextStep(target, group))
+}
