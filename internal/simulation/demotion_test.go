@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
+	"gitfleet/internal/multiraft/core"
 )
 
 func (s *scenario) isVoter(n *node) bool { return slices.Contains(s.getStatus(s.leader).Voters, n.id) }
@@ -146,4 +148,51 @@ func TestRecreate_outranksAReturningReplica(t *testing.T) {
 	s.restartNode(s.first, s.first.disk.copyImage())
 	s.restartNode(s.leader, s.leader.disk.copyImage())
 	s.commitEntry()
+}
+
+func (s *scenario) excuseVoterFor(duration time.Duration, removed *node) {
+	for deadline := s.now + duration; s.now < deadline; s.runFor(excuseInterval) {
+		s.excuseVoter(removed)
+	}
+}
+
+func TestExcuseVoter_isIgnoredBesideAnEmptyDisk(t *testing.T) {
+	s := startScenario(t, 1)
+	s.dropLinks(s.leader, s.second)
+	s.commitEntry()
+	s.leader.process = nil
+	s.restartNode(s.first, newDisk())
+	s.first.process.openReplica(scenarioShard, nil)
+	s.excuseVoterFor(10*time.Second, s.leader)
+	require.False(t, s.isLeader(s.first) || s.isLeader(s.second))
+}
+
+// The removed voter is only paused. It has applied the promotion of the learner, and those two
+// commit an entry after the survivor has had the learner's report.
+func TestExcuseVoter_keepsEntriesThatFollowAPendingPromotion(t *testing.T) {
+	s := startScenario(t, 1)
+	removed, survivor, learner := s.leader, s.first, s.second
+	learner.process.pausedUntil = s.now + 3*time.Second
+	s.runFor(4 * time.Second)
+	require.False(t, s.isVoter(learner))
+	leader, resumeTime := removed.getReplica(scenarioShard), s.now+5*time.Second
+	leader.runTask(func() { leader.raft.ChangeMembership(core.Promote, learner.id, callback[any](func(any, error) {})) })
+	s.network.droppedUntil[link{removed, survivor}], s.network.heldUntil[link{removed, learner}] = unlimited, resumeTime
+	s.waitUntil(func() bool { return s.isVoter(learner) })
+	s.runFor(5 * time.Millisecond)
+	isCommitted := false
+	leader.runTask(func() { leader.proposeCommand(&catalog.Command{}, func(catalog.Outcome) { isCommitted = true }) })
+	removed.process.pausedUntil = resumeTime
+	s.dropLinks(removed, survivor)
+
+	s.excuseVoterFor(2*time.Second, removed)
+	s.dropLinks(survivor, learner)
+	s.excuseVoterFor(2*time.Second, removed)
+	s.waitUntil(func() bool { return isCommitted })
+	applied := s.getStatus(removed).Applied
+	removed.process = nil
+	clear(s.network.droppedUntil)
+	s.excuseVoterFor(5*time.Second, removed)
+	s.commitEntry()
+	s.waitUntil(func() bool { return s.getStatus(survivor).Applied > applied })
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,8 +19,12 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// maxPlantedFaultCount is the number of faults within which a planted bug must be caught.
-const maxPlantedFaultCount = 20
+// A planted bug must be caught within maxPlantedFaultCount faults or maxPlantedHistoryCount histories.
+const (
+	maxPlantedFaultCount    = 20
+	maxPlantedHistoryCount  = 20_000
+	plantedHistoryBatchSize = 500
+)
 
 var plantsBugs = flag.Bool("planted", false, "check that the harness catches the bugs in testdata")
 
@@ -38,7 +43,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"refuse-unresolved-write", "lost-response", checker.NeverApplied},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
-			t.Setenv("GITFLEET_TEST_BINARY", buildWithPatch(t, filepath.Join("testdata", bug.name+".patch")))
+			t.Setenv("GITFLEET_TEST_BINARY", buildWithPatch(t, filepath.Join("testdata", bug.name+".patch"), "gitfleet/cmd/gitfleet", "build"))
 			h := startHarness(t, *seed)
 			defer h.stopLoad()
 			h.runLoadFor(15*time.Second, 15*time.Second)
@@ -60,8 +65,29 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// buildWithPatch builds the server with patched copies of the files that patchPath changes.
-func buildWithPatch(t *testing.T, patchPath string) (executable string) {
+// The bugs in the rules for lost voters need a rare order of events, so the simulation has to catch
+// them: in a scripted scenario or, failing that, in a random history.
+func TestPlantedBugsAreCaughtBySimulation(t *testing.T) {
+	if !*plantsBugs {
+		t.Skip("builds the simulation for each bug; run with -planted")
+	}
+	patchPaths, err := filepath.Glob("testdata/simulation/*.patch")
+	require.NoError(t, err)
+	for _, patchPath := range patchPaths {
+		t.Run(filepath.Base(patchPath), func(t *testing.T) {
+			executable := buildWithPatch(t, patchPath, "gitfleet/internal/simulation", "test", "-c")
+			output, err := exec.Command(executable, "-test.skip=TestRun_", "-test.failfast").CombinedOutput()
+			for seed := 1; err == nil && seed <= maxPlantedHistoryCount; seed += plantedHistoryBatchSize {
+				output, err = exec.Command(executable, "-test.run=keepsPromises", fmt.Sprint("-seed=", seed), fmt.Sprint("-histories=", plantedHistoryBatchSize)).CombinedOutput()
+			}
+			require.Contains(t, string(output), "--- FAIL")
+			t.Logf("%.300s", output)
+		})
+	}
+}
+
+// buildWithPatch runs goCommand on a package, with patched copies of the files that patchPath changes.
+func buildWithPatch(t *testing.T, patchPath, packagePath string, goCommand ...string) (executable string) {
 	root, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	patchPath, err = filepath.Abs(patchPath)
@@ -79,7 +105,7 @@ func buildWithPatch(t *testing.T, patchPath string) (executable string) {
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	overlayPath, executable := filepath.Join(copies.Directory, "overlay.json"), filepath.Join(copies.Directory, "gitfleet")
 	require.NoError(t, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o644)))
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable, "gitfleet/cmd/gitfleet").CombinedOutput()
+	output, err := exec.Command("go", append(goCommand, "-buildvcs=false", "-overlay", overlayPath, "-o", executable, packagePath)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return executable
 }
