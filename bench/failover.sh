@@ -1,11 +1,14 @@
 #!/bin/bash
-# Usage: bench/failover.sh GITFLEET BENCH kill|pause|cut-off SERVER_CPUS [session flags]
+# Usage: bench/failover.sh GITFLEET BENCH FAULT SERVER_CPUS [session flags]
 #
-# Runs `bench session` through four of five nodes, and fails the fifth after 10 measured seconds.
-# The report separates that node's repositories. The script needs root for its network namespaces.
+# Runs `bench session` on five nodes, and gives n4 a fault after 10 measured seconds. The report
+# separates that node's repositories. The script needs root for its namespaces and its loop device.
+#
+# With kill, pause, cut-off, hung-disk and no-workers, no request goes through n4. With link, one-way
+# (both between n4 and n3) and hung-workers, requests go through every node.
 set -euo pipefail
 if [ -z "${FAILOVER_HAS_NAMESPACE:-}" ]; then
-  FAILOVER_HAS_NAMESPACE=1 exec unshare --net "$0" "$@"
+  FAILOVER_HAS_NAMESPACE=1 exec unshare --net --mount "$0" "$@"
 fi
 gitfleet=$1 bench=$2 fault=$3 server_cpus=$4
 shift 4
@@ -14,9 +17,12 @@ readonly setup_seconds=12 warmup_seconds=3 fault_second=10
 directory=$(mktemp -d)
 node_pids=()
 remove_cluster() {
+  fsfreeze --unfreeze "$directory/n4" 2>/dev/null || true
+  [ -z "${stopper_pid:-}" ] || kill "$stopper_pid"
   kill -CONT -- "${node_pids[@]/#/-}" 2>/dev/null || true
   kill "${node_pids[@]}" 2>/dev/null || true
   wait
+  umount --lazy "$directory/n4" 2>/dev/null || true
   rm -rf "$directory"
 }
 trap remove_cluster EXIT
@@ -29,25 +35,48 @@ start_node() {
   node_pids+=($!)
 }
 
+# start_remote_node INDEX starts a node at 10.0.INDEX.2, in a network namespace of its own.
+start_remote_node() {
+  start_node "$1" "10.0.$1.2" unshare --net
+  local pid=${node_pids[$1]}
+  until grep -qs 'node started' "$directory/n$1.log"; do kill -0 "$pid" && sleep 0.1 || exit 1; done
+  exec {descriptor}<"/proc/$pid/ns/net" # This keeps the namespace and its link after a kill.
+  ip link add "outer$1" type veth peer name inner netns "$pid"
+  ip address add "10.0.$1.1/24" dev "outer$1"
+  ip link set "outer$1" up
+  nsenter --target "$pid" --net sh -c \
+    "ip address add 10.0.$1.2/24 dev inner; ip link set inner up; ip link set lo up; ip route add default via 10.0.$1.1"
+}
+
 start_cluster() {
   ip link set lo up
-  for index in 0 1 2 3; do start_node $index 10.0.0.1; done
-  start_node 4 10.0.0.2 unshare --net
-  until grep -qs 'node started' "$directory/n4.log"; do kill -0 "${node_pids[4]}" && sleep 0.1 || exit 1; done
-  exec 3<"/proc/${node_pids[4]}/ns/net" # This keeps the namespace and its link after a kill.
-  ip link add outer type veth peer name inner netns "${node_pids[4]}"
-  ip address add 10.0.0.1/24 dev outer
-  ip link set outer up
-  nsenter --target "${node_pids[4]}" --net sh -c 'ip address add 10.0.0.2/24 dev inner; ip link set inner up; ip link set lo up'
-  "$gitfleet" init --nodes 10.0.0.1:8410,10.0.0.1:8411,10.0.0.1:8412,10.0.0.1:8413,10.0.0.2:8414 >/dev/null
+  ip address add 10.0.0.1/32 dev lo
+  echo 1 >/proc/sys/net/ipv4/ip_forward
+  mkdir "$directory/n4"
+  if [ "$fault" = hung-disk ]; then
+    mkfs.ext4 -q "$directory/n4.image" 8g >/dev/null
+    mount -o loop,noinit_itable "$directory/n4.image" "$directory/n4"
+  fi
+  for index in 0 1 2; do start_node $index 10.0.0.1; done
+  for index in 3 4; do start_remote_node $index; done
+  "$gitfleet" init --nodes 10.0.0.1:8410,10.0.0.1:8411,10.0.0.1:8412,10.0.3.2:8413,10.0.4.2:8414 >/dev/null
 }
+
+drop_packets() { ip rule add from "$1" to "$2" blackhole; }
+
+stop_workers() { kill -STOP $(cat /proc/"${node_pids[4]}"/task/*/children) 2>/dev/null || true; }
 
 inject_fault() {
   case $fault in
     kill) kill -KILL -- "-${node_pids[4]}" ;;
     pause) kill -STOP -- "-${node_pids[4]}" ;;
     cut-off) nsenter --target "${node_pids[4]}" --net ip address flush dev inner ;;
-    *) echo "fault is '$fault': expected kill, pause or cut-off" >&2 && exit 2 ;;
+    link) drop_packets 10.0.4.2 10.0.3.2 && drop_packets 10.0.3.2 10.0.4.2 ;;
+    one-way) drop_packets 10.0.4.2 10.0.3.2 ;;
+    hung-disk) fsfreeze --freeze "$directory/n4" ;;
+    hung-workers) stop_workers ;;
+    no-workers) while sleep 0.02; do stop_workers; done & stopper_pid=$! ;;
+    *) echo "fault is '$fault': expected one that the header of $0 names" >&2 && exit 2 ;;
   esac
 }
 
@@ -59,7 +88,9 @@ export GITFLEET_SECRET_FILE=$directory/secret GITFLEET_TOKEN
 head -c 32 /dev/urandom | base64 >"$GITFLEET_SECRET_FILE"
 GITFLEET_TOKEN=$("$gitfleet" admin-token)
 start_cluster
-"$bench" session --urls "$(echo http://127.0.0.1:840{0..3} | tr ' ' ,)" --separate-owner n4 --timeline --batch-setup \
+urls=http://10.0.0.1:8400,http://10.0.0.1:8401,http://10.0.0.1:8402,http://10.0.3.2:8403
+case $fault in link | one-way | hung-workers) urls+=,http://10.0.4.2:8404 ;; esac
+"$bench" session --urls "$urls" --separate-owner n4 --timeline --batch-setup \
   --start-at $((EPOCHSECONDS + setup_seconds)) --warmup ${warmup_seconds}s --duration 50s --clients 1000 "$@" &
 bench_pid=$!
 sleep $((setup_seconds + warmup_seconds + fault_second))

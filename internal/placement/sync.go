@@ -163,9 +163,13 @@ func (s *Service) admitNode(ctx context.Context, caller *greeting) error {
 		return err
 	}
 	if known, found := s.Directory.getIdentity(model.NewNodeID(identity.Name)); found && known.Address != identity.Address {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout/3)
+		// A caller that gives up must not make the other process look absent.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout/3)
 		defer cancel()
 		other, err := describeMethod.Call(ctx, s.Network.Seed(known.Address), &empty{})
+		if err != nil && status.Convert(err).IsNodeFault {
+			return status.Errorf(status.Unavailable, "node name %s may be in use at %s, which still votes: %v", identity.Name, known.Address, err)
+		}
 		if err == nil && other.Greeting.Identity.Name == identity.Name && other.Greeting.Identity != identity {
 			return status.Errorf(status.NameExists, "node name %s is in use by the running node at %s", identity.Name, known.Address)
 		}

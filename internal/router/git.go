@@ -1,9 +1,7 @@
 package router
 
 import (
-	"bytes"
 	"context"
-	"net/http"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
@@ -70,20 +68,4 @@ func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardap
 // ReadEvents implements shardapi.Backend.
 func (r *Router) ReadEvents(ctx context.Context, target shardapi.Target, afterSeq uint64) (*actorapi.EventsResponse, error) {
 	return Call(ctx, r, shardapi.ReadEvents, &shardapi.EventsCall{Target: target, AfterSeq: afterSeq})
-}
-
-// Browse implements shardapi.Backend.
-func (r *Router) Browse(ctx context.Context, target shardapi.Target, requestURI string, body []byte) (response *http.Response, err error) {
-	call, err := (&shardapi.BrowseCall{Target: target, RequestURI: requestURI, Body: body}).MarshalMsg(nil)
-	if err != nil {
-		return nil, err
-	}
-	err = r.tryLeader(ctx, target.FindShard, func(_ model.ShardID, node model.NodeID) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, shardapi.BrowsePath, bytes.NewReader(call))
-		if err == nil {
-			response, err = r.network.DoHTTP(node, request)
-		}
-		return err
-	})
-	return response, err
 }
