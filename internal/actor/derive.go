@@ -10,8 +10,10 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/failpoint"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
@@ -26,7 +28,7 @@ const (
 	// The versions of the two kinds of deriveSpec and of their results. One is part of every
 	// key, so workers of different versions never use each other's results.
 	reachableSetVersion = 1
-	derivedCloneVersion = 2
+	derivedCloneVersion = 3
 
 	maxCachedVisibleSets = 16
 )
@@ -75,12 +77,12 @@ func (s *deriveSpec) computeKey(store *odb.Store) (key [16]byte, err error) {
 	return [16]byte(digest[:]), err
 }
 
-func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byte) ([]byte, error) {
+func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byte, vicinity actorapi.Vicinity) ([]byte, error) {
 	encoded, err := spec.MarshalMsg(nil)
 	if err != nil {
 		return nil, err
 	}
-	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Lineage.RestrictedCount == 0}
+	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Lineage.RestrictedCount == 0, Vicinity: vicinity}
 	return h.awaitDerived(ctx, request)
 }
 
@@ -89,14 +91,23 @@ func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byt
 func (e *fetchEnvironment) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedPack, error) {
 	state := e.view.State
 	spec := &deriveSpec{Format: state.Format, Lineage: state.Lineage, Clone: derivation}
-	if derivation.PackCount > e.view.InheritedPackCount {
+	switch {
+	case derivation.PackCount <= e.view.RestrictedPackCount:
+		// The tips reach only visible objects, so forks at any commit share the result.
+		spec.Lineage = model.Lineage{Ancestors: state.Lineage.Ancestors[:state.Lineage.RestrictedCount]}
+	case derivation.PackCount > e.view.InheritedPackCount:
 		spec.Lineage.Ancestors = append(slices.Clip(spec.Lineage.Ancestors), state.GetSnapshot())
 	}
 	key, err := spec.computeKey(e.view.Store)
 	if err != nil {
 		return nil, err
 	}
-	data, err := e.host.requestDerived(e.ctx, spec, key)
+	var vicinity actorapi.Vicinity
+	if commit, found := derivation.FindSingleCommit(); found && derivation.FilterKind == protocol.NoFilter {
+		vicinity = actorapi.Vicinity{FirstPack: e.view.Store.ListPacks()[0].Index.GetKey(), Generation: e.view.Store.GetCommit(commit).Generation}
+	}
+	failpoint.WaitIfHeld(failpoint.Planning)
+	data, err := e.host.requestDerived(e.ctx, spec, key, vicinity)
 	if err != nil {
 		if code := status.GetCode(err); e.ctx.Err() != nil || code == status.Overloaded || code == status.NeedsExclusive {
 			return nil, err
@@ -124,7 +135,7 @@ func (h *Host) loadVisibility(ctx context.Context, format object.Format, ancesto
 	if visible, found := h.derived.visibleSets.Get(key); found {
 		return visible.Contains, nil
 	}
-	data, err := h.requestDerived(ctx, spec, key)
+	data, err := h.requestDerived(ctx, spec, key, actorapi.Vicinity{})
 	if err != nil {
 		return nil, err
 	}
@@ -153,12 +164,19 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 		return nil, status.Errorf(status.Conflict, "lineage yields derive key %x instead of %x", key, request.Key)
 	}
 	environment := &fetchEnvironment{ctx: ctx, host: h}
-	response := &actorapi.DeriveResponse{}
+	response := &actorapi.DeriveResponse{Vicinity: request.Vicinity}
 	if spec.Clone == nil {
 		response.Data, err = encodeReachableSet(store, spec.Root, environment.CheckCost)
 		return response, err
 	}
-	derived, err := spec.Clone.Build(store, environment)
+	neighbors := make([]*uploadpack.DerivedPack, len(request.Neighbors))
+	for index, encoded := range request.Neighbors {
+		neighbors[index] = &uploadpack.DerivedPack{}
+		if _, err := neighbors[index].UnmarshalMsg(encoded); err != nil {
+			return nil, err
+		}
+	}
+	derived, err := spec.Clone.Build(store, environment, neighbors)
 	if err != nil {
 		return nil, err
 	}

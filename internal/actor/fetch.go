@@ -28,12 +28,11 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 	defer view.Release()
 	environment := &fetchEnvironment{ctx: ctx, host: h, view: view}
 	response, err := uploadpack.Serve(uploadpack.Repository{
-		Store:              view.Store,
-		InheritedPackCount: view.InheritedPackCount,
-		Refs:               &view.Refs,
-		DefaultBranch:      request.Repo.DefaultBranch,
-		RebuiltEntries:     h.derived.rebuiltEntries,
-	}, environment, request.Body, request.ProtocolV2)
+		Store:          view.Store,
+		Refs:           &view.Refs,
+		DefaultBranch:  request.Repo.DefaultBranch,
+		RebuiltEntries: h.derived.rebuiltEntries,
+	}, environment, uploadpack.Request{Body: request.Body, ProtocolV2: request.ProtocolV2, OmitsPack: request.OmitsPack})
 	if err != nil {
 		return nil, err
 	}

@@ -33,12 +33,14 @@ func TestHost_Fetch_forksOfMovingParentShareOneDeriveKey(t *testing.T) {
 	node := newTestNode(t)
 	keys := map[[16]byte]bool{}
 	node.interceptDerive = func(request *actorapi.DeriveRequest) error {
-		keys[request.Key] = true
+		if request.Vicinity != (actorapi.Vicinity{}) {
+			keys[request.Key] = true
+		}
 		return nil
 	}
 	parent := createLargeBaseline(node)
 	for range 3 {
-		for _, repository := range []*testRepository{parent, parent.fork()} {
+		for _, repository := range []*testRepository{parent, parent.fork(), parent.forkAt("main", "")} {
 			_, err := repository.tryShallowClone()
 			require.NoError(t, err)
 		}

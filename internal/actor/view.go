@@ -15,7 +15,9 @@ type View struct {
 	// Store lists InheritedPackCount inherited packs and then the repository's own.
 	Store              *odb.Store
 	InheritedPackCount int
-	Refs               layer.Refs
+	// RestrictedPackCount is the number of leading packs that may hold hidden objects.
+	RestrictedPackCount int
+	Refs                layer.Refs
 }
 
 // OpenView returns the repository at exactly state.Seq and activates its actor.
@@ -25,7 +27,11 @@ func (h *Host) OpenView(ctx context.Context, state *model.RepoState) (*View, err
 	if err != nil {
 		return nil, err
 	}
-	return &View{State: state, Store: committed.getStore(ctx), InheritedPackCount: len(committed.inherited.packs), Refs: committed.refs}, nil
+	inherited := committed.inherited
+	return &View{
+		State: state, Store: committed.getStore(ctx), Refs: committed.refs,
+		InheritedPackCount: len(inherited.packs), RestrictedPackCount: inherited.countPacks(inherited.lineage.RestrictedCount),
+	}, nil
 }
 
 // Release ends the use of the view and of every slice that aliases one of its indexes,

@@ -36,6 +36,9 @@ type FetchRequest struct {
 	Repo       model.RepoState
 	ProtocolV2 bool
 	Body       []byte
+	// OmitsPack ends the response before any object is selected. Its SideBand then says
+	// whether a pack in side-band frames would follow.
+	OmitsPack bool `msg:",omitempty"`
 }
 
 // FetchResponse is the answer to a git-upload-pack request: Prefix verbatim, then the
@@ -165,13 +168,24 @@ type DeriveRequest struct {
 	Spec []byte
 	// IsLeaf is set if the computation never calls Derive. Other computations may
 	// derive only leaves, which have their own exclusive workers and so cannot deadlock.
-	IsLeaf bool
+	IsLeaf   bool
+	Vicinity Vicinity
+	// Neighbors has the Data of the building node's nearest results before and after Vicinity.
+	Neighbors [][]byte
+}
+
+// Vicinity locates the depth-1 clone of a commit in its history, and is zero for other results.
+// Clones with one FirstPack and close generations have most of their objects in common.
+type Vicinity struct {
+	FirstPack  [16]byte
+	Generation uint32
 }
 
 // DeriveResponse is a derived result and the node-local blobs that it refers to.
 type DeriveResponse struct {
-	Data  []byte
-	Blobs []model.Blob
+	Vicinity Vicinity
+	Data     []byte
+	Blobs    []model.Blob
 }
 
 // EffectsRequest asks the node for the committed effects in (AfterSeq, UntilSeq].

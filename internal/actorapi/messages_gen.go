@@ -193,9 +193,9 @@ func (z *CommitDiff) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "Key"
-	o = append(o, 0x83, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x85, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendBytes(o, (z.Key)[:])
 	// string "Spec"
 	o = append(o, 0xa4, 0x53, 0x70, 0x65, 0x63)
@@ -203,6 +203,21 @@ func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "IsLeaf"
 	o = append(o, 0xa6, 0x49, 0x73, 0x4c, 0x65, 0x61, 0x66)
 	o = msgp.AppendBool(o, z.IsLeaf)
+	// string "Vicinity"
+	o = append(o, 0xa8, 0x56, 0x69, 0x63, 0x69, 0x6e, 0x69, 0x74, 0x79)
+	// map header, size 2
+	// string "FirstPack"
+	o = append(o, 0x82, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
+	o = msgp.AppendBytes(o, (z.Vicinity.FirstPack)[:])
+	// string "Generation"
+	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, z.Vicinity.Generation)
+	// string "Neighbors"
+	o = append(o, 0xa9, 0x4e, 0x65, 0x69, 0x67, 0x68, 0x62, 0x6f, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Neighbors)))
+	for za0003 := range z.Neighbors {
+		o = msgp.AppendBytes(o, z.Neighbors[za0003])
+	}
 	return
 }
 
@@ -242,6 +257,60 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsLeaf")
 				return
 			}
+		case "Vicinity":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vicinity")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vicinity")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "FirstPack":
+					bts, err = msgp.ReadExactBytes(bts, (z.Vicinity.FirstPack)[:])
+					if err != nil {
+						err = msgp.WrapError(err, "Vicinity", "FirstPack")
+						return
+					}
+				case "Generation":
+					z.Vicinity.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Vicinity", "Generation")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Vicinity")
+						return
+					}
+				}
+			}
+		case "Neighbors":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Neighbors")
+				return
+			}
+			if cap(z.Neighbors) >= int(zb0003) {
+				z.Neighbors = (z.Neighbors)[:zb0003]
+			} else {
+				z.Neighbors = make([][]byte, zb0003)
+			}
+			for za0003 := range z.Neighbors {
+				z.Neighbors[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Neighbors[za0003])
+				if err != nil {
+					err = msgp.WrapError(err, "Neighbors", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -256,24 +325,36 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeriveRequest) Msgsize() (s int) {
-	s = 1 + 4 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 5 + msgp.BytesPrefixSize + len(z.Spec) + 7 + msgp.BoolSize
+	s = 1 + 4 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 5 + msgp.BytesPrefixSize + len(z.Spec) + 7 + msgp.BoolSize + 9 + 1 + 10 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 11 + msgp.Uint32Size + 10 + msgp.ArrayHeaderSize
+	for za0003 := range z.Neighbors {
+		s += msgp.BytesPrefixSize + len(z.Neighbors[za0003])
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DeriveResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Vicinity"
+	o = append(o, 0x83, 0xa8, 0x56, 0x69, 0x63, 0x69, 0x6e, 0x69, 0x74, 0x79)
 	// map header, size 2
+	// string "FirstPack"
+	o = append(o, 0x82, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
+	o = msgp.AppendBytes(o, (z.Vicinity.FirstPack)[:])
+	// string "Generation"
+	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, z.Vicinity.Generation)
 	// string "Data"
-	o = append(o, 0x82, 0xa4, 0x44, 0x61, 0x74, 0x61)
+	o = append(o, 0xa4, 0x44, 0x61, 0x74, 0x61)
 	o = msgp.AppendBytes(o, z.Data)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o, err = z.Blobs[za0001].MarshalMsg(o)
+	for za0002 := range z.Blobs {
+		o, err = z.Blobs[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Blobs", za0002)
 			return
 		}
 	}
@@ -298,6 +379,41 @@ func (z *DeriveResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "Vicinity":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vicinity")
+				return
+			}
+			for zb0002 > 0 {
+				zb0002--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vicinity")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "FirstPack":
+					bts, err = msgp.ReadExactBytes(bts, (z.Vicinity.FirstPack)[:])
+					if err != nil {
+						err = msgp.WrapError(err, "Vicinity", "FirstPack")
+						return
+					}
+				case "Generation":
+					z.Vicinity.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Vicinity", "Generation")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Vicinity")
+						return
+					}
+				}
+			}
 		case "Data":
 			z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
 			if err != nil {
@@ -305,21 +421,21 @@ func (z *DeriveResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Blobs":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Blobs")
 				return
 			}
-			if cap(z.Blobs) >= int(zb0002) {
-				z.Blobs = (z.Blobs)[:zb0002]
+			if cap(z.Blobs) >= int(zb0003) {
+				z.Blobs = (z.Blobs)[:zb0003]
 			} else {
-				z.Blobs = make([]model.Blob, zb0002)
+				z.Blobs = make([]model.Blob, zb0003)
 			}
-			for za0001 := range z.Blobs {
-				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Blobs {
+				bts, err = z.Blobs[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0001)
+					err = msgp.WrapError(err, "Blobs", za0002)
 					return
 				}
 			}
@@ -337,9 +453,9 @@ func (z *DeriveResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeriveResponse) Msgsize() (s int) {
-	s = 1 + 5 + msgp.BytesPrefixSize + len(z.Data) + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Blobs {
-		s += z.Blobs[za0001].Msgsize()
+	s = 1 + 9 + 1 + 10 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 11 + msgp.Uint32Size + 5 + msgp.BytesPrefixSize + len(z.Data) + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Blobs {
+		s += z.Blobs[za0002].Msgsize()
 	}
 	return
 }
@@ -737,20 +853,38 @@ func (z *EventsResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Repo"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.OmitsPack == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "ProtocolV2"
-	o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x74, 0x6f, 0x63, 0x6f, 0x6c, 0x56, 0x32)
-	o = msgp.AppendBool(o, z.ProtocolV2)
-	// string "Body"
-	o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
-	o = msgp.AppendBytes(o, z.Body)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Repo"
+		o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.Repo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repo")
+			return
+		}
+		// string "ProtocolV2"
+		o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x74, 0x6f, 0x63, 0x6f, 0x6c, 0x56, 0x32)
+		o = msgp.AppendBool(o, z.ProtocolV2)
+		// string "Body"
+		o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
+		o = msgp.AppendBytes(o, z.Body)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "OmitsPack"
+			o = append(o, 0xa9, 0x4f, 0x6d, 0x69, 0x74, 0x73, 0x50, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.OmitsPack)
+		}
+	}
 	return
 }
 
@@ -790,6 +924,12 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "OmitsPack":
+			z.OmitsPack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmitsPack")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -804,7 +944,7 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body)
+	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize
 	return
 }
 
@@ -1963,5 +2103,66 @@ func (z *StageResponse) Msgsize() (s int) {
 		s += z.Blobs[za0001].Msgsize()
 	}
 	s += 12 + msgp.StringPrefixSize + len(z.UnpackError)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Vicinity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "FirstPack"
+	o = append(o, 0x82, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
+	o = msgp.AppendBytes(o, (z.FirstPack)[:])
+	// string "Generation"
+	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, z.Generation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Vicinity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "FirstPack":
+			bts, err = msgp.ReadExactBytes(bts, (z.FirstPack)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "FirstPack")
+				return
+			}
+		case "Generation":
+			z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Vicinity) Msgsize() (s int) {
+	s = 1 + 10 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 11 + msgp.Uint32Size
 	return
 }

@@ -23,6 +23,9 @@ const (
 	Published Name = "published"
 )
 
+// Planning is reached when a clone has been negotiated and needs a derived pack.
+const Planning Name = "planning"
+
 // LowDiskSpace makes a node see 300 MiB of free space.
 const LowDiskSpace Name = "low-disk-space"
 

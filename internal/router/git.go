@@ -26,9 +26,10 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 }
 
 // Fetch implements shardapi.Backend.
-func (r *Router) Fetch(ctx context.Context, target shardapi.Target, protocolV2 bool, body []byte) (*actorapi.FetchResponse, error) {
-	return readWithWitness(r, &target, func(witness model.Witness) (*actorapi.FetchResponse, error) {
-		return Call(ctx, r, shardapi.Fetch, &shardapi.FetchCall{Target: target, ProtocolV2: protocolV2, Body: body, Witness: witness})
+func (r *Router) Fetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, error) {
+	return readWithWitness(r, &call.Target, func(witness model.Witness) (*actorapi.FetchResponse, error) {
+		call.Witness = witness
+		return Call(ctx, r, shardapi.Fetch, &call)
 	})
 }
 

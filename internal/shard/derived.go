@@ -2,6 +2,8 @@ package shard
 
 import (
 	"context"
+	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -21,6 +23,8 @@ const (
 	// derivedLocationLifetime bounds how long a node hands out blobs that their builder has lost.
 	derivedLocationLifetime = time.Second
 	maxBuilderCandidates    = 2
+	// builderGenerationSpan consecutive generations of a history have one builder, which then has close neighbors for each.
+	builderGenerationSpan = 512
 )
 
 type (
@@ -48,9 +52,13 @@ func (s *Service) locateDerived(ctx context.Context, request *actorapi.DeriveReq
 	locate := func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
 		ctx = context.WithoutCancel(ctx) // Other callers share this load.
 		nodes := slices.Clone(s.config.Directory.ListLiveNodes())
+		builderKey := key[:]
+		if vicinity := request.Vicinity; vicinity != (actorapi.Vicinity{}) {
+			builderKey = binary.BigEndian.AppendUint32(vicinity.FirstPack[:], vicinity.Generation/builderGenerationSpan)
+		}
 		var builders []model.NodeID
 		for range min(len(nodes), maxBuilderCandidates) {
-			node := model.ChooseNode(nodes, key[:])
+			node := model.ChooseNode(nodes, builderKey)
 			nodes, builders = slices.DeleteFunc(nodes, func(other model.NodeID) bool { return other == node }), append(builders, node)
 		}
 		build := func(ctx context.Context, node model.NodeID) (*actorapi.DeriveResponse, error) {
@@ -72,12 +80,39 @@ func isDerivationRefused(err error) bool {
 
 func (s *Service) buildDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
 	key := request.Key
-	isLost := func(blob model.Blob) bool { return !s.config.Cache.Holds(blob) }
-	if cached, found := s.derived.built.GetIfPresent(key); found && slices.ContainsFunc(cached.Blobs, isLost) {
+	if cached, found := s.derived.built.GetIfPresent(key); found && !s.holdsBlobs(cached) {
 		s.derived.built.Invalidate(key)
 	}
 	return s.derived.built.Get(ctx, key, derivedLoader(func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+		completed := *request
+		for _, neighbor := range findNeighbors(s.derived.built.Values(), request.Vicinity) {
+			if neighbor != nil && s.holdsBlobs(neighbor) {
+				completed.Neighbors = append(completed.Neighbors, neighbor.Data)
+			}
+		}
 		// The key stands in for a repository id, which only selects the worker.
-		return worker.Call(context.WithoutCancel(ctx), s.config.Workers, key, actorapi.BuildDerived, request)
+		return worker.Call(context.WithoutCancel(ctx), s.config.Workers, key, actorapi.BuildDerived, &completed)
 	}))
+}
+
+// holdsBlobs also delays the expiry of the blobs.
+func (s *Service) holdsBlobs(built *actorapi.DeriveResponse) bool {
+	return !slices.ContainsFunc(built.Blobs, func(blob model.Blob) bool { return !s.config.Cache.Holds(blob) })
+}
+
+// findNeighbors returns the results that are nearest before and after vicinity. Either may be nil.
+func findNeighbors(results iter.Seq[*actorapi.DeriveResponse], vicinity actorapi.Vicinity) (nearest [2]*actorapi.DeriveResponse) {
+	if vicinity == (actorapi.Vicinity{}) {
+		return nearest
+	}
+	for result := range results {
+		switch generation := result.Vicinity.Generation; {
+		case result.Vicinity.FirstPack != vicinity.FirstPack:
+		case generation <= vicinity.Generation && (nearest[0] == nil || generation > nearest[0].Vicinity.Generation):
+			nearest[0] = result
+		case generation > vicinity.Generation && (nearest[1] == nil || generation < nearest[1].Vicinity.Generation):
+			nearest[1] = result
+		}
+	}
+	return nearest
 }

@@ -24,7 +24,8 @@ type Backend interface {
 	// Advertise lists the refs. A refLimit of 0 means no limit. With forPush it refuses a
 	// read-only repository and a full disk.
 	Advertise(ctx context.Context, target Target, forPush bool, refLimit int) (*Advertisement, error)
-	Fetch(ctx context.Context, target Target, protocolV2 bool, body []byte) (*actorapi.FetchResponse, error)
+	// Fetch answers a git-upload-pack request. It sets call.Witness itself.
+	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)
 	// ReadEvents returns the ref events after afterSeq, waiting a few seconds for the first.
 	ReadEvents(ctx context.Context, target Target, afterSeq uint64) (*actorapi.EventsResponse, error)

@@ -76,7 +76,9 @@ type FetchCall struct {
 	Target     Target
 	ProtocolV2 bool
 	Body       []byte
-	Witness    model.Witness
+	// OmitsPack is that of actorapi.FetchRequest.
+	OmitsPack bool `msg:",omitempty"`
+	Witness   model.Witness
 }
 
 // BrowseCall holds the arguments of Backend.Browse.

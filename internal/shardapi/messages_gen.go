@@ -875,26 +875,44 @@ func (z *EventsCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Target"
-	o = append(o, 0x84, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.OmitsPack == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "ProtocolV2"
-	o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x74, 0x6f, 0x63, 0x6f, 0x6c, 0x56, 0x32)
-	o = msgp.AppendBool(o, z.ProtocolV2)
-	// string "Body"
-	o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
-	o = msgp.AppendBytes(o, z.Body)
-	// string "Witness"
-	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
-	o, err = z.Witness.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Witness")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		// string "ProtocolV2"
+		o = append(o, 0xaa, 0x50, 0x72, 0x6f, 0x74, 0x6f, 0x63, 0x6f, 0x6c, 0x56, 0x32)
+		o = msgp.AppendBool(o, z.ProtocolV2)
+		// string "Body"
+		o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
+		o = msgp.AppendBytes(o, z.Body)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "OmitsPack"
+			o = append(o, 0xa9, 0x4f, 0x6d, 0x69, 0x74, 0x73, 0x50, 0x61, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.OmitsPack)
+		}
+		// string "Witness"
+		o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+		o, err = z.Witness.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness")
+			return
+		}
 	}
 	return
 }
@@ -935,6 +953,12 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "OmitsPack":
+			z.OmitsPack, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OmitsPack")
+				return
+			}
 		case "Witness":
 			bts, err = z.Witness.UnmarshalMsg(bts)
 			if err != nil {
@@ -955,7 +979,7 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + z.Witness.Msgsize()
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 8 + z.Witness.Msgsize()
 	return
 }
 
@@ -1133,6 +1157,225 @@ func (z *ListCall) Msgsize() (s int) {
 		s += z.Shards[za0001].Msgsize()
 	}
 	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListPage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Repositories"
+	o = append(o, 0x82, 0xac, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Repositories)))
+	for za0001 := range z.Repositories {
+		if z.Repositories[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Repositories[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Repositories", za0001)
+				return
+			}
+		}
+	}
+	// string "UnavailableShards"
+	o = append(o, 0xb1, 0x55, 0x6e, 0x61, 0x76, 0x61, 0x69, 0x6c, 0x61, 0x62, 0x6c, 0x65, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UnavailableShards)))
+	for za0002 := range z.UnavailableShards {
+		o, err = z.UnavailableShards[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UnavailableShards", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Repositories":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repositories")
+				return
+			}
+			if cap(z.Repositories) >= int(zb0002) {
+				z.Repositories = (z.Repositories)[:zb0002]
+			} else {
+				z.Repositories = make(Repositories, zb0002)
+			}
+			for za0001 := range z.Repositories {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Repositories[za0001] = nil
+				} else {
+					if z.Repositories[za0001] == nil {
+						z.Repositories[za0001] = new(model.Repository)
+					}
+					bts, err = z.Repositories[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Repositories", za0001)
+						return
+					}
+				}
+			}
+		case "UnavailableShards":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UnavailableShards")
+				return
+			}
+			if cap(z.UnavailableShards) >= int(zb0003) {
+				z.UnavailableShards = (z.UnavailableShards)[:zb0003]
+			} else {
+				z.UnavailableShards = make([]model.ShardID, zb0003)
+			}
+			for za0002 := range z.UnavailableShards {
+				bts, err = z.UnavailableShards[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UnavailableShards", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListPage) Msgsize() (s int) {
+	s = 1 + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.Repositories {
+		if z.Repositories[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Repositories[za0001].Msgsize()
+		}
+	}
+	s += 18 + msgp.ArrayHeaderSize
+	for za0002 := range z.UnavailableShards {
+		s += z.UnavailableShards[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Token"
+	o = append(o, 0x85, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o, err = z.Token.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	// string "Prefix"
+	o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+	o = msgp.AppendString(o, z.Prefix)
+	// string "AfterName"
+	o = append(o, 0xa9, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.AfterName)
+	// string "Limit"
+	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+	o = msgp.AppendInt(o, z.Limit)
+	// string "AllowsIncomplete"
+	o = append(o, 0xb0, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x49, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.AllowsIncomplete)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Token":
+			bts, err = z.Token.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Token")
+				return
+			}
+		case "Prefix":
+			z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prefix")
+				return
+			}
+		case "AfterName":
+			z.AfterName, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AfterName")
+				return
+			}
+		case "Limit":
+			z.Limit, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Limit")
+				return
+			}
+		case "AllowsIncomplete":
+			z.AllowsIncomplete, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowsIncomplete")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListRequest) Msgsize() (s int) {
+	s = 1 + 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize + 17 + msgp.BoolSize
 	return
 }
 

@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/packstream"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 )
@@ -44,8 +45,11 @@ func (r *responseRecorder) HasBegun() bool { return r.header != nil }
 
 func (r *responseRecorder) Flush() error { return nil }
 
+// inlineStreamer is created outside of synctest, because its caches keep goroutines.
+var inlineStreamer = packstream.New(nil)
+
 func serveBody(t *testing.T, backend shardapi.Backend, request Request, body []byte) (*responseRecorder, error) {
-	service := Service{Backend: backend, Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir())}
+	service := Service{Backend: backend, Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Streamer: inlineStreamer}
 	request.Name, request.Authorization = "team/app", "Bearer "+auth.DeriveAdminToken(nil)
 	request.ContentLength, request.Body = int64(len(body)), bytes.NewReader(body)
 	response := &responseRecorder{}

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/packstream"
+	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 	"gitfleet/internal/wait"
 )
@@ -23,23 +24,47 @@ const (
 
 func (e *exchange) serveFetch(ctx context.Context) error {
 	body, err := e.readFetchRequest(ctx)
-	var result *actorapi.FetchResponse
-	var stream *packstream.Stream
 	if err == nil {
-		result, stream, err = e.planFetch(ctx, body)
+		// A client that was answered in v0 may still send the v2 header. A v0 body starts with a want.
+		isV2 := e.request.isProtocolV2() && !bytes.HasPrefix(body[min(pktline.HeaderSize, len(body)):], []byte("want "))
+		err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: isV2, Body: body})
 	}
-	if status.GetCode(err) == status.LimitExceeded {
+	if status.GetCode(err) == status.LimitExceeded && !e.response.HasBegun() {
 		// Git displays an ERR packet but not the body of a failed POST.
-		result, err = &actorapi.FetchResponse{Prefix: protocol.AppendFetchError(nil, err.Error())}, nil
+		return e.sendBytes(ctx, Header{ContentType: fetchResultType}, protocol.AppendFetchError(nil, err.Error()))
 	}
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) error {
+	stopKeepalives := e.startKeepalives(ctx, call)
+	defer stopKeepalives()
+	result, stream, err := e.planFetch(ctx, call)
+	header := Header{ContentType: fetchResultType}
 	if stream != nil {
 		defer stream.Close()
-		return e.sendPack(ctx, body, result, stream)
+		if header.ContentLength = measureFetchResult(result, stream); header.ContentLength > maxPooledBytes {
+			err = e.ticket.BeginTransfer(ctx, int64(len(call.Body)+result.Msgsize()))
+		}
 	}
-	return e.sendBytes(ctx, Header{ContentType: fetchResultType}, result.Prefix)
+	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, call, result) }
+	switch sentPrefix := stopKeepalives(); {
+	case sentPrefix != nil:
+		return e.finishSlowFetch(sentPrefix, result, stream, replan, err)
+	case err != nil:
+		return err
+	case stream == nil:
+		return e.sendBytes(ctx, header, result.Prefix)
+	case header.ContentLength > maxPooledBytes:
+		e.response.Begin(header)
+		return writeFetchResult(e.response, result, stream, replan)
+	}
+	header.CloseConnection = true // A pack nearly always ends the command, and closing first saves packets.
+	buffer := getBuffer()
+	if err := writeFetchResult(buffer, result, stream, replan); err != nil {
+		return err
+	}
+	return e.sendBuffer(ctx, header, buffer)
 }
 
 func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
@@ -60,11 +85,9 @@ func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
 
 // planFetch returns the owner's response and its pack, if it has one. A plan may name a derived
 // pack on a node that has just died. The owner forgets that location, so a later plan succeeds.
-func (e *exchange) planFetch(ctx context.Context, body []byte) (*actorapi.FetchResponse, *packstream.Stream, error) {
-	// A client that was answered in v0 may still send the v2 header. A v0 body starts with a want.
-	isV2 := e.request.isProtocolV2() && !bytes.HasPrefix(body[min(pktline.HeaderSize, len(body)):], []byte("want "))
+func (e *exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, *packstream.Stream, error) {
 	for backoff := initialPlanBackoff; ; backoff *= 2 {
-		result, err := e.Backend.Fetch(ctx, e.target, isV2, body)
+		result, err := e.Backend.Fetch(ctx, call)
 		if err != nil || result.Plan == nil {
 			return result, nil, err
 		}
@@ -82,8 +105,8 @@ func (e *exchange) planFetch(ctx context.Context, body []byte) (*actorapi.FetchR
 }
 
 // replanFetch is the packstream.ReplanFunc of a request that was answered with previous.
-func (e *exchange) replanFetch(ctx context.Context, body []byte, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
-	result, stream, err := e.planFetch(ctx, body)
+func (e *exchange) replanFetch(ctx context.Context, call shardapi.FetchCall, previous *actorapi.FetchResponse) (*packstream.Stream, error) {
+	result, stream, err := e.planFetch(ctx, call)
 	if err != nil || stream != nil && bytes.Equal(result.Prefix, previous.Prefix) {
 		return stream, err
 	}
@@ -93,25 +116,12 @@ func (e *exchange) replanFetch(ctx context.Context, body []byte, previous *actor
 	return nil, packstream.ErrPlanChanged
 }
 
-func (e *exchange) sendPack(ctx context.Context, body []byte, result *actorapi.FetchResponse, stream *packstream.Stream) error {
-	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, body, result) }
-	header := Header{ContentType: fetchResultType, ContentLength: int64(len(result.Prefix)) + stream.Size(result.SideBand)}
+func measureFetchResult(result *actorapi.FetchResponse, stream *packstream.Stream) int64 {
+	size := int64(len(result.Prefix)) + stream.Size(result.SideBand)
 	if result.SideBand {
-		header.ContentLength += int64(len(pktline.FlushPacket))
+		size += int64(len(flushPacket))
 	}
-	if header.ContentLength <= maxPooledBytes {
-		header.CloseConnection = true // A pack nearly always ends the command, and closing first saves packets.
-		buffer := getBuffer()
-		if err := writeFetchResult(buffer, result, stream, replan); err != nil {
-			return err
-		}
-		return e.sendBuffer(ctx, header, buffer)
-	}
-	if err := e.ticket.BeginTransfer(ctx, int64(len(body)+result.Msgsize())); err != nil {
-		return err
-	}
-	e.response.Begin(header)
-	return writeFetchResult(e.response, result, stream, replan)
+	return size
 }
 
 func writeFetchResult(writer io.Writer, result *actorapi.FetchResponse, stream *packstream.Stream, replan packstream.ReplanFunc) error {

@@ -128,26 +128,10 @@ func (f *Inflater) Close() error {
 	return nil
 }
 
-var defaultDeflaters, fastDeflaters = newDeflaterPool(zlib.DefaultCompression), newDeflaterPool(zlib.BestSpeed)
-
-func newDeflaterPool(level int) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		deflater, _ := zlib.NewWriterLevel(nil, level) // Fails only for an invalid level.
-		return deflater
-	}}
-}
+var deflaters = sync.Pool{New: func() any { return zlib.NewWriter(nil) }}
 
 // Deflate writes content to output as one zlib stream.
 func Deflate(output io.Writer, content io.Reader) error {
-	return deflateWith(defaultDeflaters, output, content)
-}
-
-// DeflateFast is Deflate for data that few clients receive, where time matters more than size.
-func DeflateFast(output io.Writer, content io.Reader) error {
-	return deflateWith(fastDeflaters, output, content)
-}
-
-func deflateWith(deflaters *sync.Pool, output io.Writer, content io.Reader) error {
 	deflater := deflaters.Get().(*zlib.Writer)
 	defer deflaters.Put(deflater)
 	deflater.Reset(output)

@@ -63,18 +63,19 @@ func (w *Walker) selectCommitDiff(diff *Selection, commit odb.Location) error {
 	return collector.addCommitTree(commit, parents)
 }
 
-// isVisibleCommitDiff reports whether IsCommitDiff was true for a pack and its objects are
-// still canonical. A later restriction may hide one in favor of an older, formerly hidden copy.
-func (w *Walker) isVisibleCommitDiff(packIndex int) bool {
+// isCanonicalCommitDiff reports whether IsCommitDiff was true for a pack and its objects are
+// still canonical. An older copy that was hidden at the push may be visible in this store.
+func (w *Walker) isCanonicalCommitDiff(packIndex int) bool {
 	index := w.store.ListPacks()[packIndex].Index
-	isVisible := index.IsCommitDiff()
-	for position := uint32(0); isVisible && position < index.Len(); position++ {
-		isVisible = w.store.IsVisible(odb.Location{Pack: packIndex, Position: position})
+	isCanonical := index.IsCommitDiff()
+	for position := uint32(0); isCanonical && position < index.Len(); position++ {
+		canonical, found := w.store.FindHash(index.GetHash(position))
+		isCanonical = found && canonical.Pack == packIndex
 	}
-	return isVisible
+	return isCanonical
 }
 
-// addCommitDiff selects a whole pack for which isVisibleCommitDiff is true.
+// addCommitDiff selects a whole pack for which isCanonicalCommitDiff is true.
 func (s *rangeSelector) addCommitDiff(packIndex int) error {
 	index := s.walker.store.ListPacks()[packIndex].Index
 	for position := range index.Len() {

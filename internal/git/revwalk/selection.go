@@ -25,12 +25,15 @@ type Selection struct {
 	Objects Set
 	// Bases holds candidate delta bases, each of which the client has or receives.
 	Bases Set
+	// RecordCounterpart, unless nil, receives selected objects, each with an object at the same
+	// path in a neighboring commit. That one is the client's or was selected earlier.
+	RecordCounterpart func(selected, counterpart odb.Location)
 }
 
 // SelectRange adds commits and their trees and blobs to selection, except most of what the
 // excluded commits have. Each commit or tree already in selection.Objects must be complete there.
 func (w *Walker) SelectRange(selection *Selection, commits *Range, filter protocol.Filter) error {
-	collector := treeCollector{walker: w, filter: filter, objects: &selection.Objects}
+	collector := treeCollector{walker: w, filter: filter, objects: &selection.Objects, recordCounterpart: selection.RecordCounterpart}
 	if len(commits.Exclude) == 0 && selection.Objects.Len() == 0 {
 		if err := collector.addWholePacks(commits); err != nil {
 			return err
@@ -49,9 +52,9 @@ func (w *Walker) SelectRange(selection *Selection, commits *Range, filter protoc
 
 // SelectHistory returns the objects of commits, which must exclude nothing. For a single
 // commit, repeated holds the objects that more than one tree entry names.
-func (w *Walker) SelectHistory(commits *Range, filter protocol.Filter) (objects, repeated Set, err error) {
+func (w *Walker) SelectHistory(commits *Range, filter protocol.Filter, recordCounterpart func(selected, counterpart odb.Location)) (objects, repeated Set, err error) {
 	if !commits.IsSingleCommit() {
-		var selection Selection
+		selection := Selection{RecordCounterpart: recordCounterpart}
 		err = w.SelectRange(&selection, commits, filter)
 		return selection.Objects, repeated, err
 	}
@@ -137,7 +140,7 @@ func (s *rangeSelector) addCommit(commit odb.Location) error {
 			s.edges = append(s.edges, base)
 		}
 	}
-	if hasParents && s.filter.Kind == protocol.NoFilter && s.walker.isVisibleCommitDiff(commit.Pack) {
+	if hasParents && s.filter.Kind == protocol.NoFilter && s.walker.isCanonicalCommitDiff(commit.Pack) {
 		return s.addCommitDiff(commit.Pack)
 	}
 	return s.addCommitTree(commit, bases)

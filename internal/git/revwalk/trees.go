@@ -40,6 +40,8 @@ type treeCollector struct {
 	replaced *Set
 	// repeated, if not nil, receives the objects that were in objects already.
 	repeated *Set
+	// recordCounterpart may be nil.
+	recordCounterpart func(selected, counterpart odb.Location)
 
 	pending []pendingTree
 }
@@ -90,6 +92,9 @@ func (c *treeCollector) addObject(location odb.Location, objectType object.Type,
 			c.repeated.Add(location)
 		}
 		return
+	}
+	if c.recordCounterpart != nil && bases.count > 0 {
+		c.recordCounterpart(location, bases.locations[0])
 	}
 	for _, base := range bases.list() {
 		if c.replaced != nil && !c.isOmitted(base, objectType) {
@@ -146,7 +151,7 @@ func (c *treeCollector) addEntry(entry *object.TreeEntry, baseHashes [][]byte) e
 	}
 	var bases counterparts
 	for _, hash := range baseHashes {
-		if hash == nil || objectType == object.TypeBlob && c.replaced == nil {
+		if hash == nil || objectType == object.TypeBlob && c.replaced == nil && c.recordCounterpart == nil {
 			continue
 		}
 		base, err := c.walker.locateHash(hash)

@@ -9,10 +9,14 @@ import (
 )
 
 const (
-	// A large pack has at least minLargePackObjects objects, and at least 1/largePackDivisor
-	// of the objects before it.
+	// A large pack has at least minLargePackObjects objects. For a full clone, the packs since
+	// the previous large one also have maxUnstableObjects, or 1/largePackDivisor of the objects before them.
 	minLargePackObjects = 256
 	largePackDivisor    = 4
+	maxUnstableObjects  = 4096
+	// maxUnstableDeltaBytes bounds the objects that a shallow clone rebuilds from small packs.
+	// Compressed, they fit in Repository.RebuiltEntries.
+	maxUnstableDeltaBytes = 4 << 20
 )
 
 // selectDerivedObjects starts the selection of a clone with the part that it shares with
@@ -53,18 +57,26 @@ func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
 
 // countStablePacks returns the number of packs up to the last large one. Small pushes to
 // this repository or its ancestors do not change them, so their derivations stay in use.
-// A shallow clone has to rebuild the deltas that follow those packs, so for it every
-// compacted pack of an ancestor counts as large.
+// A shallow clone has to rebuild the deltas that follow those packs, so for it a run of
+// small packs also counts as large once its deltas add up to maxUnstableDeltaBytes.
 func (e *exchange) countStablePacks() (packCount int) {
-	isShallow := e.commits.Grafts.Len() > 0
-	var precedingObjects int64
-	for packIndex, stored := range e.Store.ListPacks() {
-		objectCount := int64(stored.Index.Len())
-		isShared := isShallow && packIndex < e.InheritedPackCount
-		if objectCount >= minLargePackObjects && (isShared || objectCount >= precedingObjects/largePackDivisor) {
-			packCount = packIndex + 1
+	isShallow, packs := e.commits.Grafts.Len() > 0, e.Store.ListPacks()
+	var stableObjects, unstableObjects, deltaBytes int64
+	for packIndex, stored := range packs {
+		unstableObjects += int64(stored.Index.Len())
+		if stored.Index.Len() >= minLargePackObjects && (isShallow || unstableObjects >= min(stableObjects/largePackDivisor, maxUnstableObjects)) {
+			packCount, stableObjects, unstableObjects = packIndex+1, stableObjects+unstableObjects, 0
 		}
-		precedingObjects += objectCount
+	}
+	for packIndex := packCount; isShallow && packIndex < len(packs); packIndex++ {
+		for position := range packs[packIndex].Index.Len() {
+			if entry := packs[packIndex].Index.GetEntry(position); entry.Kind.IsDelta() {
+				deltaBytes += entry.Size
+			}
+		}
+		if deltaBytes >= maxUnstableDeltaBytes {
+			packCount, deltaBytes = packIndex+1, 0
+		}
 	}
 	return packCount
 }

@@ -39,21 +39,43 @@ type DerivedPack struct {
 	// every entry is a stored one, unchanged.
 	RowBytes    int
 	TableOffset int64
+	// PackKeys identifies the packs of a depth-1 clone of one commit.
+	PackKeys [][16]byte
 }
 
 // derivedLimits bounds a plan that is copied for every clone.
 var derivedLimits = planLimits{inlineBytes: 4 << 10, segmentCount: 16}
 
-// Build computes the derivation. It does not call environment.Derive.
-func (d *Derivation) Build(store *odb.Store, environment Environment) (*DerivedPack, error) {
-	var commits revwalk.Range
+// FindSingleCommit returns the commit of a derivation that is a depth-1 clone of one commit.
+func (d *Derivation) FindSingleCommit() (commit odb.Location, found bool) {
+	if commits, err := d.decodeRange(); err == nil && commits.IsSingleCommit() {
+		return commits.Include[0], true
+	}
+	return commit, false
+}
+
+func (d *Derivation) decodeRange() (commits revwalk.Range, err error) {
 	var tips revwalk.Set
-	if err := errors.Join(tips.UnmarshalBinary(d.Tips), commits.Grafts.UnmarshalBinary(d.Grafts)); err != nil {
+	err = errors.Join(tips.UnmarshalBinary(d.Tips), commits.Grafts.UnmarshalBinary(d.Grafts))
+	commits.Include = slices.Collect(tips.All())
+	return commits, err
+}
+
+// Build computes the derivation. It does not call environment.Derive. neighbors are results of
+// other derivations, which save time and do not change the entries.
+func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors []*DerivedPack) (*DerivedPack, error) {
+	commits, err := d.decodeRange()
+	if err != nil {
 		return nil, err
 	}
-	commits.Include = slices.Collect(tips.All())
+	counterparts := &counterpartLog{store: store}
+	defer counterparts.release()
+	recordCounterpart := counterparts.addPair
+	if commits.Grafts.Len() == 0 { // A whole history has nearly all of its stored bases.
+		recordCounterpart = nil
+	}
 	walker := revwalk.NewWalker(store, environment.CheckCost)
-	objects, repeated, err := walker.SelectHistory(&commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit})
+	objects, repeated, err := walker.SelectHistory(&commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit}, recordCounterpart)
 	if err != nil {
 		return nil, err
 	}
@@ -61,19 +83,45 @@ func (d *Derivation) Build(store *odb.Store, environment Environment) (*DerivedP
 	if derived.Objects, derived.Repeated, err = encodeSets(&objects, &repeated); err != nil {
 		return nil, err
 	}
+	encoder := objectEncoder{store: store, walker: walker}
+	encoder.neighbors, err = openNeighbors(neighbors, store, environment)
+	defer encoder.neighbors.release()
+	if err != nil {
+		return nil, err
+	}
+	rowBytes := offsetRowBytes
+	if commits.IsSingleCommit() { // A fork that has pushed, and a nearby commit, use a subset of the entries.
+		rowBytes = entryRowBytes
+		for _, stored := range store.ListPacks()[:d.PackCount] {
+			derived.PackKeys = append(derived.PackKeys, stored.Index.GetKey())
+		}
+		if err := walker.Spend(estimateRebuildCost(&encoder, &objects)); err != nil {
+			return nil, err
+		}
+	}
 	writer := &entryWriter{
 		segmentWriter:      segmentWriter{walker: walker, packs: store.ListPacks(), limits: derivedLimits, createSpool: environment.CreateBlob},
 		store:              store,
+		encoder:            encoder,
 		allowsOffsetDeltas: d.AllowsOffsetDeltas,
 	}
-	rowBytes := offsetRowBytes
-	if commits.IsSingleCommit() { // A fork that has pushed sends a subset of the entries.
-		rowBytes = entryRowBytes
-	}
-	return derived, derived.writeEntries(writer, &objects, rowBytes)
+	return derived, derived.writeEntries(writer, &objects, counterparts, rowBytes)
 }
 
-func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, rowBytes int) error {
+// estimateRebuildCost lets a derivation that exceeds its budget fail before it has done the work.
+func estimateRebuildCost(encoder *objectEncoder, objects *revwalk.Set) (cost revwalk.Cost) {
+	for location := range objects.All() {
+		if !encoder.store.GetEntry(location).Kind.IsDelta() {
+			continue
+		}
+		if base, err := encoder.store.FindBase(location); err == nil && !objects.Contains(base) {
+			cost += encoder.estimateWholeCost(location)
+		}
+	}
+	return cost
+}
+
+func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, counterparts *counterpartLog, rowBytes int) error {
 	defer writer.discardSpool()
 	rows, rowsBuffer, err := spill.NewArray[uint8](writer.store.NewSpace(tableMemoryBytes), objects.Len()*rowBytes)
 	if err != nil {
@@ -84,7 +132,7 @@ func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, ro
 	writer.recordEntry = func(ordinal int, written encodedEntry) {
 		copy(rows[ordinal*rowBytes:][:rowBytes], appendEntryRow(row[:0], writer.table.getLocation(ordinal), &written))
 	}
-	if err := writer.addObjects(objects); err != nil {
+	if err := writer.addObjects(objects, counterparts); err != nil {
 		return err
 	}
 	if err := writer.flushRange(); err != nil {

@@ -113,9 +113,9 @@ func (z *Derivation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Objects"
-	o = append(o, 0x87, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+	o = append(o, 0x88, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 	o = msgp.AppendBytes(o, z.Objects)
 	// string "Repeated"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74, 0x65, 0x64)
@@ -146,6 +146,12 @@ func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "TableOffset"
 	o = append(o, 0xab, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74)
 	o = msgp.AppendInt64(o, z.TableOffset)
+	// string "PackKeys"
+	o = append(o, 0xa8, 0x50, 0x61, 0x63, 0x6b, 0x4b, 0x65, 0x79, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PackKeys)))
+	for za0002 := range z.PackKeys {
+		o = msgp.AppendBytes(o, (z.PackKeys[za0002])[:])
+	}
 	return
 }
 
@@ -222,6 +228,25 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TableOffset")
 				return
 			}
+		case "PackKeys":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PackKeys")
+				return
+			}
+			if cap(z.PackKeys) >= int(zb0003) {
+				z.PackKeys = (z.PackKeys)[:zb0003]
+			} else {
+				z.PackKeys = make([][16]byte, zb0003)
+			}
+			for za0002 := range z.PackKeys {
+				bts, err = msgp.ReadExactBytes(bts, (z.PackKeys[za0002])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "PackKeys", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -240,6 +265,6 @@ func (z *DerivedPack) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += 5 + msgp.Int64Size + 6 + z.Spool.Msgsize() + 9 + msgp.IntSize + 12 + msgp.Int64Size
+	s += 5 + msgp.Int64Size + 6 + z.Spool.Msgsize() + 9 + msgp.IntSize + 12 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize + (len(z.PackKeys) * (16 * (msgp.ByteSize)))
 	return
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sort"
 
@@ -148,21 +149,39 @@ func (d *derivedEntries) findEntry(location odb.Location) (entry encodedEntry, f
 	return entry, true
 }
 
-// copyRange adds the bytes from start up to end of the concatenated entries to writer.
-func (d *derivedEntries) copyRange(writer *segmentWriter, start, end int64) (err error) {
-	index, _ := slices.BinarySearch(d.segmentEnds, start+1)
-	for ; start < end && err == nil; index++ {
-		segment, segmentEnd := &d.Segments[index], d.segmentEnds[index]
-		skipped, length := start-segmentEnd+getSegmentLength(segment), min(end, segmentEnd)-start
-		switch {
-		case len(segment.Inline) > 0:
-			_, err = writer.Write(segment.Inline[skipped:][:length])
-		case segment.BlobIndex == spoolSource:
-			err = writer.addRange(derivedSpoolSource, segment.Offset+skipped, length)
-		default:
-			err = writer.addRange(segment.BlobIndex, segment.Offset+skipped, length)
+// iterateRange yields the parts of segments that hold the entries' bytes from start up to end.
+func (d *derivedEntries) iterateRange(start, end int64) iter.Seq[model.Segment] {
+	return func(yield func(model.Segment) bool) {
+		index, _ := slices.BinarySearch(d.segmentEnds, start+1)
+		for ; start < end; index++ {
+			part, segmentEnd := d.Segments[index], d.segmentEnds[index]
+			skipped, length := start-segmentEnd+getSegmentLength(&part), min(end, segmentEnd)-start
+			if len(part.Inline) > 0 {
+				part.Inline = part.Inline[skipped:][:length]
+			} else {
+				part = model.Segment{BlobIndex: part.BlobIndex, Offset: part.Offset + skipped, Length: length}
+			}
+			if start += length; !yield(part) {
+				return
+			}
 		}
-		start += length
 	}
-	return err
+}
+
+// copyRange adds the entries' bytes from start up to end to writer.
+func (d *derivedEntries) copyRange(writer *segmentWriter, start, end int64) (err error) {
+	for part := range d.iterateRange(start, end) {
+		switch {
+		case part.Inline != nil:
+			_, err = writer.Write(part.Inline)
+		case part.BlobIndex == spoolSource:
+			err = writer.addRange(derivedSpoolSource, part.Offset, part.Length)
+		default:
+			err = writer.addRange(part.BlobIndex, part.Offset, part.Length)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,22 +1,12 @@
 package uploadpack
 
 import (
-	"bytes"
-	"io"
-
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/revwalk"
 )
 
-const (
-	entryCost       revwalk.Cost = 60
-	rebuildCost     revwalk.Cost = 20_000
-	rebuildByteCost revwalk.Cost = 20
-)
-
-// noBase is the base of an entry that is not a delta, or whose base is hidden.
-var noBase = odb.Location{Pack: -1}
+const entryCost revwalk.Cost = 60
 
 // encodedEntry describes the bytes of an entry in a source of a segmentWriter.
 type encodedEntry struct {
@@ -31,15 +21,15 @@ type encodedEntry struct {
 }
 
 // entryWriter adds the pack entries of selected objects to a segmentWriter, in storage order
-// except that a base precedes its deltas. It reuses an encoded entry whenever the client can
-// resolve it. A delta whose base is in the pack is an offset delta if the client accepts those.
+// except that a base precedes its deltas. It reuses an encoded delta whenever the client can
+// resolve it, and otherwise tries one new delta on another version of the same path. A delta
+// whose base is in the pack is an offset delta if the client accepts those.
 type entryWriter struct {
 	segmentWriter
-	store *odb.Store
+	store   *odb.Store
+	encoder objectEncoder
 	// derived, unless nil, has entries that replace the stored ones.
-	derived *derivedEntries
-	// rebuiltEntries may be nil.
-	rebuiltEntries     *odb.Cache
+	derived            *derivedEntries
 	allowsOffsetDeltas bool
 	// isThinBase reports whether a delta may depend on an object outside the pack. It is nil
 	// for a self-contained pack.
@@ -47,27 +37,33 @@ type entryWriter struct {
 	// recordEntry, unless nil, receives each written entry, with its offset among the entries.
 	recordEntry func(ordinal int, written encodedEntry)
 
-	table entryTable
+	// table and counterparts are valid during addObjects.
+	table        entryTable
+	counterparts counterpartTable
 }
 
-// addObjects writes each of objects once.
-func (w *entryWriter) addObjects(objects *revwalk.Set) (err error) {
+// addObjects writes each of objects once. counterparts may be nil.
+func (w *entryWriter) addObjects(objects *revwalk.Set, counterparts *counterpartLog) (err error) {
 	if w.table, err = newEntryTable(w.store, objects); err != nil {
 		return err
 	}
 	defer w.table.release()
+	if w.counterparts, err = counterparts.buildTable(&w.table); err != nil {
+		return err
+	}
+	defer w.counterparts.release()
 	stack := make([]int, 0, 16)
 	for ordinal := range w.table.countEntries() {
 		if w.table.getOffset(ordinal) == unwrittenOffset {
 			stack = append(stack, ordinal)
 		}
 		for len(stack) > 0 {
-			unwrittenBase, err := w.tryAddEntry(stack[len(stack)-1])
+			base, err := w.tryAddEntry(stack[len(stack)-1])
 			if err != nil {
 				return err
 			}
-			if unwrittenBase >= 0 {
-				stack = append(stack, unwrittenBase)
+			if base.state == unwrittenBase {
+				stack = append(stack, base.ordinal)
 			} else {
 				stack = stack[:len(stack)-1]
 			}
@@ -76,50 +72,67 @@ func (w *entryWriter) addObjects(objects *revwalk.Set) (err error) {
 	return nil
 }
 
-// tryAddEntry writes an entry and returns -1, or returns the ordinal of a base that must precede it.
-func (w *entryWriter) tryAddEntry(ordinal int) (unwrittenBase int, err error) {
+// tryAddEntry writes an entry, unless the returned base is an unwrittenBase that must precede it.
+func (w *entryWriter) tryAddEntry(ordinal int) (base deltaBase, err error) {
 	if err := w.walker.Spend(entryCost); err != nil {
-		return -1, err
+		return base, err
 	}
-	w.table.setOffset(ordinal, pendingOffset)
-	location := w.table.getLocation(ordinal)
+	w.table.setPending(ordinal)
 	entry, baseOrdinal := w.findEntry(ordinal)
-	baseOffset := int64(unwrittenOffset)
-	if baseOrdinal >= 0 {
-		if baseOffset = w.table.getOffset(baseOrdinal); baseOffset == unwrittenOffset {
-			return baseOrdinal, nil
-		}
-	} else if entry.base != noBase && w.derived != nil && w.derived.isCopiedWhole && w.derived.objects.Contains(entry.base) {
-		if baseOffset, err = w.derived.findOffset(w.store, entry.base); err != nil {
-			return -1, err
-		}
+	if entry.kind.IsDelta() {
+		base, err = w.describeBase(entry.base, baseOrdinal)
+	}
+	// Whoever stored an object whole has compared it with its other versions, but not with the client's.
+	isReused := base.state != unusableBase
+	if !isReused && err == nil && (entry.kind.IsDelta() || w.isThinBase != nil) {
+		base, err = w.chooseNewBase(ordinal)
+	}
+	if err != nil || base.state == unwrittenBase {
+		return base, err
 	}
 
-	written := encodedEntry{offset: w.size, base: entry.base}
-	header := pack.EntryHeader{Kind: entry.kind, DataSize: entry.dataSize}
-	switch {
-	case !entry.kind.IsDelta():
-	case baseOffset >= 0 && w.allowsOffsetDeltas:
-		header.Kind, header.BaseDistance = pack.OffsetDelta, w.size-baseOffset
-	case baseOffset >= 0 || baseOffset == unwrittenOffset && w.isThinBase != nil && w.isThinBase(entry.base):
-		if header.Kind = pack.RefDelta; entry.kind != pack.RefDelta {
-			header.BaseID = w.store.GetID(entry.base)
+	location, offset := w.table.getLocation(ordinal), w.size
+	var newDelta []byte
+	dataSize := entry.dataSize
+	if !isReused && base.state != unusableBase {
+		if newDelta, dataSize, err = w.encoder.encodeDelta(location, base.location); err != nil {
+			return base, err
 		}
-	default: // The base is not sent, or waits for this entry because their deltas form a cycle.
-		stored := w.store.GetEntry(location)
-		header, written.base = pack.EntryHeader{Kind: pack.Kind(stored.Type), DataSize: stored.Size}, noBase
+		if dataSize == 0 {
+			base = deltaBase{}
+		}
 	}
-	if header.Kind.IsDelta() == entry.kind.IsDelta() {
-		written.headerLength, err = w.copyEntry(&entry, header)
+	header := w.buildHeader(location, &base, dataSize)
+	var headerLength int
+	if isReused || !header.Kind.IsDelta() && !entry.kind.IsDelta() {
+		headerLength, err = w.copyEntry(&entry, header)
 	} else {
-		written.headerLength, err = w.addRebuilt(location, header)
+		headerLength, err = w.addNewEntry(location, header, newDelta)
 	}
-	w.table.setOffset(ordinal, written.offset)
-	if w.recordEntry != nil {
-		written.length, written.kind, written.dataSize = w.size-written.offset, header.Kind, header.DataSize
+	written, depth := encodedEntry{offset: offset, length: w.size - offset, headerLength: headerLength, kind: header.Kind, dataSize: header.DataSize, base: noBase}, 0
+	if header.Kind.IsDelta() {
+		written.base, depth = base.location, base.depth+1
+	}
+	if w.table.setWritten(ordinal, offset, depth); w.recordEntry != nil {
 		w.recordEntry(ordinal, written)
 	}
-	return -1, err
+	return base, err
+}
+
+// buildHeader returns the header of a delta of deltaSize bytes, or of the whole object if base is unusable.
+func (w *entryWriter) buildHeader(location odb.Location, base *deltaBase, deltaSize int64) pack.EntryHeader {
+	switch {
+	case base.state == unusableBase:
+		stored := w.store.GetEntry(location)
+		return pack.EntryHeader{Kind: pack.Kind(stored.Type), DataSize: stored.Size}
+	case base.state == writtenBase && w.allowsOffsetDeltas:
+		return pack.EntryHeader{Kind: pack.OffsetDelta, DataSize: deltaSize, BaseDistance: w.size - base.offset}
+	case base.location == noBase: // The store of a chain of pushes has only the id.
+		index := w.packs[location.Pack].Index
+		return pack.EntryHeader{Kind: pack.RefDelta, DataSize: deltaSize, BaseID: index.GetID(index.GetEntry(location.Position).Base)}
+	default:
+		return pack.EntryHeader{Kind: pack.RefDelta, DataSize: deltaSize, BaseID: w.store.GetID(base.location)}
+	}
 }
 
 // findEntry returns the encoding of an object, and the ordinal of its base or -1.
@@ -171,45 +184,14 @@ func (w *entryWriter) addSourceRange(source int, offset, length int64) error {
 	return w.addRange(source, offset, length)
 }
 
-// addRebuilt resolves a delta and writes the whole object behind header.
-func (w *entryWriter) addRebuilt(location odb.Location, header pack.EntryHeader) (headerLength int, err error) {
+// addNewEntry writes header and then delta or, if header is not that of a delta, the whole object.
+func (w *entryWriter) addNewEntry(location odb.Location, header pack.EntryHeader, delta []byte) (headerLength int, err error) {
 	if headerLength, err = w.writeHeader(header); err != nil {
 		return 0, err
 	}
-	if w.rebuiltEntries == nil || !w.rebuiltEntries.CanHold(header.DataSize) {
-		return headerLength, w.deflateObject(&w.segmentWriter, location)
+	if !header.Kind.IsDelta() {
+		return headerLength, w.encoder.writeWhole(&w.segmentWriter, location)
 	}
-	packKey := w.packs[location.Pack].Index.GetKey()
-	rebuilt, found := w.rebuiltEntries.Get(packKey, location.Position)
-	if !found {
-		var buffer bytes.Buffer
-		if err := w.deflateObject(&buffer, location); err != nil {
-			return 0, err
-		}
-		rebuilt = buffer.Bytes()
-		w.rebuiltEntries.Add(packKey, location.Position, rebuilt)
-	}
-	_, err = w.Write(rebuilt)
+	_, err = w.Write(delta)
 	return headerLength, err
-}
-
-func (w *entryWriter) deflateObject(output io.Writer, location odb.Location) error {
-	base, err := w.store.FindBase(location)
-	if err != nil {
-		return err
-	}
-	entry := w.store.GetEntry(location)
-	size := revwalk.Cost(max(entry.Size, w.store.GetEntry(base).Size))
-	if err := w.walker.Spend(rebuildCost + rebuildByteCost*size + size*revwalk.Cost(entry.Depth)/16); err != nil {
-		return err
-	}
-	content, err := w.store.Open(location)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	if w.isThinBase != nil { // Only an incremental fetch is thin.
-		return pack.DeflateFast(output, content)
-	}
-	return pack.Deflate(output, content)
 }

@@ -1,6 +1,7 @@
 package uploadpack
 
 import (
+	"math"
 	"slices"
 
 	"gitfleet/internal/git/odb"
@@ -20,9 +21,9 @@ const (
 // entryTable records where the entries of a set of objects were written. The ordinal of an
 // object is its index in storage order.
 type entryTable struct {
-	// keys ascends. offsets holds each offset minus unwrittenOffset.
-	keys, offsets []uint64
-	buffer        *spill.Buffer
+	// keys ascends. A placement is (offset - unwrittenOffset) << 8 | depth.
+	keys, placements []uint64
+	buffer           *spill.Buffer
 }
 
 func encodeLocation(location odb.Location) uint64 {
@@ -39,7 +40,7 @@ func newEntryTable(store *odb.Store, objects *revwalk.Set) (entryTable, error) {
 	if err != nil {
 		return entryTable{}, err
 	}
-	table := entryTable{keys: words[:0:count], offsets: words[count:], buffer: buffer}
+	table := entryTable{keys: words[:0:count], placements: words[count:], buffer: buffer}
 	for location := range objects.All() {
 		table.keys = append(table.keys, encodeLocation(location))
 	}
@@ -52,10 +53,17 @@ func (t *entryTable) countEntries() int { return len(t.keys) }
 
 func (t *entryTable) getLocation(ordinal int) odb.Location { return decodeLocation(t.keys[ordinal]) }
 
-func (t *entryTable) getOffset(ordinal int) int64 { return int64(t.offsets[ordinal]) + unwrittenOffset }
+func (t *entryTable) getOffset(ordinal int) int64 {
+	return int64(t.placements[ordinal]>>8) + unwrittenOffset
+}
 
-func (t *entryTable) setOffset(ordinal int, offset int64) {
-	t.offsets[ordinal] = uint64(offset - unwrittenOffset)
+// getDepth returns the length of the delta chain of a written entry, up to 255.
+func (t *entryTable) getDepth(ordinal int) int { return int(uint8(t.placements[ordinal])) }
+
+func (t *entryTable) setPending(ordinal int) { t.setWritten(ordinal, pendingOffset, 0) }
+
+func (t *entryTable) setWritten(ordinal int, offset int64, depth int) {
+	t.placements[ordinal] = uint64(offset-unwrittenOffset)<<8 | uint64(min(depth, math.MaxUint8))
 }
 
 // findOrdinal returns -1 if location is not in the table. It is fastest for a location shortly before near.

@@ -14,7 +14,7 @@ import (
 const lookupCost revwalk.Cost = 200
 
 // fetch answers one round of negotiation, with a pack if the round is the last.
-func (e *exchange) fetch() error {
+func (e *exchange) fetch(omitsPack bool) error {
 	if len(e.request.Wants) == 0 && !e.request.WaitForDone {
 		return nil
 	}
@@ -25,6 +25,13 @@ func (e *exchange) fetch() error {
 	if sendsPack, err := e.negotiate(); err != nil || !sendsPack {
 		return err
 	}
+	if omitsPack {
+		e.response.SideBand = e.request.SideBand
+		return nil
+	}
+	counterparts := &counterpartLog{store: e.Store}
+	defer counterparts.release()
+	e.selection.RecordCounterpart = counterparts.addPair
 	derived, err := e.selectObjects()
 	if err != nil {
 		return err
@@ -32,7 +39,7 @@ func (e *exchange) fetch() error {
 	if derived != nil {
 		defer derived.release()
 	}
-	plan, err := e.buildPlan(derived)
+	plan, err := e.buildPlan(derived, counterparts)
 	if err == nil {
 		e.setPlan(plan)
 	}

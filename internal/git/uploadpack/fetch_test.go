@@ -150,6 +150,8 @@ func TestServe_objectPushedAgainIsSentOnceAfterSecondRestriction(t *testing.T) {
 	s.pushMain()
 	commitChanges(s.source, "C first second")
 	tip := s.pushMain()
+	s.store = s.store.WithVisibility(nil)
+	s.requireClone("main ^main~2", "want "+tip, "have "+s.source.ResolveID("main~2").String())
 	s.restrictTo("main")
 	s.requireClone("main ^main~2", "want "+tip, "have "+s.source.ResolveID("main~2").String())
 }

@@ -45,6 +45,7 @@ type server struct {
 
 	blobs     []*memoryBlob
 	derived   map[string][]byte
+	neighbors []*uploadpack.DerivedPack
 	readCount int
 	costErr   error
 }
@@ -91,7 +92,7 @@ func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedP
 	key, err := derivation.MarshalMsg(nil)
 	require.NoError(s.t, err)
 	if s.derived[string(key)] == nil {
-		built, err := derivation.Build(s.store, s)
+		built, err := derivation.Build(s.store, s, s.neighbors)
 		if err != nil {
 			return nil, err
 		}
@@ -132,7 +133,7 @@ func (s *server) clearObjectCache() {
 }
 
 func (s *server) serve(body []byte, protocolV2 bool) (uploadpack.Response, error) {
-	return uploadpack.Serve(uploadpack.Repository{Store: s.store, Refs: s.refs, DefaultBranch: "main", RebuiltEntries: s.rebuiltEntries}, s, body, protocolV2)
+	return uploadpack.Serve(uploadpack.Repository{Store: s.store, Refs: s.refs, DefaultBranch: "main", RebuiltEntries: s.rebuiltEntries}, s, uploadpack.Request{Body: body, ProtocolV2: protocolV2})
 }
 
 // encodeLines frames each line, except for the special packets "0000" and "0001".

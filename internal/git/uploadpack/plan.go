@@ -13,14 +13,14 @@ import (
 var responseLimits = planLimits{inlineBytes: 1 << 20, segmentCount: 1024}
 
 // buildPlan writes each selected object once, with the entries of derived where possible.
-func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
+func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartLog) (*model.Plan, error) {
 	writer := &entryWriter{
 		segmentWriter: segmentWriter{
 			walker: e.walker, packs: e.Store.ListPacks(), derivedSpool: derived, limits: responseLimits, createSpool: e.environment.CreateBlob,
 		},
 		store:              e.Store,
 		derived:            derived,
-		rebuiltEntries:     e.RebuiltEntries,
+		encoder:            objectEncoder{store: e.Store, walker: e.walker, cache: e.RebuiltEntries},
 		allowsOffsetDeltas: e.request.OffsetDelta,
 	}
 	if e.allowsThinPack() {
@@ -31,7 +31,7 @@ func (e *exchange) buildPlan(derived *derivedEntries) (*model.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := writer.addObjects(remaining); err != nil {
+	if err := writer.addObjects(remaining, counterparts); err != nil {
 		return nil, err
 	}
 	spool, err := writer.finishSegments()

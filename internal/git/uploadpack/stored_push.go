@@ -107,7 +107,7 @@ func (e *exchange) planPushChain(chain []*odb.Pack) (*model.Plan, error) {
 		allowsOffsetDeltas: true,
 		isThinBase:         func(odb.Location) bool { return true },
 	}
-	if err := writer.addObjects(objects); err != nil {
+	if err := writer.addObjects(objects, nil); err != nil {
 		return nil, err
 	}
 	_, err := writer.finishSegments()

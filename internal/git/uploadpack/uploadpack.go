@@ -30,13 +30,11 @@ type Refs interface {
 // Repository is the immutable state that a request is answered from.
 type Repository struct {
 	Store *odb.Store
-	// InheritedPackCount is the number of leading packs that belong to ancestors.
-	InheritedPackCount int
-	Refs               Refs
+	Refs  Refs
 	// DefaultBranch is the short name of the branch that HEAD names.
 	DefaultBranch string
-	// RebuiltEntries caches the whole entries that were built from deltas. The forks of a
-	// parent that keeps moving all need the same ones for their shallow clones.
+	// RebuiltEntries caches new deltas, and whole entries that were built from deltas. The forks
+	// of a parent that keeps moving, and the clients that follow a branch, all need the same ones.
 	RebuiltEntries *odb.Cache
 }
 
@@ -66,10 +64,19 @@ type Environment interface {
 	Derive(derivation *Derivation) (*DerivedPack, error)
 }
 
+// Request is the body of a git-upload-pack request.
+type Request struct {
+	Body       []byte
+	ProtocolV2 bool
+	// OmitsPack ends the response before any object is selected.
+	OmitsPack bool
+}
+
 // Response is Prefix verbatim, followed by a pack if Plan is set.
 type Response struct {
-	Prefix   []byte
-	Plan     *model.Plan
+	Prefix []byte
+	Plan   *model.Plan
+	// SideBand is set if a pack follows, or would follow, in side-band frames.
 	SideBand bool
 }
 
@@ -110,33 +117,33 @@ var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
 // Serve answers one request body. An invalid request is answered with an ERR packet;
 // an error comes from the environment or the storage.
-func Serve(repository Repository, environment Environment, body []byte, protocolV2 bool) (Response, error) {
+func Serve(repository Repository, environment Environment, request Request) (Response, error) {
 	e := exchanges.Get().(*exchange)
-	if len(body) <= maxPooledRequestBytes {
+	if len(request.Body) <= maxPooledRequestBytes {
 		defer e.release()
 	}
 	e.Repository, e.environment = repository, environment
 	e.walker = revwalk.NewWalker(repository.Store, environment.CheckCost)
 	e.response.Prefix = make([]byte, 0, usualPrefixBytes)
-	err := e.serveRequest(body, protocolV2)
+	err := e.serveRequest(request)
 	if _, isRequestError := errors.AsType[requestError](err); isRequestError {
 		return Response{Prefix: protocol.AppendFetchError(nil, err.Error())}, nil
 	}
 	return e.response, err
 }
 
-func (e *exchange) serveRequest(body []byte, protocolV2 bool) error {
-	if err := e.walker.Spend(requestByteCost * revwalk.Cost(len(body))); err != nil {
+func (e *exchange) serveRequest(request Request) error {
+	if err := e.walker.Spend(requestByteCost * revwalk.Cost(len(request.Body))); err != nil {
 		return err
 	}
-	if err := e.request.Parse(body, e.Store.GetFormat(), protocolV2); err != nil {
+	if err := e.request.Parse(request.Body, e.Store.GetFormat(), request.ProtocolV2); err != nil {
 		return requestError{err}
 	}
 	switch e.request.Command {
 	case protocol.ListRefsCommand:
 		return e.listRefs()
 	case protocol.FetchCommand:
-		return e.fetch()
+		return e.fetch(request.OmitsPack)
 	default:
 		return nil
 	}
@@ -145,6 +152,7 @@ func (e *exchange) serveRequest(body []byte, protocolV2 bool) error {
 func (e *exchange) release() {
 	e.Repository, e.environment, e.walker, e.response = Repository{}, nil, nil, Response{}
 	e.common, e.isKnownReady = e.common[:0], false
+	e.selection.RecordCounterpart = nil
 	e.commits.Include, e.commits.Exclude = e.commits.Include[:0], e.commits.Exclude[:0]
 	for _, set := range [...]*revwalk.Set{&e.commits.Grafts, &e.wantedTags, &e.wantedObjects, &e.selection.Objects, &e.selection.Bases} {
 		set.Clear()

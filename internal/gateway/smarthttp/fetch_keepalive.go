@@ -1,0 +1,75 @@
+package smarthttp
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/packstream"
+	"gitfleet/internal/shardapi"
+	"gitfleet/internal/wait"
+)
+
+// negotiationDelay leaves the negotiation a second before the first keepalive is due.
+const negotiationDelay = keepaliveInterval - time.Second
+
+// startKeepalives keeps the connection of a slow fetch from being idle. The caller must not use
+// e.response until it has called stop, which may be repeated. It returns nil, or the prefix with
+// which the response has begun.
+func (e *exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sentPrefix []byte
+	var running sync.WaitGroup
+	running.Add(1)
+	timer := time.AfterFunc(negotiationDelay, func() {
+		defer running.Done()
+		sentPrefix = e.sendKeepalives(ctx, call)
+	})
+	return func() []byte {
+		if cancel(); timer.Stop() {
+			running.Done()
+		}
+		running.Wait()
+		return sentPrefix
+	}
+}
+
+// sendKeepalives runs until ctx ends. A keepalive is valid only where the pack is expected, so
+// it first asks the owner for the lines that precede the pack, which need no plan.
+func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) (sentPrefix []byte) {
+	call.OmitsPack = true
+	negotiated, err := e.Backend.Fetch(ctx, call)
+	for err != nil && wait.Sleep(ctx, time.Second) {
+		negotiated, err = e.Backend.Fetch(ctx, call)
+	}
+	// An owner of cluster version 1 ignores OmitsPack.
+	if err != nil || !negotiated.SideBand || negotiated.Plan != nil {
+		return nil
+	}
+	e.response.Begin(Header{ContentType: fetchResultType, ContentLength: -1})
+	_, _ = e.response.Write(negotiated.Prefix)
+	for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, keepaliveInterval) {
+		// A failed write recurs in the rest of the response.
+		_, _ = io.WriteString(e.response, pktline.KeepalivePacket)
+		_ = e.response.Flush()
+	}
+	return negotiated.Prefix
+}
+
+// finishSlowFetch continues a response that has begun with sentPrefix, given the outcome of planning.
+func (e *exchange) finishSlowFetch(sentPrefix []byte, result *actorapi.FetchResponse, stream *packstream.Stream, replan packstream.ReplanFunc, err error) error {
+	if err == nil && (stream == nil || !bytes.HasPrefix(result.Prefix, sentPrefix)) {
+		err = packstream.ErrPlanChanged
+	}
+	if err != nil {
+		// The error aborts the connection, after Git has received its text.
+		_, _ = e.response.Write(pktline.AppendBand(nil, pktline.ErrorBand, []byte("the fetch failed: "+err.Error()+"\n")))
+		_ = e.response.Flush()
+		return err
+	}
+	return writeFetchResult(e.response, &actorapi.FetchResponse{Prefix: result.Prefix[len(sentPrefix):], SideBand: true}, stream, replan)
+}
