@@ -64,6 +64,8 @@ func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
 		return reasonObjectFormat
 	case current.ID != update.Old:
 		return reasonStale
+	case p.mutation.RequiresNoRefs && p.draft.refs.Len() > 0:
+		return protocol.HasRefsReason
 	case deletesBranch && branch == p.draft.state.DefaultBranch:
 		return reasonDefaultBranch
 	case deletesBranch && p.draft.state.DenyForcePush: // Otherwise the branch could be recreated anywhere.

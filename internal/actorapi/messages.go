@@ -57,6 +57,8 @@ type Mutation struct {
 	FromShallow bool
 	// AdmittedObjects lists the objects of Pack that may fail a check.
 	AdmittedObjects []object.ID `msg:",omitempty"`
+	// RequiresNoRefs rejects the updates if the repository has a ref.
+	RequiresNoRefs bool `msg:",omitempty"`
 	// At most one of Pack (a complete small pack) and Staged (StageResponse.Staged) is set.
 	Pack   []byte
 	Staged []byte

@@ -1399,12 +1399,16 @@ func (z *ListRefsRequest) Msgsize() (s int) {
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.RequiresNoRefs == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1438,6 +1442,11 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "RequiresNoRefs"
+			o = append(o, 0xae, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x4e, 0x6f, 0x52, 0x65, 0x66, 0x73)
+			o = msgp.AppendBool(o, z.RequiresNoRefs)
 		}
 		// string "Pack"
 		o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
@@ -1517,6 +1526,12 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RequiresNoRefs":
+			z.RequiresNoRefs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiresNoRefs")
+				return
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -1551,7 +1566,7 @@ func (z *Mutation) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.Staged)
+	s += 15 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.Staged)
 	return
 }
 

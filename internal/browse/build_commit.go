@@ -10,7 +10,6 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/status"
 )
 
@@ -85,8 +84,6 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 			return api.Commit{}, status.Errorf(status.Invalid, "expected_parent: %v", err)
 		}
 		parentID, treeID = b.store.GetID(parent), b.getRootNode(parent).id
-	} else if err := b.checkRootCommit(input); err != nil {
-		return api.Commit{}, err
 	}
 	if treeID, err = b.editTree(treeID, "", edits); err == nil && treeID.IsZero() {
 		treeID, err = b.addObject(object.TypeTree, nil)
@@ -100,17 +97,6 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 		return api.Commit{}, err
 	}
 	return b.describeCommit(id, content)
-}
-
-// checkRootCommit refuses to start a second history unless input asks for it, because the usual
-// cause is a mistyped branch.
-func (b *commitBuilder) checkRootCommit(input *api.CommitRequest) error {
-	branch := cmp.Or(strings.TrimPrefix(input.Branch, protocol.BranchPrefix), b.view.State.DefaultBranch)
-	// For an existing branch, the compare-and-swap of the push reports the conflict.
-	if _, exists := b.view.Refs.Find(protocol.BranchPrefix + branch); !exists && !input.Orphan && b.view.Refs.Len() > 0 {
-		return status.Errorf(status.Invalid, "branch %q does not exist: set expected_parent and create_branch to start it from a commit, or orphan to start an unrelated history", branch)
-	}
-	return nil
 }
 
 // encodeCommit uses the author as the committer, so a request with author.time has a reproducible id.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
@@ -50,6 +51,8 @@ func (s *Server) pushCommit(c *call, record *model.Repository, input *api.Commit
 	}
 	request := &shardapi.PushRequest{Target: c.getTarget(), Idempotency: c.getIdempotency()}
 	request.Target.ID = record.State.ID
+	// The usual cause of a second root commit is a mistyped branch.
+	request.RequiresNoRefs = input.ExpectedParent == "" && !input.Orphan
 	if commit, request.Pack, err = s.buildCommit(c, request.Target, input); err != nil {
 		return commit, err
 	}
@@ -113,6 +116,9 @@ func convertPushResult(update model.RefUpdate, result *model.PushResult) error {
 		return status.Errorf(status.Invalid, "the commit was rejected: %s", result.UnpackError)
 	case reason == "":
 		return nil
+	case reason == protocol.HasRefsReason:
+		return status.Errorf(status.Invalid, "branch %q does not exist: set expected_parent and create_branch to start it from a commit, or orphan to start an unrelated history",
+			strings.TrimPrefix(update.Name, protocol.BranchPrefix))
 	case reason != protocol.StaleReason:
 		return status.Errorf(status.Conflict, "%s was not updated: %s", update.Name, reason)
 	case update.Old.IsZero():

@@ -32,8 +32,11 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		}
 	}
 	write := &queuedWrite{
-		call:     call,
-		mutation: actorapi.Mutation{Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack, AdmittedObjects: request.AdmittedObjects},
+		call: call,
+		mutation: actorapi.Mutation{
+			Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack,
+			AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs,
+		},
 	}
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)

@@ -69,6 +69,8 @@ type PushRequest struct {
 	// AdmittedObjects may fail the checks of git/ingest. An owner that predates the field ignores
 	// it, and refuses what its own checks refuse.
 	AdmittedObjects []object.ID `msg:",omitempty"`
+	// RequiresNoRefs rejects the updates if the repository has a ref. An owner that predates the field ignores it.
+	RequiresNoRefs bool `msg:",omitempty"`
 	// Pack is a complete pack of at most model.MaxInlinePackBytes. A larger one is in
 	// Spool, which the gateway may still be writing.
 	Pack  []byte

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
 	"gitfleet/client"
@@ -199,6 +200,26 @@ func TestCreateCommitIsCompareAndSwap(t *testing.T) {
 	}
 	input.Changes[0].Path = "a"
 	f.requireStatus(201, f.AdminToken, "POST", path, input)
+}
+
+func TestCreateCommit_acceptsOneOfConcurrentRootCommits(t *testing.T) {
+	f := startFixture(t)
+	for index := range 5 {
+		name := f.Nodes[0].CreateRepository(fmt.Sprint("team/app", index)).Name
+		statusCodes := make([]int, len(f.Nodes))
+		var commits errgroup.Group
+		for _, node := range f.Nodes {
+			commits.Go(func() error {
+				response, err := node.TrySend("POST", "/v1/repos/"+name+"/commits", newCommitRequest(node.ID, "", "a", "a"), nil)
+				if err == nil {
+					statusCodes[node.Index] = response.StatusCode
+				}
+				return err
+			})
+		}
+		require.NoError(t, commits.Wait())
+		require.ElementsMatch(t, []int{201, 400, 400}, statusCodes)
+	}
 }
 
 func TestCreateCommit_rootCommitNeedsOrphanUnlessEmpty(t *testing.T) {

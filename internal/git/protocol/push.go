@@ -23,6 +23,9 @@ const (
 // advises the user to pull.
 const StaleReason = "fetch first"
 
+// HasRefsReason rejects an update that is valid only in a repository without refs.
+const HasRefsReason = "the repository has refs"
+
 const maxMessageBytes = 1000
 
 // PushRequest is the part of a git-receive-pack request that precedes the pack.
