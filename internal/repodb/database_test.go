@@ -164,8 +164,8 @@ func TestLoad_damageIsHarmlessOrCorrupt(t *testing.T) {
 		h.writeFile(damaged)
 		for _, seq := range []uint64{lastSeq / 2, lastSeq} {
 			if err := h.compareVersion(seq); err != nil {
-				if binary.BigEndian.Uint16(damaged[62:]) > SchemaVersion { // The user_version is now a later one.
-					require.ErrorContains(t, err, "has format version")
+				if version := binary.BigEndian.Uint32(damaged[60:]); SchemaVersion < version && version < 16 {
+					require.ErrorContains(t, err, "has format version") // A later release may write this user_version.
 					continue
 				}
 				detectedCount++
