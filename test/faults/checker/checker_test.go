@@ -37,6 +37,10 @@ func newFailedFetch(commit string) operation {
 	return operation{Kind: history.Read, Outcome: history.Failed, Name: "base", Repo: "base", Commit: commit, Defect: history.MissingObjectsDefect}
 }
 
+func newFailedProbe(advertised string) operation {
+	return operation{Kind: history.Probe, Outcome: history.MissingObject, Name: "base", Repo: "base", Commit: advertised, Refs: history.Refs{advertised}}
+}
+
 func newFeed(updates ...history.Update) operation {
 	return operation{Kind: history.Feed, Outcome: history.OK, Name: "base", Repo: "base", Events: slices.Collect(slices.Chunk(updates, 1))}
 }
@@ -135,6 +139,7 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"fork loses only its pin", Content, []operation{fork, newSnapshot("a"), pushB, rollback, brokenFork}},
 		{"recovery drops a namespace revocation", Revocation, []operation{revocation, rollback, tokenUse}},
 		{"commit is missing before the recovery", Content, []operation{pushB, newFailedFetch("b"), rollback}},
+		{"dropped commit is advertised to a later probe", ForkIsolation, []operation{pushB, rollback, newFailedProbe("b")}},
 		{"surviving commit is missing", Content, []operation{pushB, rollback, newFailedFetch("a")}},
 		{"feed has a gap", EventFeed, []operation{pushB, newFeed(history.Update{Old: "a", New: "b"})}},
 		{"feed repeats an event", EventFeed, []operation{newFeed(history.Update{New: "a"}, history.Update{New: "a"})}},
