@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -17,10 +18,11 @@ type checker struct {
 	store      *odb.Store
 	config     *pack.IndexerConfig
 	violations violations
-	// links has one buffer per worker. A record is the expected type and a binary id.
+	// links has one buffer per worker. A record is the expected type, the position of the
+	// object that has the link, and a binary id.
 	links []*spill.Buffer
 	// linked has a bit for each position that a commit or a tree of the pack names.
-	linked []uint64
+	linked positionSet
 }
 
 // Besides the type, the first byte of a record has fromTag for a tag's link, and the
@@ -30,6 +32,18 @@ const (
 	fromTag           object.Type = 0x80
 	controlFilesShift             = 4
 )
+
+// hashOffset is the offset of the id in a record.
+const hashOffset = 1 + positionBytes
+
+// positionSet has a bit for each object of a pack.
+type positionSet []uint64
+
+func newPositionSet(index *pack.Index) positionSet { return make(positionSet, index.Len()/64+1) }
+
+func (s positionSet) add(position uint32) { s[position/64] |= 1 << (position % 64) }
+
+func (s positionSet) contains(position uint32) bool { return s[position/64]>>(position%64)&1 != 0 }
 
 func newChecker(store *odb.Store, config *pack.IndexerConfig, admitted []object.ID) *checker {
 	admitted = slices.Clone(admitted)
@@ -70,11 +84,11 @@ func (c *checker) collectLinks(links *spill.Buffer, visited *pack.Object) (*obje
 	case object.TypeCommit:
 		// The indexer checks the parents when it builds the commit graph.
 		commit, violation, err := format.ValidateCommit(visited.Content)
-		appendLink(links, object.TypeTree, commit.Tree.Bytes())
+		appendLink(links, visited.Position, object.TypeTree, commit.Tree.Bytes())
 		return violation, err
 	case object.TypeTag:
 		tag, err := format.ValidateTag(visited.Content)
-		appendLink(links, tag.TargetType|fromTag, tag.Target.Bytes())
+		appendLink(links, visited.Position, tag.TargetType|fromTag, tag.Target.Bytes())
 		return nil, err
 	case object.TypeTree:
 		// The links of the delta base are either stored, and so accepted, or checked as part of this pack.
@@ -85,7 +99,7 @@ func (c *checker) collectLinks(links *spill.Buffer, visited *pack.Object) (*obje
 				entryType |= object.Type(files << controlFilesShift)
 			}
 			if entryType != object.TypeCommit {
-				appendLink(links, entryType, validator.Entry.Hash)
+				appendLink(links, visited.Position, entryType, validator.Entry.Hash)
 			}
 		}
 		return validator.Violation, validator.Err()
@@ -93,24 +107,30 @@ func (c *checker) collectLinks(links *spill.Buffer, visited *pack.Object) (*obje
 	return nil, nil
 }
 
-func appendLink(links *spill.Buffer, expectedType object.Type, hash []byte) {
-	record := [1 + len(object.ID{})]byte{byte(expectedType)}
-	links.Append(append(record[:1], hash...))
+func appendLink(links *spill.Buffer, source uint32, expectedType object.Type, hash []byte) {
+	record := [hashOffset + len(object.ID{})]byte{byte(expectedType)}
+	links.Append(append(binary.LittleEndian.AppendUint32(record[:1], source), hash...))
 }
 
 // verifyPack completes the checks once the pack is indexed.
 func (c *checker) verifyPack(ctx context.Context, index *pack.Index) error {
-	controlFiles := controlFileChecker{store: c.store, config: c.config, index: index, violations: &c.violations}
-	c.linked = make([]uint64, index.Len()/64+1)
+	loader := &objectLoader{store: c.store, config: c.config, index: index}
+	controlFiles := controlFileChecker{objectLoader: loader, violations: &c.violations}
+	depths := newDepthChecker(loader)
+	defer depths.edges.Release()
+	c.linked = newPositionSet(index)
 	for _, buffer := range c.links {
 		records, err := buffer.Map()
 		if err != nil {
 			return err
 		}
-		size := 1 + c.store.GetFormat().Size()
-		queries := pack.Queries{Count: len(records) / size, GetHash: func(query int) []byte { return records[query*size:][1:size] }}
+		size := hashOffset + c.store.GetFormat().Size()
+		queries := pack.Queries{Count: len(records) / size, GetHash: func(query int) []byte { return records[query*size:][hashOffset:size] }}
 		queries.AcceptResult = func(query int, position uint32, isInPack bool) error {
 			record := records[query*size:][:size]
+			if isInPack && object.Type(record[0]) == object.TypeTree {
+				depths.addLink(binary.LittleEndian.Uint32(record[1:]), position)
+			}
 			files := object.ControlFiles(record[0]&^byte(fromTag)) >> controlFilesShift
 			if err := c.verifyLink(index, record, position, isInPack); err != nil || files == 0 {
 				return err
@@ -118,12 +138,15 @@ func (c *checker) verifyPack(ctx context.Context, index *pack.Index) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return controlFiles.checkBlob(controlFile{object.NewID(record[1:]), files}, position, isInPack)
+			return controlFiles.checkBlob(controlFile{object.NewID(record[hashOffset:]), files}, position, isInPack)
 		}
 		if err := index.FindAll(queries); err != nil {
 			return err
 		}
 		buffer.Release()
+	}
+	if err := depths.checkDepth(ctx); err != nil {
+		return err
 	}
 	if err := controlFiles.reportStoredFailures(ctx); err != nil {
 		return err
@@ -137,7 +160,7 @@ func (c *checker) verifyPack(ctx context.Context, index *pack.Index) error {
 // hasUnlinkedObject reports whether no commit or tree of the pack names one of its new trees or blobs.
 func (c *checker) hasUnlinkedObject(index *pack.Index) bool {
 	for position := range index.Len() {
-		if c.linked[position/64]>>(position%64)&1 != 0 {
+		if c.linked.contains(position) {
 			continue
 		}
 		if objectType := index.GetType(position); objectType == object.TypeTree || objectType == object.TypeBlob {
@@ -150,14 +173,14 @@ func (c *checker) hasUnlinkedObject(index *pack.Index) bool {
 }
 
 func (c *checker) verifyLink(index *pack.Index, record []byte, position uint32, isInPack bool) error {
-	expectedType, hash := object.Type(record[0]), record[1:]
+	expectedType, hash := object.Type(record[0]), record[hashOffset:]
 	isFromTag := expectedType&fromTag != 0
 	expectedType &= typeMask
 	var actualType object.Type
 	if isInPack {
 		actualType = index.GetType(position)
 		if !isFromTag {
-			c.linked[position/64] |= 1 << (position % 64)
+			c.linked.add(position)
 		}
 	} else if location, found := c.store.FindHash(hash); found {
 		actualType = c.store.GetType(location)

@@ -2,17 +2,14 @@ package ingest
 
 import (
 	"context"
-	"fmt"
 
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/git/odb"
-	"gitfleet/internal/git/pack"
 )
 
 const (
 	// maxRememberedBlobs bounds the memory that saves repeated checks of one blob.
 	maxRememberedBlobs = 1 << 16
-	// maxSearchedTrees bounds the memory of the search for a control file in the parents of a push.
+	// maxSearchedTrees bounds the memory of a search through trees.
 	maxSearchedTrees = 30_000
 )
 
@@ -24,13 +21,10 @@ type controlFile struct {
 
 // controlFileChecker checks the blobs that the new trees of an indexed pack name as control files.
 type controlFileChecker struct {
-	store      *odb.Store
-	config     *pack.IndexerConfig
-	index      *pack.Index
+	*objectLoader
 	violations *violations
 
-	workBytes int64
-	checked   map[controlFile]struct{}
+	checked map[controlFile]struct{}
 	// storedFailures holds the failed blobs that the repository already has, under any name.
 	storedFailures map[controlFile]*object.Violation
 }
@@ -78,31 +72,6 @@ func (c *controlFileChecker) markChecked(file controlFile) bool {
 	}
 	c.checked[file] = struct{}{}
 	return true
-}
-
-// loadObject loads an object of the repository or, unless isStored is set, of the pack.
-func (c *controlFileChecker) loadObject(id object.ID, isStored bool) (pack.Base, error) {
-	store := c.store
-	if !isStored {
-		// This view is detached from the store's lookup hints, since the pack may still be rejected.
-		packs := store.ListPacks()
-		store = odb.NewStore(store.GetFormat(), store.GetCache(), append(packs[:len(packs):len(packs)], odb.NewPack(c.index, c.config.Stored)))
-	}
-	loaded, _, err := store.LoadBase(id.Bytes(), c.config.Space, c.chargeWork)
-	if err == nil {
-		// A cached object has no chain to charge, but it is parsed all the same.
-		if err = c.chargeWork(int64(len(loaded.Content))); err != nil {
-			loaded.Buffer.Release()
-		}
-	}
-	return loaded, err
-}
-
-func (c *controlFileChecker) chargeWork(workBytes int64) error {
-	if c.workBytes += workBytes; c.workBytes <= pack.BaseInflatedBytes {
-		return c.config.Space.Account.Spend(workBytes)
-	}
-	return fmt.Errorf("%w: checking .gitmodules and .gitattributes reads more than %d bytes", pack.ErrLimitExceeded, int64(pack.BaseInflatedBytes))
 }
 
 // reportStoredFailures reports the stored blobs that failed, except those that a stored parent
