@@ -44,7 +44,7 @@ func (c *Cache) installLocal(blob model.Blob, temporaryPath string) error {
 	}
 	// A damaged blob has no source for a repair. Once it is removed, it is derived again.
 	file, err := chunkfile.Open(path, func(_ context.Context, index int, _ func(chunkfile.Chunk) error) error {
-		c.removeBlob(blob)
+		c.Remove(blob)
 		return status.Errorf(status.Unavailable, "chunk %d of node-local blob %s is damaged", index, blob.ID)
 	})
 	if err != nil {
@@ -56,7 +56,8 @@ func (c *Cache) installLocal(blob model.Blob, temporaryPath string) error {
 	return nil
 }
 
-func (c *Cache) removeBlob(blob model.Blob) {
+// Remove deletes this node's cached file of blob. Its readers are not affected.
+func (c *Cache) Remove(blob model.Blob) {
 	c.mutex.Lock()
 	file := c.files[blob]
 	c.mutex.Unlock()
@@ -68,7 +69,7 @@ func (c *Cache) removeBlob(blob model.Blob) {
 // Discard removes a one-off blob from this node and from its origin, in the background.
 func (c *Cache) Discard(blob model.Blob) {
 	go func() {
-		c.removeBlob(blob)
+		c.Remove(blob)
 		// If the call fails, the blob expires.
 		_, _ = discardMethod.Call(c.lifetime, c.config.Network.Peer(blob.Node), &blob)
 	}()

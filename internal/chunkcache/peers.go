@@ -36,7 +36,7 @@ func (c *Cache) registerPeerMethods() {
 		return &empty{}, nil
 	})
 	discardMethod.Handle(network.Mux(), func(_ context.Context, blob *model.Blob) (*empty, error) {
-		c.removeBlob(*blob)
+		c.Remove(*blob)
 		return &empty{}, nil
 	})
 }

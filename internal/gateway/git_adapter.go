@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"gitfleet/internal/bulk"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/socket"
 )
 
 // adaptGitRequest passes a Git request to package smarthttp.
@@ -41,7 +43,7 @@ func isForwarded(header http.Header) bool {
 	return false
 }
 
-// gitResponse implements smarthttp.ResponseWriter and bulk.Writer.
+// gitResponse implements smarthttp.ResponseWriter, bulk.Writer and socket.FileSender.
 type gitResponse struct {
 	http.ResponseWriter
 	slot     *bulk.Slot
@@ -62,5 +64,14 @@ func (r *gitResponse) Begin(content smarthttp.Header) {
 func (r *gitResponse) HasBegun() bool { return r.hasBegun }
 
 func (r *gitResponse) Flush() error { return http.NewResponseController(r.ResponseWriter).Flush() }
+
+func (r *gitResponse) CanSendFile() bool {
+	sender, isSender := r.ResponseWriter.(socket.FileSender)
+	return isSender && sender.CanSendFile()
+}
+
+func (r *gitResponse) SendFile(file *os.File, offset int64, length int) error {
+	return r.ResponseWriter.(socket.FileSender).SendFile(file, offset, length)
+}
 
 func (r *gitResponse) GetBulkSlot() *bulk.Slot { return r.slot }

@@ -36,11 +36,11 @@ type ReplanFunc func() (*Stream, error)
 // packet. A pack below 256 KB takes one Write. If a blob is lost and replan is not nil, Send
 // continues at the same byte of the new plan's pack.
 func (s *Stream) Send(w io.Writer, sideBand bool, replan ReplanFunc) error {
-	if data := s.findHotPack(sideBand); data != nil {
-		return sendHotPack(w, data)
-	}
 	out := newOutput(w, s.size)
 	defer out.release()
+	if s.sendHotPack(out, sideBand) {
+		return out.writer.err
+	}
 	for backoff := initialResumeBackoff; ; backoff *= 2 {
 		sentBefore := out.writer.sent
 		err := s.sendPack(out, sideBand)

@@ -22,7 +22,7 @@ type Streamer struct {
 
 // New returns a Streamer that reads blobs through cache.
 func New(cache *chunkcache.Cache) *Streamer {
-	return &Streamer{cache: cache, checksums: newChecksumCache(), hotPacks: newHotPackCache()}
+	return &Streamer{cache: cache, checksums: newChecksumCache(), hotPacks: newHotPackCache(cache)}
 }
 
 // Stream is an opened plan, which can be sent once.

@@ -129,10 +129,7 @@ func (s *Conn) Write(data []byte) (int, error) {
 	err := s.raw.Write(s.writeCallback)
 	count := len(data) - len(s.output)
 	s.output = nil
-	if s.hasStalled {
-		s.hasStalled = false
-		_ = s.SetWriteDeadline(time.Time{}) // It fails only after Close.
-	}
+	s.endStall()
 	if err == nil {
 		err = s.writeErr
 	}
@@ -147,10 +144,7 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 	for len(s.output) > 0 {
 		count, errno := transferBytes(unix.SYS_SENDTO, descriptor, s.output[:min(len(s.output), maxWriteBytes)], flags)
 		if errno == unix.EAGAIN {
-			s.bulkSlot.Release()
-			if s.stallTimeout > 0 {
-				s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil
-			}
+			s.beginStall()
 			return false
 		}
 		if errno != 0 {
@@ -163,6 +157,21 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 		_, _, _ = syscall.RawSyscall(unix.SYS_SHUTDOWN, descriptor, unix.SHUT_WR, 0) // The next read fails too if this does.
 	}
 	return true
+}
+
+// beginStall precedes a wait for the peer to read.
+func (s *Conn) beginStall() {
+	s.bulkSlot.Release()
+	if s.stallTimeout > 0 {
+		s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil
+	}
+}
+
+func (s *Conn) endStall() {
+	if s.hasStalled {
+		s.hasStalled = false
+		_ = s.SetWriteDeadline(time.Time{}) // It fails only after Close.
+	}
 }
 
 // maxWriteBytes bounds the duration of a raw system call, which cannot be preempted.

@@ -29,6 +29,8 @@ type File struct {
 	fileSize   int64
 	fetch      FetchFunc
 	generation uint64
+	// verifications maps a byteRange to its last verification.
+	verifications sync.Map
 
 	mutex       sync.Mutex
 	checksums   []uint32 // valid for the chunks in stored
@@ -39,6 +41,8 @@ type File struct {
 	loads      map[int]*load
 	references int
 	lastUse    time.Time
+	// mapping is nil until Map.
+	mapping []byte
 }
 
 // Open opens a file that a Writer has finished. Damaged chunks are replaced through fetch.
@@ -179,6 +183,9 @@ func (f *File) Release() {
 	unused := f.references == 0
 	f.mutex.Unlock()
 	if unused {
+		if f.mapping != nil {
+			_ = syscall.Munmap(f.mapping) // Fails only for a slice that Mmap did not return.
+		}
 		f.file.Close()
 	}
 }
