@@ -12,6 +12,8 @@ Git rejects shifted offset deltas, delta cycles, and deltas whose base a shallow
 - A base in the same response must be the stored base itself or a copy in an older pack. Those relations cannot form a cycle.
 - Any other delta is rebuilt as a whole object, unless the client is known to have the base.
 
+These rules were later replaced by [offset deltas](offset-deltas.md) and [new deltas](new-deltas.md).
+
 One omitted tree forces new headers on the tree deltas that span it. Beyond a segment limit, short ranges are therefore copied to a spool and only long ranges stay references. A clone of `main~100` of a 1.7 GB pack became 64 segments with a 65 MB spool.
 
 ## What names a derived result
@@ -23,7 +25,7 @@ One omitted tree forces new headers on the tree deltas that span it. Beyond a se
 
 ## Shallow clones after pushes
 
-Sending the baseline's derived pack plus the new objects is valid, but leaves dangling objects in the client. Instead, the tree comparison runs in both directions and yields the objects to add and to remove. Removal is wrong only for an object that another path still names. The derived result lists the repeated objects, and removing one of them falls back to a walk of the whole tree. A spooled depth-1 result has no offset deltas and records its entry lengths, so entries can be left out.
+Sending the baseline's derived pack plus the new objects is valid, but leaves dangling objects in the client. Instead, the tree comparison runs in both directions and yields the objects to add and to remove. Removal is wrong only for an object that another path still names. The derived result lists the repeated objects, and removing one of them falls back to a walk of the whole tree. A spooled depth-1 result has a table of its entries, so entries can be left out.
 
 `BenchmarkServe` (5,000 files, trees cached, no RPC), in µs, three alternating runs at a load average near 100:
 
@@ -34,6 +36,38 @@ Sending the baseline's derived pack plus the new objects is valid, but leaves da
 | depth 1, after 54 pushes | 2583, 1264, 941 | 5687, 5499, 5502 | 3948, 1181, 580 |
 
 The wrong guess was that the walk dominates after pushes. After 54 pushes, rebuilding the pushed deltas does. Each worker now keeps 4 MiB of rebuilt entries. They help the forks of a moving parent, but not the first clone of a fork's own pushes. What remains after one push is a scan of the index entries, which reads no tree.
+
+## Histories that move, and clones at many commits
+
+Three things made depth-1 clones of django repeat work. Server CPU is that of a three-node cluster on a busy machine.
+
+**The key named a restricted fork's root,** so each `"ref": "main"` fork of a moving parent derived its own pack. A visible commit reaches only visible objects, so a derivation within the inherited packs now ignores the restriction.
+
+**Only a pack with a quarter of the objects before it was large.** After 30 equal pushes, every clone rebuilt the deltas of all but the first few. For a shallow clone, any pack of 256 objects is now large, and so is a run of small packs whose deltas add up to 4 MiB. For a full clone, 4,096 objects since the last large pack suffice.
+
+| Repeated depth-1 clone | Before, ms | After, ms |
+| --- | --- | --- |
+| One push | 15 to 24 | 9 to 28 |
+| 30 pushes of 1,140 commits | 1,001 to 1,329 | 10 to 24 |
+| One push and 29 of 15 commits | 532 to 667 | 12 to 33 |
+
+The ranges omit the first clone and one outlier in each series, of up to 173 ms.
+
+**Each commit rebuilt all of its deltas.** That is 12 to 38 MB of content; deflating it takes 60% of the time and loading it 30%.
+
+| Option | Outcome |
+| --- | --- |
+| A faster deflate level | Level 1 saved up to a third of the time and made the packs 4 to 12% larger, for every later clone. Not kept. |
+| Derive an anchor commit, and the difference from it | Not built. A lone clone would pay for both, and derivations would wait for one another. |
+| Copy rebuilt objects from whichever nearby clones the builder already has | Chosen. The bytes are the same with or without them, so resumption still works. |
+
+512 consecutive generations have one builder, so that it has near neighbors. Planning time in ms for each of 30 random commits, at the density of 500 in the whole history, two runs:
+
+| Neighbors | django | git/git |
+| --- | --- | --- |
+| None | 242, 237 | 563, 570 |
+| The nearest | 107, 106 | 159, 166 |
+| The nearest on each side (chosen) | 102, 98 | 139, 145 |
 
 ## Losing a derived pack during a clone
 

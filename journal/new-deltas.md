@@ -1,0 +1,44 @@
+# New deltas
+
+## Problem
+
+The planner only reused stored deltas. Git stores the newest version of a file whole and older ones as deltas on it, so a client that was behind in an imported history received every changed file whole: 30 times stock git's bytes for git/git ten commits behind.
+
+## Choosing the base
+
+Git sorts by name and size and tries ten candidates for each object. The tree comparison already meets the other version of each changed path, its **counterpart**, so one candidate may be enough. The counterpart is often stored as a delta on the object itself. The writer then follows counterparts for up to 16 steps, to the first that does not depend on the object, and finally takes the client's version.
+
+Bytes relative to `git upload-pack` 2.39.5 on the same pack, without bitmaps. "Behind" counts first parents of git/git.
+
+| Candidates | 10 behind | 100 behind | 1,000 behind | `--depth=50` |
+| --- | --- | --- | --- | --- |
+| None | 30.03 | 4.13 | 4.91 | 4.04 |
+| Objects that share a link of the stored delta chain | 18.83 | 2.88 | 1.77 | 1.34 |
+| The client's or first version of the path, then those | 0.97 | 0.96 | 1.12 | 1.65 |
+| The direct counterpart before all those | 0.97 | 0.95 | 0.92 | 1.02 |
+| 16 steps of counterparts before all those | 0.97 | 0.95 | 0.88 | 0.94 |
+| The same, keeping the better of two | 0.94 | 0.94 | 0.88 | 0.94 |
+| 16 steps, then the client's or first version (chosen) | 0.97 | 0.95 | 0.88 | 0.94 |
+
+The wrong guess was that the stored chains would be needed, to find similar files in a depth-1 clone. They saved under 2% there, and were removed. Such a clone is 1.01 to 1.06 times git's size without any new delta.
+
+In a thin pack, an object that is stored whole also gets one try. Limiting that try to the client's version cut the CPU of django's `--unshallow` from 9.2 s to 3.4 s (git: 10.5 s), but raised its size from 0.80 to 1.08, and that of 1,000 commits of git/git from 0.88 to 0.95. It was not kept.
+
+## The encoder
+
+It skips the common prefix and suffix, indexes the rest of the base in blocks of 16 bytes, and probes up to 16 blocks for each position. It takes 14% of the planning time; loading objects through their stored chains takes 42%. The index is at most 2 MiB, and both objects spill to files beyond 4 MiB. Results share the worker's cache of rebuilt entries, keyed by object and base.
+
+The fast deflate level for thin packs was removed. With it, the cached bytes of an object depended on which request came first, which could end a [resumed clone](derived-clones.md#losing-a-derived-pack-during-a-clone).
+
+## Result
+
+Server CPU in ms of a three-node cluster for the first request, and of `git upload-pack`. One run each on a busy machine.
+
+| Request | git/git before | after | git | django before | after | git |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 behind | 91 | 51 | 110 | 25 | 20 | 54 |
+| 100 behind | 497 | 472 | 742 | 342 | 256 | 299 |
+| 1,000 behind | 2,521 | 1,661 | 5,814 | 1,130 | 716 | 1,690 |
+| `--depth=50` | 13,560 | 5,910 | 22,340 | 763 | 864 | 2,483 |
+
+A delta is cheaper than deflating the whole object, so the smaller packs mostly cost less. django's sizes are 0.79, 0.73, 0.76 and 1.04 of git's.
