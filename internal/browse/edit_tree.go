@@ -93,11 +93,15 @@ func (b *commitBuilder) readChildren(id object.ID) (map[string]node, error) {
 		if child.isTree() {
 			key += "/"
 		}
+		if _, isDuplicate := children[key]; isDuplicate {
+			continue // A read by path returns the first entry too.
+		}
 		if isEmpty, err := b.isEmptyDirectory(child); err != nil {
 			return nil, err
-		} else if !isEmpty {
-			children[key] = child
+		} else if isEmpty {
+			child = node{}
 		}
+		children[key] = child
 	}
 	return children, entries.Err()
 }
