@@ -53,7 +53,7 @@ func isolateNode(index int) partition {
 	return func(from, to int) bool { return from == index || to == index }
 }
 
-func listenOnLoopback(t *testing.T) net.Listener {
+func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp4", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
