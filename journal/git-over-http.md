@@ -21,13 +21,25 @@ pack were each closed after 60.3 s.
 ## The silently repeated push
 
 libcurl repeats a POST when a reused connection closes before any response byte. If the first attempt was applied,
-the repeat loses its compare-and-swap and git reports an applied push as rejected. The push advertisement therefore
-carries `Connection: close`, which costs a second handshake a push. Two cheaper ideas were rejected by reasoning:
+the repeat loses its compare-and-swap and git reports an applied push as rejected. 0b2bdf3 therefore closed the
+connection after the push advertisement. With TLS that second handshake was 7% of all server CPU, and two round trips.
 
-- Send `100 Continue` before applying the push. If the machine dies, that packet can be lost although the proposal
-  was not.
-- Treat a POST that is the first request of its connection as a possible repeat, and answer 504 instead of rejecting
-  it. A proxy that pools connections hides that signal.
+| Idea | Outcome |
+| --- | --- |
+| Send `100 Continue` before applying the push | Rejected. If the machine dies, that packet can be lost although the proposal was not |
+| Treat every POST that starts a connection as a possible repeat | Rejected. Other clients and proxies send those all the time, and would lose `fetch first` |
+| Recognize the repeat by its TLS session ticket | Rejected. It depends on the client's TLS library |
+| Record recent pushes at the owner and look the repeat up | Rejected. A gateway's own refusal would still hide the first attempt |
+| **Mark the kept connection with a capability that git echoes** | Chosen |
+
+The advertisement keeps its connection only for git 2.29 or later without a proxy's header, and only then offers
+`report-status-v2`. The original POST is never the first request of its connection, and the repeat always is. So a
+first request with that echo may be a repeat. It is applied if it can be. Any rejection or refusal becomes a message
+and an aborted response, which is the unknown outcome that the lost connection was anyway.
+
+The cost: git also starts a new connection when a pre-push hook outlasts the idle timeout. If that push then loses a
+race, it fails with the message instead of `fetch first`. Behind a proxy that pools connections the repeat is hidden,
+as it was before, because `Connection: close` ends only one hop.
 
 ## Tried and removed
 

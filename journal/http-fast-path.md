@@ -1,5 +1,7 @@
 # The HTTP fast path
 
+d94d242 replaced it by [one server for plain and TLS connections](http-server.md).
+
 ## Problem
 
 A git command opens a connection for about three small requests. At a17909d an operation of the main job

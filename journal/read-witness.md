@@ -21,7 +21,21 @@ this term, and forms a quorum with the witness, answers at once. A replica that 
 The simulation takes a witness from a random node for each read. With the comparison of terms removed, it reported
 stale reads in 3 of 3,000 histories.
 
-## Limit
+## Any gateway
 
-The gateway must be a follower of the shard. That holds for two reads in three on three nodes, and for two in a
-hundred on a hundred. Large clusters gain nothing and lose nothing.
+That witness needed a gateway that is a follower: two reads in three on three nodes, two in a hundred on a hundred.
+Every other read took two round trips in series.
+
+| Option | Outcome |
+| --- | --- |
+| Gateway to follower to leader to gateway | Not built. Three messages instead of four, but one and a half round trips |
+| Both at once, and the leader returns its term and voters | Not built. It changes every response, errors included |
+| **Both at once, and the gateway names the answer that it expects** | Chosen. The leader's code is unchanged, also in 0b2bdf3 |
+
+The gateway remembers one follower's term for each shard and sends it as the witness. It asks that follower at the same
+time, and uses the leader's response only if the answer is the same. Terms never fall, so the order of the two answers
+does not matter. After any other answer, or none within 25 ms of the leader's, it repeats the read without a witness.
+A gateway that is a follower asks itself, which is the old case.
+
+With 100 ms between nodes, through a node without a replica, a read fell from 2.06 round trips to 1.04, a fetch from
+4.11 to 2.07 and a push from 4.14 to 3.15. The number of messages is the same, and CPU did not change measurably.
