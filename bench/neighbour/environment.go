@@ -111,6 +111,15 @@ func (e *environment) forkRepository(index int, parent string, request api.ForkR
 	return err
 }
 
+// createCommit starts a branch, named after serial, with a child of parent.
+func (e *environment) createCommit(index int, name string, parent object.ID, serial int, changes []map[string]string) error {
+	_, err := e.getAPI(index, fastLink).Call(http.MethodPost, "/v1/repos/"+name+"/commits", map[string]any{
+		"branch": fmt.Sprint("commit-", serial), "expected_parent": parent.String(), "create_branch": true, "message": "Add files",
+		"author": map[string]string{"name": "Agent", "email": "agent@example.com"}, "changes": changes,
+	})
+	return err
+}
+
 func (e *environment) deleteRepository(index int, name string) error {
 	err := e.getAPI(index, fastLink).DeleteRepository(name)
 	if err == nil || gitclient.GetStatus(err) == http.StatusNotFound {

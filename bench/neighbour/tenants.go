@@ -30,6 +30,12 @@ var Tenants = []Tenant{
 	{"hot-repository", "ls-remote of one repository", 500, prepareHotRepository},
 	{"fork-storm", "forks and deletions of one repository", 200, prepareForkStorm},
 	{"huge-fetch-requests", "fetch requests with 50,000 shallow lines", 32, prepareHugeFetchRequests},
+	{"compressible-pushes", "pushes of 1 KB that inflate to 900 KB", 200, prepareInflatingPushes(900_000, 0, 0)},
+	{"delta-bombs", "pushes of 2 KB that inflate to 200 MB", 32, prepareInflatingPushes(1_000_000, 20, 10)},
+	{"mid-sized-actors", "reads of one ref from 100 repositories of 20,000 refs", 100, prepareRefPages(20_000, 0)},
+	{"long-ref-names", "reads of one ref from 100 repositories of 3,000 refs with names of 1 KB", 100, prepareRefPages(3000, 490)},
+	{"many-file-commits", "REST commits of 1,000 files in 3,000 directories", 32, prepareManyFileCommits},
+	{"large-comparisons", "comparisons with a directory of 100,000 files", 32, prepareLargeComparisons},
 }
 
 // longHistory makes a selection of objects take a large fraction of a second.
@@ -82,12 +88,7 @@ func prepareWideCommits(e *environment) (step, error) {
 	tip, pack := workload.NewFlatTree(e.Seed, e.scaleCount(40_000), 16).NewCommit(0)
 	names, err := e.createRepositories(1, newRefCreation(mainRef, tip, pack))
 	return func(client, serial int) error {
-		_, err := e.getAPI(client, fastLink).Call(http.MethodPost, "/v1/repos/"+names[0]+"/commits", map[string]any{
-			"branch": fmt.Sprint("commit-", serial), "expected_parent": tip.String(), "create_branch": true, "message": "Add a file",
-			"author":  map[string]string{"name": "Agent", "email": "agent@example.com"},
-			"changes": []map[string]string{{"path": fmt.Sprint("added-", serial), "content": "text"}},
-		})
-		return err
+		return e.createCommit(client, names[0], tip, serial, []map[string]string{{"path": fmt.Sprint("added-", serial), "content": "text"}})
 	}, err
 }
 

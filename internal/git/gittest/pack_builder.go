@@ -2,6 +2,7 @@ package gittest
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
@@ -44,6 +45,11 @@ func (b *PackBuilder) AddRefDelta(base object.ID, delta []byte) {
 // AddOffsetDelta appends a delta on the previous entry.
 func (b *PackBuilder) AddOffsetDelta(delta []byte) {
 	b.AddEntry(pack.EntryHeader{Kind: pack.OffsetDelta, BaseDistance: int64(len(b.entries) - b.lastOffset)}, delta)
+}
+
+// Clone returns a builder that starts with the entries of b.
+func (b *PackBuilder) Clone() *PackBuilder {
+	return &PackBuilder{entries: slices.Clip(b.entries), count: b.count, lastOffset: b.lastOffset}
 }
 
 // Encode returns the pack.
