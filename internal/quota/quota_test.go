@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 
@@ -13,6 +14,13 @@ import (
 
 func TestSumBudgets_isBelowWorkerLimit(t *testing.T) {
 	require.Less(t, SumBudgets(), int64(WorkerBytes))
+}
+
+func TestHeapBudget_leavesQuarterOfHeap(t *testing.T) {
+	for _, heapBytes := range []int64{256 << 20, 1 << 30, fullHeapBytes, math.MaxInt64} {
+		require.LessOrEqual(t, heapBudgetSum.scale(heapBytes), heapBytes/4*3)
+	}
+	require.Equal(t, int64(RefCache), RefCache.scale(math.MaxInt64))
 }
 
 func TestAccount_Charge_leavesRoomForShortCalls(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/health"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/status"
 	"gitfleet/internal/worker"
 )
 
 const (
-	derivedCacheBytes = 32 << 20
 	// derivedIdleTimeout removes the results of deleted repositories, which a builder is not told of.
 	derivedIdleTimeout = 3 * time.Minute
 	// derivedLocationLifetime bounds how long a node hands out blobs that their builder has lost.
@@ -38,7 +38,7 @@ type derivedCaches struct{ built, located *derivedCache }
 
 func newDerivedCaches() derivedCaches {
 	options := otter.Options[derivedKey, *actorapi.DeriveResponse]{
-		MaximumWeight:    derivedCacheBytes,
+		MaximumWeight:    uint64(quota.DerivedCache.GetBytes()),
 		ExpiryCalculator: otter.ExpiryAccessing[derivedKey, *actorapi.DeriveResponse](derivedIdleTimeout),
 		Weigher:          func(_ derivedKey, response *actorapi.DeriveResponse) uint32 { return uint32(256 + response.Msgsize()) },
 	}

@@ -13,10 +13,10 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 )
 
 const (
-	layerCacheBytes = 64 << 20
 	// The versions of one repository are limited by their number and by half of the cache.
 	maxCachedVersions    = 256
 	versionOverheadBytes = 256
@@ -55,10 +55,10 @@ func (v *layerVersions) getVersionSize(index int) int64 {
 	return versionOverheadBytes + v.layers[index].EstimateUnsharedBytes(previous)
 }
 
-func (v *layerVersions) addVersion(added *layer.Layer) {
+func (v *layerVersions) addVersion(added *layer.Layer, maxBytes int64) {
 	v.layers = append(v.layers, added)
 	v.size += v.getVersionSize(len(v.layers) - 1)
-	for len(v.layers) > maxCachedVersions || len(v.layers) > 1 && v.size > layerCacheBytes/2 {
+	for len(v.layers) > maxCachedVersions || len(v.layers) > 1 && v.size > maxBytes {
 		v.size -= v.getVersionSize(0) + v.getVersionSize(1)
 		v.layers = slices.Delete(v.layers, 0, 1)
 		v.size += v.getVersionSize(0)
@@ -67,7 +67,7 @@ func (v *layerVersions) addVersion(added *layer.Layer) {
 
 func newLayerCache(load layerLoader) *layerCache {
 	return &layerCache{load: load, repositories: otter.Must(&otter.Options[model.RepoID, *layerVersions]{
-		MaximumWeight:    layerCacheBytes,
+		MaximumWeight:    uint64(quota.LayerCache.GetBytes()),
 		Weigher:          func(_ model.RepoID, versions *layerVersions) uint32 { return uint32(versions.size) },
 		ExpiryCalculator: otter.ExpiryAccessing[model.RepoID, *layerVersions](layerIdleTimeout),
 	})}
@@ -80,7 +80,7 @@ func (c *layerCache) addLayer(repo model.RepoID, added *layer.Layer) {
 	if !found {
 		versions = new(layerVersions)
 	}
-	versions.addVersion(added)
+	versions.addVersion(added, int64(c.repositories.GetMaximum()/2))
 	c.repositories.Set(repo, versions)
 }
 

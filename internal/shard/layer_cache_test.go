@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 )
 
 func newTestSnapshot(seq uint64) model.Snapshot { return model.Snapshot{Seq: seq, EffectID: seq} }
@@ -79,10 +80,10 @@ func TestLayerCache_encodeDelta_sendsWholeLayerOnlyForUnknownBase(t *testing.T) 
 func TestLayerVersions_addVersion_boundsReachableBytes(t *testing.T) {
 	versions, data := new(layerVersions), make([]byte, 1<<20)
 	for seq := range uint64(1000) {
-		versions.addVersion(newTestLayer(newTestSnapshot(seq), &layer.Pack{Data: data}))
+		versions.addVersion(newTestLayer(newTestSnapshot(seq), &layer.Pack{Data: data}), int64(quota.LayerCache/2))
 		reachableBytes := int64(len(versions.layers) * len(data))
 		require.InEpsilon(t, reachableBytes, versions.size, 0.01)
-		require.LessOrEqual(t, reachableBytes, int64(layerCacheBytes))
+		require.LessOrEqual(t, reachableBytes, int64(quota.LayerCache))
 	}
 }
 

@@ -8,10 +8,9 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/shardapi"
 )
-
-const refCacheBytes = 64 << 20
 
 // cachedRefs is the ref list of a repository at seq or later.
 type cachedRefs struct {
@@ -21,7 +20,7 @@ type cachedRefs struct {
 
 func newRefCache() *otter.Cache[model.RepoID, cachedRefs] {
 	return otter.Must(&otter.Options[model.RepoID, cachedRefs]{
-		MaximumWeight: refCacheBytes,
+		MaximumWeight: uint64(quota.RefCache.GetBytes()),
 		Weigher:       func(_ model.RepoID, refs cachedRefs) uint32 { return uint32(256 + refs.list.Msgsize()) },
 	})
 }

@@ -13,11 +13,11 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 )
 
 // See journal/worker-cpu.md.
 const (
-	recentPushCacheBytes = 32 << 20
 	// A repository's entry has at most maxRecentPushCount packs of up to maxRecentPushBytes each.
 	maxRecentPushCount = 4
 	maxRecentPushBytes = 32 << 10
@@ -42,13 +42,14 @@ func (r recentPushes) estimateSize() (size int) {
 // recentPushCache lets a leader answer a fetch of a repository's last pushes without its actor.
 // It evicts the repository whose last push is the oldest, and is safe for concurrent use.
 type recentPushCache struct {
+	maxBytes  int
 	mutex     sync.Mutex
 	usedBytes int
 	entries   *simplelru.LRU[model.RepoID, recentPushes]
 }
 
 func newRecentPushCache() *recentPushCache {
-	c := new(recentPushCache)
+	c := &recentPushCache{maxBytes: int(quota.RecentPushCache.GetBytes())}
 	subtractEntry := func(_ model.RepoID, entry recentPushes) { c.usedBytes -= entry.estimateSize() }
 	c.entries, _ = simplelru.NewLRU(math.MaxInt, subtractEntry) // Fails only for a size below 1.
 	return c
@@ -85,7 +86,7 @@ func (c *recentPushCache) addBatch(request *actorapi.PrepareRequest, prepared *a
 		return
 	}
 	c.entries.Add(request.Repo.ID, entry)
-	for c.usedBytes += entry.estimateSize(); c.usedBytes > recentPushCacheBytes; {
+	for c.usedBytes += entry.estimateSize(); c.usedBytes > c.maxBytes; {
 		c.entries.RemoveOldest()
 	}
 }

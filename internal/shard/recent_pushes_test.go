@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/quota"
 )
 
 // addRecentPush advances state by one effect that updates ref with a pack of packBytes.
@@ -49,7 +50,7 @@ func TestRecentPushCache_dropsPushesThatATagMayName(t *testing.T) {
 }
 
 func TestRecentPushCache_staysWithinItsBudget(t *testing.T) {
-	const capacity = recentPushCacheBytes / maxRecentPushBytes
+	const capacity = int(quota.RecentPushCache) / maxRecentPushBytes
 	cache := newRecentPushCache()
 	for range capacity + 10 {
 		state := &model.RepoState{ID: model.NewRepoID(1)}
