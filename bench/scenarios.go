@@ -160,3 +160,15 @@ func newOperationsCommand() *cobra.Command {
 		addCountFlag(flags, &s.SampleCount, "samples", 3, "repositories of each size")
 	})
 }
+
+func newPackSizesCommand() *cobra.Command {
+	var s scenario.PackSizes
+	return newScenarioCommand("pack-sizes", "Measure the CPU time and disk writes of a pack from its push to its clone, by size", &s, func(flags *pflag.FlagSet) {
+		flags.IntSliceVar(&s.Sizes, "sizes", []int{240, 300, 1000, 1100, 4000, 16_000}, "pack sizes in KiB")
+		addCountFlag(flags, &s.TotalMiB, "total", 300, "MiB to push for each size")
+		addCountFlag(flags, &s.RepositoryCount, "repositories", 200, "most repositories for each size")
+		addCountFlag(flags, &s.PushCount, "pushes", 5, "most pushes to each repository")
+		addCountFlag(flags, &s.ClientCount, "clients", 200, "concurrent requests")
+		flags.DurationVar(&s.CheckpointWait, "checkpoint-wait", 24*time.Second, "idle time in which the nodes finish a checkpoint")
+	})
+}

@@ -190,7 +190,7 @@ func TestFork_deletionAndExpiryFreeDisk(t *testing.T) {
 		})
 	}
 	waitForFileCount("repos", 2)
-	waitForFileCount("blobs", 4)
+	waitForFileCount("blobs", 2) // Their indexes are small enough to be inline.
 	requireCompleteClone(t, node.GetRemote("team/untouched"), head)
 
 	node.Call(http.MethodPatch, "/v1/repos/team/untouched", `{"ttl_seconds": 1}`, nil)

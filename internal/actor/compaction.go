@@ -1,9 +1,7 @@
 package actor
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"runtime"
 	"slices"
 
@@ -22,6 +20,8 @@ const (
 	mergeBytesPerObject = 256
 	// copySpeedup is how much faster a merge copies a byte than a push indexes it.
 	copySpeedup = 2
+	// maxRowIndexBytes is the largest index of a merged row blob. It stays in the actor's memory.
+	maxRowIndexBytes = 256 << 10
 )
 
 // Compact implements actorapi.Compact.
@@ -36,25 +36,27 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return &actorapi.StageResponse{}, nil
 	}
 	work := &staged{Compaction: input}
-	if first < end {
-		defer verifyIndexes(committed.store.ListPacks()[first:end])
-		merge := func(packOutput, indexOutput io.Writer) error {
-			return repack.Merge(ctx, committed.getStore(ctx), first, end, packOutput, indexOutput)
-		}
-		inputBytes := measurePacks(committed.store.ListPacks()[first:end])
-		switch err = quota.FromContext(ctx).Spend(inputBytes / copySpeedup); {
-		case err != nil:
-		case input.AncestorCount > 0 && inputBytes <= model.MaxInlinePackBytes:
-			// A fork is waiting, and one log entry is faster than two replicated blobs.
-			work.Pack, err = mergeInline(merge)
-		default:
-			work.Pack, err = h.mergeToBlobs(ctx, request.Stage, merge)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if first == end {
+		return newStageResponse(work), nil
 	}
-	return newStageResponse(work), nil
+	packs := committed.store.ListPacks()[first:end]
+	defer verifyIndexes(packs)
+	if err := quota.FromContext(ctx).Spend(measurePacks(packs) / copySpeedup); err != nil {
+		return nil, err
+	}
+	isFlattening := input.AncestorCount > 0
+	if work.Pack, err = h.mergePacks(ctx, request, committed.getStore(ctx), first, end, getMaxLoggedMergeBytes(request, isFlattening, packs)); err != nil {
+		return nil, err
+	}
+	rows := work.Pack.Data
+	if request.ClusterVersion < model.ClusterVersion2 || isFlattening && len(rows) <= model.MaxInlinePackBytes {
+		rows = nil
+	} else {
+		work.Pack.Data, work.RowBytes = nil, int64(len(rows))
+	}
+	response := newStageResponse(work)
+	response.Rows = rows
+	return response, nil
 }
 
 // planCompaction chooses the range of the store's packs to merge. input is nil if there is nothing to do.
@@ -92,23 +94,49 @@ func computeKeyDigest(packs []*odb.Pack) uint64 {
 	return digest.Sum64()
 }
 
-type mergeFunc func(packOutput, indexOutput io.Writer) error
-
-func mergeInline(merge mergeFunc) (*layer.Pack, error) {
-	var data, index bytes.Buffer
-	err := merge(&data, &index)
-	return &layer.Pack{Data: data.Bytes(), Index: index.Bytes()}, err
+// getMaxLoggedMergeBytes returns the size up to which the result of merging packs travels in the log.
+func getMaxLoggedMergeBytes(request *actorapi.StageRequest, isFlattening bool, packs []*odb.Pack) int {
+	maxBytes := 0
+	switch _, isBlob := packs[0].Data.(*blobReader); {
+	case isBlob && len(packs) == 1 && !isFlattening: // The merge moves a row blob out of the database.
+	case request.ClusterVersion >= model.ClusterVersion2:
+		maxBytes = model.MaxRowMergeBytes
+	case isFlattening: // A fork is waiting, and one log entry is faster than two replicated files.
+		maxBytes = model.MaxInlinePackBytes
+	}
+	var packBytes int64
+	for _, opened := range packs {
+		packBytes += opened.Index.GetPackSize()
+	}
+	if packBytes > int64(maxBytes) {
+		return 0
+	}
+	return min(maxBytes, 2*int(packBytes)) // A delta whose base is a duplicate may be rebuilt.
 }
 
-func (h *Host) mergeToBlobs(ctx context.Context, stage model.Stage, merge mergeFunc) (*layer.Pack, error) {
-	var index model.Blob
-	data, err := h.writeBlob(ctx, stage.NewBlobID(mergedPackOrdinal), func(packOutput io.Writer) (err error) {
-		index, err = h.writeBlob(ctx, stage.NewBlobID(indexOrdinal), func(indexOutput io.Writer) error {
-			return merge(packOutput, indexOutput)
-		})
-		return err
-	})
-	return &layer.Pack{DataBlob: &data, IndexBlob: &index}, err
+// mergePacks merges the packs [first, end) of store. The result is in memory if it has at most
+// maxLoggedBytes and a small index, and otherwise in the blobs of the stage.
+func (h *Host) mergePacks(ctx context.Context, request *actorapi.StageRequest, store *odb.Store, first, end, maxLoggedBytes int) (*layer.Pack, error) {
+	// One copy is the buffer, and one the response.
+	if err := quota.FromContext(ctx).Charge(2 * int64(maxLoggedBytes)); err != nil {
+		return nil, err
+	}
+	data := h.newPartWriter(ctx, request.Stage.NewBlobID(mergedPackOrdinal), maxLoggedBytes)
+	defer data.abort()
+	index := h.newPartWriter(ctx, request.Stage.NewBlobID(indexOrdinal), maxRowIndexBytes)
+	defer index.abort()
+	err := repack.Merge(ctx, store, first, end, data, index)
+	if err != nil {
+		return nil, err
+	}
+	if data.file == nil && index.file == nil {
+		return &layer.Pack{Data: data.buffer, Index: index.buffer}, nil
+	}
+	merged := new(layer.Pack)
+	if _, merged.DataBlob, err = data.commit(0); err == nil {
+		merged.Index, merged.IndexBlob, err = index.commit(getMaxFileIndexBytes(request.ClusterVersion))
+	}
+	return merged, err
 }
 
 // addCompaction adds a finished merge to an empty draft, unless its input has been replaced.
@@ -162,7 +190,7 @@ func (d *draft) replacePacks(input *compaction, merged *layer.Pack) []*odb.Pack 
 	}
 	d.effect.RetiredPacks = layer.OrdinalRange{Start: input.FirstOrdinal, End: d.base.Packs[end-1].Ordinal + 1}
 	for _, retired := range d.base.Packs[first:end] {
-		for _, blob := range retired.ListBlobs() {
+		for _, blob := range retired.ListFiles() {
 			d.change.RetiredBlobs = append(d.change.RetiredBlobs, blob.ID)
 		}
 	}

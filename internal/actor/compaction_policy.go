@@ -3,20 +3,25 @@ package actor
 import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/layer"
+	"gitfleet/internal/model"
 )
 
 // See journal/compaction-and-flattening.md.
 const (
-	// Compaction starts at either threshold. An agent session of 54 pushes reaches neither.
+	// Compaction starts at any of these thresholds. An agent session of 54 pushes reaches none.
+	// compactionRowBytes bounds a database, which a checkpoint copies.
 	compactionPackCount   = 128
 	compactionInlineBytes = 2 << 20
+	compactionRowBytes    = 8 << 20
 	inlineBytesPerWeight  = compactionInlineBytes / compactionPackCount
-	// blobPackWeight is the number of inline packs that one mergeable blob pack counts as.
+	rowBytesPerWeight     = compactionRowBytes / compactionPackCount
+	// blobPackWeight is the number of inline packs that one mergeable file counts as.
 	blobPackWeight = 8
 
-	// Pushes wait for compaction at either limit, which bounds the memory of an actor.
+	// Pushes wait for compaction at any of these limits, which bound an actor and its database.
 	backlogPackCount   = 4096
 	backlogInlineBytes = 12 << 20
+	backlogRowBytes    = 64 << 20
 
 	// majorPackBytes is the size from which only a major compaction rewrites a pack.
 	majorPackBytes = 1 << 20
@@ -56,13 +61,21 @@ func requestCompactions(response *actorapi.PrepareResponse, own *layer.Layer) {
 }
 
 func isBacklogged(own *layer.Layer) bool {
-	if len(own.Packs) < backlogPackCount {
-		return own.InlineBytes >= backlogInlineBytes
+	if len(own.Packs) < backlogPackCount && own.InlineBytes < backlogInlineBytes {
+		return own.RowBytes >= backlogRowBytes
 	}
-	// Sealed packs do not count, because no compaction would reduce them.
+	// Sealed packs and their inline indexes do not count, because no compaction would reduce them.
+	inlineBytes := own.InlineBytes
+	for _, stored := range own.Packs {
+		if isFile(stored) {
+			inlineBytes -= stored.GetInlineBytes()
+		}
+	}
 	_, totalWeight := chooseMergeRange(own.Packs)
-	return totalWeight >= backlogPackCount || own.InlineBytes >= backlogInlineBytes
+	return totalWeight >= backlogPackCount || inlineBytes >= backlogInlineBytes || own.RowBytes >= backlogRowBytes
 }
+
+func isFile(stored *layer.Pack) bool { return !stored.IsInline() && !stored.IsRows() }
 
 // mergeRange is packs[first:end]. Its weight measures what merging it would save.
 type mergeRange struct{ first, end, weight int }
@@ -70,8 +83,12 @@ type mergeRange struct{ first, end, weight int }
 // chooseMergeRange partitions the unsealed packs, from the newest, into geometric
 // ranges. It returns the one of the greatest weight and the sum of all weights.
 func chooseMergeRange(packs []*layer.Pack) (best mergeRange, totalWeight int) {
+	var rowBytes int64
+	for _, stored := range packs {
+		rowBytes += stored.GetRowBytes()
+	}
 	for end := len(packs); end > 0; {
-		candidate := extendMergeRange(packs, end)
+		candidate := extendMergeRange(packs, end, rowBytes < compactionRowBytes)
 		if totalWeight += candidate.weight; candidate.weight > best.weight {
 			best = candidate
 		}
@@ -80,27 +97,34 @@ func chooseMergeRange(packs []*layer.Pack) (best mergeRange, totalWeight int) {
 	return best, totalWeight
 }
 
-// extendMergeRange returns the longest range before end that is worth one merge.
-func extendMergeRange(packs []*layer.Pack, end int) mergeRange {
+// extendMergeRange returns the longest range before end that is worth one merge. With keepsRows,
+// it adds no row blob that would turn the result into a file.
+func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) mergeRange {
 	candidate := mergeRange{first: end, end: end}
-	var mergedBytes, inlineBytes int64
+	var mergedBytes, inlineBytes, rowBytes int64
 	for ; candidate.first > 0 && mergedBytes < maxMergeBytes; candidate.first-- {
 		older := packs[candidate.first-1]
 		size := older.GetSize()
-		if older.IsInline() {
-			candidate.weight++
-			inlineBytes += older.GetInlineBytes()
-		} else if size < sealedBytes && (mergedBytes == 0 || size <= mergeFactor*mergedBytes) {
-			candidate.weight += blobPackWeight
-		} else {
+		if !older.IsInline() && (size >= sealedBytes || mergedBytes > 0 && size > mergeFactor*mergedBytes) {
 			break
 		}
-		mergedBytes += size
+		if keepsRows && older.IsRows() && mergedBytes <= model.MaxRowMergeBytes && mergedBytes+size > model.MaxRowMergeBytes {
+			break
+		}
+		if mergedBytes += size; isFile(older) {
+			candidate.weight += blobPackWeight
+			continue
+		}
+		candidate.weight++
+		inlineBytes, rowBytes = inlineBytes+older.GetInlineBytes(), rowBytes+older.GetRowBytes()
 	}
-	if candidate.end-candidate.first == 1 && inlineBytes == 0 {
+	if candidate.end-candidate.first == 1 && isFile(packs[candidate.first]) {
 		candidate.weight = 0
 	}
 	candidate.weight = max(candidate.weight, int((inlineBytes+inlineBytesPerWeight-1)/inlineBytesPerWeight))
+	if !keepsRows {
+		candidate.weight = max(candidate.weight, int((rowBytes+rowBytesPerWeight-1)/rowBytesPerWeight))
+	}
 	return candidate
 }
 

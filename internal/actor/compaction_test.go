@@ -19,8 +19,8 @@ import (
 
 func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
 	newBlobPack := func(size int64) *layer.Pack { return &layer.Pack{DataBlob: &model.Blob{Size: size}} }
-	content := make([]byte, model.MaxInlinePackBytes)
-	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 18, "mixed": 27} {
+	content, repo := make([]byte, model.MaxInlinePackBytes), model.NewRepoID(1)
+	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 18, "rows": 20, "mixed": 27} {
 		random := rand.New(rand.NewPCG(1, 1))
 		own := new(layer.Layer)
 		var pushedBytes, rewrittenBytes int64
@@ -28,6 +28,8 @@ func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
 			pushed := newBlobPack(300 + random.Int64N(1<<random.IntN(maxSizeBits+1)))
 			if size := pushed.GetSize(); size <= model.MaxInlinePackBytes {
 				pushed = &layer.Pack{Data: content[:size]}
+			} else if size <= model.MaxRowPackBytes {
+				pushed.DataBlob.Repo = repo
 			}
 			pushedBytes += pushed.GetSize()
 			packs := append(slices.Clip(own.Packs), pushed)
@@ -37,6 +39,9 @@ func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
 					for _, input := range packs[chosen.first:chosen.end] {
 						merged.DataBlob.Size += input.GetSize()
 					}
+					if merged.GetSize() <= model.MaxRowMergeBytes && (chosen.end-chosen.first > 1 || packs[chosen.first].IsInline()) {
+						merged.DataBlob.Repo = repo
+					}
 					rewrittenBytes += merged.GetSize()
 					packs = slices.Replace(packs, chosen.first, chosen.end, merged)
 				}
@@ -44,6 +49,7 @@ func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
 			own = layer.New(&layer.Contents{Packs: packs})
 			require.Less(t, int64(len(own.Packs)), 2*compactionPackCount+16+3*pushedBytes/sealedBytes, name)
 			require.Less(t, own.InlineBytes, int64(2*compactionInlineBytes), name)
+			require.Less(t, own.RowBytes, int64(5*compactionRowBytes/2), name)
 		}
 		t.Logf("%s: %d MB pushed, %d packs, each byte rewritten %.1f times", name, pushedBytes>>20, len(own.Packs), float64(rewrittenBytes)/float64(pushedBytes))
 		require.Less(t, rewrittenBytes, 10*pushedBytes, name)
@@ -64,10 +70,10 @@ func TestHost_Compact_keepsConcurrentPushesAndIgnoresStaleResult(t *testing.T) {
 	first, second := r.stageCompaction(), r.stageCompaction()
 	pushCommits(200)
 	response := r.push(first, second)
-	require.Len(t, response.Change.AddedBlobs, 2)
+	require.Equal(t, []int{0}, response.RowMutations)
 	require.True(t, response.NeedsMinorCompaction)
 	require.Nil(t, r.push(second).Effect)
-	require.Len(t, r.compact().Change.RetiredBlobs, 2)
+	require.Equal(t, []int{0}, r.compact().RowMutations)
 
 	r.checkpoint()
 	r.node.restartHosts()
@@ -94,7 +100,7 @@ func TestHost_Compact_majorAndMinorCommitInEitherOrder(t *testing.T) {
 		}
 		request := r.newStageRequest()
 		request.IsMajor = true
-		compactions := []actorapi.Mutation{{Staged: callHost(r.node, (*Host).Compact, request).Staged}, r.stageCompaction()}
+		compactions := []actorapi.Mutation{r.stageRequest(request), r.stageCompaction()}
 		response := r.push(compactions[first])
 		require.Equal(t, first == 1, response.NeedsMajorCompaction)
 		require.Equal(t, first == 0, response.NeedsMinorCompaction)

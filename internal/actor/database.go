@@ -3,6 +3,7 @@ package actor
 import (
 	"context"
 	"os"
+	"slices"
 	"sync"
 
 	"gitfleet/internal/actorapi"
@@ -11,6 +12,7 @@ import (
 	"gitfleet/internal/quota"
 	"gitfleet/internal/repodb"
 	"gitfleet/internal/scheduler"
+	"gitfleet/internal/status"
 )
 
 const (
@@ -32,7 +34,20 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	if err := quota.FromContext(ctx).Spend(h.getDatabaseSize(request.Repo)); err != nil {
 		return nil, err
 	}
-	return nil, repodb.Checkpoint(h.dataDirectory, request)
+	return nil, repodb.Checkpoint(h.dataDirectory, request, func(blob model.Blob) ([]byte, error) { return h.readLoggedRows(ctx, request, blob) })
+}
+
+func (h *Host) readLoggedRows(ctx context.Context, request *actorapi.CheckpointRequest, blob model.Blob) ([]byte, error) {
+	seq, _ := blob.GetRowKey()
+	position := slices.IndexFunc(request.RowIndexes, func(located actorapi.SeqIndex) bool { return located.Seq == seq })
+	if position < 0 {
+		return nil, status.Errorf(status.Internal, "the checkpoint of repository %s has no log index for seq %d", request.Repo, seq)
+	}
+	rows, err := actorapi.ReadLoggedRows.Call(ctx, h.node, &actorapi.LoggedRowsRequest{Blob: blob, Index: request.RowIndexes[position].Index})
+	if err != nil {
+		return nil, err
+	}
+	return rows.Data, nil
 }
 
 // VerifyDatabase implements actorapi.VerifyDatabase.

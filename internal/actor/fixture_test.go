@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/quota"
+	"gitfleet/internal/repodb"
 	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 	"gitfleet/internal/transport/transporttest"
@@ -35,13 +36,16 @@ type testNode struct {
 	host, exclusiveHost *Host
 	repositories        sync.Map // model.RepoID to *testRepository
 	commitCount         int
+	clusterVersion      model.ClusterVersion
+	// mergedRows holds StageResponse.Rows by StageResponse.Staged.
+	mergedRows map[string][]byte
 	// interceptDerive, if set, sees each Derive request and may fail it.
 	interceptDerive func(*actorapi.DeriveRequest) error
 }
 
 func newTestNode(t testing.TB) *testNode {
-	n := &testNode{t: t, directory: t.TempDir(), mux: transport.NewMux()}
-	cluster := new(transporttest.Cluster)
+	n := &testNode{t: t, directory: t.TempDir(), mux: transport.NewMux(), clusterVersion: model.SupportedClusterVersion, mergedRows: map[string][]byte{}}
+	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
 	network := cluster.StartNetwork(t, 1)
 	var err error
 	n.blobs, err = blobstore.Open(filepath.Join(n.directory, "blobs"), network, cluster)
@@ -59,6 +63,10 @@ func newTestNode(t testing.TB) *testNode {
 		start := max(request.AfterSeq, r.checkpointSeq)
 		return &actorapi.EffectsResponse{FirstSeq: start + 1, Effects: r.effects[start:max(start, min(request.UntilSeq, start+maxEffectCount))]}, nil
 	})
+	actorapi.ReadLoggedRows.Handle(n.mux, func(_ context.Context, request *actorapi.LoggedRowsRequest) (*actorapi.Payload, error) {
+		return &actorapi.Payload{Data: n.getLoggedRows(request.Blob)}, nil
+	})
+	chunkcache.ReadRows.Handle(network.Mux(), n.readRows)
 	actorapi.GetLayer.Handle(n.mux, func(_ context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
 		whole, err := tryCallHost(n, (*Host).ExportLayer, &request.Snapshot)
 		if err != nil {
@@ -79,6 +87,24 @@ func newTestNode(t testing.TB) *testNode {
 	})
 	n.restartHosts()
 	return n
+}
+
+// getLoggedRows returns nil for a blob that a checkpoint has stored.
+func (n *testNode) getLoggedRows(blob model.Blob) []byte {
+	found, _ := n.repositories.Load(blob.Repo)
+	seq, position := blob.GetRowKey()
+	if rows := found.(*testRepository).loggedRows[seq]; rows != nil {
+		return rows[position]
+	}
+	return nil
+}
+
+func (n *testNode) readRows(_ context.Context, request *chunkcache.RowsRequest) (*chunkcache.RowsResponse, error) {
+	if content := n.getLoggedRows(request.Blob); content != nil {
+		return &chunkcache.RowsResponse{Data: content[request.Start:request.End]}, nil
+	}
+	data, err := repodb.ReadChunks(n.directory, request.Blob, request.Start, request.End)
+	return &chunkcache.RowsResponse{Data: data}, err
 }
 
 func (n *testNode) restartHosts() {
@@ -124,10 +150,12 @@ type testRepository struct {
 	effects       [][]byte
 	checkpointSeq uint64
 	pinnedSeqs    []uint64
+	// loggedRows holds the row blobs of the effects after checkpointSeq, by seq.
+	loggedRows map[uint64][][]byte
 }
 
 func (n *testNode) createRepository() *testRepository {
-	r := &testRepository{node: n, state: model.RepoState{ID: model.NewRepoID(1), DefaultBranch: "main"}}
+	r := &testRepository{node: n, loggedRows: map[uint64][][]byte{}, state: model.RepoState{ID: model.NewRepoID(1), DefaultBranch: "main"}}
 	n.repositories.Store(r.state.ID, r)
 	return r
 }
@@ -162,7 +190,7 @@ func (r *testRepository) commitEffect(effect []byte, change model.Change) {
 }
 
 func (r *testRepository) prepare(mutations ...actorapi.Mutation) *actorapi.PrepareResponse {
-	return callHost(r.node, (*Host).Prepare, &actorapi.PrepareRequest{Repo: r.state, Mutations: mutations})
+	return callHost(r.node, (*Host).Prepare, &actorapi.PrepareRequest{Repo: r.state, Mutations: mutations, ClusterVersion: r.node.clusterVersion})
 }
 
 // push prepares mutations as one batch and commits the effect.
@@ -170,6 +198,9 @@ func (r *testRepository) push(mutations ...actorapi.Mutation) *actorapi.PrepareR
 	response := r.prepare(mutations...)
 	if response.Effect != nil {
 		r.commitEffect(response.Effect, response.Change)
+	}
+	for _, index := range response.RowMutations {
+		r.loggedRows[r.state.Seq] = append(r.loggedRows[r.state.Seq], slices.Concat(mutations[index].Pack, r.node.mergedRows[string(mutations[index].Staged)]))
 	}
 	return response
 }
@@ -188,7 +219,7 @@ func (r *testRepository) pushCommit(name string) object.ID {
 
 func (r *testRepository) newStageRequest() *actorapi.StageRequest {
 	r.node.commitCount++
-	return &actorapi.StageRequest{Repo: r.state, Stage: model.Stage{Shard: 1, Index: uint64(r.node.commitCount)}}
+	return &actorapi.StageRequest{Repo: r.state, Stage: model.Stage{Shard: 1, Index: uint64(r.node.commitCount)}, ClusterVersion: r.node.clusterVersion}
 }
 
 func (r *testRepository) ingest(data []byte) *actorapi.StageResponse {
@@ -207,16 +238,27 @@ func (r *testRepository) pushLarge(data []byte, updates ...model.RefUpdate) *act
 }
 
 func (r *testRepository) stageCompaction() actorapi.Mutation {
-	return actorapi.Mutation{Staged: callHost(r.node, (*Host).Compact, r.newStageRequest()).Staged}
+	return r.stageRequest(r.newStageRequest())
+}
+
+func (r *testRepository) stageRequest(request *actorapi.StageRequest) actorapi.Mutation {
+	response := callHost(r.node, (*Host).Compact, request)
+	r.node.mergedRows[string(response.Staged)] = response.Rows
+	return actorapi.Mutation{Staged: response.Staged}
 }
 
 func (r *testRepository) compact() *actorapi.PrepareResponse { return r.push(r.stageCompaction()) }
 
 func (r *testRepository) checkpoint() {
+	var rowIndexes []actorapi.SeqIndex
+	for seq := range r.loggedRows {
+		rowIndexes = append(rowIndexes, actorapi.SeqIndex{Seq: seq})
+	}
 	callHost(r.node, (*Host).Checkpoint, &actorapi.CheckpointRequest{
-		Repo: r.state.ID, FirstSeq: r.checkpointSeq + 1, Effects: r.effects[r.checkpointSeq:], PinnedSeqs: r.pinnedSeqs,
+		Repo: r.state.ID, FirstSeq: r.checkpointSeq + 1, Effects: r.effects[r.checkpointSeq:], RowIndexes: rowIndexes, PinnedSeqs: r.pinnedSeqs,
 	})
 	r.checkpointSeq = r.state.Seq
+	clear(r.loggedRows)
 }
 
 func (r *testRepository) openView() *View { return callHost(r.node, (*Host).OpenView, new(r.state)) }

@@ -40,7 +40,7 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 			changes = append(changes, layer.RefChange{Entry: layer.RefEntry{Ref: branch}})
 		}
 	}
-	d := h.newDraft(&request.Repo, &version{own: parent.own})
+	d := h.newDraft(&request.Repo, &version{own: parent.own}, model.ClusterVersion1)
 	d.addRefChanges(changes)
 	ancestors := request.Repo.Lineage.Ancestors
 	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID}

@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -42,7 +41,7 @@ func (h *Host) Ingest(ctx context.Context, request *actorapi.StageRequest) (*act
 func newStageResponse(work *staged) *actorapi.StageResponse {
 	response := &actorapi.StageResponse{Staged: layer.Encode(work)}
 	if work.Pack != nil {
-		response.Blobs = work.Pack.ListBlobs()
+		response.Blobs = work.Pack.ListFiles()
 	}
 	return response
 }
@@ -63,26 +62,14 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 	// The indexer reports a pack over the limit; this reader only counts.
 	const readLimit = 2 * pack.MaxPackBytes
 	stream := &io.LimitedReader{R: file, N: readLimit}
-	index, err := h.writeBlob(ctx, request.Stage.NewBlobID(indexOrdinal), func(output io.Writer) error {
-		defer failpoint.WaitIfHeld(failpoint.Indexing)
-		return ingest.IndexLargePack(ctx, view.Store, stream, file, output, request.AdmittedObjects...)
-	})
-	return &layer.Pack{DataBlob: &model.Blob{ID: packID, Size: readLimit - stream.N}, IndexBlob: &index}, err
-}
-
-// writeBlob durably stores what write produces.
-func (h *Host) writeBlob(ctx context.Context, id model.BlobID, write func(io.Writer) error) (model.Blob, error) {
-	file, err := h.blobs.Create(ctx, id)
-	if err != nil {
-		return model.Blob{}, err
+	maxIndexBytes := getMaxFileIndexBytes(request.ClusterVersion)
+	index := h.newPartWriter(ctx, request.Stage.NewBlobID(indexOrdinal), maxIndexBytes)
+	defer index.abort()
+	err = ingest.IndexLargePack(ctx, view.Store, stream, file, index, request.AdmittedObjects...)
+	if failpoint.WaitIfHeld(failpoint.Indexing); err != nil {
+		return nil, err
 	}
-	defer file.Abort()
-	output := bufio.NewWriterSize(file, 64<<10)
-	if err := write(output); err != nil {
-		return model.Blob{}, err
-	}
-	if err := output.Flush(); err != nil {
-		return model.Blob{}, err
-	}
-	return file.Commit()
+	pushed := &layer.Pack{DataBlob: &model.Blob{ID: packID, Size: readLimit - stream.N}}
+	pushed.Index, pushed.IndexBlob, err = index.commit(maxIndexBytes)
+	return pushed, err
 }

@@ -18,7 +18,7 @@ import (
 type blobReader struct {
 	*chunkcache.File
 	blob model.Blob
-	// indexFile is open for as long as the pack's index is reachable.
+	// indexFile is open for as long as the pack's index is reachable. It is nil for an inline index.
 	indexFile *chunkcache.File
 }
 
@@ -50,11 +50,13 @@ func openInlinePack(stored *layer.Pack) (*odb.Pack, error) {
 }
 
 func (h *Host) openPacks(ctx context.Context, stored []*layer.Pack) ([]*odb.Pack, error) {
-	getWithoutIO := func(stored *layer.Pack) *odb.Pack {
+	getWithoutIO := func(stored *layer.Pack) (opened *odb.Pack) {
 		if !stored.IsInline() {
-			return h.blobPacks.get(stored.IndexBlob.ID)
+			opened = h.blobPacks.get(stored.DataBlob.ID)
 		}
-		opened, _ := openInlinePack(stored) // On a failure, openPack runs and reports it.
+		if opened == nil && (stored.IsInline() || stored.IsRows()) {
+			opened, _ = h.openPack(ctx, stored) // On a failure, the load runs and reports it.
+		}
 		return opened
 	}
 	return loadMissing(stored, getWithoutIO, func(stored *layer.Pack) (*odb.Pack, error) { return h.openPack(ctx, stored) })
@@ -64,9 +66,9 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	if stored.IsInline() {
 		return openInlinePack(stored)
 	}
-	index, indexFile, err := h.mapIndex(ctx, *stored.IndexBlob)
+	index, indexFile, err := h.openIndex(ctx, stored)
 	if err != nil {
-		return nil, fmt.Errorf("map index %s: %w", stored.IndexBlob.ID, err)
+		return nil, fmt.Errorf("open the index of pack %s: %w", stored.DataBlob.ID, err)
 	}
 	file, err := h.blobs.Open(ctx, *stored.DataBlob)
 	if err != nil {
@@ -75,8 +77,16 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	reader := &blobReader{File: file, blob: *stored.DataBlob, indexFile: indexFile}
 	runtime.AddCleanup(reader, closeBlobFile, file)
 	opened := odb.NewPack(index, reader)
-	h.blobPacks.add(stored.IndexBlob.ID, opened)
+	h.blobPacks.add(stored.DataBlob.ID, opened)
 	return opened, nil
+}
+
+func (h *Host) openIndex(ctx context.Context, stored *layer.Pack) (*pack.Index, *chunkcache.File, error) {
+	if stored.IndexBlob != nil {
+		return h.mapIndex(ctx, *stored.IndexBlob)
+	}
+	index, err := pack.ParseIndex(stored.Index)
+	return index, nil, err
 }
 
 func (h *Host) mapIndex(ctx context.Context, blob model.Blob) (*pack.Index, *chunkcache.File, error) {

@@ -19,18 +19,24 @@ type draft struct {
 	state *model.RepoState
 	// base is the committed own layer.
 	base *layer.Layer
+	// canAddRows is set once every node of the cluster reads row blobs.
+	canAddRows bool
 
-	inherited   *inheritance
-	store       *odb.Store
-	refs        layer.Refs
-	nextOrdinal int64
-	effect      layer.Effect
-	change      model.Change
-	commitDiffs []actorapi.CommitDiff
+	inherited    *inheritance
+	store        *odb.Store
+	refs         layer.Refs
+	nextOrdinal  int64
+	effect       layer.Effect
+	change       model.Change
+	commitDiffs  []actorapi.CommitDiff
+	rowMutations []int
 }
 
-func (h *Host) newDraft(state *model.RepoState, committed *version) *draft {
-	d := &draft{host: h, state: state, base: committed.own, inherited: committed.inherited, store: committed.store, refs: committed.refs}
+func (h *Host) newDraft(state *model.RepoState, committed *version, clusterVersion model.ClusterVersion) *draft {
+	d := &draft{
+		host: h, state: state, base: committed.own, canAddRows: clusterVersion >= model.ClusterVersion2,
+		inherited: committed.inherited, store: committed.store, refs: committed.refs,
+	}
 	if packs := d.base.Packs; len(packs) > 0 {
 		// Ordinals below 0 belong to flattened ancestors.
 		d.nextOrdinal = max(0, packs[len(packs)-1].Ordinal+1)
@@ -46,7 +52,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	d := h.newDraft(&request.Repo, committed)
+	d := h.newDraft(&request.Repo, committed, request.ClusterVersion)
 	d.store = committed.getStore(ctx)
 	defer runtime.KeepAlive(d)
 	stagedWork, err := d.addCompactions(ctx, request.Mutations)
@@ -66,13 +72,14 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	}
 	result := committed
 	if !d.isEmpty() {
-		if result, err = d.buildVersion(); err != nil {
+		if result, err = d.buildVersion(ctx); err != nil {
 			return nil, err
 		}
 		if err := h.setPrepared(request.Repo.ID, active, result); err != nil {
 			return nil, err
 		}
 		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs
+		response.RowMutations = d.rowMutations
 		requestCompactions(response, result.own)
 	}
 	if result.refs.Len() <= actorapi.MaxCachedRefs {
@@ -93,7 +100,12 @@ func (d *draft) addCompactions(ctx context.Context, mutations []actorapi.Mutatio
 		work := new(staged)
 		err := layer.Decode(mutations[index].Staged, work)
 		if err == nil && work.Compaction != nil && d.isEmpty() {
-			err = d.addCompaction(ctx, work.Compaction, work.Pack)
+			if work.RowBytes > 0 {
+				work.Pack = d.newRowPack(work.Pack.Index, work.RowBytes, index)
+			}
+			if err = d.addCompaction(ctx, work.Compaction, work.Pack); d.isEmpty() {
+				d.rowMutations = nil
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -107,10 +119,18 @@ func (d *draft) isEmpty() bool {
 	return len(d.effect.Changes) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil
 }
 
+// newRowPack returns the pack of a mutation as the effect's next row blob. The node adds its bytes to the log entry.
+func (d *draft) newRowPack(index []byte, size int64, mutationIndex int) *layer.Pack {
+	snapshot := model.Snapshot{Repo: d.state.ID, Seq: d.state.Seq + 1, EffectID: d.effect.ID}
+	blob := model.NewRowBlob(snapshot, uint8(len(d.rowMutations)), size)
+	d.rowMutations = append(d.rowMutations, mutationIndex)
+	return &layer.Pack{Index: index, DataBlob: &blob}
+}
+
 func (d *draft) addPack(added *layer.Pack, ordinal int64) {
 	added.Ordinal = ordinal
 	d.effect.AddedPacks = append(d.effect.AddedPacks, added)
-	d.change.AddedBlobs = append(d.change.AddedBlobs, added.ListBlobs()...)
+	d.change.AddedBlobs = append(d.change.AddedBlobs, added.ListFiles()...)
 }
 
 func (d *draft) addRefChanges(changes []layer.RefChange) {
@@ -121,7 +141,7 @@ func (d *draft) addRefChanges(changes []layer.RefChange) {
 
 // buildVersion completes d.change and returns the version that d.effect produces. The own
 // layer comes from the code that replays effects, so a reloaded actor has the same state.
-func (d *draft) buildVersion() (*version, error) {
+func (d *draft) buildVersion(ctx context.Context) (*version, error) {
 	own, err := d.base.Apply([]layer.Effect{d.effect})
 	if err != nil {
 		return nil, err
@@ -129,6 +149,9 @@ func (d *draft) buildVersion() (*version, error) {
 	d.change.EffectID = d.effect.ID
 	for _, stored := range own.Packs {
 		d.change.SizeBytes += stored.GetSize()
+	}
+	if len(d.rowMutations) > 0 {
+		return d.host.buildVersion(ctx, d.inherited, own) // d.store would keep their bytes in memory.
 	}
 	return &version{inherited: d.inherited, own: own, store: d.store.WithAccount(nil), refs: d.inherited.refs.WithLayer(own)}, nil
 }

@@ -121,6 +121,9 @@ func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
 		return !isStored && !change.Entry.Ref.ID.IsZero()
 	})
 	if needsPack {
+		if d.canAddRows && len(pushed.Data) > model.MaxInlinePackBytes {
+			pushed = d.newRowPack(pushed.Index, pushed.GetSize(), p.mutationIndex)
+		}
 		d.addPack(pushed, d.nextOrdinal)
 		d.store = p.store
 		d.nextOrdinal++
@@ -133,7 +136,7 @@ func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
 func (p *push) recordCommitDiff(pushed *layer.Pack) {
 	packs := p.store.ListPacks()
 	index := packs[len(packs)-1].Index
-	if !index.IsCommitDiff() || len(p.mutation.Pack) == 0 {
+	if !index.IsCommitDiff() || !pushed.IsInline() {
 		return
 	}
 	position, _ := index.FindFirstCommit()

@@ -17,6 +17,8 @@ type staged struct {
 	// Pack is nil if there are no objects to store.
 	Pack       *layer.Pack
 	Compaction *compaction
+	// RowBytes is the size of StageResponse.Rows. Unless it is 0, Pack has only its index.
+	RowBytes int64
 	// UnpackError is the reason why a pushed pack is invalid. LacksObjects is set if that
 	// is a link or delta base that the repository does not have.
 	UnpackError  string

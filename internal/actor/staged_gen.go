@@ -99,9 +99,9 @@ func (z *compaction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *staged) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Pack"
-	o = append(o, 0x84, 0xa4, 0x50, 0x61, 0x63, 0x6b)
+	o = append(o, 0x85, 0xa4, 0x50, 0x61, 0x63, 0x6b)
 	if z.Pack == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -122,6 +122,9 @@ func (z *staged) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "RowBytes"
+	o = append(o, 0xa8, 0x52, 0x6f, 0x77, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.RowBytes)
 	// string "UnpackError"
 	o = append(o, 0xab, 0x55, 0x6e, 0x70, 0x61, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.UnpackError)
@@ -183,6 +186,12 @@ func (z *staged) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "RowBytes":
+			z.RowBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowBytes")
+				return
+			}
 		case "UnpackError":
 			z.UnpackError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -221,6 +230,6 @@ func (z *staged) Msgsize() (s int) {
 	} else {
 		s += z.Compaction.Msgsize()
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
+	s += 9 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
 	return
 }

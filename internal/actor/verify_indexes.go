@@ -26,7 +26,7 @@ func (a *actor) verifyDueIndexes(used *version) {
 func checkIndexes(packs []*odb.Pack, verify func(*chunkcache.File) error) {
 	for _, opened := range packs {
 		reader, isBlob := opened.Data.(*blobReader)
-		if !isBlob {
+		if !isBlob || reader.indexFile == nil {
 			continue
 		}
 		if err := verify(reader.indexFile); err != nil {

@@ -59,7 +59,7 @@ type Mutation struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 	// RequiresNoRefs rejects the updates if the repository has a ref.
 	RequiresNoRefs bool `msg:",omitempty"`
-	// At most one of Pack (a complete small pack) and Staged (StageResponse.Staged) is set.
+	// At most one of Pack (a complete pack that travels in the log) and Staged (StageResponse.Staged) is set.
 	Pack   []byte
 	Staged []byte
 }
@@ -69,6 +69,8 @@ type Mutation struct {
 type PrepareRequest struct {
 	Repo      model.RepoState
 	Mutations []Mutation
+	// ClusterVersion selects the formats of the effect.
+	ClusterVersion model.ClusterVersion
 }
 
 // PrepareResponse is the decision on a PrepareRequest.
@@ -78,6 +80,8 @@ type PrepareResponse struct {
 	// Effect produces sequence number Repo.Seq+1. It is nil if nothing was accepted.
 	Effect []byte
 	Change model.Change
+	// RowMutations has, for each row blob of Effect, the index of the mutation whose pack that is.
+	RowMutations []int
 	// Refs is the ref list after Effect, or nil if it exceeds MaxCachedRefs.
 	Refs *model.RefList
 	// CommitDiffs describes some of the packs that Effect stores, oldest first.
@@ -105,6 +109,8 @@ type CommitDiff struct {
 type StageRequest struct {
 	Repo  model.RepoState
 	Stage model.Stage
+	// ClusterVersion selects the formats of the result.
+	ClusterVersion model.ClusterVersion
 	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.
 	IsMajor bool
 	// AdmittedObjects lists the objects that may fail a check of Ingest.
@@ -116,6 +122,9 @@ type StageResponse struct {
 	// Staged is the input of Mutation.Staged. It is nil if there is nothing to publish.
 	Staged []byte
 	Blobs  []model.Blob
+	// Rows is the merged pack if that is to be a row blob. No other mutation may share its batch,
+	// because the actor cannot read it before it has committed.
+	Rows []byte
 	// UnpackError is the reason why Ingest rejected the pack.
 	UnpackError string
 }
@@ -141,9 +150,22 @@ type CheckpointRequest struct {
 	Repo     model.RepoID
 	FirstSeq uint64
 	Effects  [][]byte
+	// RowIndexes locates the effects that add row blobs.
+	RowIndexes []SeqIndex
 	// PinnedSeqs lists, in ascending order, the snapshots that must stay exportable
 	// in addition to the one that the last effect produces.
 	PinnedSeqs []uint64
+}
+
+// SeqIndex is the log index of the effect at Seq.
+//
+//msgp:tuple SeqIndex
+type SeqIndex struct{ Seq, Index uint64 }
+
+// LoggedRowsRequest names a row blob and the log index of the effect that adds it.
+type LoggedRowsRequest struct {
+	Blob  model.Blob
+	Index uint64
 }
 
 // EventsRequest asks for up to Limit ref events after AfterSeq.

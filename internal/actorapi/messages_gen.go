@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Repo"
-	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -29,11 +29,20 @@ func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Effects {
 		o = msgp.AppendBytes(o, z.Effects[za0001])
 	}
+	// string "RowIndexes"
+	o = append(o, 0xaa, 0x52, 0x6f, 0x77, 0x49, 0x6e, 0x64, 0x65, 0x78, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RowIndexes)))
+	for za0002 := range z.RowIndexes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.RowIndexes[za0002].Seq)
+		o = msgp.AppendUint64(o, z.RowIndexes[za0002].Index)
+	}
 	// string "PinnedSeqs"
 	o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
-	for za0002 := range z.PinnedSeqs {
-		o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
+	for za0003 := range z.PinnedSeqs {
+		o = msgp.AppendUint64(o, z.PinnedSeqs[za0003])
 	}
 	return
 }
@@ -87,22 +96,56 @@ func (z *CheckpointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "PinnedSeqs":
+		case "RowIndexes":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowIndexes")
+				return
+			}
+			if cap(z.RowIndexes) >= int(zb0003) {
+				z.RowIndexes = (z.RowIndexes)[:zb0003]
+			} else {
+				z.RowIndexes = make([]SeqIndex, zb0003)
+			}
+			for za0002 := range z.RowIndexes {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RowIndexes", za0002)
+					return
+				}
+				if zb0004 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+					return
+				}
+				z.RowIndexes[za0002].Seq, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RowIndexes", za0002, "Seq")
+					return
+				}
+				z.RowIndexes[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RowIndexes", za0002, "Index")
+					return
+				}
+			}
+		case "PinnedSeqs":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PinnedSeqs")
 				return
 			}
-			if cap(z.PinnedSeqs) >= int(zb0003) {
-				z.PinnedSeqs = (z.PinnedSeqs)[:zb0003]
+			if cap(z.PinnedSeqs) >= int(zb0005) {
+				z.PinnedSeqs = (z.PinnedSeqs)[:zb0005]
 			} else {
-				z.PinnedSeqs = make([]uint64, zb0003)
+				z.PinnedSeqs = make([]uint64, zb0005)
 			}
-			for za0002 := range z.PinnedSeqs {
-				z.PinnedSeqs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0003 := range z.PinnedSeqs {
+				z.PinnedSeqs[za0003], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PinnedSeqs", za0002)
+					err = msgp.WrapError(err, "PinnedSeqs", za0003)
 					return
 				}
 			}
@@ -124,7 +167,7 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 	for za0001 := range z.Effects {
 		s += msgp.BytesPrefixSize + len(z.Effects[za0001])
 	}
-	s += 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
+	s += 11 + msgp.ArrayHeaderSize + (len(z.RowIndexes) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
 	return
 }
 
@@ -1396,6 +1439,71 @@ func (z *ListRefsRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LoggedRowsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Blob"
+	o = append(o, 0x82, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
+	o, err = z.Blob.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Blob")
+		return
+	}
+	// string "Index"
+	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LoggedRowsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Blob":
+			bts, err = z.Blob.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blob")
+				return
+			}
+		case "Index":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LoggedRowsRequest) Msgsize() (s int) {
+	s = 1 + 5 + z.Blob.Msgsize() + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1625,9 +1733,9 @@ func (z *Payload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Repo"
-	o = append(o, 0x82, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -1642,6 +1750,13 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Mutations", za0001)
 			return
 		}
+	}
+	// string "ClusterVersion"
+	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.ClusterVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClusterVersion")
+		return
 	}
 	return
 }
@@ -1689,6 +1804,12 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ClusterVersion":
+			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1707,15 +1828,16 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Mutations {
 		s += z.Mutations[za0001].Msgsize()
 	}
+	s += 15 + z.ClusterVersion.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Results"
-	o = append(o, 0x88, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+	o = append(o, 0x89, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
 		o, err = z.Results[za0001].MarshalMsg(o)
@@ -1734,6 +1856,12 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Change")
 		return
 	}
+	// string "RowMutations"
+	o = append(o, 0xac, 0x52, 0x6f, 0x77, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RowMutations)))
+	for za0002 := range z.RowMutations {
+		o = msgp.AppendInt(o, z.RowMutations[za0002])
+	}
 	// string "Refs"
 	o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
 	if z.Refs == nil {
@@ -1748,10 +1876,10 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CommitDiffs"
 	o = append(o, 0xab, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x44, 0x69, 0x66, 0x66, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.CommitDiffs)))
-	for za0002 := range z.CommitDiffs {
-		o, err = z.CommitDiffs[za0002].MarshalMsg(o)
+	for za0003 := range z.CommitDiffs {
+		o, err = z.CommitDiffs[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "CommitDiffs", za0002)
+			err = msgp.WrapError(err, "CommitDiffs", za0003)
 			return
 		}
 	}
@@ -1816,6 +1944,25 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Change")
 				return
 			}
+		case "RowMutations":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RowMutations")
+				return
+			}
+			if cap(z.RowMutations) >= int(zb0003) {
+				z.RowMutations = (z.RowMutations)[:zb0003]
+			} else {
+				z.RowMutations = make([]int, zb0003)
+			}
+			for za0002 := range z.RowMutations {
+				z.RowMutations[za0002], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RowMutations", za0002)
+					return
+				}
+			}
 		case "Refs":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1834,21 +1981,21 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "CommitDiffs":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CommitDiffs")
 				return
 			}
-			if cap(z.CommitDiffs) >= int(zb0003) {
-				z.CommitDiffs = (z.CommitDiffs)[:zb0003]
+			if cap(z.CommitDiffs) >= int(zb0004) {
+				z.CommitDiffs = (z.CommitDiffs)[:zb0004]
 			} else {
-				z.CommitDiffs = make([]CommitDiff, zb0003)
+				z.CommitDiffs = make([]CommitDiff, zb0004)
 			}
-			for za0002 := range z.CommitDiffs {
-				bts, err = z.CommitDiffs[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.CommitDiffs {
+				bts, err = z.CommitDiffs[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "CommitDiffs", za0002)
+					err = msgp.WrapError(err, "CommitDiffs", za0003)
 					return
 				}
 			}
@@ -1888,17 +2035,59 @@ func (z *PrepareResponse) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += 7 + msgp.BytesPrefixSize + len(z.Effect) + 7 + z.Change.Msgsize() + 5
+	s += 7 + msgp.BytesPrefixSize + len(z.Effect) + 7 + z.Change.Msgsize() + 13 + msgp.ArrayHeaderSize + (len(z.RowMutations) * (msgp.IntSize)) + 5
 	if z.Refs == nil {
 		s += msgp.NilSize
 	} else {
 		s += z.Refs.Msgsize()
 	}
 	s += 12 + msgp.ArrayHeaderSize
-	for za0002 := range z.CommitDiffs {
-		s += z.CommitDiffs[za0002].Msgsize()
+	for za0003 := range z.CommitDiffs {
+		s += z.CommitDiffs[za0003].Msgsize()
 	}
 	s += 21 + msgp.BoolSize + 21 + msgp.BoolSize + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SeqIndex) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Seq)
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SeqIndex) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seq")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SeqIndex) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1906,12 +2095,12 @@ func (z *PrepareResponse) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1932,10 +2121,17 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Stage")
 			return
 		}
+		// string "ClusterVersion"
+		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o, err = z.ClusterVersion.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterVersion")
+			return
+		}
 		// string "IsMajor"
 		o = append(o, 0xa7, 0x49, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72)
 		o = msgp.AppendBool(o, z.IsMajor)
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "AdmittedObjects"
 			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
@@ -1981,6 +2177,12 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stage")
 				return
 			}
+		case "ClusterVersion":
+			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		case "IsMajor":
 			z.IsMajor, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2020,7 +2222,7 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 8 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 8 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
 	for za0001 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0001].Msgsize()
 	}
@@ -2030,9 +2232,9 @@ func (z *StageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Staged"
-	o = append(o, 0x83, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
+	o = append(o, 0x84, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBytes(o, z.Staged)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
@@ -2044,6 +2246,9 @@ func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Rows"
+	o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
+	o = msgp.AppendBytes(o, z.Rows)
 	// string "UnpackError"
 	o = append(o, 0xab, 0x55, 0x6e, 0x70, 0x61, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.UnpackError)
@@ -2093,6 +2298,12 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Rows":
+			z.Rows, bts, err = msgp.ReadBytesBytes(bts, z.Rows)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows")
+				return
+			}
 		case "UnpackError":
 			z.UnpackError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -2117,7 +2328,7 @@ func (z *StageResponse) Msgsize() (s int) {
 	for za0001 := range z.Blobs {
 		s += z.Blobs[za0001].Msgsize()
 	}
-	s += 12 + msgp.StringPrefixSize + len(z.UnpackError)
+	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 12 + msgp.StringPrefixSize + len(z.UnpackError)
 	return
 }
 

@@ -65,18 +65,33 @@ func (s *Store) Install(id model.BlobID, temporaryPath string) error {
 	defer s.namespace.RUnlock()
 	s.markUnreliable(id)
 	path := s.getPath(id)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := s.createShardDirectory(id.Stage().Shard); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	if err := syncPaths(filepath.Dir(path), s.directory); err != nil {
+	if err := syncPaths(filepath.Dir(path)); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.unreliable, id)
+	return nil
+}
+
+// createShardDirectory syncs the parent only for the first blob of a shard in this process.
+func (s *Store) createShardDirectory(shard model.ShardID) error {
+	directory := s.getShardDirectory(shard)
+	_, isDurable := s.durableShards.Load(shard)
+	if _, err := os.Stat(directory); err == nil && isDurable {
+		return nil
+	}
+	s.durableShards.Delete(shard)
+	if err := errors.Join(os.MkdirAll(directory, 0o700), syncPaths(s.directory)); err != nil {
+		return err
+	}
+	s.durableShards.Store(shard, nil)
 	return nil
 }
 

@@ -168,7 +168,7 @@ func (s *Store) listSources(id model.BlobID, source model.Blob) []model.Blob {
 		sources = append(sources, source)
 		source.ID = id
 	}
-	for _, node := range s.listOtherReplicas(source.ID, 0) {
+	for _, node := range s.ListOtherReplicas(source.ID, 0) {
 		source.Node = node
 		sources = append(sources, source)
 	}

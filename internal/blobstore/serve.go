@@ -52,9 +52,9 @@ func (r replicaSource) ReadChunk(index int, buffer []byte) (chunkfile.Chunk, err
 	return chunk, err
 }
 
-// listOtherReplicas returns the other replicas of a blob, rotated so that different values
+// ListOtherReplicas returns the other replicas of a blob, rotated so that different values
 // of rotation prefer different nodes.
-func (s *Store) listOtherReplicas(id model.BlobID, rotation int) []model.NodeID {
+func (s *Store) ListOtherReplicas(id model.BlobID, rotation int) []model.NodeID {
 	nodes := slices.DeleteFunc(slices.Clone(s.nodes.GetReplicas(id.Stage().Shard)), func(node model.NodeID) bool {
 		return node == s.network.Self()
 	})
@@ -77,7 +77,7 @@ func (s *Store) listOtherReplicas(id model.BlobID, rotation int) []model.NodeID 
 // FetchChunk passes one chunk of a replicated blob to consume. It tries blob.Node, if that
 // is set, and the other replicas. If one stalls, consume may run more than once and concurrently.
 func (s *Store) FetchChunk(ctx context.Context, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
-	nodes := s.listOtherReplicas(blob.ID, index/chunkfile.ReadaheadChunks)
+	nodes := s.ListOtherReplicas(blob.ID, index/chunkfile.ReadaheadChunks)
 	if blob.Node != 0 {
 		nodes = slices.Insert(nodes, 0, blob.Node)
 	}

@@ -41,6 +41,8 @@ type Store struct {
 	// namespace excludes the removal of blobs (write lock) from their installation and
 	// from the cancellation of a retirement (read lock). It is acquired before mutex.
 	namespace sync.RWMutex
+	// durableShards has a key for each shard whose directory has been synced into its parent.
+	durableShards sync.Map
 
 	mutex     sync.Mutex
 	files     map[model.BlobID]*chunkfile.File

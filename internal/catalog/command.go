@@ -89,6 +89,13 @@ type Effect struct {
 	Change model.Change `msg:"c"`
 	// Data aliases the decoded entry.
 	Data []byte `msg:"d,zerocopy"`
+	// Rows has the bytes of each row blob that the effect adds.
+	Rows []RowBytes `msg:"r,omitempty"`
+}
+
+// RowBytes is the content of a row blob. Data aliases the decoded entry.
+type RowBytes struct {
+	Data []byte `msg:"d,zerocopy"`
 }
 
 // Update changes the settings of a live repository.

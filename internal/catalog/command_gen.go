@@ -1277,17 +1277,11 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "e"
 		o = append(o, 0xa1, 0x65)
-		// map header, size 2
-		// string "c"
-		o = append(o, 0x82, 0xa1, 0x63)
-		o, err = z.Effect.Change.MarshalMsg(o)
+		o, err = z.Effect.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Effect", "Change")
+			err = msgp.WrapError(err, "Effect")
 			return
 		}
-		// string "d"
-		o = append(o, 0xa1, 0x64)
-		o = msgp.AppendBytes(o, z.Effect.Data)
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
@@ -1355,51 +1349,22 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "e":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Effect.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Effect")
 				return
 			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Effect")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "c":
-					bts, err = z.Effect.Change.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Effect", "Change")
-						return
-					}
-				case "d":
-					z.Effect.Data, bts, err = msgp.ReadBytesZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Effect", "Data")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Effect")
-						return
-					}
-				}
-			}
 		case "p":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pushes")
 				return
 			}
-			if cap(z.Pushes) >= int(zb0003) {
-				z.Pushes = (z.Pushes)[:zb0003]
+			if cap(z.Pushes) >= int(zb0002) {
+				z.Pushes = (z.Pushes)[:zb0002]
 			} else {
-				z.Pushes = make([]Push, zb0003)
+				z.Pushes = make([]Push, zb0002)
 			}
 			for za0001 := range z.Pushes {
 				bts, err = z.Pushes[za0001].UnmarshalMsg(bts)
@@ -1409,16 +1374,16 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "g":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stages")
 				return
 			}
-			if cap(z.Stages) >= int(zb0004) {
-				z.Stages = (z.Stages)[:zb0004]
+			if cap(z.Stages) >= int(zb0003) {
+				z.Stages = (z.Stages)[:zb0003]
 			} else {
-				z.Stages = make([]uint64, zb0004)
+				z.Stages = make([]uint64, zb0003)
 			}
 			for za0002 := range z.Stages {
 				z.Stages[za0002], bts, err = msgp.ReadUint64Bytes(bts)
@@ -1441,7 +1406,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 2 + 1 + 2 + z.Effect.Change.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Effect.Data) + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 2 + z.Effect.Msgsize() + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Pushes {
 		s += z.Pushes[za0001].Msgsize()
 	}
@@ -1452,17 +1417,41 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Effect) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "c"
-	o = append(o, 0x82, 0xa1, 0x63)
-	o, err = z.Change.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Rows == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "d"
-	o = append(o, 0xa1, 0x64)
-	o = msgp.AppendBytes(o, z.Data)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "c"
+		o = append(o, 0xa1, 0x63)
+		o, err = z.Change.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+		// string "d"
+		o = append(o, 0xa1, 0x64)
+		o = msgp.AppendBytes(o, z.Data)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Rows)))
+			for za0001 := range z.Rows {
+				// map header, size 1
+				// string "d"
+				o = append(o, 0x81, 0xa1, 0x64)
+				o = msgp.AppendBytes(o, z.Rows[za0001].Data)
+			}
+		}
+	}
 	return
 }
 
@@ -1496,6 +1485,48 @@ func (z *Effect) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Data")
 				return
 			}
+		case "r":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rows")
+				return
+			}
+			if cap(z.Rows) >= int(zb0002) {
+				z.Rows = (z.Rows)[:zb0002]
+			} else {
+				z.Rows = make([]RowBytes, zb0002)
+			}
+			for za0001 := range z.Rows {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rows", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Rows", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "d":
+						z.Rows[za0001].Data, bts, err = msgp.ReadBytesZC(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rows", za0001, "Data")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Rows", za0001)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1510,7 +1541,10 @@ func (z *Effect) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Effect) Msgsize() (s int) {
-	s = 1 + 2 + z.Change.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + 2 + z.Change.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Rows {
+		s += 1 + 2 + msgp.BytesPrefixSize + len(z.Rows[za0001].Data)
+	}
 	return
 }
 
@@ -1550,17 +1584,11 @@ func (z *FinishFork) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Effect == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "c"
-				o = append(o, 0x82, 0xa1, 0x63)
-				o, err = z.Effect.Change.MarshalMsg(o)
+				o, err = z.Effect.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Effect", "Change")
+					err = msgp.WrapError(err, "Effect")
 					return
 				}
-				// string "d"
-				o = append(o, 0xa1, 0x64)
-				o = msgp.AppendBytes(o, z.Effect.Data)
 			}
 		}
 	}
@@ -1608,39 +1636,10 @@ func (z *FinishFork) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Effect == nil {
 					z.Effect = new(Effect)
 				}
-				var zb0002 uint32
-				zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Effect.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Effect")
 					return
-				}
-				for zb0002 > 0 {
-					zb0002--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Effect")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "c":
-						bts, err = z.Effect.Change.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Effect", "Change")
-							return
-						}
-					case "d":
-						z.Effect.Data, bts, err = msgp.ReadBytesZC(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Effect", "Data")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Effect")
-							return
-						}
-					}
 				}
 			}
 		default:
@@ -1661,7 +1660,7 @@ func (z *FinishFork) Msgsize() (s int) {
 	if z.Effect == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + z.Effect.Change.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Effect.Data)
+		s += z.Effect.Msgsize()
 	}
 	return
 }
@@ -2216,6 +2215,58 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Revocation) Msgsize() (s int) {
 	s = 1 + 2 + z.Token.Msgsize() + 2 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *RowBytes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "d"
+	o = append(o, 0x81, 0xa1, 0x64)
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RowBytes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "d":
+			z.Data, bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Data")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *RowBytes) Msgsize() (s int) {
+	s = 1 + 2 + msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 

@@ -90,6 +90,9 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	logged := c.GetLoggedEffects(repository)
 	logged.Indexes = append(logged.Indexes, c.applied)
 	logged.uncapturedCost += effectReadCost + len(effect.Data)
+	for _, rows := range effect.Rows {
+		logged.uncapturedCost += len(rows.Data)
+	}
 	c.effects[state.ID] = logged
 	c.needsCheckpoint = c.needsCheckpoint || logged.uncapturedCost >= maxReplayCost
 

@@ -1,5 +1,5 @@
 // Package chunkcache makes any blob of the cluster readable as a local file. A replica's
-// own blob is used in place; any other is a sparse file whose chunks are fetched on demand.
+// own file is used in place; any other blob is a sparse file whose chunks are fetched on demand.
 // The cache also holds the node-local blobs that this node's workers create.
 //
 // Cache runs in the node. Client runs in a worker and reads the same files directly.
@@ -132,7 +132,7 @@ func (c *Cache) acquireExisting(blob model.Blob) *chunkfile.File {
 		c.removeFile(blob, file)
 		file.Release()
 	}
-	if isNodeLocal(blob.ID) {
+	if isNodeLocal(blob.ID) || blob.IsRows() {
 		return nil
 	}
 	file, err := c.config.Store.Acquire(blob.ID)

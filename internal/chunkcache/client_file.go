@@ -102,6 +102,9 @@ type File struct {
 // Open returns a reader of blob, which may outlive ctx. It loads no chunk.
 func (c *Client) Open(ctx context.Context, blob model.Blob) (*File, error) {
 	f := &File{node: c.node, blob: blob}
+	if blob.IsRows() {
+		return f, nil // Its effect may not have committed yet, and most row blobs are never read.
+	}
 	if err := f.loadChunks(ctx, loadRequest{}, func() error { return nil }); err != nil {
 		return nil, err
 	}

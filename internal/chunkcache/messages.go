@@ -70,3 +70,12 @@ type commitRequest struct {
 	Blob     model.Blob
 	FileName string
 }
+
+// RowsRequest asks for the bytes [Start, End) of a row blob. Start is a multiple of chunkfile.ChunkBytes.
+type RowsRequest struct {
+	Blob       model.Blob
+	Start, End int64
+}
+
+// RowsResponse holds the bytes of a RowsRequest, which the replica has verified.
+type RowsResponse struct{ Data []byte }

@@ -81,7 +81,7 @@ func (c *Cache) ChoosePeer(holders []model.NodeID, key []byte) model.NodeID {
 }
 
 func (c *Cache) chooseChunkPeer(blob model.Blob, index int) model.NodeID {
-	if IsOneOff(blob.ID) {
+	if IsOneOff(blob.ID) || blob.IsRows() && c.isHolder(blob) {
 		return c.config.Network.Self()
 	}
 	return c.ChoosePeer(c.listHolders(blob), append(blob.ID[:], byte(index%stripeCount)))
@@ -116,7 +116,11 @@ func (c *Cache) fetchFromHolders(ctx context.Context, blob model.Blob, index int
 	if isNodeLocal(blob.ID) {
 		return c.fetchFromCache(ctx, blob.Node, blob, index, consume)
 	}
-	return retryWhileConnecting(func() error { return c.config.Store.FetchChunk(ctx, blob, index, consume) })
+	fetchFromReplicas := c.config.Store.FetchChunk
+	if blob.IsRows() {
+		fetchFromReplicas = c.fetchRows
+	}
+	return retryWhileConnecting(func() error { return fetchFromReplicas(ctx, blob, index, consume) })
 }
 
 // retryWhileConnecting keeps the slow handshakes at the start of a burst from failing

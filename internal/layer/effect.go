@@ -30,7 +30,7 @@ type RefChange struct {
 	Old   object.ID
 }
 
-// Pack is a pack and its index, both inline or both blobs.
+// Pack is a pack and its index. Each is inline unless its blob is set. Only a file has IndexBlob.
 type Pack struct {
 	// Ordinal orders the packs of a layer, oldest first.
 	Ordinal   int64
@@ -40,8 +40,19 @@ type Pack struct {
 	IndexBlob *model.Blob
 }
 
-// IsInline reports whether Data and Index are set rather than the blobs.
+// IsInline reports whether Data is set rather than DataBlob.
 func (p *Pack) IsInline() bool { return p.DataBlob == nil }
+
+// IsRows reports whether DataBlob is a row blob.
+func (p *Pack) IsRows() bool { return p.DataBlob != nil && p.DataBlob.IsRows() }
+
+// GetRowBytes returns the size of the pack if it is a row blob, and otherwise 0.
+func (p *Pack) GetRowBytes() int64 {
+	if p.IsRows() {
+		return p.DataBlob.Size
+	}
+	return 0
+}
 
 // GetSize returns the size of the pack without its index.
 func (p *Pack) GetSize() int64 {
@@ -54,12 +65,14 @@ func (p *Pack) GetSize() int64 {
 // GetInlineBytes returns the memory that Data and Index occupy.
 func (p *Pack) GetInlineBytes() int64 { return int64(len(p.Data) + len(p.Index)) }
 
-// ListBlobs returns the blobs of the pack, or nil if it is inline.
-func (p *Pack) ListBlobs() []model.Blob {
-	if p.IsInline() {
-		return nil
+// ListFiles returns the blobs of the pack that are files.
+func (p *Pack) ListFiles() (files []model.Blob) {
+	for _, blob := range [...]*model.Blob{p.DataBlob, p.IndexBlob} {
+		if blob != nil && !blob.IsRows() {
+			files = append(files, *blob)
+		}
 	}
-	return []model.Blob{*p.DataBlob, *p.IndexBlob}
+	return files
 }
 
 // OrdinalRange selects the packs with Start <= Ordinal < End.

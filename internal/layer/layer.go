@@ -41,9 +41,9 @@ type Layer struct {
 	Summary
 	// Packs is sorted by ordinal.
 	Packs []*Pack
-	// InlineBytes is the sum of GetInlineBytes over Packs.
-	InlineBytes int64
-	runs        []run
+	// InlineBytes and RowBytes are the sums of GetInlineBytes and GetRowBytes over Packs.
+	InlineBytes, RowBytes int64
+	runs                  []run
 }
 
 // New returns the layer with the given contents, which it takes over.
@@ -53,7 +53,7 @@ func New(contents *Contents) *Layer {
 		layer.runs = []run{newRun(contents.Refs)}
 	}
 	for _, pack := range layer.Packs {
-		layer.InlineBytes += pack.GetInlineBytes()
+		layer.addPackSizes(pack, 1)
 	}
 	return layer
 }
@@ -119,14 +119,19 @@ func (l *Layer) applyPacks(effect *Effect) {
 	if retired := effect.RetiredPacks; retired.Start < retired.End {
 		start, end := l.SearchPack(retired.Start), l.SearchPack(retired.End)
 		for _, pack := range l.Packs[start:end] {
-			l.InlineBytes -= pack.GetInlineBytes()
+			l.addPackSizes(pack, -1)
 		}
 		l.Packs = slices.Delete(l.Packs, start, end)
 	}
 	for _, pack := range effect.AddedPacks {
 		l.Packs = slices.Insert(l.Packs, l.SearchPack(pack.Ordinal), pack)
-		l.InlineBytes += pack.GetInlineBytes()
+		l.addPackSizes(pack, 1)
 	}
+}
+
+func (l *Layer) addPackSizes(pack *Pack, sign int64) {
+	l.InlineBytes += sign * pack.GetInlineBytes()
+	l.RowBytes += sign * pack.GetRowBytes()
 }
 
 // SearchPack returns the index of the first pack whose ordinal is at least ordinal.

@@ -12,12 +12,16 @@ import (
 func (z *Blob) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Node == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Repo.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -34,6 +38,11 @@ func (z *Blob) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendUint64(o, uint64(z.Node))
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendBytes(o, (z.Repo)[:])
 		}
 	}
 	return
@@ -79,6 +88,12 @@ func (z *Blob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Node = NodeID(zb0002)
 			}
+		case "r":
+			bts, err = msgp.ReadExactBytes(bts, (z.Repo)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -93,7 +108,7 @@ func (z *Blob) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Blob) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
+	s = 1 + 2 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 2 + msgp.Int64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 

@@ -2,19 +2,36 @@ package model
 
 import "gitfleet/internal/git/object"
 
-// MaxInlinePackBytes is the largest pack that travels in the log and is stored as a row.
-const MaxInlinePackBytes = 256 << 10
+const (
+	// MaxInlinePackBytes is the largest pack that is stored as one row and that an actor keeps in memory.
+	MaxInlinePackBytes = 256 << 10
+	// MaxRowPackBytes is the largest pushed pack that travels in the log and is stored as chunk rows.
+	// A larger one costs less as a file. See journal/chunked-rows.md.
+	MaxRowPackBytes = 1 << 20
+	// MaxRowMergeBytes is the same limit for the result of a compaction, and the largest row blob.
+	MaxRowMergeBytes = 3 << 20
+)
+
+// GetMaxLoggedPackBytes returns the largest pushed pack that travels in the log at version v.
+func (v ClusterVersion) GetMaxLoggedPackBytes() int {
+	if v < ClusterVersion2 {
+		return MaxInlinePackBytes
+	}
+	return MaxRowPackBytes
+}
 
 // UnknownSize is the Size of a spool that is still being written.
 const UnknownSize = -1
 
-// Blob locates an immutable file: a large pack, an index, a derived pack or a spool.
+// Blob locates immutable bytes: a pack that is not inline, an index, a derived pack or a spool.
 type Blob struct {
 	ID   BlobID `msg:"i"`
 	Size int64  `msg:"z"`
 	// Node holds a node-local blob. It is 0 for a replicated blob, which the replicas of
 	// ID.Stage().Shard hold.
 	Node NodeID `msg:"n,omitempty"`
+	// Repo is the repository whose database holds a row blob. It is zero for a file.
+	Repo RepoID `msg:"r,omitzero"`
 }
 
 // Segment is a part of a pack: Inline bytes, or Length bytes of Plan.Blobs[BlobIndex] from Offset.

@@ -91,6 +91,10 @@ func (s *Stream) addBlobSegment(segment *model.Segment) (err error) {
 			return err
 		}
 	}
+	if blob.IsRows() {
+		// A slow client may outlast the version that has the blob.
+		s.files[index].StartReadahead(chunkfile.FindChunks(segment.Offset, segment.Length))
+	}
 	s.schedule.addRange(s.files[index], segment.Offset, segment.Length, isFirst)
 	return nil
 }

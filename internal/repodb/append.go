@@ -27,9 +27,13 @@ func readLastTrailer(file *os.File, repo model.RepoID) (last trailer, isValid bo
 }
 
 // AppendEffects durably adds the effects of request to the journal, without SQLite. It changes
-// nothing and returns false unless the file ends exactly before request.FirstSeq and the journal
-// has space; the caller then uses Checkpoint. Writes to one repository must not overlap.
+// nothing and returns false unless the file ends exactly before request.FirstSeq, the journal
+// has space and no effect adds a row blob; the caller then uses Checkpoint. Writes to one
+// repository must not overlap.
 func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (isAppended bool, err error) {
+	if len(request.RowIndexes) > 0 {
+		return false, nil
+	}
 	addedSize := countFrameBytes(request.Effects)
 	file, err := openFile(GetPath(dataDirectory, request.Repo), unix.O_RDWR|unix.O_APPEND)
 	if err != nil {
@@ -51,7 +55,7 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 // interrupted call leaves a damaged file, which is then rebuilt from the log.
 func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest) (isCreated bool, err error) {
 	template, err := getTemplate()
-	if err != nil || request.FirstSeq != 1 || frameOverhead+countFrameBytes(request.Effects) > maxJournalBytes {
+	if err != nil || request.FirstSeq != 1 || len(request.RowIndexes) > 0 || frameOverhead+countFrameBytes(request.Effects) > maxJournalBytes {
 		return false, err
 	}
 	file, err := openFile(GetPath(dataDirectory, request.Repo), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)

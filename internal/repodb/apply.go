@@ -29,7 +29,7 @@ func (d *difference) addEffect(effect *layer.Effect) {
 }
 
 // applyEffects stores the encoded effects that follow current, the newest version of the tables.
-func (db *database) applyEffects(current version, effects [][]byte, kept retention) (err error) {
+func (db *database) applyEffects(current version, effects [][]byte, kept retention, readRows RowsReader) (err error) {
 	pending := difference{refs: make(map[string]*layer.RefEntry)}
 	for _, encoded := range effects {
 		var effect layer.Effect
@@ -46,7 +46,7 @@ func (db *database) applyEffects(current version, effects [][]byte, kept retenti
 		}
 		pending.addEffect(&effect)
 		if kept.contains(seq) {
-			if err := db.writeVersion(&current, &pending); err != nil {
+			if err := db.writeVersion(&current, &pending, readRows); err != nil {
 				return err
 			}
 			clear(pending.refs)
@@ -57,11 +57,11 @@ func (db *database) applyEffects(current version, effects [][]byte, kept retenti
 }
 
 // writeVersion stores pending as the difference between current and the version before it.
-func (db *database) writeVersion(current *version, pending *difference) error {
+func (db *database) writeVersion(current *version, pending *difference, readRows RowsReader) error {
 	if err := db.writeRefs(current, pending); err != nil {
 		return err
 	}
-	if err := db.writePacks(current, pending); err != nil {
+	if err := db.writePacks(current, pending, readRows); err != nil {
 		return err
 	}
 	_, err := db.executeStatement(`INSERT INTO versions VALUES (?, ?)`, int64(current.Summary.Seq), db.encodeRecord(current))
@@ -89,7 +89,7 @@ func (db *database) writeRefs(current *version, pending *difference) error {
 	return nil
 }
 
-func (db *database) writePacks(current *version, pending *difference) error {
+func (db *database) writePacks(current *version, pending *difference, readRows RowsReader) error {
 	seq := int64(current.Summary.Seq)
 	for _, retired := range pending.retiredPacks {
 		retiredCount, err := db.executeStatement(`UPDATE packs SET retired_seq = ?1 WHERE ordinal >= ?2 AND ordinal < ?3 AND retired_seq > ?1`,
@@ -102,6 +102,11 @@ func (db *database) writePacks(current *version, pending *difference) error {
 	for _, pack := range pending.addedPacks {
 		if _, err := db.executeStatement(`INSERT INTO packs VALUES (?, ?, ?, ?)`, pack.Ordinal, seq, int64(maxSeq), db.encodeRecord(pack)); err != nil {
 			return err
+		}
+		if pack.IsRows() {
+			if err := db.writeChunks(pack, seq, readRows); err != nil {
+				return err
+			}
 		}
 		current.RowCount++
 	}

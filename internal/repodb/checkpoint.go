@@ -21,8 +21,8 @@ import (
 // getTemplate returns the bytes of an empty database, which are much cheaper to write
 // than the schema is to execute.
 var getTemplate = sync.OnceValues(func() (template []byte, err error) {
-	err = withDatabase("template", "mode=memory", model.RepoID{}, func(db *database) error {
-		pragmas := fmt.Sprintf("PRAGMA page_size = %d; PRAGMA auto_vacuum = FULL; PRAGMA user_version = %d;", pageSize, SchemaVersion)
+	err = withDatabase("template", "mode=memory", model.RepoID{}, false, func(db *database) error {
+		pragmas := fmt.Sprintf("PRAGMA page_size = %d; PRAGMA auto_vacuum = FULL; PRAGMA user_version = %d;", pageSize, initialSchemaVersion)
 		if _, err := db.connection.Exec(pragmas+schema, nil); err != nil {
 			return err
 		}
@@ -32,17 +32,20 @@ var getTemplate = sync.OnceValues(func() (template []byte, err error) {
 	return template, err
 })
 
+// RowsReader returns the bytes of a row blob that an effect of the request adds.
+type RowsReader func(blob model.Blob) ([]byte, error)
+
 // Checkpoint durably applies the journal and the effects of request to the tables of a repository's
 // database, which it creates if necessary, and prunes the versions that are neither recent nor
 // pinned. After a crash or power loss the file is either the old or the new database. Writes to
 // one repository must not overlap.
-func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest) error {
+func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest, readRows RowsReader) error {
 	if request.FirstSeq == 0 {
 		return status.Errorf(status.Internal, "checkpoint of repository %s has FirstSeq 0", request.Repo)
 	}
 	path := GetPath(dataDirectory, request.Repo)
 	temporaryPath := path + temporarySuffix
-	err := writeUpdatedCopy(dataDirectory, temporaryPath, request)
+	err := writeUpdatedCopy(dataDirectory, temporaryPath, request, readRows)
 	if err == nil {
 		err = unix.Rename(temporaryPath, path)
 	}
@@ -53,42 +56,50 @@ func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest) error
 	return durable.SyncDirectory(filepath.Dir(path))
 }
 
-func writeUpdatedCopy(dataDirectory, copyPath string, request *actorapi.CheckpointRequest) error {
+func writeUpdatedCopy(dataDirectory, copyPath string, request *actorapi.CheckpointRequest, readRows RowsReader) error {
 	file, err := createFile(copyPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	current, effects, isRewound, err := copyPages(file, dataDirectory, request)
+	copied, err := copyPages(file, dataDirectory, request)
 	if err != nil {
 		return err
 	}
-	storedCount := current.Summary.Seq + uint64(len(effects)) - (request.FirstSeq - 1)
-	effects = append(effects, request.Effects[min(storedCount, uint64(len(request.Effects))):]...)
+	storedCount := copied.version.Summary.Seq + uint64(len(copied.journal)) - (request.FirstSeq - 1)
+	effects := append(copied.journal, request.Effects[min(storedCount, uint64(len(request.Effects))):]...)
 	kept := retention{pinnedSeqs: request.PinnedSeqs, lastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1}
-	err = withDatabase(copyPath, writeParameters, request.Repo, func(db *database) error { return db.updateTables(current, isRewound, effects, kept) })
+	hasChunks := copied.hasChunks || len(request.RowIndexes) > 0
+	err = withDatabase(copyPath, writeParameters, request.Repo, hasChunks, func(db *database) error {
+		return db.updateTables(&copied, effects, kept, readRows)
+	})
 	if err != nil {
 		return classifyError(request.Repo, err)
 	}
 	if _, err := file.Seek(0, io.SeekEnd); err != nil {
 		return err
 	}
-	if _, err := file.Write(encodeEmptyJournal(request.Repo, current.Summary.Seq+uint64(len(effects)))); err != nil {
+	if _, err := file.Write(encodeEmptyJournal(request.Repo, copied.version.Summary.Seq+uint64(len(effects)))); err != nil {
 		return err
 	}
 	return file.Sync()
 }
 
-func (db *database) updateTables(current version, isRewound bool, effects [][]byte, kept retention) error {
-	if _, err := db.executeStatement(`BEGIN`); err != nil {
-		return err
-	}
-	if isRewound {
-		if err := db.rewindTables(current.Summary.Seq); err != nil {
+func (db *database) updateTables(copied *copiedPages, effects [][]byte, kept retention, readRows RowsReader) error {
+	if db.hasChunks && !copied.hasChunks {
+		if err := db.addChunksTable(); err != nil {
 			return err
 		}
 	}
-	if err := db.applyEffects(current, effects, kept); err != nil {
+	if _, err := db.executeStatement(`BEGIN`); err != nil {
+		return err
+	}
+	if copied.isRewound {
+		if err := db.rewindTables(copied.version.Summary.Seq); err != nil {
+			return err
+		}
+	}
+	if err := db.applyEffects(copied.version, effects, kept, readRows); err != nil {
 		return err
 	}
 	if err := db.pruneVersions(kept); err != nil {
@@ -123,31 +134,38 @@ func CreateShardDirectory(directory string) error {
 	return errors.Join(os.MkdirAll(directory, 0o700), durable.SyncDirectory(parent), durable.SyncDirectory(filepath.Dir(parent)))
 }
 
-// copyPages writes the pages of the database that request extends to output, and returns their
-// newest version and the effects of the journal. A request from seq 1 may start an empty database.
-// With isRewound they end before request, and the pages may hold later versions of a dropped history.
-func copyPages(output *os.File, dataDirectory string, request *actorapi.CheckpointRequest) (current version, journal [][]byte, isRewound bool, err error) {
+// copiedPages is the newest version in the pages of a database, and the effects of its journal.
+// With isRewound they end before the request, and the pages may hold later versions of a dropped history.
+type copiedPages struct {
+	version              version
+	journal              [][]byte
+	isRewound, hasChunks bool
+}
+
+// copyPages writes the pages of the database that request extends to output. A request from
+// seq 1 may start an empty database.
+func copyPages(output *os.File, dataDirectory string, request *actorapi.CheckpointRequest) (copied copiedPages, err error) {
 	if request.FirstSeq == 1 && errors.Is(unix.Access(GetPath(dataDirectory, request.Repo), unix.F_OK), fs.ErrNotExist) {
 		template, err := getTemplate()
 		if err == nil {
 			_, err = output.Write(template)
 		}
-		return version{}, nil, false, err
+		return copiedPages{}, err
 	}
 	err = withReader(dataDirectory, request.Repo, request.FirstSeq-1, func(r *reader) (err error) {
 		stored := r.journal
-		current = r.tableVersion
-		if isRewound, err = r.hasDroppedEffects(request); isRewound && err == nil {
-			current, stored, err = r.findRewindTarget(request.FirstSeq - 1)
+		copied.version, copied.hasChunks = r.tableVersion, r.hasChunks
+		if copied.isRewound, err = r.hasDroppedEffects(request); copied.isRewound && err == nil {
+			copied.version, stored, err = r.findRewindTarget(request.FirstSeq - 1)
 		}
 		if err != nil {
 			return err
 		}
 		for _, effect := range stored {
-			journal = append(journal, bytes.Clone(effect))
+			copied.journal = append(copied.journal, bytes.Clone(effect))
 		}
 		_, err = io.Copy(output, io.NewSectionReader(r.source, 0, r.pages.GetSize()))
 		return err
 	})
-	return current, journal, isRewound, err
+	return copied, err
 }

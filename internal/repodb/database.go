@@ -28,8 +28,15 @@ import (
 	"gitfleet/internal/status"
 )
 
-// SchemaVersion is the user_version of a database.
-const SchemaVersion = 1
+const (
+	// SchemaVersion is the highest user_version that this release reads.
+	SchemaVersion = chunksSchemaVersion
+	// initialSchemaVersion is that of a database without the chunks table.
+	initialSchemaVersion = 1
+)
+
+// maxPrefetchBytes covers a database without chunk rows, of which an activation reads none.
+const maxPrefetchBytes = 4 << 20
 
 // pageSize is small because a typical pack row fills about half of a 4 KiB page.
 const pageSize = 2048
@@ -87,7 +94,7 @@ func Remove(dataDirectory string, repo model.RepoID) error {
 // a worker's cgroup has room for very few.
 func Prefetch(dataDirectory string, repo model.RepoID) {
 	if descriptor, err := unix.Open(GetPath(dataDirectory, repo), unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
-		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_WILLNEED)
+		_ = unix.Fadvise(descriptor, 0, maxPrefetchBytes, unix.FADV_WILLNEED)
 		_ = unix.Close(descriptor)
 	}
 }
@@ -97,6 +104,7 @@ type database struct {
 	checksumSeed
 	connection *sqlite3.SQLiteConn
 	statements map[string]*sqlite3.SQLiteStmt
+	hasChunks  bool
 }
 
 // Connection parameters. Cache sizes are in KiB, few of which are used twice.
@@ -107,12 +115,12 @@ const (
 )
 
 // withDatabase runs use on a connection to path.
-func withDatabase(path, parameters string, repo model.RepoID, use func(*database) error) error {
+func withDatabase(path, parameters string, repo model.RepoID, hasChunks bool, use func(*database) error) error {
 	connection, err := (&sqlite3.SQLiteDriver{}).Open("file:" + (&url.URL{Path: path}).EscapedPath() + "?" + parameters)
 	if err != nil {
 		return err
 	}
-	db := &database{checksumSeed: computeChecksumSeed(repo), connection: connection.(*sqlite3.SQLiteConn)}
+	db := &database{checksumSeed: computeChecksumSeed(repo), connection: connection.(*sqlite3.SQLiteConn), hasChunks: hasChunks}
 	return errors.Join(use(db), db.close())
 }
 

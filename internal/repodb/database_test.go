@@ -26,15 +26,25 @@ type history struct {
 	repo      model.RepoID
 	effects   [][]byte
 	layers    []*layer.Layer // by seq
+	// rows has the bytes of the row blob of each effect that adds one, by seq.
+	rows map[uint64][]byte
 }
 
 // newHistory adds packs of packBytes on average, and merges packs in one of mergeInterval effects.
+// A pack above chunkBytes is a row blob.
 func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval int) *history {
-	h := &history{t: t, directory: filepath.Join(t.TempDir(), "data ?#%41"), repo: model.NewRepoID(1), layers: []*layer.Layer{{}}}
+	h := &history{t: t, directory: filepath.Join(t.TempDir(), "data ?#%41"), repo: model.NewRepoID(1), layers: []*layer.Layer{{}}, rows: map[uint64][]byte{}}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for seq := range uint64(effectCount) {
 		current := h.layers[seq]
 		added := &layer.Pack{Ordinal: int64(seq), Data: bytes.Repeat([]byte{byte(seq)}, packBytes*int(3+seq*7%5)/5), Index: []byte{1}}
+		if len(added.Data) > chunkBytes {
+			added.DataBlob = new(model.NewRowBlob(model.Snapshot{Repo: h.repo, Seq: seq + 1, EffectID: seq + 1}, 0, int64(len(added.Data))))
+			for offset := 0; offset < len(added.Data); offset += 1000 {
+				added.Data[offset] = byte(random.Uint32())
+			}
+			h.rows[seq+1], added.Data = added.Data, nil
+		}
 		entry := layer.RefEntry{Ref: model.Ref{Name: fmt.Sprint("refs/heads/", random.IntN(5))}}
 		if random.IntN(4) > 0 {
 			entry.Ref.ID = object.NewID(fmt.Appendf(nil, "%020d", seq))
@@ -54,11 +64,22 @@ func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval
 }
 
 func (h *history) newRequest(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) *actorapi.CheckpointRequest {
-	return &actorapi.CheckpointRequest{Repo: h.repo, FirstSeq: firstSeq, Effects: h.effects[firstSeq-1 : lastSeq], PinnedSeqs: pinnedSeqs}
+	request := &actorapi.CheckpointRequest{Repo: h.repo, FirstSeq: firstSeq, Effects: h.effects[firstSeq-1 : lastSeq], PinnedSeqs: pinnedSeqs}
+	for seq := firstSeq; seq <= lastSeq; seq++ {
+		if h.rows[seq] != nil {
+			request.RowIndexes = append(request.RowIndexes, actorapi.SeqIndex{Seq: seq})
+		}
+	}
+	return request
+}
+
+func (h *history) readRows(blob model.Blob) ([]byte, error) {
+	seq, _ := blob.GetRowKey()
+	return h.rows[seq], nil
 }
 
 func (h *history) checkpoint(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) error {
-	return Checkpoint(h.directory, h.newRequest(firstSeq, lastSeq, pinnedSeqs...))
+	return Checkpoint(h.directory, h.newRequest(firstSeq, lastSeq, pinnedSeqs...), h.readRows)
 }
 
 // compareVersion fails the test if the database returns a wrong layer, and returns its error otherwise.

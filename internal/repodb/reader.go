@@ -28,8 +28,9 @@ var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 // by later appends and by the replacement of the file.
 type reader struct {
 	checksumSeed
-	source descriptor
-	pages  *sqlitefile.File
+	source    descriptor
+	pages     *sqlitefile.File
+	hasChunks bool
 	// tableVersion is the newest version in the tables. The encoded effects in journal follow it.
 	tableVersion version
 	journal      [][]byte
@@ -90,7 +91,8 @@ func (r *reader) openPages(path string, buffer []byte) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if version := sqlitefile.ReadUserVersion(buffer[:count]); version != SchemaVersion {
+	version := sqlitefile.ReadUserVersion(buffer[:count])
+	if r.hasChunks = version == chunksSchemaVersion; version != initialSchemaVersion && !r.hasChunks {
 		return cmp.Or(durable.CheckVersion(path, version, SchemaVersion), status.Errorf(status.Corrupt, "the header is invalid or has the schema version %d", version))
 	}
 	if r.pages, err = sqlitefile.Open(r.source, size, buffer[:count]); err != nil {

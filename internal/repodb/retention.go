@@ -54,6 +54,9 @@ func (db *database) pruneVersions(kept retention) error {
 			return err
 		}
 	}
+	if err := db.pruneChunks(); err != nil {
+		return err
+	}
 	_, err := db.executeStatement(`DELETE FROM events WHERE seq <= ?`, int64(getOldestCursor(kept.lastSeq)))
 	return err
 }

@@ -66,5 +66,5 @@ func (db *database) rewindTables(seq uint64) error {
 			return err
 		}
 	}
-	return nil
+	return db.pruneChunks()
 }

@@ -14,10 +14,10 @@ import (
 // and has reached snapshot.Seq. If snapshot.EffectID is set, the database must also retain that version.
 func Verify(dataDirectory string, snapshot model.Snapshot) error {
 	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(r *reader) error {
-		if err := withDatabase(GetPath(dataDirectory, snapshot.Repo), readParameters, snapshot.Repo, (*database).verifyStructure); err != nil {
+		if err := withDatabase(GetPath(dataDirectory, snapshot.Repo), readParameters, snapshot.Repo, r.hasChunks, (*database).verifyStructure); err != nil {
 			return err
 		}
-		if err := cmp.Or(r.verifyRows(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
+		if err := cmp.Or(r.verifyRows(), r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
 			return err
 		}
 		return r.readEvents(nil, getOldestCursor(r.getTableSeq()), r.getTableSeq(), func(model.RefEvent) bool { return true })
@@ -26,9 +26,13 @@ func Verify(dataDirectory string, snapshot model.Snapshot) error {
 
 // verifyStructure checks what only SQLite depends on: the schema, the pointer maps and the free space.
 func (db *database) verifyStructure() error {
+	expectedSchema := schema
+	if db.hasChunks {
+		expectedSchema += "\n" + chunksSchema
+	}
 	for query, expected := range map[string]string{
 		`PRAGMA integrity_check(1)`: "ok",
-		`SELECT group_concat(sql || ';', char(10) ORDER BY rootpage) FROM sqlite_schema`: schema,
+		`SELECT group_concat(sql || ';', char(10) ORDER BY rootpage) FROM sqlite_schema`: expectedSchema,
 	} {
 		result, err := db.queryText(query)
 		if err != nil {

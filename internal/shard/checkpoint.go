@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -104,9 +105,22 @@ func (r *replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpd
 	}
 	slog.Error("the database of a repository is damaged on every replica", "repository_id", update.Repo, "error", err)
 	r.config.Workers.Evict(update.Repo) // An active actor would continue to accept pushes.
-	return r.writeEffectBatches(update, func(request *actorapi.CheckpointRequest) error {
-		return repodb.PreserveEffects(r.config.DataDirectory, request)
-	})
+	return r.writeEffectBatches(update, r.preserveEffects)
+}
+
+// preserveEffects appends the effects of request, and then their row blobs, to a damaged database.
+func (r *replica) preserveEffects(request *actorapi.CheckpointRequest) error {
+	err := repodb.PreserveEffects(r.config.DataDirectory, request)
+	for _, located := range request.RowIndexes {
+		effect, readErr := r.readLoggedEffect(located.Index)
+		if err = cmp.Or(err, readErr); err != nil {
+			return err
+		}
+		for _, rows := range effect.Rows {
+			err = cmp.Or(err, repodb.PreserveEffects(r.config.DataDirectory, &actorapi.CheckpointRequest{Repo: request.Repo, FirstSeq: located.Seq, Effects: [][]byte{rows.Data}}))
+		}
+	}
+	return err
 }
 
 // writeEffects durably adds logged effects to a repository's database. The node writes them to
@@ -125,11 +139,11 @@ func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdat
 func (r *replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*actorapi.CheckpointRequest) error) error {
 	defer r.lockDatabase(update.Repo).Unlock()
 	for logged := update.Effects; len(logged.Indexes) > 0; {
-		effects, err := r.readLoggedEffects(logged.Indexes, maxEffectBatchBytes)
+		effects, rowIndexes, err := r.readLoggedEffects(logged, maxEffectBatchBytes)
 		if err != nil {
 			return err
 		}
-		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, PinnedSeqs: update.PinnedSeqs}
+		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, RowIndexes: rowIndexes, PinnedSeqs: update.PinnedSeqs}
 		if err := write(request); err != nil {
 			return err
 		}
@@ -138,26 +152,39 @@ func (r *replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*
 	return nil
 }
 
-// readLoggedEffects returns the effects at a non-empty prefix of the log indexes.
-func (r *replica) readLoggedEffects(indexes []uint64, maxBytes int) ([][]byte, error) {
+// readLoggedEffects returns a non-empty prefix of logged, and locates those effects that add row blobs.
+func (r *replica) readLoggedEffects(logged catalog.LoggedEffects, maxBytes int) (effects [][]byte, rowIndexes []actorapi.SeqIndex, err error) {
+	effects = make([][]byte, 0, min(len(logged.Indexes), 64))
+	for byteCount := 0; len(effects) < len(logged.Indexes) && byteCount < maxBytes; {
+		index := logged.Indexes[len(effects)]
+		effect, err := r.readLoggedEffect(index)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(effect.Rows) > 0 {
+			rowIndexes = append(rowIndexes, actorapi.SeqIndex{Seq: logged.FirstSeq + uint64(len(effects)), Index: index})
+			effect.Data = bytes.Clone(effect.Data) // It would keep the whole entry in memory.
+		}
+		effects = append(effects, effect.Data)
+		byteCount += len(effect.Data)
+	}
+	return effects, rowIndexes, nil
+}
+
+func (r *replica) readLoggedEffect(index uint64) (*catalog.Effect, error) {
 	group, err := r.getGroup()
 	if err != nil {
 		return nil, err
 	}
-	effects := make([][]byte, 0, min(len(indexes), 64))
-	for byteCount := 0; len(effects) < len(indexes) && byteCount < maxBytes; {
-		data, err := group.ReadEntry(indexes[len(effects)])
-		if err != nil {
-			return nil, status.Errorf(status.Unavailable, "read entry %d of shard %d: %v", indexes[len(effects)], r.id, err)
-		}
-		command, err := catalog.DecodeCommand(data)
-		if err != nil {
-			return nil, err
-		}
-		effects = append(effects, command.GetEffect().Data)
-		byteCount += len(data)
+	data, err := group.ReadEntry(index)
+	if err != nil {
+		return nil, status.Errorf(status.Unavailable, "read entry %d of shard %d: %v", index, r.id, err)
 	}
-	return effects, nil
+	command, err := catalog.DecodeCommand(data)
+	if err != nil {
+		return nil, err
+	}
+	return command.GetEffect(), nil
 }
 
 // viewUnreleased calls read with the record of a repository whose data is still kept.
@@ -192,7 +219,8 @@ func (s *Service) readEffects(_ context.Context, request *actorapi.EffectsReques
 		repodb.Prefetch(s.config.DataDirectory, request.Repo)
 	}
 	logged = logged.Skip(logged.CountThrough(request.AfterSeq))
-	effects, err := r.readLoggedEffects(logged.Indexes[:logged.CountThrough(request.UntilSeq)], maxReplayBatchBytes)
+	logged.Indexes = logged.Indexes[:logged.CountThrough(request.UntilSeq)]
+	effects, _, err := r.readLoggedEffects(logged, maxReplayBatchBytes)
 	var size int64
 	for _, effect := range effects {
 		size += int64(len(effect))

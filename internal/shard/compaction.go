@@ -65,11 +65,13 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 		if err != nil {
 			return nil, err
 		}
-		return callActor(l.ctx, l.replica, id, actorapi.Compact, &actorapi.StageRequest{Repo: repository.GetActorState(), Stage: s.id, IsMajor: kind == majorCompaction})
+		request := s.newRequest(repository)
+		request.IsMajor = kind == majorCompaction
+		return callActor(l.ctx, l.replica, id, actorapi.Compact, request)
 	})
 	if err != nil || len(response.Staged) == 0 {
 		return err
 	}
-	_, err = l.writes.submit(id, &queuedWrite{stage: s, mutation: actorapi.Mutation{Staged: response.Staged}}, l.runBatch)
+	_, err = l.writes.submit(id, &queuedWrite{stage: s, mergedRows: response.Rows, mutation: actorapi.Mutation{Staged: response.Staged}}, l.runBatch)
 	return err
 }

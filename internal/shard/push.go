@@ -68,7 +68,7 @@ func (r *replica) runBatch(id model.RepoID, batch []*queuedWrite) {
 // commitBatch has the actor decide batch and commits the resulting effect. Any error except
 // OutcomeUnknown means that no write was applied.
 func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
-	request := &actorapi.PrepareRequest{Mutations: make([]actorapi.Mutation, len(batch))}
+	request := &actorapi.PrepareRequest{Mutations: make([]actorapi.Mutation, len(batch)), ClusterVersion: l.config.Directory.GetClusterVersion()}
 	for i, write := range batch {
 		request.Mutations[i] = write.mutation
 	}
@@ -116,6 +116,9 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 		Repo: state.ID, ExpectedSeq: state.Seq,
 		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush,
 		Effect: catalog.Effect{Change: prepared.Change, Data: prepared.Effect},
+	}
+	for _, index := range prepared.RowMutations {
+		commit.Effect.Rows = append(commit.Effect.Rows, catalog.RowBytes{Data: batch[index].getPack()})
 	}
 	command := &catalog.Command{Commit: commit}
 	for i, write := range batch {

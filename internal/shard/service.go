@@ -128,12 +128,14 @@ func (s *Service) Start(host *multiraft.Host) {
 	findMissingBlobsMethod.Handle(network.Mux(), s.findMissingBlobs)
 	clockMethod.Handle(network.Mux(), readWallClock)
 	pullBlobMethod.Handle(network.Mux(), s.pullBlob)
+	chunkcache.ReadRows.Handle(network.Mux(), s.readRows)
 	buildDerivedMethod.Handle(network.Mux(), s.buildDerived)
 	network.HandleHTTP("POST "+shardapi.BrowsePath, streamHandler(s.serveBrowse))
 	network.HandleHTTP("GET "+catalogPath+"{shard}", streamHandler(s.serveCatalog))
 	network.HandleHTTP("POST "+databasePath, streamHandler(s.serveDatabase))
 
 	actorapi.ReadEffects.Handle(s.config.WorkerMux, s.readEffects)
+	actorapi.ReadLoggedRows.Handle(s.config.WorkerMux, s.readLoggedRows)
 	actorapi.Derive.Handle(s.config.WorkerMux, s.locateDerived)
 	s.serveLayers()
 }

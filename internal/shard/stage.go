@@ -50,6 +50,10 @@ func (l leader) openStage(repo model.RepoID) (*stage, error) {
 	return s, nil
 }
 
+func (s *stage) newRequest(repository *model.Repository) *actorapi.StageRequest {
+	return &actorapi.StageRequest{Repo: repository.GetActorState(), Stage: s.id, ClusterVersion: s.leader.config.Directory.GetClusterVersion()}
+}
+
 // release lets maintenance discard the stage, unless a commit has closed it.
 func (s *stage) release() {
 	close(s.released)

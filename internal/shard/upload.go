@@ -30,7 +30,9 @@ func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 		return nil, err
 	}
 	response, err := s.buildAndReplicate(ctx, request.Spool, func() (*actorapi.StageResponse, error) {
-		return l.ingestSpool(ctx, *request.Spool, &actorapi.StageRequest{Repo: repository.GetActorState(), Stage: s.id, AdmittedObjects: request.AdmittedObjects})
+		stageRequest := s.newRequest(repository)
+		stageRequest.AdmittedObjects = request.AdmittedObjects
+		return l.ingestSpool(ctx, *request.Spool, stageRequest)
 	})
 	if err != nil {
 		s.release()

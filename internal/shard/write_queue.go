@@ -24,10 +24,20 @@ type queuedWrite struct {
 	// stage is nil for a small push.
 	stage *stage
 
+	// mergedRows is the result of a compaction that becomes a row blob.
+	mergedRows []byte
 	// finished is closed once response or err is final. It is nil if the write did not wait.
 	finished chan struct{}
 	response *shardapi.WriteResponse
 	err      error
+}
+
+// getPack returns the pack that travels in the log.
+func (w *queuedWrite) getPack() []byte {
+	if w.call == nil {
+		return w.mergedRows
+	}
+	return w.mutation.Pack
 }
 
 // writeQueues runs one batch at a time for each repository.
@@ -95,18 +105,21 @@ func (q *writeQueues) takeBatch(id model.RepoID) []*queuedWrite {
 }
 
 // countBatchWrites returns how many of waiting form the next batch. An effect holds only one
-// compaction, so a second one starts another batch.
+// compaction, so a second one starts another batch. One with mergedRows is alone.
 func countBatchWrites(waiting []*queuedWrite) (count int) {
 	hasCompaction := false
-	for byteCount := 0; count < min(len(waiting), maxBatchWrites) && byteCount < maxBatchBytes; count++ {
+	for byteCount := 0; count < min(len(waiting), maxBatchWrites); count++ {
 		write := waiting[count]
+		byteCount += write.mutation.Msgsize()
+		if count > 0 && (byteCount > maxBatchBytes || len(write.mergedRows)+len(waiting[0].mergedRows) > 0) {
+			break
+		}
 		if write.call == nil && write.stage != nil {
 			if hasCompaction {
 				break
 			}
 			hasCompaction = true
 		}
-		byteCount += write.mutation.Msgsize()
 	}
 	return count
 }

@@ -71,7 +71,7 @@ type PushRequest struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 	// RequiresNoRefs rejects the updates if the repository has a ref. An owner that predates the field ignores it.
 	RequiresNoRefs bool `msg:",omitempty"`
-	// Pack is a complete pack of at most model.MaxInlinePackBytes. A larger one is in
+	// Pack is a complete pack that travels in the log. A larger one is in
 	// Spool, which the gateway may still be writing.
 	Pack  []byte
 	Spool *model.Blob

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/model"
 	"gitfleet/internal/quota"
 )
 
@@ -30,6 +31,9 @@ func estimateRequestBytes(methodID uint8, request any) (size int) {
 		for index := range request.Mutations {
 			mutation := &request.Mutations[index]
 			size += requestCopyCount*mutation.Msgsize() + len(mutation.Updates)*refUpdateBytes
+			if len(mutation.Pack) > model.MaxInlinePackBytes {
+				size -= len(mutation.Pack) // A row blob is not part of the effect.
+			}
 		}
 	case *actorapi.CheckpointRequest:
 		maxEffectBytes := 0 // Effects are decoded one at a time.
@@ -37,6 +41,9 @@ func estimateRequestBytes(methodID uint8, request any) (size int) {
 			size, maxEffectBytes = size+2*len(effect), max(maxEffectBytes, len(effect))
 		}
 		size += sqliteBytes + decodedEffectFactor*maxEffectBytes
+		if len(request.RowIndexes) > 0 {
+			size += 2 * model.MaxRowMergeBytes // The worker asks for one row blob at a time.
+		}
 	case *actorapi.DeriveRequest:
 		return requestCopyCount * len(request.Spec)
 	default:

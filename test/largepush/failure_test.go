@@ -3,6 +3,7 @@ package largepush
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"testing"
@@ -20,6 +21,9 @@ const blobSize = 8 << 20
 func encodeBlobPush() (body []byte, id object.ID) {
 	var builder gittest.PackBuilder
 	id = builder.AddObject(object.TypeBlob, testcluster.GenerateBytes(1, blobSize))
+	for number := range 200 { // These make the index a file.
+		builder.AddObject(object.TypeBlob, fmt.Append(nil, number))
+	}
 	return encodePush(id, builder.Encode()), id
 }
 

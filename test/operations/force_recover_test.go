@@ -158,6 +158,7 @@ func TestForceRecover_doesNotReuseBlobIDs(t *testing.T) {
 	d.dropWrites(func() {
 		for index := range 2 * pushCount {
 			name := d.createRepository(fmt.Sprint("dropped", index), d.rolledBackShard)
+			d.pushCommit(name, rowFileBytes)
 			d.verifyClone(name, d.pushCommit(name, largeFileBytes)) // The gateway caches the pack.
 		}
 	})
@@ -165,6 +166,7 @@ func TestForceRecover_doesNotReuseBlobIDs(t *testing.T) {
 	for index := range pushCount {
 		d.createRepository(fmt.Sprint("unused", index), d.rolledBackShard) // This shifts the log indexes.
 		name := d.createRepository(fmt.Sprint("new", index), d.rolledBackShard)
+		d.pushCommit(name, rowFileBytes)
 		d.verifyClone(name, d.pushCommit(name, largeFileBytes))
 	}
 }

@@ -18,7 +18,10 @@ import (
 )
 
 // largeFileBytes makes a push that is replicated as a blob, outside the log.
-const largeFileBytes = 2 * model.MaxInlinePackBytes
+const largeFileBytes = model.MaxRowPackBytes
+
+// rowFileBytes makes a push that is stored as chunk rows.
+const rowFileBytes = model.MaxInlinePackBytes
 
 // dataset has a repository and a fork in every shard. It records each acknowledged tip.
 type dataset struct {
@@ -56,7 +59,7 @@ func createDataset(t *testing.T, client *testcluster.Client) *dataset {
 // pushCommits pushes a large and then a small commit to every parent.
 func (d *dataset) pushCommits(client *testcluster.Client) {
 	d.t.Helper()
-	for _, size := range []int{largeFileBytes, 100} {
+	for _, size := range []int{largeFileBytes, rowFileBytes, 100} {
 		d.writeCount++
 		tip := d.tree.CommitFile(fmt.Sprintf("file-%d", d.writeCount), testcluster.GenerateBytes(d.writeCount, size))
 		for _, name := range d.parents {

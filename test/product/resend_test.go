@@ -84,7 +84,7 @@ func TestPush_resentByGitIsNeverReportedAsRejected(t *testing.T) {
 	requireTip(tip)
 	require.EqualValues(t, 1, proxy.connectionCount.Load())
 
-	for seed, size := range []int{100, 600 << 10} {
+	for seed, size := range []int{100, 600 << 10, 4 << 20} {
 		tip = workTree.CommitFile("lost-request", testcluster.GenerateBytes(uint64(2*seed), size))
 		proxy.dropsRequest.Store(true)
 		workTree.RunGit("push", remote, "main")

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
 
@@ -22,7 +23,9 @@ const (
 	smallPushBytes = 200
 	// inlinePushBytes is just below the size from which a pack is stored as a blob.
 	inlinePushBytes = 230 << 10
-	largePushBytes  = 600 << 10
+	// rowPushBytes is a blob at cluster version 1, and chunk rows at version 2.
+	rowPushBytes   = 600 << 10
+	largePushBytes = model.MaxRowPackBytes
 	// compactionPushCount pushes of inlinePushBytes start a compaction.
 	compactionPushCount = 10
 )

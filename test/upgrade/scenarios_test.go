@@ -39,6 +39,7 @@ func writeSmallPacks(d *dataSet, namespace string) {
 func writeLargeAndCompactedPacks(d *dataSet, namespace string) {
 	compacted := d.createRepository(namespace+"/compacted", "sha1")
 	d.pushCommit(compacted, smallPushBytes)
+	d.pushCommit(compacted, rowPushBytes)
 	earlyFork := d.forkRepository(compacted, api.ForkRequest{Name: namespace + "/before-compaction"})
 	d.compactRepository(compacted)
 	earlyFork.hiddenCommits = []string{d.pushCommit(compacted, largePushBytes)}
@@ -47,7 +48,7 @@ func writeLargeAndCompactedPacks(d *dataSet, namespace string) {
 
 func writeForkChain(d *dataSet, namespace string) {
 	chain := []*repository{d.createRepository(namespace+"/chain-0", "sha1")}
-	for level, size := range []int{largePushBytes, smallPushBytes, largePushBytes, smallPushBytes} {
+	for level, size := range []int{largePushBytes, smallPushBytes, rowPushBytes, smallPushBytes} {
 		d.pushCommit(chain[level], size)
 		chain = append(chain, d.forkRepository(chain[level], api.ForkRequest{Name: fmt.Sprint(namespace, "/chain-", level+1)}))
 	}
@@ -77,7 +78,7 @@ func writeRestrictedForks(d *dataSet, namespace string) {
 
 func writeSHA256(d *dataSet, namespace string) {
 	parent := d.createRepository(namespace+"/sha256", "sha256")
-	d.pushCommit(parent, largePushBytes)
+	d.pushCommit(parent, rowPushBytes)
 	fork := d.forkRepository(parent, api.ForkRequest{Name: namespace + "/sha256-fork"})
 	parent.hiddenCommits = []string{d.pushCommit(fork, smallPushBytes)}
 }

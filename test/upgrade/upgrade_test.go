@@ -88,7 +88,7 @@ func emptyNode(cluster *testcluster.Cluster, node *testcluster.Node) {
 func modifyAndCollect(d *dataSet) {
 	for index, stored := range d.listRepositories() {
 		fork := d.forkRepository(stored, api.ForkRequest{Name: stored.Name + "-new"})
-		fork.hiddenCommits = append(fork.hiddenCommits, d.pushCommit(stored, []int{smallPushBytes, largePushBytes}[index%2]))
+		fork.hiddenCommits = append(fork.hiddenCommits, d.pushCommit(stored, []int{smallPushBytes, rowPushBytes, smallPushBytes, largePushBytes}[index%4]))
 		if index%3 != 0 {
 			d.pushCommit(fork, smallPushBytes)
 		}
@@ -96,6 +96,15 @@ func modifyAndCollect(d *dataSet) {
 	for _, name := range []string{"stored/compacted", "stored/small", "logged/chain-4"} {
 		d.compactRepository(d.repositories[name])
 	}
+	// A database of the release gains the chunks table.
+	extended := d.repositories["stored/journaled"]
+	d.pushCommit(extended, rowPushBytes)
+	d.waitWithCheckpoints(func() error {
+		if sizes := d.listDatabaseSizes(extended); slices.Min(sizes) < rowPushBytes {
+			return fmt.Errorf("the databases have the sizes %v, expected a pack of %d bytes in each", sizes, rowPushBytes)
+		}
+		return nil
+	})
 	d.cluster.KillAll()
 	d.cluster.StartAll()
 	d.cluster.WaitUntilHealthy()

@@ -34,6 +34,11 @@ type Chunk struct {
 	Checksum uint32
 }
 
+// NewChunk returns the chunk with data, which its source has verified.
+func NewChunk(data []byte) Chunk {
+	return Chunk{Data: data, Checksum: crc32.ChecksumIEEE(Chunk{Data: data}.computeTable())}
+}
+
 // IsLast reports whether the chunk ends its file.
 func (c Chunk) IsLast() bool { return len(c.Data) < ChunkBytes }
 

@@ -3,10 +3,12 @@ package chunkfile
 import (
 	"context"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 	// A response is a sequence of frames: length, checksum (4 bytes each) and chunk data.
 	frameHeaderBytes = 8
 	queryFormat      = "id=%x&size=%d&node=%d&first=%d&count=%d"
+	// repoParameter follows for a row blob.
+	repoParameter = "&repo="
 	// sendTimeout bounds the time for which a stalled receiver occupies a send buffer.
 	sendTimeout = 15 * time.Second
 	// AllChunks as Request.Count selects the rest of a file.
@@ -85,6 +89,9 @@ func (r Request) getBuffers() transferBuffers {
 // verifying it. Chunk.Data is valid until consume returns.
 func (r Request) Fetch(ctx context.Context, network *transport.Network, node model.NodeID, path string, consume func(Chunk) error) error {
 	query := fmt.Sprintf(queryFormat, r.Blob.ID[:], r.Blob.Size, r.Blob.Node, r.First, r.Count)
+	if r.Blob.IsRows() {
+		query += repoParameter + r.Blob.Repo.String()
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, path+"?"+query, nil)
 	if err != nil {
 		return err
@@ -151,6 +158,11 @@ func NewHandler(serve func(Request, SendFunc) error) http.Handler {
 func parseRequest(query string) (r Request, err error) {
 	var id []byte
 	_, err = fmt.Sscanf(query, queryFormat, &id, &r.Blob.Size, &r.Blob.Node, &r.First, &r.Count)
+	if _, repo, isRows := strings.Cut(query, repoParameter); err == nil && isRows {
+		var decoded []byte
+		decoded, err = hex.DecodeString(repo)
+		copy(r.Blob.Repo[:], decoded)
+	}
 	if err != nil || len(id) != len(r.Blob.ID) || r.First < 0 || r.First > AllChunks {
 		return r, status.Errorf(status.Invalid, "chunk query %.200q is malformed", query)
 	}

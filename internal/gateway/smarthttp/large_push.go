@@ -40,7 +40,8 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 	}
 	defer received.Close()
 	allowLongPause(e.request.Body, true)
-	if err := skipToLargePack(io.MultiReader(received.NewReader(), io.TeeReader(rest, received))); err != nil {
+	maxLoggedBytes := e.Directory.GetClusterVersion().GetMaxLoggedPackBytes()
+	if err := skipToLargePack(io.MultiReader(received.NewReader(), io.TeeReader(rest, received)), maxLoggedBytes); err != nil {
 		return admission.NewReadError(received.Size(), err)
 	}
 	allowLongPause(e.request.Body, false)
@@ -59,10 +60,10 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 	if err := e.checkPushOptions(commands); err != nil {
 		return e.rejectPush(ctx, received, rest, nil, err)
 	}
-	if len(commands.Updates) == 0 || !commands.HasPack() && len(packStart) > model.MaxInlinePackBytes {
+	if len(commands.Updates) == 0 || !commands.HasPack() && len(packStart) > maxLoggedBytes {
 		return status.Errorf(status.Invalid, "the push contains a pack but neither creates nor updates a ref")
 	}
-	if len(packStart) > model.MaxInlinePackBytes {
+	if len(packStart) > maxLoggedBytes {
 		received.Close()
 		return e.serveSpooledPush(ctx, data[:len(data)-len(packStart)], packStart, rest, commands.SideBand)
 	}
@@ -70,15 +71,15 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 }
 
 // skipToLargePack reads the commands of a push without keeping them, and then enough of the pack
-// to tell whether that exceeds the inline limit. It leaves malformed commands to the parser.
-func skipToLargePack(body io.Reader) (err error) {
+// to tell whether that exceeds maxLoggedBytes. It leaves malformed commands to the parser.
+func skipToLargePack(body io.Reader, maxLoggedBytes int) (err error) {
 	body = bufio.NewReader(body)
 	packets := pktline.NewReader(io.LimitReader(body, protocol.MaxPushHeadBytes))
 	for err == nil {
 		_, _, err = packets.ReadPacket() // The signature of a pack is not a valid length.
 	}
 	if errors.Is(err, pktline.ErrMalformed) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		_, err = io.CopyN(io.Discard, body, model.MaxInlinePackBytes+1)
+		_, err = io.CopyN(io.Discard, body, int64(maxLoggedBytes)+1)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
@@ -212,9 +213,9 @@ func (e *exchange) sendFatalError(cause error) error {
 	return err
 }
 
-// PushBuffer is Backend.Push for a request whose Pack is in memory and may exceed the inline limit.
+// PushBuffer is Backend.Push for a request whose Pack is in memory and may be too large for the log.
 func (s *Service) PushBuffer(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
-	if len(request.Pack) <= model.MaxInlinePackBytes {
+	if len(request.Pack) <= s.Directory.GetClusterVersion().GetMaxLoggedPackBytes() {
 		return s.Backend.Push(ctx, request)
 	}
 	spool, err := s.Blobs.CreateSpool()

@@ -20,6 +20,7 @@ import (
 	"gitfleet/internal/packstream"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
+	"gitfleet/internal/transport/transporttest"
 )
 
 // slowBackend answers a push after delay, in the virtual time of synctest.
@@ -49,7 +50,7 @@ func (r *responseRecorder) Flush() error { return nil }
 var inlineStreamer = packstream.New(nil)
 
 func serveBody(t *testing.T, backend shardapi.Backend, request Request, body []byte) (*responseRecorder, error) {
-	service := Service{Backend: backend, Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Streamer: inlineStreamer}
+	service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Streamer: inlineStreamer}
 	request.Name, request.Authorization = "team/app", "Bearer "+auth.DeriveAdminToken(nil)
 	request.ContentLength, request.Body = int64(len(body)), bytes.NewReader(body)
 	response := &responseRecorder{}

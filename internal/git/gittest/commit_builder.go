@@ -10,7 +10,11 @@ import (
 // commit's id. Zero ids in parents are skipped.
 func (b *PackBuilder) AddCommit(content []byte, parents ...object.ID) object.ID {
 	blob := b.AddObject(object.TypeBlob, content)
-	tree := b.AddObject(object.TypeTree, append([]byte("100644 file\x00"), blob.Bytes()...))
+	return b.AddCommitOfTree(b.AddObject(object.TypeTree, append([]byte("100644 file\x00"), blob.Bytes()...)), parents...)
+}
+
+// AddCommitOfTree is AddCommit for an existing tree.
+func (b *PackBuilder) AddCommitOfTree(tree object.ID, parents ...object.ID) object.ID {
 	commit := fmt.Appendf(nil, "tree %s\n", tree)
 	for _, parent := range parents {
 		if !parent.IsZero() {

@@ -11,6 +11,7 @@ import (
 	"gitfleet/bench/gitclient"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/model"
 	"gitfleet/test/faults/history"
 )
 
@@ -20,8 +21,11 @@ const (
 	transientRef = len(history.RefNames) - 1
 )
 
-// largeFileBytes exceeds the size of a log entry.
-const largeFileBytes = 256 << 10
+// A pack with rowFileBytes is stored as chunk rows, and one with largeFileBytes as a file.
+const (
+	rowFileBytes   = model.MaxInlinePackBytes
+	largeFileBytes = model.MaxRowPackBytes
+)
 
 var (
 	// stalePattern matches the reasons for which a push loses a compare-and-swap.
@@ -54,7 +58,8 @@ func (s *session) pushSmall() {
 }
 
 func (s *session) pushLarge() {
-	s.sendPush(s.pickRepository(), s.pickEndpoint(), pushOptions{refs: s.pickBranch(), fileBytes: largeFileBytes + s.random.IntN(128<<10)})
+	fileBytes := []int{rowFileBytes, largeFileBytes}[s.random.IntN(2)] + s.random.IntN(128<<10)
+	s.sendPush(s.pickRepository(), s.pickEndpoint(), pushOptions{refs: s.pickBranch(), fileBytes: fileBytes})
 }
 
 func (s *session) pushAtomic() {

@@ -21,7 +21,7 @@ type Rollback struct {
 // names that hasName accepts must be written without that replica.
 func (w *Workload) BeginRollback(ctx context.Context, hasName func(name string) bool, stopReplica func()) (*Rollback, error) {
 	r := &Rollback{session: w.newSession(ctx), hasName: hasName}
-	for _, fileBytes := range []int{smallFileBytes, 300 << 10} {
+	for _, fileBytes := range []int{smallFileBytes, rowFileBytes, largeFileBytes} {
 		parent, operation := r.session.createRepository(history.Operation{Kind: history.Create, Name: r.generateName("parent", true)})
 		if parent == nil {
 			return nil, fmt.Errorf("create a repository: %s", operation)

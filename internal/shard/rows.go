@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"context"
+
+	"gitfleet/internal/actorapi"
+	"gitfleet/internal/chunkcache"
+	"gitfleet/internal/model"
+	"gitfleet/internal/repodb"
+	"gitfleet/internal/status"
+)
+
+// readRows serves a part of a row blob from the log or, after a checkpoint, from the database.
+func (s *Service) readRows(ctx context.Context, request *chunkcache.RowsRequest) (*chunkcache.RowsResponse, error) {
+	blob := request.Blob
+	r, err := s.getReplica(blob.Repo.Shard())
+	if err != nil {
+		return nil, err
+	}
+	seq, _ := blob.GetRowKey()
+	logged, err := r.getLoggedEffects(blob.Repo)
+	if err != nil {
+		return nil, err
+	}
+	if seq < logged.FirstSeq {
+		return runWithRepair(ctx, r, blob.Repo, func() (*chunkcache.RowsResponse, error) {
+			data, err := repodb.ReadChunks(s.config.DataDirectory, blob, request.Start, request.End)
+			return &chunkcache.RowsResponse{Data: data}, err
+		})
+	}
+	if seq-logged.FirstSeq >= uint64(len(logged.Indexes)) {
+		return nil, status.Errorf(status.Unavailable, "the replica has not applied seq %d of repository %s", seq, blob.Repo)
+	}
+	content, err := s.readLoggedRows(ctx, &actorapi.LoggedRowsRequest{Blob: blob, Index: logged.Indexes[seq-logged.FirstSeq]})
+	if err == nil {
+		return &chunkcache.RowsResponse{Data: content.Data[request.Start:request.End]}, nil
+	}
+	if current, _ := r.getLoggedEffects(blob.Repo); current.FirstSeq > seq {
+		return s.readRows(ctx, request) // A checkpoint has truncated the log meanwhile.
+	}
+	return nil, err
+}
+
+func (s *Service) readLoggedRows(_ context.Context, request *actorapi.LoggedRowsRequest) (*actorapi.Payload, error) {
+	blob := request.Blob
+	r, err := s.getReplica(blob.Repo.Shard())
+	if err != nil {
+		return nil, err
+	}
+	effect, err := r.readLoggedEffect(request.Index)
+	if err != nil {
+		return nil, err
+	}
+	seq, position := blob.GetRowKey()
+	if int(position) < len(effect.Rows) {
+		data := effect.Rows[position].Data
+		if model.NewRowBlob(model.Snapshot{Repo: blob.Repo, Seq: seq, EffectID: effect.Change.EffectID}, position, int64(len(data))) == blob {
+			return &actorapi.Payload{Data: data}, nil
+		}
+	}
+	return nil, status.Errorf(status.Unavailable, "effect %x at seq %d did not add blob %s", effect.Change.EffectID, seq, blob.ID)
+}

@@ -1,0 +1,87 @@
+package largepush
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/blobstore/blobtest"
+	"gitfleet/internal/model"
+	"gitfleet/test/testcluster"
+)
+
+// waitForDatabases returns the replicas' database files of the repository with id, once the size of each passes isExpected.
+func waitForDatabases(t *testing.T, cluster *testcluster.Cluster, id string, isExpected func(size int64) bool) (paths []string) {
+	testcluster.WaitUntil(t, func() error {
+		var sizes []int64
+		paths = nil
+		for _, node := range cluster.Nodes {
+			for path, size := range node.ListFiles("repos") {
+				if strings.HasSuffix(path, id+".db") {
+					if sizes = append(sizes, size); isExpected(size) {
+						paths = append(paths, path)
+					}
+				}
+			}
+		}
+		if len(paths) < 3 {
+			return fmt.Errorf("the databases have the unexpected sizes %v", sizes)
+		}
+		return nil
+	})
+	return paths
+}
+
+// The cluster has enough nodes without a replica for those to read through cache peers.
+func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: 1})
+	cluster.WaitUntilBalanced()
+	created := cluster.Nodes[0].CreateRepository(repositoryName)
+	source, pushedBytes := testcluster.NewWorkTree(t), int64(0)
+	sizes := []int{300 << 10, model.MaxRowPackBytes - 1000, 100}
+	for range 10 { // These start a compaction.
+		sizes = append(sizes, 230<<10)
+	}
+	for index, size := range sizes {
+		source.CommitFile(fmt.Sprint(index), testcluster.GenerateBytes(uint64(index), size))
+		source.RunGit("push", cluster.Nodes[index%len(cluster.Nodes)].GetRemote(repositoryName), "main")
+		pushedBytes += int64(size)
+	}
+	testcluster.WaitUntil(t, func() error {
+		if cluster.SumMetric(`gitfleet_shard_compactions_total{result="ok"}`) == 0 {
+			return fmt.Errorf("repository %s was not compacted", repositoryName)
+		}
+		return nil
+	})
+	cluster.Nodes[0].Call(http.MethodPost, "/v1/repos/"+repositoryName+"/forks", api.ForkRequest{Name: "team/fork"}, nil)
+	expected := source.RunGit("for-each-ref")
+	requireClones := func(nodes ...*testcluster.Node) {
+		for index, node := range nodes {
+			require.Equal(t, expected, cloneAndListRefs(t, node, []string{repositoryName, "team/fork"}[index%2]))
+		}
+	}
+	requireClones(cluster.Nodes...)
+	require.Zero(t, cluster.SumMetric("gitfleet_worker_exclusive_calls_total"))
+	paths := waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size > pushedBytes })
+	waitForStoredBytes(t, cluster, 0, 0)
+
+	// The restart empties the caches. Two of the three copies of the last chunks are damaged.
+	cluster.KillAll()
+	for _, path := range paths[:2] {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		for offset := info.Size() / 2; offset < info.Size()-50_000; offset += 50_000 {
+			blobtest.FlipBit(t, path, offset)
+		}
+	}
+	cluster.StartAll()
+	cluster.WaitUntilBalanced()
+	requireClones(cluster.Nodes...)
+	require.NotZero(t, cluster.SumMetric(`gitfleet_shard_database_repairs_total{result="ok"}`))
+}
