@@ -36,7 +36,8 @@ func enqueueWaiter(ctx context.Context, class *scheduler.Queue, name string, adm
 func newControllerWithSlots(slots int) *Controller {
 	controller := NewController("")
 	controller.Initial = scheduler.NewQueue(scheduler.Config{Capacity: int64(slots), MaxWaiting: 100, Timeout: time.Second})
-	controller.limit = newAdaptiveLimit(slots, slots, targetLatency)
+	controller.load = newLoadController(controller.Initial, int64(slots), int64(slots))
+	controller.load.isOverloaded.Store(true)
 	return controller
 }
 
@@ -64,6 +65,7 @@ func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 		class.ForceAcquire(scheduler.Request{Size: slots})
 		for _, key := range []string{"hot1", "hot2", "hot3"} {
 			for controller.CheckCapacity(key) == nil {
+				controller.load.addArriving(scheduler.NewKey(key), -1)
 				enqueueWaiter(t.Context(), class, key, nil)
 			}
 		}
@@ -80,23 +82,6 @@ func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 			enqueueWaiter(t.Context(), class, key, nil)
 		}
 		require.Equal(t, ErrOverloaded, controller.CheckCapacity("f"))
-	})
-}
-
-func TestAdaptiveLimit_fallsOnlyWhileMostRequestsAreSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limit := newAdaptiveLimit(minSlots, maxSlots, targetLatency)
-		for _, phase := range []struct{ slowPercent, expectedSlots int }{{40, maxSlots}, {90, minSlots}, {10, maxSlots}} {
-			for i := range 10_000 {
-				start := <-time.After(time.Millisecond)
-				if i%10 < phase.slowPercent/10 {
-					start = start.Add(-2 * targetLatency)
-				}
-				limit.recordRequest(LaterStep, start)
-				limit.recordRequest(FirstStep, time.Now())
-			}
-			require.Equal(t, phase.expectedSlots, limit.slots, "%d%% slow", phase.slowPercent)
-		}
 	})
 }
 
@@ -182,7 +167,7 @@ func TestTicket_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(
 		capacity := min(connlimit.GetClientLimit()/2, maxTransferUnits)
 		for range capacity {
 			conn := newWorkerResponse()
-			ticket := controller.NewTicket(connlimit.NewContext(t.Context(), limiter.Add(conn)), "a/hot")
+			ticket := controller.NewTicket(connlimit.NewContext(t.Context(), limiter.Add(func() { conn.Close() })), "a/hot")
 			require.NoError(t, ticket.BeginTransfer(t.Context(), 0))
 			go func() {
 				defer ticket.Release()

@@ -16,16 +16,6 @@ import (
 )
 
 const (
-	// minSlots keeps enough requests in flight to fill the backend's batches.
-	minSlots      = 256
-	maxSlots      = 4096
-	targetLatency = 100 * time.Millisecond
-	// After slotQuantum a request is waiting in a queue of its owner or for a failover, and its
-	// slot is lent to another repository.
-	slotQuantum = time.Second
-	// maxBacklog bounds the requests that may be served before a new operation.
-	maxBacklog = 1024
-
 	// Bodies of more than smallBodyBytes share largeBodyBudgetBytes of bodyBudgetBytes.
 	smallBodyBytes       = 512 << 10
 	bodyBudgetBytes      = 192 << 20
@@ -35,8 +25,6 @@ const (
 	transferUnitBytes = 128 << 10
 	maxTransferUnits  = 4096
 )
-
-var initialRefusals = scheduler.GetRefusalCounter("initial")
 
 // Controller holds the queues of one gateway.
 type Controller struct {
@@ -48,7 +36,7 @@ type Controller struct {
 	// Content admits REST calls that read or write Git objects.
 	Content *scheduler.Queue
 
-	limit *adaptiveLimit
+	load *loadController
 	// uploads admits large pushes to their owners.
 	uploads *scheduler.Queue
 	// bodyBytes admits complete request bodies to memory.
@@ -60,15 +48,18 @@ type Controller struct {
 
 // NewController returns a controller sized for this process. Its temporary files are in directory.
 func NewController(directory string) *Controller {
-	// Requests for a failed owner hold their slots until its shards have elected a leader.
-	// The slots cover that backlog, so other repositories do not queue behind it.
-	slots := min(1024*runtime.GOMAXPROCS(0), maxSlots)
+	return newController(directory, int64(runtime.GOMAXPROCS(0)))
+}
+
+func newController(directory string, processorCount int64) *Controller {
+	slots := min(maxSlotsPerProcessor*processorCount, maxSlots)
+	initial := newSlotQueue(scheduler.Config{Name: "initial", Capacity: slots, Share: 128, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
 	return &Controller{
-		Initial:      newSlotQueue(scheduler.Config{Name: "initial", Capacity: int64(slots), Share: minSlots / 2, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second}),
-		Continuation: newSlotQueue(scheduler.Config{Name: "continuation", Capacity: int64(slots), Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
+		Initial:      initial,
+		Continuation: newSlotQueue(scheduler.Config{Name: "continuation", Capacity: slots, Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
 		Content:      newSlotQueue(scheduler.Config{Name: "content", Capacity: 128, Share: 32, MaxWaiting: 1024, Timeout: 30 * time.Second}),
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
-		limit:        newAdaptiveLimit(minSlots, slots, targetLatency),
+		load:         newLoadController(initial, min(minSlotsPerProcessor*processorCount, slots), slots),
 		bodyBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "bytes", Capacity: bodyBudgetBytes, LongCapacity: largeBodyBudgetBytes, Share: largeBodyBudgetBytes / 2,
 			MaxWaiting: 1024, Timeout: 30 * time.Second,
@@ -82,26 +73,26 @@ func NewController(directory string) *Controller {
 }
 
 func newSlotQueue(config scheduler.Config) *scheduler.Queue {
-	config.Reclaim, config.Quantum = scheduler.ExemptLong, slotQuantum
+	config.Reclaim, config.Quantum = scheduler.ExemptLong, minQuantum
 	return scheduler.NewQueue(config)
 }
 
 // ErrOverloaded refuses an operation at its first request.
 var ErrOverloaded = status.Errorf(status.Overloaded, "the server is overloaded; nothing was applied, retry the command")
 
-// CheckCapacity returns ErrOverloaded if a new operation on name would wait about as long as it runs.
-// It reserves nothing, so it can run before authentication. The queue of Initial is much longer
-// than this check allows, so the later requests of the operations that passed it find room.
+// CheckCapacity returns ErrOverloaded if a new operation on name should not start. It reserves
+// nothing, so it can run before authentication. The queue of Initial is much longer than this
+// check allows, so the later requests of the operations that passed it find room.
 func (c *Controller) CheckCapacity(name string) error {
-	if count := c.Initial.CountPreceding(scheduler.NewKey(name)); count > 0 && count >= min(c.limit.getSlots(), maxBacklog) {
-		initialRefusals.Inc()
+	if !c.load.admitOperation(scheduler.NewKey(name)) {
 		return ErrOverloaded
 	}
 	return nil
 }
 
-func (c *Controller) adaptSlots(step Step, start time.Time) {
-	if slots, hasChanged := c.limit.recordRequest(step, start); hasChanged {
-		c.Initial.SetCapacity(int64(slots))
-	}
-}
+// IsOverloaded reports whether new operations are refused at a short backlog.
+func (c *Controller) IsOverloaded() bool { return c.load.isOverloaded.Load() }
+
+// AdmitHandshake reports whether to start TLS on a new connection. It refuses at random, and only
+// while the refusals of CheckCapacity would take too much of a saturated node's time.
+func (c *Controller) AdmitHandshake() bool { return c.load.admitHandshake() }

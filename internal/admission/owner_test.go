@@ -13,7 +13,7 @@ import (
 func recordLatency(load *OwnerLoad, latency, duration time.Duration) {
 	for range duration / time.Millisecond {
 		time.Sleep(time.Millisecond)
-		load.EndRequest("other", LaterStep, load.BeginRequest("other").Add(-latency))
+		load.EndRequest("a/other", LaterStep, load.BeginRequest("a/other").Add(-latency))
 	}
 }
 
@@ -21,18 +21,19 @@ func TestOwnerLoad_refusesOnlyLastingBacklogOfManyRepositories(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		load := NewOwnerLoad()
 		for range maxSlots {
-			load.BeginRequest("hot")
+			load.BeginRequest("a/hot")
 		}
 		recordLatency(load, time.Second, 10*time.Second)
-		require.True(t, load.AdmitOperation(), "one busy repository")
+		require.True(t, load.AdmitOperation("a/new"), "one busy repository")
 
 		for index := range minOwnerSlots {
-			load.BeginRequest(strconv.Itoa(index))
+			load.BeginRequest("a/" + strconv.Itoa(index))
 		}
-		require.False(t, load.AdmitOperation())
+		require.False(t, load.AdmitOperation("a/new"))
+		require.True(t, load.AdmitOperation("b/new"), "another namespace")
 
 		recordLatency(load, 0, 10*time.Second)
 		recordLatency(load, time.Second, 2*time.Second)
-		require.True(t, load.AdmitOperation(), "the activations after a failover")
+		require.True(t, load.AdmitOperation("a/new"), "the activations after a failover")
 	})
 }

@@ -37,6 +37,9 @@ func (c *Controller) NewTicket(ctx context.Context, name string) Ticket {
 func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) (err error) {
 	t.releaseSlot()
 	t.conn.SetBusy(true)
+	if class == t.controller.Initial {
+		t.controller.load.addArriving(t.key, -1)
+	}
 	if t.slot, err = class.Acquire(ctx, scheduler.Request{Key: t.key}); err != nil {
 		return err
 	}
@@ -67,11 +70,10 @@ func (t *Ticket) Leave() {
 // connection may be closed. A second call keeps the permit of the first.
 func (t *Ticket) BeginTransfer(ctx context.Context, retainedBytes int64) (err error) {
 	if !t.transfer.IsHeld() {
-		conn := t.conn
-		conn.SetBusy(true)
+		t.conn.SetBusy(true)
 		t.releaseSlot()
 		t.transfer, err = t.controller.transfers.Acquire(ctx, scheduler.Request{
-			Key: t.key, Size: 1 + retainedBytes/transferUnitBytes, Preempt: func() { go conn.Close() },
+			Key: t.key, Size: 1 + retainedBytes/transferUnitBytes, Preempt: t.conn.Abort,
 		})
 	}
 	t.Leave()
@@ -102,12 +104,8 @@ func (t *Ticket) reserveBytes(ctx context.Context, size int64) (err error) {
 func (t *Ticket) releaseSlot() {
 	t.slot.Release()
 	t.initialSlot.Release()
-	switch t.class {
-	case nil:
-	case t.controller.Initial:
-		t.controller.adaptSlots(FirstStep, t.enteredAt)
-	case t.controller.Continuation:
-		t.controller.adaptSlots(LaterStep, t.enteredAt)
+	if t.class != nil && (t.class == t.controller.Initial || t.class == t.controller.Continuation) {
+		t.controller.load.recordRequest(time.Since(t.enteredAt))
 	}
 	t.class = nil
 }

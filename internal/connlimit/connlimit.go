@@ -8,7 +8,6 @@ package connlimit
 import (
 	"container/list"
 	"context"
-	"io"
 	"sync"
 	"sync/atomic"
 
@@ -58,7 +57,7 @@ func NewLimiter(name string, limit int) *Limiter {
 // Entry is an admitted connection. The methods of a nil Entry do nothing.
 type Entry struct {
 	limiter *Limiter
-	conn    io.Closer
+	abort   func()
 	element *list.Element
 	state   atomic.Int32
 }
@@ -70,11 +69,11 @@ const (
 	busy
 )
 
-// Add admits conn, and closes another connection if the limit requires it. If it finds only busy
-// ones, it closes conn and returns nil. Otherwise the caller calls Remove when conn has ended.
-// conn.Close must end blocked reads and writes, and be safe to call again from any goroutine.
-func (l *Limiter) Add(conn io.Closer) *Entry {
-	added := &Entry{limiter: l, conn: conn}
+// Add admits a connection, and aborts another if the limit requires it. If all others are busy, it
+// aborts the new one and returns nil. The caller calls Remove when the connection has ended.
+// abort closes the connection. It must not block, and may be called at any time and repeatedly.
+func (l *Limiter) Add(abort func()) *Entry {
+	added := &Entry{limiter: l, abort: abort}
 	l.mutex.Lock()
 	var evicted *Entry
 	if l.entries.Len() >= l.limit {
@@ -88,7 +87,7 @@ func (l *Limiter) Add(conn io.Closer) *Entry {
 	l.mutex.Unlock()
 	if evicted != nil {
 		l.evictions.Inc()
-		evicted.Close()
+		evicted.Abort()
 	}
 	if evicted == added {
 		return nil
@@ -126,10 +125,10 @@ func (e *Entry) SetBusy(isBusy bool) {
 	}
 }
 
-// Close closes the connection.
-func (e *Entry) Close() {
+// Abort closes the connection. It does not block.
+func (e *Entry) Abort() {
 	if e != nil {
-		_ = e.conn.Close() // It may have been closed before.
+		e.abort()
 	}
 }
 

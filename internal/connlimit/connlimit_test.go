@@ -15,14 +15,9 @@ type fakeConn struct {
 	isBusy, isClosed bool
 }
 
-func (c *fakeConn) Close() error {
-	c.isClosed = true
-	return nil
-}
-
 func addConn(limiter *Limiter) *fakeConn {
 	conn := new(fakeConn)
-	conn.entry = limiter.Add(conn)
+	conn.entry = limiter.Add(func() { conn.isClosed = true })
 	return conn
 }
 

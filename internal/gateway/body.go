@@ -10,15 +10,15 @@ const longPauseTimeout = 15 * time.Minute
 
 // openBody returns the request body, which may take any time as long as it does not stall.
 func openBody(writer http.ResponseWriter, request *http.Request) io.Reader {
-	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout}
+	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout, deadline: time.Now().Add(stallTimeout)}
 }
 
 type streamedBody struct {
 	body       io.Reader
 	controller *http.ResponseController
 	timeout    time.Duration
-	// err is sticky: a deadline set after EOF would cancel the request's context when it expires.
-	err error
+	// deadline is that of the connection. It starts as set by the server, and moves in steps.
+	deadline time.Time
 }
 
 // AllowLongPause implements smarthttp.PausableBody.
@@ -28,10 +28,10 @@ func (b *streamedBody) AllowLongPause(isAllowed bool) {
 	}
 }
 
-func (b *streamedBody) Read(buffer []byte) (count int, _ error) {
-	if b.err == nil {
-		_ = b.controller.SetReadDeadline(time.Now().Add(b.timeout)) // On a closed connection the read fails too.
-		count, b.err = b.body.Read(buffer)
+func (b *streamedBody) Read(buffer []byte) (int, error) {
+	if deadline := time.Now().Add(b.timeout); deadline.Sub(b.deadline).Abs() > time.Second {
+		b.deadline = deadline
+		_ = b.controller.SetReadDeadline(deadline) // On a closed connection the read fails too.
 	}
-	return count, b.err
+	return b.body.Read(buffer)
 }

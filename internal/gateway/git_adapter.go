@@ -28,6 +28,7 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		RequestID:        request.Header.Get(api.RequestIDHeader),
 		IsDirect:         operation == smarthttp.AdvertisePush && request.ProtoMinor > 0 && !request.Close && !isForwarded(request.Header),
 		StartsConnection: httpserver.StartsConnection(writer),
+		IsAdmitted:       httpserver.WasAdmitted(writer),
 		ContentLength:    request.ContentLength,
 		Body:             openBody(writer, request),
 	}, &gitResponse{ResponseWriter: writer, slot: bulk.FindSlot(writer)})

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
 	"gitfleet/internal/blobstore"
+	"gitfleet/internal/connlimit"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
@@ -26,8 +27,6 @@ import (
 const (
 	// stallTimeout ends a connection whose client neither sends nor receives.
 	stallTimeout = time.Minute
-	// maxConnections bounds the memory of idle and waiting clients.
-	maxConnections = 20_000
 )
 
 // Cluster is the node's view of cluster membership.
@@ -83,7 +82,10 @@ func New(config Config) (*Server, error) {
 	}
 	s.git = &smarthttp.Service{Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: s.admission, Blobs: config.Blobs, Streamer: config.Streamer}
 	s.mux = s.newMux()
-	s.http = httpserver.New(httpserver.Config{Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, MaxConnections: maxConnections})
+	s.http = httpserver.New(httpserver.Config{
+		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout,
+		MaxConnections: connlimit.GetClientLimit(), Screener: screener{s.admission},
+	})
 	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
 	getTrafficMethod.Handle(config.Network.Mux(), encodeLocalTraffic)
 	return s, nil

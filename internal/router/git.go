@@ -16,7 +16,7 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, Witness: witness})
 	})
 	if err != nil {
-		r.overloaded.recordFailure(err)
+		r.overloaded.recordFailure(target.Name, err)
 		return nil, err
 	}
 	if forPush {

@@ -6,24 +6,34 @@ import (
 	"time"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
 // overloadBackoff is shorter than the backlog at which an owner refuses, so it does not become idle.
 const overloadBackoff = 50 * time.Millisecond
 
-// overloadedNodes holds the owners that have refused a command within the last overloadBackoff.
+type overloadKey struct {
+	node      model.NodeID
+	namespace uint64
+}
+
+func newOverloadKey(node model.NodeID, name string) overloadKey {
+	return overloadKey{node, scheduler.NewKey(name).Namespace}
+}
+
+// overloadedNodes holds the owners that have refused a command of a namespace within the last overloadBackoff.
 type overloadedNodes struct {
-	nodes sync.Map // model.NodeID -> nil
+	nodes sync.Map // overloadKey -> nil
 	count atomic.Int32
 }
 
-func (o *overloadedNodes) recordFailure(err error) {
+func (o *overloadedNodes) recordFailure(name string, err error) {
 	failure := status.Convert(err)
 	if failure.Code != status.Overloaded || failure.Leader == 0 {
 		return
 	}
-	node := model.NodeID(failure.Leader)
+	node := newOverloadKey(model.NodeID(failure.Leader), name)
 	if _, isKnown := o.nodes.LoadOrStore(node, nil); !isKnown {
 		o.count.Add(1)
 		time.AfterFunc(overloadBackoff, func() {
@@ -39,6 +49,6 @@ func (r *Router) IsOwnerOverloaded(name string) bool {
 		return false
 	}
 	shard := model.FindShard(name, r.directory.GetShardCount())
-	_, isOverloaded := r.overloaded.nodes.Load(r.getPresumedLeader(shard, r.getRoute(shard)))
+	_, isOverloaded := r.overloaded.nodes.Load(newOverloadKey(r.getPresumedLeader(shard, r.getRoute(shard)), name))
 	return isOverloaded
 }

@@ -22,6 +22,9 @@ import (
 // Unlimited is the Config.MaxWaiting of a queue whose callers are bounded elsewhere.
 const Unlimited = math.MaxInt
 
+// penaltyFactor is above 1 so that an account that has not been served lately goes ahead of all that have.
+const penaltyFactor = 2
+
 // Config configures a Queue.
 type Config struct {
 	// Name appears in metrics and refusals. Several queues may have the same name.
@@ -85,8 +88,10 @@ type Queue struct {
 	tree         tree
 	unitsByState [stateCount]int64
 	// reclaimable and demoted hold the running requests that Config.Reclaim applies to.
-	reclaimable, demoted                  requestList
-	wasLastGrantLong, isDispatchScheduled bool
+	reclaimable, demoted requestList
+	wasLastGrantLong     bool
+	// nextDispatch is when the last timer that was started ends.
+	nextDispatch time.Duration
 }
 
 // NewQueue returns a queue whose whole capacity is free.
@@ -181,11 +186,11 @@ func (q *Queue) ForceAcquire(request Request) Permit {
 	return Permit{q, added}
 }
 
-// SetCapacity changes Config.Capacity. Running requests keep their units.
-func (q *Queue) SetCapacity(capacity int64) {
+// SetLimits changes Config.Capacity and Config.Quantum. Running requests keep their units.
+func (q *Queue) SetLimits(capacity int64, quantum time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.config.Capacity = capacity
+	q.config.Capacity, q.config.Quantum = capacity, quantum
 	q.dispatch()
 }
 
@@ -265,7 +270,9 @@ func (q *Queue) release(request *node) {
 		now = q.getTime()
 	}
 	q.setState(request, pending)
-	q.tree.addUnits(request, -request.request.Size, now, now-request.grantedAt)
+	// A sibling needs the whole queue for this long to receive the same service.
+	service := float64(now-request.grantedAt) * float64(request.request.Size) / float64(q.config.Capacity)
+	q.tree.addUnits(request, -request.request.Size, now, time.Duration(penaltyFactor*service))
 	q.metrics.held.Sub(float64(request.request.Size))
 	q.tree.removeRequest(request)
 	q.dispatch()

@@ -71,16 +71,16 @@ func (q *Queue) endQuantums(state requestState) (hasMoved bool) {
 	return hasMoved
 }
 
-// scheduleDispatch keeps a running timer, which ends within one quantum.
+// scheduleDispatch keeps a running timer that is early enough.
 func (q *Queue) scheduleDispatch(delay time.Duration) {
-	if q.isDispatchScheduled {
+	now := q.getTime()
+	if now < q.nextDispatch && q.nextDispatch <= now+delay+time.Millisecond {
 		return
 	}
-	q.isDispatchScheduled = true
+	q.nextDispatch = now + delay
 	time.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.isDispatchScheduled = false
 		q.dispatch()
 	})
 }

@@ -158,13 +158,13 @@ func (t *tree) dequeue(request *node) {
 }
 
 // addUnits changes what the accounts of request hold. Each goes behind its waiting siblings, by
-// heldFor for each of them: that is how long they need to receive the same service.
-func (t *tree) addUnits(request *node, units int64, now, heldFor time.Duration) {
+// delay for each of them.
+func (t *tree) addUnits(request *node, units int64, now, delay time.Duration) {
 	t.root.heldUnits += units
 	for n := request.parent; n.parent != nil; n = n.parent {
 		n.heldUnits += units
 		if siblingCount := len(n.parent.backlog); siblingCount > 0 {
-			t.moveBack(n, now+heldFor*time.Duration(siblingCount))
+			t.moveBack(n, now+delay*time.Duration(siblingCount))
 			t.savePenalty(n)
 		}
 	}

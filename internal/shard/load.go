@@ -12,7 +12,7 @@ import (
 // serveAdvertise is the first call of a Git command, and so the only one that load refuses.
 // The refusal names this node, which makes the gateway refuse further commands itself.
 func (l leader) serveAdvertise(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
-	if !l.load.AdmitOperation() {
+	if !l.load.AdmitOperation(call.Target.Name) {
 		return nil, &status.Error{Code: status.Overloaded, Message: admission.ErrOverloaded.Error(), Leader: uint64(l.config.Network.Self())}
 	}
 	defer l.load.EndRequest(call.Target.Name, admission.FirstStep, l.load.BeginRequest(call.Target.Name))

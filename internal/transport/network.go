@@ -240,7 +240,7 @@ func (n *Network) acceptConnections() {
 			time.Sleep(acceptRetryInterval)
 			continue
 		}
-		handshake := handshakes.Add(conn)
+		handshake := handshakes.Add(func() { go conn.Close() })
 		go func() {
 			defer handshake.Remove()
 			if err := n.admitConnection(conn); err != nil {

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"gitfleet/internal/connlimit"
 	"gitfleet/internal/panics"
 	"gitfleet/internal/socket"
 )
@@ -52,10 +53,14 @@ type connection struct {
 	server *Server
 	socket *socket.Conn
 	stream stream
+	entry  *connlimit.Entry
+	// ctx is the parent of the contexts of requests.
+	ctx context.Context
 	// tlsState is nil for plain HTTP.
 	tlsState      *tls.ConnectionState
 	remoteAddress string
 	readDeadline  time.Time
+	wasAdmitted   bool
 	requestCount  int
 
 	mutex sync.Mutex
@@ -78,6 +83,7 @@ func (c *connection) serve() {
 	if !c.performHandshake() {
 		return
 	}
+	c.ctx = connlimit.NewContext(context.Background(), c.entry)
 	c.buffers = bufferPool.Get().(*buffers)
 	c.input.R = c.stream
 	c.reader.Reset(&c.input)
@@ -136,7 +142,7 @@ func (c *connection) serveRequest() (isReusable bool) {
 	if err != nil {
 		return false
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	if !c.setCancelRequest(cancel) {
 		return false
@@ -145,6 +151,7 @@ func (c *connection) serveRequest() (isReusable bool) {
 	c.requestCount++
 	request = request.WithContext(ctx)
 	c.response.reset(c, request, cancel)
+	c.entry.SetBusy(false) // This counts as a use.
 	isReusable = c.response.finish(c.runHandler(request))
 	c.setCancelRequest(nil)
 	if !isReusable && c.response.state.err == nil {

@@ -75,7 +75,7 @@ func startServer(t *testing.T, scheme string, config Config) testServer {
 	go server.Serve(listener)
 	t.Cleanup(func() {
 		_ = server.Shutdown(t.Context()) // The context has ended, so it aborts every connection.
-		require.Eventually(t, func() bool { return len(server.connectionSlots) == 0 }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return server.limiter.Count() == 0 }, time.Minute, time.Millisecond)
 	})
 	return server
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"gitfleet/internal/connlimit"
 	"gitfleet/internal/idlepool"
 	"gitfleet/internal/wait"
 )
@@ -46,16 +47,18 @@ type Config struct {
 	TLS *tls.Config
 	// StallTimeout limits the wait for a request, for its body, and for room to write.
 	StallTimeout time.Duration
-	// MaxConnections are open at a time. Further ones wait in the kernel's accept queue.
+	// MaxConnections are open at a time. A further one replaces one that the handler has not marked
+	// as busy, through the connlimit.Entry in the context of its request.
 	MaxConnections int
+	// Screener may be nil.
+	Screener Screener
 }
 
 // Server serves the connections of one listener.
 type Server struct {
 	config     Config
 	goroutines *idlepool.Pool[*connection]
-	// connectionSlots has an element for each open connection.
-	connectionSlots chan struct{}
+	limiter    *connlimit.Limiter
 	// accepting ends when Shutdown starts.
 	accepting     context.Context
 	stopAccepting context.CancelFunc
@@ -70,7 +73,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, goroutines: idlepool.New((*connection).serve),
-		connectionSlots: make(chan struct{}, config.MaxConnections), connections: map[*connection]struct{}{},
+		limiter: connlimit.NewLimiter("client", config.MaxConnections), connections: map[*connection]struct{}{},
 	}
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
 	return s
@@ -80,13 +83,12 @@ func New(config Config) *Server {
 func (s *Server) Serve(listener net.Listener) {
 	context.AfterFunc(s.accepting, func() { listener.Close() })
 	for {
-		s.connectionSlots <- struct{}{}
 		accepted, err := listener.Accept()
 		if err == nil {
 			s.startConnection(accepted)
 			continue
 		}
-		if <-s.connectionSlots; errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		slog.Warn("cannot accept a client connection; retrying", "error", err)
@@ -96,6 +98,14 @@ func (s *Server) Serve(listener net.Listener) {
 
 func (s *Server) startConnection(accepted net.Conn) {
 	c := newConnection(s, accepted)
+	if screener := s.config.Screener; screener != nil && screener.IsOverloaded() && !c.screen(screener) {
+		c.socket.Close()
+		return
+	}
+	// Close waits for the connection's goroutine, and the accept loop must not.
+	if c.entry = s.limiter.Add(func() { go c.abort() }); c.entry == nil {
+		return
+	}
 	openConnections.Inc()
 	s.mutex.Lock()
 	s.connections[c] = struct{}{}
@@ -108,7 +118,7 @@ func (s *Server) removeConnection(c *connection) {
 	delete(s.connections, c)
 	s.mutex.Unlock()
 	openConnections.Dec()
-	<-s.connectionSlots
+	c.entry.Remove()
 }
 
 // visitConnections returns the number of open connections.

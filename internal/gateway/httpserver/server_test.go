@@ -32,7 +32,7 @@ func TestServer_answersPipelinedRequests(t *testing.T) {
 // Bodies end at and around the end of the input buffer, and arrive in several writes. A buffer that
 // kept the state of its last connection would give another client's body.
 func TestServer_answersFragmentedRequestsOfManyClients(t *testing.T) {
-	runOnPlainAndTLS(t, Config{MaxConnections: 6}, func(t *testing.T, server testServer) {
+	runOnPlainAndTLS(t, Config{}, func(t *testing.T, server testServer) {
 		var group sync.WaitGroup
 		for seed := range uint64(8) {
 			group.Go(func() {

@@ -20,6 +20,8 @@ type Request struct {
 	// IsDirect is set if the connection can be kept and no header shows a proxy. StartsConnection
 	// is set for the first request of a connection.
 	IsDirect, StartsConnection bool
+	// IsAdmitted is set if the request has passed admission.Controller.CheckCapacity.
+	IsAdmitted bool
 	// ContentLength is negative for a chunked body.
 	ContentLength int64
 	Body          io.Reader

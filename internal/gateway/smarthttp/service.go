@@ -102,11 +102,8 @@ func (s *Service) serveOperation(ctx context.Context, request *Request, response
 	isInitial := request.Operation != Fetch && request.Operation != Push
 	// Git sends Basic credentials only after a challenge, which has passed this check.
 	if isInitial && !strings.HasPrefix(request.Authorization, "Basic ") {
-		if s.Backend.IsOwnerOverloaded(request.Name) {
+		if s.Backend.IsOwnerOverloaded(request.Name) || !request.IsAdmitted && s.Admission.CheckCapacity(request.Name) != nil {
 			return admission.ErrOverloaded
-		}
-		if err := s.Admission.CheckCapacity(request.Name); err != nil {
-			return err
 		}
 	}
 	if request.Authorization == "" {

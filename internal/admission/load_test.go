@@ -1,0 +1,133 @@
+package admission
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// simulatedNode runs operations through a Controller in virtual time. It has one processor, which
+// serves requests in arrival order, and whose backlog is the scheduling delay.
+type simulatedNode struct {
+	*Controller
+	serviceTime time.Duration
+	// getBackendLatency is the time that a request then waits without the processor.
+	getBackendLatency func(index int) time.Duration
+	// usesTLS makes each operation ask AdmitHandshake first, and spend another serviceTime on its handshake.
+	usesTLS bool
+
+	mutex     sync.Mutex
+	busyUntil time.Time
+}
+
+type loadResult struct {
+	latencies               []time.Duration
+	refusedCount, shedCount int
+}
+
+func newSimulatedNode() *simulatedNode {
+	n := &simulatedNode{Controller: newController("", 1), serviceTime: time.Millisecond, getBackendLatency: func(int) time.Duration { return 0 }}
+	n.load.readDelay = func() time.Duration { return n.useProcessor(0) }
+	return n
+}
+
+// useProcessor returns the time until the work is done.
+func (n *simulatedNode) useProcessor(work time.Duration) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.busyUntil = time.Now().Add(max(time.Until(n.busyUntil), 0) + work)
+	return time.Until(n.busyUntil)
+}
+
+// offerLoad starts operations on distinct repositories at a constant interval, and returns the
+// results of those that started after warmup.
+func (n *simulatedNode) offerLoad(t *testing.T, namespace string, interval, warmup, duration time.Duration) (result loadResult) {
+	const challengeRoundTrip = 10 * time.Millisecond
+	var operations sync.WaitGroup
+	var mutex sync.Mutex
+	for index := range int((warmup + duration) / interval) {
+		time.Sleep(interval)
+		operations.Go(func() {
+			name, start := fmt.Sprint(namespace, "/", index), time.Now()
+			isShed := n.usesTLS && n.IsOverloaded() && !n.AdmitHandshake()
+			if n.usesTLS && !isShed {
+				time.Sleep(n.useProcessor(n.serviceTime))
+			}
+			isAdmitted := !isShed && n.CheckCapacity(name) == nil
+			if isAdmitted {
+				time.Sleep(challengeRoundTrip)
+				ticket := n.NewTicket(t.Context(), name)
+				if isAdmitted = ticket.Enter(t.Context(), n.Initial) == nil; isAdmitted {
+					time.Sleep(n.useProcessor(n.serviceTime) + n.getBackendLatency(index))
+				}
+				ticket.Release()
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case time.Duration(index)*interval < warmup:
+			case isAdmitted:
+				result.latencies = append(result.latencies, time.Since(start))
+			case isShed:
+				result.shedCount++
+			default:
+				result.refusedCount++
+			}
+		})
+	}
+	operations.Wait()
+	return result
+}
+
+func TestController_overloadKeepsGoodputAndLatency(t *testing.T) {
+	for _, usesTLS := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			node := newSimulatedNode()
+			node.usesTLS = usesTLS
+			if usesTLS {
+				node.serviceTime /= 2
+			}
+			result := node.offerLoad(t, "a", time.Millisecond/3, 5*time.Second, 4*time.Second)
+			require.Greater(t, len(result.latencies), 3600)
+			require.Less(t, slices.Max(result.latencies), 150*time.Millisecond)
+			result = node.offerLoad(t, "a", 2*time.Millisecond, 2*recoveryDuration, time.Second)
+			require.Zero(t, result.refusedCount+result.shedCount)
+		})
+	}
+}
+
+func TestController_overloadByOneNamespaceRefusesNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		var abusers sync.WaitGroup
+		abusers.Go(func() { node.offerLoad(t, "a", node.serviceTime/3, 0, 4*time.Second) })
+		result := node.offerLoad(t, "b", 4*node.serviceTime, 0, 4*time.Second)
+		abusers.Wait()
+		require.Zero(t, result.refusedCount)
+	})
+}
+
+func TestController_burstIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		result := node.offerLoad(t, "a", node.serviceTime/4, 0, 200*time.Millisecond)
+		require.Zero(t, result.refusedCount)
+	})
+}
+
+func TestController_failedOwnerIsNotOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		node.offerLoad(t, "a", node.serviceTime, 0, time.Second)
+		node.getBackendLatency = func(index int) time.Duration { return time.Duration(index%3/2) * 3 * time.Second }
+		result := node.offerLoad(t, "a", node.serviceTime*5/4, 0, 4*time.Second)
+		require.Zero(t, result.refusedCount)
+		slices.Sort(result.latencies)
+		require.Less(t, result.latencies[len(result.latencies)*6/10], 100*time.Millisecond)
+	})
+}

@@ -1,0 +1,73 @@
+package httpserver
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/connlimit"
+)
+
+// pathScreener refuses the path /refused, and handshakes while refusesHandshakes is set.
+type pathScreener struct{ refusesHandshakes atomic.Bool }
+
+func (*pathScreener) IsOverloaded() bool { return true }
+
+func (s *pathScreener) AdmitHandshake() bool { return !s.refusesHandshakes.Load() }
+
+func (*pathScreener) ScreenRequest(start []byte) ([]byte, bool) {
+	if bytes.Contains(start, []byte("/refused")) {
+		return formatRefusal(http.StatusTooManyRequests, "screened"), false
+	}
+	return nil, true
+}
+
+func TestServer_screensOnlyTheFirstRequest(t *testing.T) {
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, WasAdmitted(writer)) })
+	server := startServer(t, "http", Config{Handler: handler, Screener: new(pathScreener)})
+	refused := server.connectClient(formatRequest("/refused", ""))
+	require.Equal(t, "429 screened\n", refused.readResponse())
+	refused.requireClosed(t)
+
+	client := server.connectClient(formatRequest("/", ""))
+	require.Equal(t, "200 true", client.readResponse())
+	fmt.Fprint(client, formatRequest("/refused", ""))
+	require.Equal(t, "200 false", client.readResponse())
+}
+
+func TestServer_screensBeforeTheHandshake(t *testing.T) {
+	screener := new(pathScreener)
+	server := startServer(t, "https", Config{Screener: screener})
+	require.Equal(t, "200 a <nil>", server.connectClient(formatRequest("/", "a")).readResponse())
+	screener.refusesHandshakes.Store(true)
+	require.NotContains(t, server.connectClient(formatRequest("/", "a")).readResponse(), "200")
+}
+
+func TestServer_idleConnectionsYieldToNewOnesAndBusyOnesDoNot(t *testing.T) {
+	const limit = 8
+	started, finish := make(chan struct{}), make(chan struct{})
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/busy" {
+			connlimit.FromContext(request.Context()).SetBusy(true)
+			started <- struct{}{}
+			<-finish
+		}
+		echoBody(writer, request)
+	})
+	runOnPlainAndTLS(t, Config{Handler: handler, MaxConnections: limit}, func(t *testing.T, server testServer) {
+		busy := server.connectClient(formatRequest("/busy", "busy"))
+		<-started
+		for range 5 * limit {
+			server.connectClient("GET / HTTP/1.1\r\nHost")
+		}
+		require.Equal(t, "200 new <nil>", server.connectClient(formatRequest("/", "new")).readResponse())
+		require.Eventually(t, func() bool { return server.visitConnections(func(*connection) {}) <= limit }, time.Minute, time.Millisecond)
+		finish <- struct{}{}
+		require.Equal(t, "200 busy <nil>", busy.readResponse())
+	})
+}

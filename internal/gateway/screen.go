@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"gitfleet/internal/admission"
+	"gitfleet/internal/gateway/smarthttp"
+)
+
+var (
+	encodedRefusal   = encodeLastResponse(refusalHeader, refusalBody)
+	screenedRefusals = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
+)
+
+func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
+	encoded := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", header.StatusCode, http.StatusText(header.StatusCode), len(body))
+	header.CloseConnection = true
+	header.VisitFields(func(name, value string) { encoded = fmt.Appendf(encoded, "%s: %s\r\n", name, value) })
+	return append(append(encoded, "\r\n"...), body...)
+}
+
+// screener implements httpserver.Screener.
+type screener struct{ *admission.Controller }
+
+// ScreenRequest decides on the first request of a Git command, and leaves anything else to the handler.
+func (s screener) ScreenRequest(start []byte) (refusal []byte, isAdmitted bool) {
+	const headEnd = "\r\n\r\n"
+	rest, isGet := bytes.CutPrefix(start, []byte("GET "))
+	if !isGet || bytes.Index(rest, []byte(headEnd)) != len(rest)-len(headEnd) || bytes.Contains(rest, []byte(": Basic ")) {
+		return nil, false
+	}
+	target, _, _ := bytes.Cut(rest, []byte(" "))
+	path, query, _ := strings.Cut(string(target), "?")
+	_, name, isGit := smarthttp.MatchRoute(http.MethodGet, path, query)
+	if isGit && s.CheckCapacity(name) != nil {
+		screenedRefusals.Inc()
+		return encodedRefusal, false
+	}
+	return nil, isGit
+}
