@@ -470,6 +470,7 @@ components:
         ttl_seconds: { type: integer, format: int64 }
         ref: { type: string, description: "Keep only this revision and its history; an ambiguous name is refused. With commit, the name of the ref to create." }
         commit: { type: string, description: "Keep only this commit and its history." }
+        keep_tags: { type: boolean, description: "With ref or commit, also keep the tags of the commits in that history." }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
     UpdateRequest:

@@ -55,12 +55,13 @@ type CreateRequest struct {
 }
 
 // ForkRequest creates a fork. With Ref or Commit, the fork has one ref and only the
-// objects that are reachable from it.
+// objects that are reachable from it. KeepTags then adds the parent's tags of commits in that history.
 type ForkRequest struct {
 	Name          string `json:"name"`
 	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`
 	Ref           string `json:"ref,omitempty"`
 	Commit        string `json:"commit,omitempty"`
+	KeepTags      bool   `json:"keep_tags,omitempty"`
 	ReadOnly      bool   `json:"read_only,omitempty"`
 	DenyForcePush bool   `json:"deny_force_push,omitempty"`
 }

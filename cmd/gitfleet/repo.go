@@ -58,6 +58,7 @@ func newRepoForkCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&input.Ref, "ref", "", "keep only this branch or tag and its history")
 	flags.StringVar(&input.Commit, "commit", "", "keep only this commit, given by its full id, and its history")
+	flags.BoolVar(&input.KeepTags, "keep-tags", false, "with --ref or --commit, also keep the tags of the commits in that history")
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.ReadOnly, "read-only", false, readOnlyHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)

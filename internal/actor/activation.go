@@ -46,7 +46,7 @@ func (v *version) estimateSize() int64 {
 	if v == nil {
 		return 0
 	}
-	return estimateLayerSize(v.own) + int64(len(v.store.ListPacks()))*packReferenceBytes + v.inherited.visibilityBytes
+	return estimateLayerSize(v.own) + int64(len(v.store.ListPacks()))*packReferenceBytes
 }
 
 func estimateLayerSize(own *layer.Layer) int64 {

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/repack"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/quota"
@@ -44,8 +45,12 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	if err := quota.FromContext(ctx).Spend(measurePacks(packs) / copySpeedup); err != nil {
 		return nil, err
 	}
+	source, err := visibility.NewChecker(ctx, committed.getStore(ctx)).PrepareMerge(first)
+	if err != nil {
+		return nil, err
+	}
 	isFlattening := input.AncestorCount > 0
-	if work.Pack, err = h.mergePacks(ctx, request, committed.getStore(ctx), first, end, getMaxLoggedMergeBytes(request, isFlattening, packs)); err != nil {
+	if work.Pack, err = h.mergePacks(ctx, request, source, first, end, getMaxLoggedMergeBytes(request, isFlattening, packs)); err != nil {
 		return nil, err
 	}
 	rows := work.Pack.Data

@@ -177,7 +177,7 @@ func TestHost_forkChainsMatchModel(t *testing.T) {
 			require.Equal(t, r.refs, collectRefs(view), "seed %d, depth %d", seed, depth)
 			require.Equal(t, len(r.refs), view.Refs.Len())
 			for id := range parents {
-				if _, _, err := view.Store.ReadObject(id); r.commits[id] != (err == nil) {
+				if _, _, err := view.Store.ReadObject(id); r.commits[id] != (err == nil && hasObject(view, id)) {
 					t.Fatalf("seed %d, depth %d: commit %s is expected to be readable: %t, error: %v", seed, depth, id, r.commits[id], err)
 				}
 			}

@@ -11,9 +11,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *deriveSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Format"
-	o = append(o, 0x84, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+	o = append(o, 0x85, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
 	o, err = z.Format.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Format")
@@ -36,6 +36,13 @@ func (z *deriveSpec) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Clone")
 			return
 		}
+	}
+	// string "ChangeTablePack"
+	o = append(o, 0xaf, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x54, 0x61, 0x62, 0x6c, 0x65, 0x50, 0x61, 0x63, 0x6b)
+	if z.ChangeTablePack == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendInt(o, *z.ChangeTablePack)
 	}
 	// string "Root"
 	o = append(o, 0xa4, 0x52, 0x6f, 0x6f, 0x74)
@@ -94,6 +101,23 @@ func (z *deriveSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ChangeTablePack":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ChangeTablePack = nil
+			} else {
+				if z.ChangeTablePack == nil {
+					z.ChangeTablePack = new(int)
+				}
+				*z.ChangeTablePack, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ChangeTablePack")
+					return
+				}
+			}
 		case "Root":
 			bts, err = z.Root.UnmarshalMsg(bts)
 			if err != nil {
@@ -119,6 +143,12 @@ func (z *deriveSpec) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Clone.Msgsize()
+	}
+	s += 16
+	if z.ChangeTablePack == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.IntSize
 	}
 	s += 5 + z.Root.Msgsize()
 	return

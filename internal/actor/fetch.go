@@ -29,6 +29,7 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 	environment := &fetchEnvironment{ctx: ctx, host: h, view: view}
 	response, err := uploadpack.Serve(uploadpack.Repository{
 		Store:          view.Store,
+		Visibility:     view.Visibility,
 		Refs:           &view.Refs,
 		DefaultBranch:  request.Repo.DefaultBranch,
 		RebuiltEntries: h.derived.rebuiltEntries,

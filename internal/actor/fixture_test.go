@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 	"gitfleet/internal/quota"
 	"gitfleet/internal/repodb"
@@ -174,8 +175,13 @@ func (r *testRepository) fork() *testRepository {
 }
 
 func (r *testRepository) forkAt(ref, commit string) *testRepository {
+	return r.forkWith(actorapi.ForkPointRequest{Ref: ref, Commit: commit})
+}
+
+func (r *testRepository) forkWith(request actorapi.ForkPointRequest) *testRepository {
 	fork := r.fork()
-	point := callHost(r.node, (*Host).ResolveForkPoint, &actorapi.ForkPointRequest{Repo: fork.state, Ref: ref, Commit: commit})
+	request.Repo = fork.state
+	point := callHost(r.node, (*Host).ResolveForkPoint, &request)
 	fork.commitEffect(point.Effect, point.Change)
 	fork.state.DefaultBranch = point.DefaultBranch
 	return fork
@@ -272,6 +278,6 @@ func collectRefs(view *View) map[string]object.ID {
 }
 
 func hasObject(view *View, id object.ID) bool {
-	_, found := view.Store.Find(id)
+	_, found, _ := visibility.NewChecker(context.Background(), view.Store).Find(id)
 	return found
 }

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revision"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
@@ -32,21 +33,33 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 	}
 	changes := []layer.RefChange{{Entry: layer.RefEntry{Ref: start}}}
 	defaultBranch, isBranch := strings.CutPrefix(start.Name, protocol.BranchPrefix)
+	commit, _ := parent.store.Find(cmp.Or(start.Peeled, start.ID))
+	hasCommit := parent.store.GetType(commit) == object.TypeCommit
 	if !isBranch {
 		// A clone of a fork at a tag should check that commit out.
 		defaultBranch = request.Repo.DefaultBranch
-		if target := cmp.Or(start.Peeled, start.ID); parent.hasCommit(target) {
-			branch := model.Ref{Name: protocol.BranchPrefix + defaultBranch, ID: target}
+		if hasCommit {
+			branch := model.Ref{Name: protocol.BranchPrefix + defaultBranch, ID: parent.store.GetID(commit)}
 			changes = append(changes, layer.RefChange{Entry: layer.RefEntry{Ref: branch}})
 		}
 	}
+	var tags keptTags
+	if request.KeepsTags && hasCommit {
+		if tags, err = parent.selectTags(ctx, commit, start.Name); err != nil {
+			return nil, err
+		}
+	}
 	d := h.newDraft(&request.Repo, &version{own: parent.own}, model.ClusterVersion1)
-	d.addRefChanges(changes)
+	d.addRefChanges(append(changes, tags.changes...))
+	if tags.listPack != nil {
+		d.addPack(tags.listPack, d.nextOrdinal)
+		d.change.SizeBytes = tags.listPack.GetSize()
+	}
 	ancestors := request.Repo.Lineage.Ancestors
-	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID}
+	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID, TagList: tags.list}
 	return &actorapi.ForkPointResponse{
 		Effect:        layer.Encode(&d.effect),
-		Change:        model.Change{EffectID: d.effect.ID, Lineage: lineage},
+		Change:        model.Change{EffectID: d.effect.ID, SizeBytes: d.change.SizeBytes, Lineage: lineage},
 		DefaultBranch: defaultBranch,
 	}, nil
 }
@@ -58,12 +71,12 @@ func (v *version) findStartRef(ctx context.Context, request *actorapi.ForkPointR
 		if err != nil {
 			return model.Ref{}, status.Errorf(status.Invalid, "commit: %v", err)
 		}
-		return v.newStartRef(cmp.Or(request.Ref, protocol.BranchPrefix+request.Repo.DefaultBranch), id)
+		return v.newStartRef(ctx, cmp.Or(request.Ref, protocol.BranchPrefix+request.Repo.DefaultBranch), id)
 	}
-	resolver := revision.Resolver{Store: v.store, Refs: v.refs, DefaultBranch: request.Repo.DefaultBranch}
+	resolver := revision.Resolver{Store: v.store, Visibility: visibility.NewChecker(ctx, v.store), Refs: v.refs, DefaultBranch: request.Repo.DefaultBranch}
 	ref, err := resolver.ResolveUnambiguous(request.Ref)
 	if err != nil {
-		return ref, status.Errorf(status.Invalid, "ref: %v", err)
+		return ref, revision.DescribeInvalid("ref", err)
 	}
 	if ref.Name != "" {
 		return ref, nil
@@ -75,12 +88,12 @@ func (v *version) findStartRef(ctx context.Context, request *actorapi.ForkPointR
 	if err != nil {
 		return ref, err
 	}
-	return v.newStartRef(protocol.BranchPrefix+request.Repo.DefaultBranch, v.store.GetID(location))
+	return v.newStartRef(ctx, protocol.BranchPrefix+request.Repo.DefaultBranch, v.store.GetID(location))
 }
 
 // newStartRef returns a ref at the commit id. As in `git branch NAME COMMIT`, name is created
 // and not looked up, so the parent's refs cannot change its meaning.
-func (v *version) newStartRef(name string, id object.ID) (model.Ref, error) {
+func (v *version) newStartRef(ctx context.Context, name string, id object.ID) (model.Ref, error) {
 	if !strings.HasPrefix(name, "refs/") {
 		name = protocol.BranchPrefix + name
 	}
@@ -90,13 +103,12 @@ func (v *version) newStartRef(name string, id object.ID) (model.Ref, error) {
 	if err := protocol.ValidateRefName(name); err != nil {
 		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)
 	}
-	if !v.hasCommit(id) {
+	location, found, err := visibility.NewChecker(ctx, v.store).Find(id)
+	if err != nil {
+		return model.Ref{}, err
+	}
+	if !found || v.store.GetType(location) != object.TypeCommit {
 		return model.Ref{}, status.Errorf(status.Invalid, "%s is not a commit of the parent repository", v.store.GetFormat().AppendHex(nil, id))
 	}
 	return model.Ref{Name: name, ID: id}, nil
-}
-
-func (v *version) hasCommit(id object.ID) bool {
-	location, found := v.store.Find(id)
-	return found && v.store.GetType(location) == object.TypeCommit
 }

@@ -45,17 +45,10 @@ type inheritance struct {
 	layers []*layer.Layer
 	packs  []*odb.Pack
 	refs   layer.Refs
-	// isVisible is nil unless the lineage is restricted.
-	isVisible       func(odb.Location) bool
-	visibilityBytes int64
 }
 
 func (h *Host) newStore(inherited *inheritance, ownPacks []*odb.Pack) *odb.Store {
-	store := odb.NewStore(inherited.format, h.objects, append(slices.Clip(inherited.packs), ownPacks...))
-	if inherited.isVisible != nil {
-		store = store.WithVisibility(inherited.isVisible)
-	}
-	return store
+	return odb.NewStore(inherited.format, h.objects, append(slices.Clip(inherited.packs), ownPacks...)).WithRestriction(h.newRestriction(inherited))
 }
 
 // openLineage returns the objects that a repository with lineage inherits.
@@ -86,25 +79,7 @@ func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineag
 		return nil, errLineageTooLarge
 	}
 	inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
-	if lineage.RestrictedCount > 0 {
-		err = h.restrictInheritance(ctx, inherited)
-	}
-	return inherited, err
-}
-
-func (h *Host) restrictInheritance(ctx context.Context, inherited *inheritance) error {
-	lineage := inherited.lineage
-	restricted := slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened)
-	isReachable, err := h.loadVisibility(ctx, inherited.format, restricted, *lineage.Root)
-	if err != nil {
-		return err
-	}
-	packCount := inherited.countPacks(lineage.RestrictedCount)
-	inherited.isVisible = func(location odb.Location) bool { return location.Pack >= packCount || isReachable(location) }
-	for _, restrictedPack := range inherited.packs[:packCount] {
-		inherited.visibilityBytes += int64(restrictedPack.Index.Len() / 8)
-	}
-	return nil
+	return inherited, nil
 }
 
 // countPacks returns the number of packs in the oldest layerCount layers.

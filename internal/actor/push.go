@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 )
@@ -49,9 +49,9 @@ func (d *draft) addPush(ctx context.Context, mutationIndex int, mutation *actora
 		return model.PushResult{}, err
 	}
 	if p.checkCreations(changes); !p.isRejected() {
-		p.acceptChanges(changes, work.Pack)
+		err = p.acceptChanges(ctx, changes, work.Pack)
 	}
-	return p.getResult(), nil
+	return p.getResult(), err
 }
 
 // chargeChanges accounts for the search for conflicting names, and for merging the changes into
@@ -108,7 +108,7 @@ func (p *push) rejectPack(work *staged) model.PushResult {
 
 // acceptChanges adds the remaining changes to the draft. It keeps the pack only if one of them
 // needs it, so a rejected push stores no object.
-func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
+func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pushed *layer.Pack) error {
 	d := p.draft
 	accepted := changes[:0]
 	for index, update := range p.iterateRemaining {
@@ -116,10 +116,10 @@ func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
 			accepted = append(accepted, changes[index])
 		}
 	}
-	needsPack := pushed != nil && slices.ContainsFunc(accepted, func(change layer.RefChange) bool {
-		_, isStored := d.store.Find(change.Entry.Ref.ID)
-		return !isStored && !change.Entry.Ref.ID.IsZero()
-	})
+	needsPack, err := p.needsPushedPack(ctx, accepted)
+	if err != nil {
+		return err
+	}
 	if needsPack {
 		if d.canAddRows && len(pushed.Data) > model.MaxInlinePackBytes {
 			pushed = d.newRowPack(pushed.Index, pushed.GetSize(), p.mutationIndex)
@@ -130,6 +130,20 @@ func (p *push) acceptChanges(changes []layer.RefChange, pushed *layer.Pack) {
 		p.recordCommitDiff(pushed)
 	}
 	d.addRefChanges(accepted)
+	return nil
+}
+
+// needsPushedPack reports whether the target of one of changes is not visible without the pushed pack.
+func (p *push) needsPushedPack(ctx context.Context, changes []layer.RefChange) (bool, error) {
+	stored := visibility.NewChecker(ctx, p.draft.store)
+	for _, change := range changes {
+		if id := change.Entry.Ref.ID; !id.IsZero() {
+			if _, isVisible, err := stored.Find(id); !isVisible {
+				return true, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // recordCommitDiff lets the node answer fetches with the accepted pack, if that is possible.

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 )
@@ -94,9 +95,9 @@ func (p *push) checkTargets(ctx context.Context) ([]layer.RefChange, error) {
 
 // checkTarget also sets ref.Peeled.
 func (p *push) checkTarget(ctx context.Context, ref *model.Ref, old object.ID) (reason string, err error) {
-	location, found := p.store.Find(ref.ID)
+	location, found, err := visibility.NewChecker(ctx, p.store).Find(ref.ID)
 	if !found {
-		return reasonMissingObject, nil
+		return reasonMissingObject, err
 	}
 	isBranch := strings.HasPrefix(ref.Name, protocol.BranchPrefix)
 	switch objectType := p.store.GetType(location); {

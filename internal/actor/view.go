@@ -5,6 +5,7 @@ import (
 	"runtime"
 
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
 )
@@ -15,9 +16,9 @@ type View struct {
 	// Store lists InheritedPackCount inherited packs and then the repository's own.
 	Store              *odb.Store
 	InheritedPackCount int
-	// RestrictedPackCount is the number of leading packs that may hold hidden objects.
-	RestrictedPackCount int
-	Refs                layer.Refs
+	// Visibility decides whether a client may name an object. Store also finds those that a fork hides.
+	Visibility visibility.Checker
+	Refs       layer.Refs
 }
 
 // OpenView returns the repository at exactly state.Seq and activates its actor.
@@ -27,11 +28,8 @@ func (h *Host) OpenView(ctx context.Context, state *model.RepoState) (*View, err
 	if err != nil {
 		return nil, err
 	}
-	inherited := committed.inherited
-	return &View{
-		State: state, Store: committed.getStore(ctx), Refs: committed.refs,
-		InheritedPackCount: len(inherited.packs), RestrictedPackCount: inherited.countPacks(inherited.lineage.RestrictedCount),
-	}, nil
+	store := committed.getStore(ctx)
+	return &View{State: state, Store: store, InheritedPackCount: len(committed.inherited.packs), Visibility: visibility.NewChecker(ctx, store), Refs: committed.refs}, nil
 }
 
 // Release ends the use of the view and of every slice that aliases one of its indexes,

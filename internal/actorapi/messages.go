@@ -135,6 +135,8 @@ type ForkPointRequest struct {
 	Repo   model.RepoState
 	Ref    string
 	Commit string
+	// KeepsTags adds the tags of the commits in that history.
+	KeepsTags bool
 }
 
 // ForkPointResponse is the fork's first effect. Change.Lineage holds the restriction.

@@ -1089,9 +1089,9 @@ func (z *FetchResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForkPointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Repo"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -1103,6 +1103,9 @@ func (z *ForkPointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Commit"
 	o = append(o, 0xa6, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
 	o = msgp.AppendString(o, z.Commit)
+	// string "KeepsTags"
+	o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x54, 0x61, 0x67, 0x73)
+	o = msgp.AppendBool(o, z.KeepsTags)
 	return
 }
 
@@ -1142,6 +1145,12 @@ func (z *ForkPointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Commit")
 				return
 			}
+		case "KeepsTags":
+			z.KeepsTags, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepsTags")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1156,7 +1165,7 @@ func (z *ForkPointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForkPointRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit)
+	s = 1 + 5 + z.Repo.Msgsize() + 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 10 + msgp.BoolSize
 	return
 }
 

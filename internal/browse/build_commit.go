@@ -10,6 +10,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/revision"
 	"gitfleet/internal/status"
 )
 
@@ -81,7 +82,7 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 	if input.ExpectedParent != "" {
 		parent, err := b.resolveCommit(input.ExpectedParent)
 		if err != nil {
-			return api.Commit{}, status.Errorf(status.Invalid, "expected_parent: %v", err)
+			return api.Commit{}, revision.DescribeInvalid("expected_parent", err)
 		}
 		parentID, treeID = b.store.GetID(parent), b.getRootNode(parent).id
 	}
@@ -125,7 +126,8 @@ func (b *commitBuilder) addObject(objectType object.Type, content []byte) (objec
 	if err != nil {
 		return id, status.Errorf(status.Invalid, "hash %s: %v", objectType, err)
 	}
-	if _, isStored := b.store.Find(id); !isStored && !b.packed[id] {
+	// Repeating an object of a restricted layer is cheaper than proving that it is visible.
+	if !b.store.HasUnrestrictedCopy(id.Bytes()) && !b.packed[id] {
 		b.packed[id] = true
 		b.pack = pack.AppendObject(b.pack, objectType, content)
 	}

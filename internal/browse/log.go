@@ -71,7 +71,7 @@ func (r *request) startWalk() (*logWalk, error) {
 	if err != nil {
 		return nil, err
 	}
-	walk := &logWalk{store: r.store, walker: r.walker, firstParent: firstParent}
+	walk := &logWalk{store: r.store, walker: r.walker, visibility: r.view.Visibility, firstParent: firstParent}
 	if len(position.Queue) == 0 {
 		tip, err := r.resolveCommit(r.query.Get("ref"))
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/status"
 )
 
@@ -23,6 +24,7 @@ const (
 type logWalk struct {
 	store       *odb.Store
 	walker      *revwalk.Walker
+	visibility  visibility.Checker
 	firstParent bool
 	// queue is sorted so that the next commit is last. Equal times keep their insertion order.
 	queue []queuedCommit
@@ -60,10 +62,18 @@ func (w *logWalk) decodeCommits(ids []byte) (commits []odb.Location, err error) 
 	if len(ids) > maxCursorIDBytes || len(ids)%idSize != 0 {
 		return nil, status.Errorf(status.Invalid, "the cursor has %d bytes of commit ids: expected a multiple of %d up to %d", len(ids), idSize, maxCursorIDBytes)
 	}
-	for id := range slices.Chunk(ids, idSize) {
-		location, found := w.store.Find(object.NewID(id))
-		if !found || w.store.GetType(location) != object.TypeCommit {
-			return nil, status.Errorf(status.NotFound, "the cursor names %x, which is not a commit of this repository", id)
+	var decoded []object.ID
+	for hash := range slices.Chunk(ids, idSize) {
+		decoded = append(decoded, object.NewID(hash))
+	}
+	hidden, err := w.visibility.SelectHiddenCommits(decoded)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range decoded {
+		location, found := w.store.Find(id)
+		if !found || w.store.GetType(location) != object.TypeCommit || hidden.Contains(location) {
+			return nil, status.Errorf(status.NotFound, "the cursor names %s, which is not a commit of this repository", id)
 		}
 		commits = append(commits, location)
 	}

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/propertytest"
 	"gitfleet/internal/status"
 )
@@ -71,7 +72,7 @@ func TestLogWalk_pagesEqualOneWalkWithAnyCommitTimes(t *testing.T) {
 			h.addCommit(rapid.IntRange(0, 9).Draw(property, "time"), parents...)
 		}
 		store, start := h.openStore(t)
-		walk := logWalk{store: store, firstParent: rapid.Bool().Draw(property, "firstParent")}
+		walk := logWalk{store: store, visibility: visibility.NewChecker(t.Context(), store), firstParent: rapid.Bool().Draw(property, "firstParent")}
 		expected, _ := listPages(property, walk, start, len(h.commits))
 		paged, skippedCount := listPages(property, walk, start, rapid.IntRange(1, 5).Draw(property, "limit"))
 		require.Equal(property, expected, paged)
@@ -93,8 +94,8 @@ func TestLogWalk_skipsOnlyWhileStateExceedsCursor(t *testing.T) {
 	}
 	h.addCommit(branchCount, branches...)
 	store, start := h.openStore(t)
-	expected, _ := listPages(t, logWalk{store: store}, start, len(h.commits))
-	paged, skippedCount := listPages(t, logWalk{store: store}, start, 10)
+	expected, _ := listPages(t, logWalk{store: store, visibility: visibility.NewChecker(t.Context(), store)}, start, len(h.commits))
+	paged, skippedCount := listPages(t, logWalk{store: store, visibility: visibility.NewChecker(t.Context(), store)}, start, 10)
 	require.Len(t, expected, len(h.commits))
 	require.Equal(t, expected, paged)
 	require.Equal(t, 10+20+30+40, skippedCount)
@@ -109,6 +110,6 @@ func TestLogWalk_rejectsCursorWithoutCommits(t *testing.T) {
 		status.Invalid:  {Queue: start.Queue[1:]},
 		status.NotFound: {Queue: start.Queue, Listed: treeID.Bytes()},
 	} {
-		require.Equal(t, expectedCode, status.GetCode((&logWalk{store: store}).restoreState(position)))
+		require.Equal(t, expectedCode, status.GetCode((&logWalk{store: store, visibility: visibility.NewChecker(t.Context(), store)}).restoreState(position)))
 	}
 }

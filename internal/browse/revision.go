@@ -10,7 +10,7 @@ import (
 
 // resolveObject returns the commit, tree or blob that name resolves to, through any annotated tags.
 func (r *request) resolveObject(name string) (odb.Location, error) {
-	resolver := revision.Resolver{Store: r.store, Refs: r.view.Refs, DefaultBranch: r.view.State.DefaultBranch}
+	resolver := revision.Resolver{Store: r.store, Visibility: r.view.Visibility, Refs: r.view.Refs, DefaultBranch: r.view.State.DefaultBranch}
 	ref, err := resolver.Resolve(name)
 	if err != nil {
 		return odb.Location{}, err

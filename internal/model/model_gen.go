@@ -499,8 +499,8 @@ func (z EpochStarts) Msgsize() (s int) {
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Ancestors == nil {
 		zb0001Len--
@@ -514,9 +514,13 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Flattened == nil {
+	if z.TagList == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Flattened == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -554,6 +558,19 @@ func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			if z.TagList == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.TagList.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "TagList")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Flattened)))
@@ -629,6 +646,23 @@ func (z *Lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "t":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.TagList = nil
+			} else {
+				if z.TagList == nil {
+					z.TagList = new(object.ID)
+				}
+				bts, err = z.TagList.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TagList")
+					return
+				}
+			}
 		case "f":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -671,6 +705,12 @@ func (z *Lineage) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Root.Msgsize()
+	}
+	s += 2
+	if z.TagList == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TagList.Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
 	for za0002 := range z.Flattened {

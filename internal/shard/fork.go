@@ -45,7 +45,7 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 	if request.Ref != "" || request.Commit != "" {
 		state := model.RepoState{ID: id, Format: finish.Pin.Format, DefaultBranch: finish.Pin.DefaultBranch, Lineage: finish.Pin.Lineage}
 		state.Namespace = repository.GetActorState().Namespace
-		point, err := callActor(ctx, l.replica, id, actorapi.ResolveForkPoint, &actorapi.ForkPointRequest{Repo: state, Ref: request.Ref, Commit: request.Commit})
+		point, err := callActor(ctx, l.replica, id, actorapi.ResolveForkPoint, &actorapi.ForkPointRequest{Repo: state, Ref: request.Ref, Commit: request.Commit, KeepsTags: request.KeepsTags})
 		if err != nil {
 			return nil, err
 		}

@@ -42,6 +42,7 @@ type CreateRequest struct {
 	Parent        *Target
 	Ref           string
 	Commit        string
+	KeepsTags     bool `msg:",omitempty"`
 }
 
 // Settings lists the properties to change; nil leaves one as it is.

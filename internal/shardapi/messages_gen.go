@@ -619,61 +619,79 @@ func (z *CreateCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
-	// string "Target"
-	o = append(o, 0x8a, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
+	_ = zb0001Mask
+	if z.KeepsTags == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
-	// string "Idempotency"
-	o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
-	if z.Idempotency == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Idempotency.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Idempotency")
+			err = msgp.WrapError(err, "Target")
 			return
 		}
-	}
-	// string "DefaultBranch"
-	o = append(o, 0xad, 0x44, 0x65, 0x66, 0x61, 0x75, 0x6c, 0x74, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
-	o = msgp.AppendString(o, z.DefaultBranch)
-	// string "Format"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
-	}
-	// string "TTLSeconds"
-	o = append(o, 0xaa, 0x54, 0x54, 0x4c, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
-	o = msgp.AppendInt64(o, z.TTLSeconds)
-	// string "ReadOnly"
-	o = append(o, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
-	o = msgp.AppendBool(o, z.ReadOnly)
-	// string "DenyForcePush"
-	o = append(o, 0xad, 0x44, 0x65, 0x6e, 0x79, 0x46, 0x6f, 0x72, 0x63, 0x65, 0x50, 0x75, 0x73, 0x68)
-	o = msgp.AppendBool(o, z.DenyForcePush)
-	// string "Parent"
-	o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
-	if z.Parent == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Parent.MarshalMsg(o)
+		// string "Idempotency"
+		o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
+		if z.Idempotency == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Idempotency.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Idempotency")
+				return
+			}
+		}
+		// string "DefaultBranch"
+		o = append(o, 0xad, 0x44, 0x65, 0x66, 0x61, 0x75, 0x6c, 0x74, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
+		o = msgp.AppendString(o, z.DefaultBranch)
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Parent")
+			err = msgp.WrapError(err, "Format")
 			return
 		}
+		// string "TTLSeconds"
+		o = append(o, 0xaa, 0x54, 0x54, 0x4c, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64, 0x73)
+		o = msgp.AppendInt64(o, z.TTLSeconds)
+		// string "ReadOnly"
+		o = append(o, 0xa8, 0x52, 0x65, 0x61, 0x64, 0x4f, 0x6e, 0x6c, 0x79)
+		o = msgp.AppendBool(o, z.ReadOnly)
+		// string "DenyForcePush"
+		o = append(o, 0xad, 0x44, 0x65, 0x6e, 0x79, 0x46, 0x6f, 0x72, 0x63, 0x65, 0x50, 0x75, 0x73, 0x68)
+		o = msgp.AppendBool(o, z.DenyForcePush)
+		// string "Parent"
+		o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
+		if z.Parent == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Parent.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Parent")
+				return
+			}
+		}
+		// string "Ref"
+		o = append(o, 0xa3, 0x52, 0x65, 0x66)
+		o = msgp.AppendString(o, z.Ref)
+		// string "Commit"
+		o = append(o, 0xa6, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
+		o = msgp.AppendString(o, z.Commit)
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "KeepsTags"
+			o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x54, 0x61, 0x67, 0x73)
+			o = msgp.AppendBool(o, z.KeepsTags)
+		}
 	}
-	// string "Ref"
-	o = append(o, 0xa3, 0x52, 0x65, 0x66)
-	o = msgp.AppendString(o, z.Ref)
-	// string "Commit"
-	o = append(o, 0xa6, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74)
-	o = msgp.AppendString(o, z.Commit)
 	return
 }
 
@@ -777,6 +795,12 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Commit")
 				return
 			}
+		case "KeepsTags":
+			z.KeepsTags, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepsTags")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -803,7 +827,7 @@ func (z *CreateRequest) Msgsize() (s int) {
 	} else {
 		s += z.Parent.Msgsize()
 	}
-	s += 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit)
+	s += 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 10 + msgp.BoolSize
 	return
 }
 

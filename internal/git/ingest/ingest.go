@@ -41,18 +41,9 @@ const (
 // IndexSmallPack admits a pack that is in memory. It returns the pack's encoded index, and store
 // with the pack. It caches the pack's trees and blobs, the likely bases of the next push.
 func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
-	config := newConfig(store, bytes.NewReader(data), pack.Bytes(data))
-	checker := newChecker(store, &config, admitted)
-	defer checker.release()
 	candidates := cacheCandidates{objects: make([]cacheCandidate, 0, usualObjectCount)}
-	config.VisitObject = func(worker int, visited pack.Object) error {
-		candidates.collectObject(&visited)
-		return checker.visitObject(worker, visited)
-	}
-	err = pack.BuildIndex(ctx, config, func(index *pack.Index) error {
-		if err := checker.verifyPack(ctx, index); err != nil {
-			return err
-		}
+	input := packInput{stream: bytes.NewReader(data), stored: pack.Bytes(data), admitted: admitted, workerCount: 1, candidates: &candidates}
+	err = checkPack(ctx, store, input, func(index *pack.Index) error {
 		if err := store.GetAccount().Charge(int64(index.Len()) * indexEntryBytes); err != nil {
 			return err
 		}
@@ -86,29 +77,47 @@ func addSmallPack(store *odb.Store, data, encodedIndex []byte, candidates []cach
 // IndexLargePack admits a pack of any size in bounded memory and writes its index. It reads
 // stream to the end while the pack is arriving, and then the same bytes from stored.
 func IndexLargePack(ctx context.Context, store *odb.Store, stream io.Reader, stored io.ReaderAt, indexOutput io.Writer, admitted ...object.ID) error {
-	config := newConfig(store, stream, stored)
-	config.WorkerCount = min(maxWorkerCount, runtime.GOMAXPROCS(0))
-	checker := newChecker(store, &config, admitted)
-	defer checker.release()
-	config.VisitObject = checker.visitObject
-	return classifyError(pack.BuildIndex(ctx, config, func(index *pack.Index) error {
-		if err := checker.verifyPack(ctx, index); err != nil {
-			return err
-		}
+	input := packInput{stream: stream, stored: stored, admitted: admitted, workerCount: min(maxWorkerCount, runtime.GOMAXPROCS(0))}
+	return classifyError(checkPack(ctx, store, input, func(index *pack.Index) error {
 		_, err := index.WriteTo(indexOutput)
 		return err
 	}))
 }
 
-func newConfig(store *odb.Store, stream io.Reader, stored io.ReaderAt) pack.IndexerConfig {
-	return pack.IndexerConfig{
+// packInput is a pushed pack.
+type packInput struct {
+	stream      io.Reader
+	stored      io.ReaderAt
+	admitted    []object.ID
+	workerCount int
+	// candidates may be nil.
+	candidates *cacheCandidates
+}
+
+// buildIndex indexes and checks the pack against the objects that store finds.
+func (p packInput) buildIndex(ctx context.Context, store *odb.Store, useIndex func(*pack.Index) error) error {
+	config := pack.IndexerConfig{
 		Format:      store.GetFormat(),
-		Stream:      stream,
-		Stored:      stored,
+		Stream:      p.stream,
+		Stored:      p.stored,
 		Repository:  store,
 		Space:       store.NewSpace(memoryBytes),
-		WorkerCount: 1,
+		WorkerCount: p.workerCount,
 	}
+	checker := newChecker(store, &config, p.admitted)
+	defer checker.release()
+	config.VisitObject = func(worker int, visited pack.Object) error {
+		if p.candidates != nil {
+			p.candidates.collectObject(&visited)
+		}
+		return checker.visitObject(worker, visited)
+	}
+	return pack.BuildIndex(ctx, config, func(index *pack.Index) error {
+		if err := checker.verifyPack(ctx, index); err != nil {
+			return err
+		}
+		return useIndex(index)
+	})
 }
 
 func classifyError(err error) error {

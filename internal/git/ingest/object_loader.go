@@ -20,9 +20,7 @@ type objectLoader struct {
 func (l *objectLoader) loadObject(id object.ID, isStored bool) (pack.Base, error) {
 	store := l.store
 	if !isStored {
-		// This view is detached from the store's lookup hints, since the pack may still be rejected.
-		packs := store.ListPacks()
-		store = odb.NewStore(store.GetFormat(), store.GetCache(), append(packs[:len(packs):len(packs)], odb.NewPack(l.index, l.config.Stored)))
+		store = store.WithTentativePack(odb.NewPack(l.index, l.config.Stored))
 	}
 	loaded, _, err := store.LoadBase(id.Bytes(), l.config.Space, l.chargeWork)
 	if err == nil {

@@ -65,13 +65,14 @@ type Location struct {
 
 // Store is an immutable view of a repository's objects. It is safe for concurrent use.
 type Store struct {
-	format    object.Format
-	cache     *Cache
-	packs     []*Pack
-	filters   []filter
-	isVisible func(Location) bool
-	sequence  *packSequence
-	account   *quota.Account
+	format      object.Format
+	cache       *Cache
+	packs       []*Pack
+	filters     []filter
+	isVisible   func(Location) bool
+	sequence    *packSequence
+	restriction *Restriction
+	account     *quota.Account
 }
 
 // NewStore returns a view of packs, oldest first. The caller must not modify packs afterwards.
@@ -94,6 +95,12 @@ func (s *Store) WithPack(newest *Pack) *Store {
 	return &extended
 }
 
+// WithTentativePack returns a view that also contains a pack that may still be rejected. It shares
+// no lookup hints with s, and its lookups skip no copy.
+func (s *Store) WithTentativePack(newest *Pack) *Store {
+	return s.WithVisibility(nil).WithPack(newest)
+}
+
 // detachSequence ends the sharing between a new view and the one that it was copied from.
 func (s *Store) detachSequence() {
 	s.sequence, s.filters = newPackSequence(len(s.packs)), slices.Clip(s.filters)
@@ -101,7 +108,8 @@ func (s *Store) detachSequence() {
 
 // WithVisibility returns a view whose lookups skip the copies for which isVisible is false;
 // nil hides nothing. Every link of a visible object must have a visible copy.
-// Hidden copies still serve as bases of the deltas that are already stored.
+// Hidden copies still serve as bases of the deltas that are already stored. The view is for
+// indexing and merging packs; traversals need one that hides nothing.
 func (s *Store) WithVisibility(isVisible func(Location) bool) *Store {
 	restricted := *s
 	restricted.isVisible = isVisible
@@ -146,7 +154,7 @@ func (s *Store) FindHash(hash []byte) (Location, bool) {
 	if location, found := s.sequence.getHint(hash); found && s.hasHashAt(location, hash) {
 		return location, true
 	}
-	location, found := s.findOldest(hash, s.isVisible)
+	location, found := s.findOldestFrom(0, hash, s.isVisible)
 	if found {
 		s.sequence.setHint(hash, location)
 	}
@@ -166,9 +174,9 @@ func (s *Store) Locate(id object.ID) (Location, error) {
 	return location, nil
 }
 
-func (s *Store) findOldest(hash []byte, isVisible func(Location) bool) (Location, bool) {
+func (s *Store) findOldestFrom(firstPack int, hash []byte, isVisible func(Location) bool) (Location, bool) {
 	word, mask := getFilterBits(hash)
-	for index := range s.filters {
+	for index := firstPack; index < len(s.filters); index++ {
 		if s.filters[index][word]&mask != mask {
 			continue
 		}
@@ -183,6 +191,11 @@ func (s *Store) findOldest(hash []byte, isVisible func(Location) bool) (Location
 // GetID returns the id of the object at location.
 func (s *Store) GetID(location Location) object.ID {
 	return s.packs[location.Pack].Index.GetID(location.Position)
+}
+
+// GetHash is GetID in binary form. The result aliases the pack's index.
+func (s *Store) GetHash(location Location) []byte {
+	return s.packs[location.Pack].Index.GetHash(location.Position)
 }
 
 // GetEntry describes the entry at location.
@@ -219,5 +232,5 @@ func (s *Store) findOldestCopy(hash []byte) (Location, bool) {
 	if s.isVisible == nil {
 		return s.FindHash(hash)
 	}
-	return s.findOldest(hash, nil)
+	return s.findOldestFrom(0, hash, nil)
 }

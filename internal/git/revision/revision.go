@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 	"gitfleet/internal/status"
 )
@@ -36,7 +37,9 @@ type Refs interface {
 // Name and no Peeled if the name is an object id. The empty name is the default branch.
 type Resolver struct {
 	Store *odb.Store
-	Refs  Refs
+	// Visibility belongs to Store. Only an object id needs it.
+	Visibility visibility.Checker
+	Refs       Refs
 	// DefaultBranch is the short name of the branch that HEAD names.
 	DefaultBranch string
 }
@@ -48,7 +51,11 @@ func (r Resolver) Resolve(name string) (model.Ref, error) {
 	if len(refs) > 0 && !r.isFullID(name) {
 		return refs[0], nil
 	}
-	return r.selectOnlyCandidate(name, r.listObjects(name))
+	objects, err := r.listObjects(name)
+	if err != nil {
+		return model.Ref{}, err
+	}
+	return r.selectOnlyCandidate(name, objects)
 }
 
 // ResolveUnambiguous is Resolve for an operation that stores its result. It fails with
@@ -57,7 +64,20 @@ func (r Resolver) ResolveUnambiguous(name string) (model.Ref, error) {
 	if _, err := r.Resolve(name); err != nil {
 		return model.Ref{}, err
 	}
-	return r.selectOnlyCandidate(name, append(r.ListRefs(name), r.listObjects(name)...))
+	objects, err := r.listObjects(name)
+	if err != nil {
+		return model.Ref{}, err
+	}
+	return r.selectOnlyCandidate(name, append(r.ListRefs(name), objects...))
+}
+
+// DescribeInvalid turns the failure to resolve a field of a request body into status.Invalid.
+// It returns any other error, such as a failure of the storage, unchanged.
+func DescribeInvalid(field string, err error) error {
+	if code := status.GetCode(err); code == status.NotFound || code == status.Invalid {
+		return status.Errorf(status.Invalid, "%s: %v", field, err)
+	}
+	return err
 }
 
 // ListRefs returns the refs that name matches, in order of precedence. The full name of an
@@ -90,12 +110,21 @@ func (r Resolver) isFullID(name string) bool {
 }
 
 // listObjects returns the visible object whose id is name, or the visible commits and tags whose id starts with it.
-func (r Resolver) listObjects(name string) (objects []model.Ref) {
-	if id, err := r.Store.GetFormat().ParseID([]byte(name)); err == nil {
-		if _, found := r.Store.Find(id); found {
-			return []model.Ref{{ID: id}}
+func (r Resolver) listObjects(name string) (objects []model.Ref, err error) {
+	for _, id := range r.listStoredIDs(name) {
+		if _, found, err := r.Visibility.Find(id); err != nil {
+			return nil, err
+		} else if found {
+			objects = append(objects, model.Ref{ID: id})
 		}
-		return nil
+	}
+	return objects, nil
+}
+
+// listStoredIDs returns the ids that listObjects considers, visible or not.
+func (r Resolver) listStoredIDs(name string) (ids []object.ID) {
+	if id, err := r.Store.GetFormat().ParseID([]byte(name)); err == nil {
+		return []object.ID{id}
 	}
 	if !abbreviatedIDPattern.MatchString(name) {
 		return nil
@@ -107,13 +136,13 @@ func (r Resolver) listObjects(name string) (objects []model.Ref) {
 		rank := sort.Search(int(index.Len()), func(rank int) bool { return formatID(rank) >= prefix })
 		for ; rank < int(index.Len()) && strings.HasPrefix(formatID(rank), prefix); rank++ {
 			location := odb.Location{Pack: packIndex, Position: index.GetSortedPosition(uint32(rank))}
-			match, objectType := model.Ref{ID: r.Store.GetID(location)}, r.Store.GetType(location)
-			if (objectType == object.TypeCommit || objectType == object.TypeTag) && r.Store.IsVisible(location) && !slices.Contains(objects, match) {
-				objects = append(objects, match)
+			match, objectType := r.Store.GetID(location), r.Store.GetType(location)
+			if (objectType == object.TypeCommit || objectType == object.TypeTag) && !slices.Contains(ids, match) {
+				ids = append(ids, match)
 			}
 		}
 	}
-	return objects
+	return ids
 }
 
 func (r Resolver) selectOnlyCandidate(name string, candidates []model.Ref) (model.Ref, error) {

@@ -64,7 +64,7 @@ func (w *Walker) selectCommitDiff(diff *Selection, commit odb.Location) error {
 }
 
 // isCanonicalCommitDiff reports whether IsCommitDiff was true for a pack and its objects are
-// still canonical. An older copy that was hidden at the push may be visible in this store.
+// still canonical. Release 0b2bdf3 also flagged a pack that repeats a hidden object.
 func (w *Walker) isCanonicalCommitDiff(packIndex int) bool {
 	index := w.store.ListPacks()[packIndex].Index
 	isCanonical := index.IsCommitDiff()

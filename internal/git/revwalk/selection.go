@@ -211,18 +211,3 @@ func (w *Walker) ReplaceCommit(sourceObjects, repeated *Set, source, target odb.
 	objects.AddAll(&retained)
 	return objects, err
 }
-
-// SelectReachable returns every object that is reachable from root, which may have any type.
-func (w *Walker) SelectReachable(root odb.Location) (reachable Set, err error) {
-	if root, err = w.Peel(root, &reachable); err != nil {
-		return reachable, err
-	}
-	var selection Selection
-	if w.store.GetType(root) == object.TypeCommit {
-		err = w.SelectRange(&selection, &Range{Include: []odb.Location{root}}, protocol.Filter{})
-	} else {
-		err = w.SelectObject(&selection, root, protocol.Filter{})
-	}
-	reachable.AddAll(&selection.Objects)
-	return reachable, err
-}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -46,6 +47,19 @@ func (s *Set) Add(location odb.Location) bool {
 		positions.high = roaring.New()
 	}
 	return positions.high.CheckedAdd(location.Position)
+}
+
+// Remove deletes location and reports whether it was present.
+func (s *Set) Remove(location odb.Location) bool {
+	if !s.Contains(location) {
+		return false
+	}
+	if positions := &s.packs[location.Pack]; location.Position < lowPositionCount {
+		positions.low &^= 1 << location.Position
+	} else {
+		positions.high.Remove(location.Position)
+	}
+	return true
 }
 
 // Contains reports whether location is in s.
@@ -112,9 +126,17 @@ func (s *Set) RemoveAll(other *Set) {
 }
 
 // All iterates in storage order: by pack, then by position.
-func (s *Set) All() iter.Seq[odb.Location] {
+func (s *Set) All() iter.Seq[odb.Location] { return s.iteratePacks(0, math.MaxInt) }
+
+// IteratePack is All for the locations in one pack.
+func (s *Set) IteratePack(packIndex int) iter.Seq[odb.Location] {
+	return s.iteratePacks(packIndex, packIndex+1)
+}
+
+func (s *Set) iteratePacks(first, end int) iter.Seq[odb.Location] {
 	return func(yield func(odb.Location) bool) {
-		for packIndex, positions := range s.packs {
+		for packIndex := first; packIndex < min(end, len(s.packs)); packIndex++ {
+			positions := s.packs[packIndex]
 			for word := positions.low; word != 0; word &= word - 1 {
 				if !yield(odb.Location{Pack: packIndex, Position: uint32(bits.TrailingZeros64(word))}) {
 					return

@@ -1,6 +1,6 @@
 // Package revwalk traverses commits and trees to select the objects of a fetch.
 //
-// An object is identified by its canonical location, the oldest visible copy, which is
+// An object is identified by its canonical location, the oldest copy, which is
 // what odb.Store.Find returns. Commits are read from the commit graphs in the pack
 // indexes, so only trees and tags are inflated.
 package revwalk
@@ -61,8 +61,8 @@ func (w *Walker) Spend(cost Cost) error {
 
 // resolveLink returns the canonical location of a link in the index of the given pack.
 func (w *Walker) resolveLink(packIndex int, link uint32) (odb.Location, error) {
-	if location := (odb.Location{Position: link}); packIndex == 0 && w.store.IsVisible(location) {
-		return location, nil
+	if packIndex == 0 {
+		return odb.Location{Position: link}, nil
 	}
 	return w.locateHash(w.store.ListPacks()[packIndex].Index.GetHash(link))
 }

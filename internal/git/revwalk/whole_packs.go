@@ -20,15 +20,21 @@ func (c *treeCollector) addWholePacks(commits *Range) error {
 	if err != nil {
 		return err
 	}
+	_, err = c.addLeadingPacks(&reachable)
+	return err
+}
+
+// addLeadingPacks is addWholePacks for all commits of a history. It returns the number of selected packs.
+func (c *treeCollector) addLeadingPacks(commits *Set) (packCount int, err error) {
 	var objects Set
-	for packIndex := range c.walker.store.ListPacks() {
+	for ; packCount < len(c.walker.store.ListPacks()); packCount++ {
 		objects.Clear()
-		if isWhole, err := c.collectPack(&objects, packIndex, &reachable); !isWhole || err != nil {
-			return err
+		if isWhole, err := c.collectPack(&objects, packCount, commits); !isWhole || err != nil {
+			return packCount, err
 		}
 		c.objects.AddAll(&objects)
 	}
-	return nil
+	return packCount, nil
 }
 
 // collectPack adds the canonical objects of a pack, except tags, to objects. It stops and
@@ -52,7 +58,7 @@ func (c *treeCollector) collectPack(objects *Set, packIndex int, reachable *Set)
 		if objectType == object.TypeTag {
 			continue
 		}
-		if !store.IsVisible(location) || objectType == object.TypeCommit && !reachable.Contains(location) {
+		if objectType == object.TypeCommit && !reachable.Contains(location) {
 			return false, nil
 		}
 		if !c.isOmitted(location, objectType) {

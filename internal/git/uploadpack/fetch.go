@@ -21,7 +21,9 @@ func (e *exchange) fetch(omitsPack bool) error {
 	if err := e.resolveWants(); err != nil {
 		return err
 	}
-	e.resolveClientCommits()
+	if err := e.resolveClientCommits(); err != nil {
+		return err
+	}
 	if sendsPack, err := e.negotiate(); err != nil || !sendsPack {
 		return err
 	}
@@ -56,10 +58,14 @@ func (e *exchange) setPlan(plan *model.Plan) {
 
 // resolveWants accepts any visible object, because a ref may have moved since it was advertised.
 func (e *exchange) resolveWants() error {
+	hidden, err := e.Visibility.SelectHidden(e.request.Wants)
+	if err != nil {
+		return err
+	}
 	var wantedCommits revwalk.Set
 	for _, id := range e.request.Wants {
 		location, found := e.Store.Find(id)
-		if !found {
+		if !found || hidden.Contains(location) {
 			return newRequestError("upload-pack: not our ref %s", e.request.Format.AppendHex(nil, id))
 		}
 		location, err := e.walker.Peel(location, &e.wantedTags)
@@ -76,17 +82,22 @@ func (e *exchange) resolveWants() error {
 }
 
 // resolveClientCommits records the haves and shallow commits that this repository knows.
-func (e *exchange) resolveClientCommits() {
+func (e *exchange) resolveClientCommits() error {
+	hidden, err := e.Visibility.SelectHiddenCommits(e.request.Haves, e.request.Shallows)
+	if err != nil {
+		return err
+	}
 	for _, id := range e.request.Haves {
-		if commit, found := e.findCommit(id); found {
+		if commit, found := e.findCommit(id); found && !hidden.Contains(commit) {
 			e.common, e.commits.Exclude = append(e.common, id), append(e.commits.Exclude, commit)
 		}
 	}
 	for _, id := range e.request.Shallows {
-		if commit, found := e.findCommit(id); found {
+		if commit, found := e.findCommit(id); found && !hidden.Contains(commit) {
 			e.commits.Grafts.Add(commit)
 		}
 	}
+	return nil
 }
 
 func (e *exchange) findCommit(id object.ID) (odb.Location, bool) {

@@ -1,8 +1,10 @@
 package uploadpack_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
 )
 
 // commitChanges adds a commit with the given git fast-import file commands to main.
@@ -127,13 +130,15 @@ func TestServe_renamedDirectoryIsNotSentAgain(t *testing.T) {
 
 // restrictTo hides the stored objects that revision does not reach, as a fork at a commit does.
 func (s *server) restrictTo(revision string) {
-	store := s.store.WithVisibility(nil)
+	store := s.store
 	root, err := store.Locate(s.source.ResolveID(revision))
 	require.NoError(s.t, err)
-	visible, err := revwalk.NewWalker(store, s.CheckCost).SelectReachable(root)
-	require.NoError(s.t, err)
-	s.store = store.WithVisibility(func(location odb.Location) bool {
-		return location.Pack >= len(store.ListPacks()) || visible.Contains(location)
+	s.store = store.WithRestriction(&odb.Restriction{
+		PackCount: len(store.ListPacks()), Root: store.GetID(root),
+		LoadReachable: func(context.Context) (func(odb.Location) bool, error) {
+			reachable, err := revwalk.NewWalker(store, s.CheckCost).SelectReachable(root, func(int) (io.ReadCloser, error) { return nil, nil })
+			return reachable.Contains, err
+		},
 	})
 	s.refs = refList{{Name: "refs/heads/main", ID: store.GetID(root)}}
 	clear(s.derived)
@@ -146,8 +151,13 @@ func TestServe_objectPushedAgainIsSentOnceAfterSecondRestriction(t *testing.T) {
 	s.pushMain()
 	s.source.RunGit("update-ref", "refs/heads/main", "main~1")
 	s.restrictTo("main")
+	// Release 0b2bdf3 flagged the next pack as a commit diff, because its lookups skipped the hidden copy.
+	var err error
+	s.store, err = visibility.NewChecker(t.Context(), s.store).HideObjects()
+	require.NoError(t, err)
 	commitChanges(s.source, "M 100644 inline first\ndata 4\ntext")
 	s.pushMain()
+	require.True(t, s.store.ListPacks()[1].Index.IsCommitDiff())
 	commitChanges(s.source, "C first second")
 	tip := s.pushMain()
 	s.store = s.store.WithVisibility(nil)

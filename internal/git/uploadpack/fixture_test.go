@@ -2,6 +2,7 @@ package uploadpack_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"iter"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 )
 
@@ -133,7 +135,10 @@ func (s *server) clearObjectCache() {
 }
 
 func (s *server) serve(body []byte, protocolV2 bool) (uploadpack.Response, error) {
-	return uploadpack.Serve(uploadpack.Repository{Store: s.store, Refs: s.refs, DefaultBranch: "main", RebuiltEntries: s.rebuiltEntries}, s, uploadpack.Request{Body: body, ProtocolV2: protocolV2})
+	repository := uploadpack.Repository{
+		Store: s.store, Visibility: visibility.NewChecker(context.Background(), s.store), Refs: s.refs, DefaultBranch: "main", RebuiltEntries: s.rebuiltEntries,
+	}
+	return uploadpack.Serve(repository, s, uploadpack.Request{Body: body, ProtocolV2: protocolV2})
 }
 
 // encodeLines frames each line, except for the special packets "0000" and "0001".

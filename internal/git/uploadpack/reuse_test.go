@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 )
 
@@ -112,7 +113,7 @@ func TestServe_omitsPackEndsBeforeTheSameBytes(t *testing.T) {
 		expected, err := s.serve(request.Body, request.ProtocolV2)
 		require.NoError(t, err)
 		request.OmitsPack = true
-		actual, err := uploadpack.Serve(uploadpack.Repository{Store: s.store, Refs: s.refs}, s, request)
+		actual, err := uploadpack.Serve(uploadpack.Repository{Store: s.store, Visibility: visibility.NewChecker(t.Context(), s.store), Refs: s.refs}, s, request)
 		require.NoError(t, err)
 		require.Nil(t, actual.Plan)
 		require.Equal(t, expected.SideBand, actual.SideBand)

@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 )
 
@@ -30,7 +31,9 @@ type Refs interface {
 // Repository is the immutable state that a request is answered from.
 type Repository struct {
 	Store *odb.Store
-	Refs  Refs
+	// Visibility belongs to Store.
+	Visibility visibility.Checker
+	Refs       Refs
 	// DefaultBranch is the short name of the branch that HEAD names.
 	DefaultBranch string
 	// RebuiltEntries caches new deltas, and whole entries that were built from deltas. The forks

@@ -1,0 +1,42 @@
+package odb
+
+import (
+	"context"
+
+	"gitfleet/internal/git/object"
+)
+
+// Restriction describes the objects that the clients of a fork at a commit may name. An object is
+// visible if it has a copy after the first PackCount packs, is reachable from Root or is in TagList.
+// Every link of a visible object is visible.
+//
+// Lookups and traversals ignore the restriction. Package visibility applies it to a client's ids.
+type Restriction struct {
+	PackCount int
+	Root      object.ID
+	// TagList is zero, or a blob of the sorted binary ids of annotated tags whose targets are visible.
+	TagList object.ID
+	// LoadReachable returns a test for the oldest copies, in the first PackCount packs, of the
+	// objects that are reachable from Root. It may take seconds.
+	LoadReachable func(context.Context) (func(Location) bool, error)
+}
+
+// WithRestriction returns a view whose GetRestriction returns restriction.
+func (s *Store) WithRestriction(restriction *Restriction) *Store {
+	restricted := *s
+	restricted.restriction = restriction
+	return &restricted
+}
+
+// GetRestriction returns nil if every object is visible.
+func (s *Store) GetRestriction() *Restriction { return s.restriction }
+
+// HasUnrestrictedCopy reports whether the object with the binary id hash is visible whatever Root reaches.
+func (s *Store) HasUnrestrictedCopy(hash []byte) bool {
+	firstPack := 0
+	if s.restriction != nil {
+		firstPack = s.restriction.PackCount
+	}
+	_, found := s.findOldestFrom(firstPack, hash, nil)
+	return found
+}

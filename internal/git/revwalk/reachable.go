@@ -1,0 +1,163 @@
+package revwalk
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+)
+
+// The change table of a pack lists, for each of its commits, the trees and blobs in which the commit
+// differs from its parents. The objects that any commit reaches are the union of the lists of its
+// ancestors, so one traversal of a pack's trees serves every root.
+//
+// It is a sequence of uvarints. For each commit: its position, the number of objects, and the pack
+// index and position of each object. It is valid in every store that starts with the same packs.
+const (
+	// minChangeTableCommits is the number of commits of a pack from which a table is cheaper than their trees.
+	minChangeTableCommits = 256
+	// A table has at most maxChangesPerObject entries for each object of its pack and the older ones.
+	// Only many unrelated commits of one large tree exceed that.
+	maxChangesPerObject      = 8
+	changeCost          Cost = 30
+)
+
+// ErrTooManyChanges reports a pack that has no change table.
+var ErrTooManyChanges = errors.New("the commits of the pack repeat too many objects")
+
+// WriteChangeTable writes the change table of a pack. It may fail with ErrTooManyChanges.
+func (w *Walker) WriteChangeTable(output io.Writer, packIndex int) (err error) {
+	remainingCount := 0
+	for _, stored := range w.store.ListPacks()[:packIndex+1] {
+		remainingCount += maxChangesPerObject * int(stored.Index.Len())
+	}
+	var changes Set
+	var parents []odb.Location
+	var encoded []byte
+	collector := treeCollector{walker: w, objects: &changes}
+	// Pack order is newest first, in which Git's delta chains are cheapest to read.
+	for position := range w.store.ListPacks()[packIndex].Index.Len() {
+		commit := odb.Location{Pack: packIndex, Position: position}
+		if w.store.GetType(commit) != object.TypeCommit {
+			continue
+		}
+		changes.Clear()
+		if parents, err = w.AppendParents(parents[:0], commit); err != nil {
+			return err
+		}
+		if err := collector.addCommitTree(commit, parents); err != nil {
+			return err
+		}
+		if remainingCount -= changes.Len(); remainingCount < 0 {
+			return ErrTooManyChanges
+		}
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded[:0], uint64(position)), uint64(changes.Len()))
+		for changed := range changes.All() {
+			encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(changed.Pack)), uint64(changed.Position))
+		}
+		if _, err := output.Write(encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ChangeTableOpener returns the output of WriteChangeTable for a pack, or nil if the caller has to do without.
+type ChangeTableOpener func(packIndex int) (io.ReadCloser, error)
+
+// SelectReachable returns every object that is reachable from root, which may have any type.
+func (w *Walker) SelectReachable(root odb.Location, openChangeTable ChangeTableOpener) (reachable Set, err error) {
+	var tags, commits Set
+	if root, err = w.Peel(root, &tags); err != nil {
+		return reachable, err
+	}
+	if w.store.GetType(root) != object.TypeCommit {
+		selection := Selection{Objects: tags}
+		err = w.SelectObject(&selection, root, protocol.Filter{})
+		return selection.Objects, err
+	}
+	err = w.WalkCommits(&Range{Include: []odb.Location{root}}, func(commit odb.Location) (bool, error) { return commits.Add(commit), nil })
+	if err != nil {
+		return reachable, err
+	}
+	collector := treeCollector{walker: w, objects: &reachable}
+	packIndex, err := collector.addLeadingPacks(&commits)
+	// Links never lead to a newer pack, so in this order every tree in reachable is complete.
+	for ; packIndex <= root.Pack && err == nil; packIndex++ {
+		err = collector.addChanges(&commits, packIndex, openChangeTable)
+	}
+	reachable.AddAll(&commits)
+	reachable.AddAll(&tags)
+	return reachable, err
+}
+
+// addChanges collects the objects in which those of commits that are in one pack differ from their parents.
+func (c *treeCollector) addChanges(commits *Set, packIndex int, openChangeTable ChangeTableOpener) (err error) {
+	selected := slices.Collect(commits.IteratePack(packIndex))
+	if len(selected) >= minChangeTableCommits {
+		if isAdded, err := c.addChangeTable(commits, packIndex, openChangeTable); isAdded || err != nil {
+			return err
+		}
+	}
+	store := c.walker.store
+	slices.SortFunc(selected, func(first, second odb.Location) int {
+		return cmp.Compare(store.GetCommit(first).Generation, store.GetCommit(second).Generation)
+	})
+	var parents []odb.Location
+	for _, commit := range selected {
+		if parents, err = c.walker.AppendParents(parents[:0], commit); err != nil {
+			return err
+		}
+		if err := c.addCommitTree(commit, parents); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addChangeTable adds nothing and returns false unless it can read the whole table.
+func (c *treeCollector) addChangeTable(commits *Set, packIndex int, openChangeTable ChangeTableOpener) (isAdded bool, err error) {
+	if err := c.walker.Spend(changeCost * Cost(c.walker.store.ListPacks()[packIndex].Index.Len())); err != nil {
+		return false, err
+	}
+	table, err := openChangeTable(packIndex)
+	if table == nil || err != nil {
+		return false, err
+	}
+	defer table.Close()
+	changes, err := readChangeTable(bufio.NewReaderSize(table, 128<<10), commits, packIndex)
+	if err != nil {
+		slog.Warn("walking a pack without its change table", "error", err)
+		return false, nil
+	}
+	c.objects.AddAll(&changes)
+	return true, nil
+}
+
+func readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes Set, err error) {
+	readNumber := func() (number uint64) {
+		if err == nil {
+			number, err = binary.ReadUvarint(table)
+		}
+		return number
+	}
+	for err == nil {
+		if _, err = table.Peek(1); errors.Is(err, io.EOF) {
+			return changes, nil
+		}
+		isSelected := commits.Contains(odb.Location{Pack: packIndex, Position: uint32(readNumber())})
+		for count := readNumber(); count > 0 && err == nil; count-- {
+			if changed := (odb.Location{Pack: int(readNumber()), Position: uint32(readNumber())}); isSelected {
+				changes.Add(changed)
+			}
+		}
+	}
+	return changes, err
+}

@@ -1,0 +1,172 @@
+// Package visibility applies a store's odb.Restriction to the object ids that a client names.
+//
+// Every link of a visible object is visible, so a traversal needs no check: only its starting points
+// do. A commit is searched for in the commit graph, down to its generation. A tree or blob is
+// searched for first in the trees of the commits that the client works on, where nearly all are, and
+// only then in the set of all reachable objects. See journal/restricted-forks.md.
+package visibility
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+)
+
+// maxSearchedTrees bounds the time and memory of a search that precedes the load of the reachable set.
+const maxSearchedTrees = 20_000
+
+// Checker answers the questions of one request.
+type Checker struct {
+	ctx   context.Context
+	store *odb.Store
+}
+
+// NewChecker returns a Checker of store.
+func NewChecker(ctx context.Context, store *odb.Store) Checker { return Checker{ctx, store} }
+
+// Find is odb.Store.Find for the visible objects.
+func (c Checker) Find(id object.ID) (location odb.Location, found bool, err error) {
+	if location, found = c.store.Find(id); !found {
+		return location, false, nil
+	}
+	hidden, err := c.SelectHidden([]object.ID{id})
+	return location, err == nil && !hidden.Contains(location), err
+}
+
+// SelectHidden returns the results of odb.Store.Find for those of ids that are stored but hidden.
+func (c Checker) SelectHidden(ids []object.ID) (hidden revwalk.Set, err error) {
+	if c.store.GetRestriction() == nil {
+		return hidden, nil
+	}
+	return c.selectHidden(slices.Values(c.locateObjects(ids)), nil)
+}
+
+// SelectHiddenCommits is SelectHidden for a caller that ignores every object but a commit.
+func (c Checker) SelectHiddenCommits(lists ...[]object.ID) (hidden revwalk.Set, err error) {
+	if c.store.GetRestriction() == nil {
+		return hidden, nil
+	}
+	isOtherType := func(location odb.Location) bool { return c.store.GetType(location) != object.TypeCommit }
+	return c.selectHidden(slices.Values(slices.DeleteFunc(c.locateObjects(slices.Concat(lists...)), isOtherType)), nil)
+}
+
+func (c Checker) locateObjects(ids []object.ID) (locations []odb.Location) {
+	for _, id := range ids {
+		if location, found := c.store.Find(id); found {
+			locations = append(locations, location)
+		}
+	}
+	return locations
+}
+
+// selectHidden is SelectHidden for objects that a push depends on, unless pushed is nil.
+func (c Checker) selectHidden(objects iter.Seq[odb.Location], pushed *odb.Pack) (hidden revwalk.Set, err error) {
+	restriction := c.store.GetRestriction()
+	var commits, tags, contents revwalk.Set
+	for location := range objects {
+		if location.Pack >= restriction.PackCount || c.store.HasUnrestrictedCopy(c.store.GetHash(location)) {
+			continue
+		}
+		switch c.store.GetType(location) {
+		case object.TypeCommit:
+			commits.Add(location)
+		case object.TypeTag:
+			tags.Add(location)
+		default:
+			contents.Add(location)
+		}
+	}
+	if commits.Len()+tags.Len()+contents.Len() == 0 {
+		return hidden, nil
+	}
+	walker := c.newWalker(c.store)
+	var rootTags, listedTags revwalk.Set
+	root, err := c.store.Locate(restriction.Root)
+	if err == nil {
+		root, err = walker.Peel(root, &rootTags)
+	}
+	if tags.RemoveAll(&rootTags); err == nil && tags.Len() > 0 {
+		listedTags, err = c.locateListedTags()
+		tags.RemoveAll(&listedTags)
+	}
+	if err == nil && commits.Len() > 0 && c.store.GetType(root) == object.TypeCommit {
+		err = walker.RemoveAncestors(&commits, root)
+	}
+	if err == nil && contents.Len() > 0 {
+		if commits.Len() > 0 {
+			pushed = nil // Its parents may be hidden.
+		}
+		err = c.removeReachableContents(&contents, root, pushed)
+	}
+	contents.AddAll(&commits)
+	contents.AddAll(&tags)
+	return contents, err
+}
+
+func (c Checker) newWalker(store *odb.Store) *revwalk.Walker {
+	return revwalk.NewWalker(store, revwalk.NewContextMonitor(c.ctx))
+}
+
+// removeReachableContents removes the trees and blobs that root reaches. The parents of pushed,
+// which may be nil, must be visible.
+func (c Checker) removeReachableContents(contents *revwalk.Set, root odb.Location, pushed *odb.Pack) (err error) {
+	walker := c.newWalker(c.store)
+	var trees []odb.Location
+	if pushed != nil {
+		if trees, err = c.listReplacedTrees(pushed); err != nil {
+			return err
+		}
+	}
+	if c.store.GetType(root) != object.TypeCommit {
+		trees = append(trees, root)
+	} else if trees, err = walker.AppendReplacedTrees(trees, root); err != nil {
+		return err
+	}
+	if err := walker.RemoveTreeContents(contents, trees, maxSearchedTrees); err != nil || contents.Len() == 0 {
+		return err
+	}
+	isReachable, err := c.store.GetRestriction().LoadReachable(c.ctx)
+	if err != nil {
+		return err
+	}
+	var reachable revwalk.Set
+	for location := range contents.All() {
+		if isReachable(location) {
+			reachable.Add(location)
+		}
+	}
+	contents.RemoveAll(&reachable)
+	return nil
+}
+
+// HideObjects returns a view of the store whose lookups find no hidden object. It loads the reachable set.
+func (c Checker) HideObjects() (*odb.Store, error) {
+	restriction := c.store.GetRestriction()
+	if restriction == nil {
+		return c.store, nil
+	}
+	isReachable, err := restriction.LoadReachable(c.ctx)
+	if err != nil {
+		return nil, err
+	}
+	tags, err := c.locateListedTags()
+	return c.store.WithVisibility(func(location odb.Location) bool {
+		return location.Pack >= restriction.PackCount || isReachable(location) || tags.Contains(location)
+	}), err
+}
+
+// PrepareMerge returns the view in which a merge of the packs from firstPack keeps exactly the visible objects visible.
+func (c Checker) PrepareMerge(firstPack int) (*odb.Store, error) {
+	restriction := c.store.GetRestriction()
+	if restriction == nil || firstPack < restriction.PackCount {
+		return c.HideObjects()
+	}
+	// Every merged object is visible, and its copy is kept even if a restricted pack has an older one.
+	return c.store.WithVisibility(func(location odb.Location) bool {
+		return location.Pack >= restriction.PackCount || !c.store.HasUnrestrictedCopy(c.store.GetHash(location))
+	}), nil
+}
