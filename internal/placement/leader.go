@@ -23,9 +23,9 @@ type leaderState struct {
 	// updateMutex serializes updates of the map and guards the fields below it.
 	updateMutex sync.Mutex
 	detector    *failureDetector
-	// plannedVersion and plannedLeaderless are the last input for which no move was planned.
-	plannedVersion    uint64
-	plannedLeaderless map[model.ShardID]bool
+	// plannedVersion and plannedWaiting are the last input for which no move was planned.
+	plannedVersion uint64
+	plannedWaiting map[model.ShardID]bool
 
 	// balancedVersion is the last version in which no move was running or needed.
 	balancedVersion atomic.Uint64
@@ -161,23 +161,23 @@ func listCompletedMoves(current *plan.Map, reports map[model.NodeID]*report) []p
 }
 
 func (s *Service) planMoves(current *plan.Map, term uint64) (*plan.Update, error) {
-	leaderless := map[model.ShardID]bool{}
+	waiting := map[model.ShardID]bool{}
 	for _, received := range s.leader.listReports(term, getReportTimeout(current)) {
-		for _, shard := range received.LeaderlessShards {
+		for _, shard := range received.WaitingShards {
 			if int(shard) < len(current.Shards) && current.Shards[shard].IsMoving() {
-				leaderless[shard] = true
+				waiting[shard] = true
 			}
 		}
 	}
-	if current.Version == s.leader.plannedVersion && maps.Equal(leaderless, s.leader.plannedLeaderless) {
+	if current.Version == s.leader.plannedVersion && maps.Equal(waiting, s.leader.plannedWaiting) {
 		return nil, nil
 	}
-	if shards := plan.PlanMoves(current, s.MaxMovesPerNode, leaderless); len(shards) > 0 {
+	if shards := plan.PlanMoves(current, s.MaxMovesPerNode, waiting); len(shards) > 0 {
 		slog.Info("planned moves", "map_version", current.Version+1, "shard_count", len(shards))
 		s.leaderSignal.Notify()
 		return current.NewUpdate(nil, shards), nil
 	}
-	s.leader.plannedVersion, s.leader.plannedLeaderless = current.Version, leaderless
+	s.leader.plannedVersion, s.leader.plannedWaiting = current.Version, waiting
 	if current.CountMovingShards() == 0 {
 		s.leader.balancedVersion.Store(current.Version)
 	}

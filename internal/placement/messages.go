@@ -65,9 +65,9 @@ type report struct {
 	Unreachable []model.NodeID `msg:"u"`
 	// CompletedMoves lists the moving shards that the node, as their leader, has found to match their record.
 	CompletedMoves []shardVersion `msg:"m"`
-	// LeaderlessShards lists the shards in which the node is a voter and follows no leader.
-	LeaderlessShards []model.ShardID `msg:"l,omitempty"`
-	Space            plan.Space      `msg:"p,omitempty"`
+	// WaitingShards lists the shards whose move cannot progress; see isMoveWaiting.
+	WaitingShards []model.ShardID `msg:"l,omitempty"`
+	Space         plan.Space      `msg:"p,omitempty"`
 }
 
 type shardVersion struct {

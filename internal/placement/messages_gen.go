@@ -879,7 +879,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(6)
 	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
-	if z.LeaderlessShards == nil {
+	if z.WaitingShards == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
@@ -926,9 +926,9 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.LeaderlessShards)))
-			for za0004 := range z.LeaderlessShards {
-				o = msgp.AppendUint32(o, uint32(z.LeaderlessShards[za0004]))
+			o = msgp.AppendArrayHeader(o, uint32(len(z.WaitingShards)))
+			for za0004 := range z.WaitingShards {
+				o = msgp.AppendUint32(o, uint32(z.WaitingShards[za0004]))
 			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
@@ -1066,23 +1066,23 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0009 uint32
 			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "LeaderlessShards")
+				err = msgp.WrapError(err, "WaitingShards")
 				return
 			}
-			if cap(z.LeaderlessShards) >= int(zb0009) {
-				z.LeaderlessShards = (z.LeaderlessShards)[:zb0009]
+			if cap(z.WaitingShards) >= int(zb0009) {
+				z.WaitingShards = (z.WaitingShards)[:zb0009]
 			} else {
-				z.LeaderlessShards = make([]model.ShardID, zb0009)
+				z.WaitingShards = make([]model.ShardID, zb0009)
 			}
-			for za0004 := range z.LeaderlessShards {
+			for za0004 := range z.WaitingShards {
 				{
 					var zb0010 uint32
 					zb0010, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "LeaderlessShards", za0004)
+						err = msgp.WrapError(err, "WaitingShards", za0004)
 						return
 					}
-					z.LeaderlessShards[za0004] = model.ShardID(zb0010)
+					z.WaitingShards[za0004] = model.ShardID(zb0010)
 				}
 			}
 		case "p":
@@ -1109,7 +1109,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.LeaderlessShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size
+	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size
 	return
 }
 

@@ -67,8 +67,8 @@ func (s *Service) buildReport() *report {
 			break // The cached map was lost.
 		}
 		shard, state := &view.Shards[id], group.GetStatus()
-		if state.IsVoter && state.Leader == 0 {
-			built.LeaderlessShards = append(built.LeaderlessShards, id)
+		if s.isMoveWaiting(shard, state) {
+			built.WaitingShards = append(built.WaitingShards, id)
 		}
 		if shard.HasHolder(s.self) {
 			// A verdict on a node outside every local group is no longer updated.
@@ -88,6 +88,16 @@ func (s *Service) buildReport() *report {
 		}
 	}
 	return built
+}
+
+// isMoveWaiting reports whether shard has no leader, or has promoted its receivers and waits for
+// another replica that is down.
+func (s *Service) isMoveWaiting(shard *plan.Shard, state multiraft.Status) bool {
+	if state.Leader != s.self {
+		return state.IsVoter && state.Leader == 0
+	}
+	isAbsent := func(node model.NodeID) bool { return !slices.Contains(state.Voters, node) }
+	return shard.IsMoving() && !slices.ContainsFunc(shard.Joining, isAbsent) && slices.ContainsFunc(shard.Replicas, isAbsent)
 }
 
 // discoverMap exchanges maps and addresses with the seeds and with one replica peer.

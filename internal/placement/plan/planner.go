@@ -13,18 +13,18 @@ const balanceTolerance = 0.05
 
 type planner struct {
 	*layout
-	shards           []Shard
-	maxMovesPerNode  int
-	leaderlessShards map[model.ShardID]bool
+	shards          []Shard
+	maxMovesPerNode int
+	waitingShards   map[model.ShardID]bool
 }
 
 // PlanMoves returns the shard records that should change next; none if m is balanced or if
 // further changes must wait for running moves. In order of priority it restores three
 // replicas, empties full and draining nodes, separates zones, and balances replicas and preferred
 // leaders. It starts no move that involves a node with maxMovesPerNode moving shards, among which
-// leaderlessShards do not count.
-func PlanMoves(m *Map, maxMovesPerNode int, leaderlessShards map[model.ShardID]bool) []Shard {
-	p := &planner{newLayout(m.Nodes, len(m.Shards)), slices.Clone(m.Shards), maxMovesPerNode, leaderlessShards}
+// waitingShards do not count.
+func PlanMoves(m *Map, maxMovesPerNode int, waitingShards map[model.ShardID]bool) []Shard {
+	p := &planner{newLayout(m.Nodes, len(m.Shards)), slices.Clone(m.Shards), maxMovesPerNode, waitingShards}
 	for i := range p.shards {
 		p.setReplicas(p.shards[i].ID, p.getMembers(p.shards[i].Replicas))
 		p.addToMoveCounts(&p.shards[i], +1)
@@ -205,9 +205,10 @@ func (p *planner) startMove(shard *Shard, source, destination *member) {
 }
 
 // addToMoveCounts charges a move to its receivers and to every holder that may send it. A move
-// that copies nothing must not block others: its shard has no leader, or it waits for a receiver.
+// that copies nothing must not block others: its shard waits for a leader or a replica, or its
+// receivers are down or full.
 func (p *planner) addToMoveCounts(shard *Shard, delta int) {
-	if !shard.IsMoving() || p.leaderlessShards[shard.ID] {
+	if !shard.IsMoving() || p.waitingShards[shard.ID] {
 		return
 	}
 	holders := p.getMembers(shard.ListHolders())

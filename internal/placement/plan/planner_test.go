@@ -229,11 +229,11 @@ func TestPlanMoves_movesThatCopyNothingHoldNoSlots(t *testing.T) {
 	m = m.Apply(m.NewUpdate(nil, started))
 	require.Empty(t, PlanMoves(m, 1, nil))
 
-	leaderless := map[model.ShardID]bool{}
+	waiting := map[model.ShardID]bool{}
 	for _, shard := range started {
-		leaderless[shard.ID] = true
+		waiting[shard.ID] = true
 	}
-	require.NotEmpty(t, PlanMoves(m, 1, leaderless))
+	require.NotEmpty(t, PlanMoves(m, 1, waiting))
 
 	// The receiver hangs, and the senders repair other shards meanwhile.
 	receiver := *m.GetNode(started[0].Joining[0])
