@@ -111,7 +111,13 @@ func (r *replica) stop() {
 func (r *replica) Destroy() error {
 	r.stop()
 	r.dropCachedRefs()
-	return errors.Join(r.rows.Remove(), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Blobs.RemoveShard(r.id))
+	// A failed write of the catalog would end the process. Rows that remain are removed later,
+	// because ListStoredShards lists their shard.
+	err := r.disk.checkFreeBytes(minFreeBytesForCheckpoints)
+	if err == nil {
+		err = r.rows.Remove()
+	}
+	return errors.Join(err, os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Blobs.RemoveShard(r.id))
 }
 
 // dropCachedRefs is called when the replica skips entries, which may delete repositories.
