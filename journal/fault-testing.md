@@ -58,7 +58,7 @@ power losses did drop data. [The latest figures](../docs/guarantees.md#separate-
 - **A full disk does not move ownership.** The watermark refuses writes before they reach the log,
   and the log recycles its segments, so the owner can stay leader while it answers 429. One busy
   repository accepted almost no push for the 10 s of the fault although both other replicas had
-  space. Placement would have to know each node's free space. That is not built.
+  space. [full-disks.md](full-disks.md) has the later fix.
 
 ## Wrong guesses
 
@@ -96,6 +96,10 @@ power losses did drop data. [The latest figures](../docs/guarantees.md#separate-
 - **One gateway took 6.4 s to follow a failover,** a second after a split had healed. That equals the
   transport's silence timeout plus its handshake timeout, so I suspect a stalled handshake with the new
   owner. 108 more cut-offs among splits, with a trace of the router's tries, did not reproduce it.
+  A later test forced that state: at the cut-off, the proxy held the gateway's connections to both followers,
+  and those opened in the next 2.5 s. 0b2bdf3 then took 2.7, 2.9, 3.4, 6.0 and 6.4 s, because it has one dial
+  to a peer at a time, and gives its handshake 5 s. With a relay dialed beside a slow handshake, the same five
+  faults took 1.2 to 2.3 s. So the mechanism is confirmed and removed. What stalled that one handshake is unknown.
 
 ## Not covered
 

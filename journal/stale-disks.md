@@ -36,4 +36,5 @@ campaigning with one's own removal pending, and not sending the removal to the r
 ## Cost
 
 A restart takes one or two more round trips per group. With one voter down, a restart of another
-makes the shard wait, which plain Raft would not.
+makes the shard wait, which plain Raft would not. [lost-voters.md](lost-voters.md) shortens that to the
+first 2 s of the outage.

@@ -196,3 +196,15 @@ func TestExcuseVoter_keepsEntriesThatFollowAPendingPromotion(t *testing.T) {
 	s.commitEntry()
 	s.waitUntil(func() bool { return s.getStatus(survivor).Applied > applied })
 }
+
+func TestExcuseVoter_usesNoRewriteThatACrashCanLose(t *testing.T) {
+	s := startScenario(t, 1)
+	removed, survivor, learner := s.leader, s.first, s.second
+	learner.process.pausedUntil = s.now + 3*time.Second
+	s.runFor(4 * time.Second)
+	removed.process, survivor.diskFailsUntil = nil, s.now+5*time.Second
+	s.excuseVoterFor(4*time.Second, removed)
+	s.restartNode(survivor, survivor.disk.copyImage())
+	s.startProcess(removed)
+	s.commitEntry()
+}
