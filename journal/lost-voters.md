@@ -65,7 +65,7 @@ Virtual times are from `internal/simulation/demotion_test.go`, with 1 ms for a m
 | Two voters remain | Every write waits for both disks, as it did with one of three voters down. A restart of either stops the shard until that node is back; 0b2bdf3 stopped until the lost one was |
 | Rolling restart | A node that is down for 2 s is demoted and promoted in each group. A stop takes up to 0.5 s longer with `--shutdown-delay=0s`, and no longer with the default |
 | Rolling upgrade from 0b2bdf3 | Nobody is demoted until the cluster version is 2, because an old leader would count the departing node's acknowledgment. `remove` works before that if the waiting replicas are upgraded |
-CPU_ROW
+| CPU | None that could be measured. Three alternating runs on a very busy guest, with 256 callers: 58 to 67 µs a proposal before and 50 to 68 after; 5.6 to 6.9 µs a read confirmation before and 4.4 to 7.0 after |
 
 An automatic way back from two voters without the second one was considered. A leader could promote the learner
 alone, since the other voter can commit nothing without it. That is not built: it needs membership changes that

@@ -65,6 +65,12 @@ The guess was wrong: nothing outlasts the disk. A disk stall of 19 s fits the sy
 The soak now samples the duration of syncs and saves all stacks during a stall. Four runs, two hours in
 all, had none.
 
+The cause is still not proven. A write needs a worker and two synced logs, and a cached read needs neither, so
+either could have stalled. The commit after that build moved database pages out of the workers' cgroups, where a full
+worker had 12 MB for them. Today a node whose workers or disk make no progress gives up its shards within seconds
+(the faults `no-workers` and `hung-disk`), and a sync that takes over a second is logged. A disk that all replicas
+share still stalls their writes for as long as it stalls. In the simulation, 19 s of that demotes nobody.
+
 ## Wrong guesses
 
 - The ref cache was the first suspect. Every replica already removed a deleted repository from it.
