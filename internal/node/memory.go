@@ -44,7 +44,7 @@ func planMemory(config *Config) (memoryPlan, error) {
 	plan := computeMemoryPlan(config, min(cmp.Or(config.MemoryBytes, limitBytes), limitBytes), cmp.Or(config.CPUCount, runtime.GOMAXPROCS(0)))
 	attributes := []any{
 		"limit_bytes", plan.limitBytes, "max_bytes", plan.getMaxBytes(), "heap_bytes", plan.heapBytes,
-		"shared_workers", plan.workers.Shared + plan.workers.Dedicated, "max_exclusive_workers", plan.workers.Exclusive,
+		"max_shared_workers", plan.workers.Shared + plan.workers.Dedicated, "max_exclusive_workers", plan.workers.Exclusive,
 	}
 	if plan.getMaxBytes() > plan.limitBytes {
 		slog.Warn("the node exceeds its memory limit if all workers are full; give it 2 GiB or more, or lower --heap-bytes or --workers", attributes...)

@@ -177,5 +177,5 @@ func (p *Pool) acquireLease(ctx context.Context, chosen route) (lease, error) {
 	if chosen.usesActor && p.dedicated != nil {
 		return p.dedicated.acquireLease(ctx, chosen)
 	}
-	return p.getSharedWorker(chosen.repo, chosen.usesActor).acquireLease(ctx, chosen)
+	return p.shared.getWorker(chosen.repo, chosen.usesActor).acquireLease(ctx, chosen)
 }

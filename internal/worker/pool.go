@@ -13,8 +13,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/cgroup"
@@ -39,7 +37,7 @@ type Config struct {
 // Pool is the set of a node's workers. It is safe for concurrent use.
 type Pool struct {
 	supervisor *supervisor
-	shared     []*sharedWorker
+	shared     *sharedSet
 	// dedicated is nil unless ActorsPerWorker is 1. The shared workers then only serve
 	// the methods that use no actor.
 	dedicated *dedicatedWorkers
@@ -69,7 +67,8 @@ func NewPool(config Config) (*Pool, error) {
 	if config.Counts.Dedicated > 0 {
 		p.dedicated = newDedicatedWorkers(p.supervisor, base, config.Counts.Dedicated)
 	}
-	if err := p.startSharedWorkers(base, config.Counts.Shared); err != nil {
+	var err error
+	if p.shared, err = startSharedSet(p.supervisor, base, config.Counts); err != nil {
 		p.Close()
 		return nil, err
 	}
@@ -82,29 +81,10 @@ func isInMemory(directory string) bool {
 	return unix.Statfs(directory, &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC
 }
 
-func (p *Pool) startSharedWorkers(config settings, count int) error {
-	var starts errgroup.Group
-	for range count {
-		shared := newSharedWorker(p.supervisor, config)
-		p.shared = append(p.shared, shared)
-		starts.Go(func() error {
-			_, err := shared.getProcess()
-			return err
-		})
-	}
-	return starts.Wait()
-}
-
 // Close stops the workers and removes their cgroups. Calls fail with status.Unavailable.
-func (p *Pool) Close() { p.supervisor.close() }
-
-// getSharedWorker keeps the database work of a busy repository off the thread of its actor.
-func (p *Pool) getSharedWorker(repo model.RepoID, usesActor bool) *sharedWorker {
-	index := xxhash.Sum64(repo[:])
-	if !usesActor {
-		index++
-	}
-	return p.shared[index%uint64(len(p.shared))]
+func (p *Pool) Close() {
+	p.shared.stop()
+	p.supervisor.close()
 }
 
 // Evict frees the memory of the actors of repos in the background. Correctness does not depend on it.
@@ -114,7 +94,7 @@ func (p *Pool) Evict(repos ...model.RepoID) {
 		if moved, found := p.moved.Invalidate(repo); found && moved.key == repo.GetKey().Repository {
 			p.exclusive.cancelReservation(moved)
 		}
-		owner := &p.getSharedWorker(repo, true).slot
+		owner := &p.shared.getWorker(repo, true).slot
 		if p.dedicated != nil {
 			owner = p.dedicated.markUnused(repo)
 		}

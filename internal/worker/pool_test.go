@@ -107,12 +107,12 @@ func TestCall_hidesWorkerDeathsUpToLimit(t *testing.T) {
 	remainingKills.Store(maxDeathCount - 1)
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
 	require.Equal(t, crashCountBefore+maxDeathCount-1, readMetric(t, "gitfleet_worker_crashes_total"))
-	require.Eventually(t, func() bool { return pool.shared[0].current.Load().isConnected() }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return pool.shared.workers[0].current.Load().isConnected() }, time.Minute, time.Millisecond)
 }
 
 func TestWorker_followsLifetimeOfNode(t *testing.T) {
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
-	worker := pool.shared[0].current.Load()
+	worker := pool.shared.workers[0].current.Load()
 	processGroup, err := syscall.Getpgid(worker.getPID())
 	require.NoError(t, err)
 	require.Equal(t, syscall.Getpgrp(), processGroup)
@@ -121,7 +121,7 @@ func TestWorker_followsLifetimeOfNode(t *testing.T) {
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
 	require.True(t, worker.isConnected())
 
-	unsupervised, err := spawnProcess(pool.shared[0].settings, transport.NewMux())
+	unsupervised, err := spawnProcess(pool.shared.workers[0].settings, transport.NewMux())
 	require.NoError(t, err)
 	require.NoError(t, unsupervised.waitUntilReady())
 	unsupervised.conn.Close()
@@ -218,7 +218,7 @@ func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {
 	}
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 2, 0), Cgroups: hierarchy}, nil)
 	var memberships []string
-	for _, shared := range pool.shared {
+	for _, shared := range pool.shared.workers {
 		membership, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", shared.current.Load().getPID()))
 		require.NoError(t, err)
 		require.Contains(t, string(membership), "gitfleet-worker-")
@@ -239,7 +239,7 @@ func TestPool_forwardsHTTP(t *testing.T) {
 	require.Contains(t, string(body), testRef.ID.String())
 	_, err = pool.Browse(t.Context(), newForkState(), "/log?ref=absent", nil)
 	require.Equal(t, status.NotFound, status.GetCode(err))
-	callCount, _ := pool.shared[0].actorCalls.calls.GetUsage()
+	callCount, _ := pool.shared.workers[0].actorCalls.calls.GetUsage()
 	require.Zero(t, callCount)
 
 	for query, expectedStatus := range map[string]int{"worker=0": http.StatusOK, "worker=99": http.StatusBadRequest} {

@@ -35,7 +35,7 @@ func TestCall_repeatsCallsOfHungWorkers(t *testing.T) {
 
 func TestCall_slowCallIsNoHang(t *testing.T) {
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, func(context.Context, *Pool) { time.Sleep(maxBlockedTime + 2*pingInterval) })
-	worker := pool.shared[0].current.Load()
+	worker := pool.shared.workers[0].current.Load()
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
 	require.True(t, worker.isConnected())
 }
@@ -46,7 +46,7 @@ func TestPool_GetStall_lastsWhileReplacementsHang(t *testing.T) {
 		stopAllWorkers(pool)
 		return pool.GetStall() > maxBlockedTime+pingInterval
 	}, time.Minute, 20*time.Millisecond)
-	require.Eventually(t, func() bool { return pool.GetStall() == 0 && pool.shared[0].current.Load().isConnected() }, time.Minute, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return pool.GetStall() == 0 && pool.shared.workers[0].current.Load().isConnected() }, time.Minute, 20*time.Millisecond)
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
 }
 

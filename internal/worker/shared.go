@@ -24,9 +24,9 @@ type sharedWorker struct {
 
 type sharedBudget struct{ calls, requestBytes *scheduler.Queue }
 
-func newSharedWorker(processes *supervisor, config settings) *sharedWorker {
+func newSharedWorker(processes *supervisor, config settings, isPermanent bool) *sharedWorker {
 	return &sharedWorker{
-		slot:          slot{supervisor: processes, settings: config, isPermanent: true},
+		slot:          slot{supervisor: processes, settings: config, isPermanent: isPermanent},
 		actorCalls:    newSharedBudget("shared-actor", quota.MaxActorCalls, quota.ActorRequestsBytes),
 		databaseCalls: newSharedBudget("shared-database", quota.MaxDatabaseCalls, quota.DatabaseRequestsBytes),
 	}

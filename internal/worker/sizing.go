@@ -8,14 +8,19 @@ import (
 
 const (
 	maxDefaultDedicatedCount = 128
-	maxDefaultSharedCount    = 32
+	maxInitialSharedCount    = 32
+	maxDefaultSharedCount    = 128
 	maxExclusiveCount        = 256
-	maxLongCallCount         = 8
+	// reservedExclusiveCount gives each exclusive queue two long calls before shared workers are added.
+	reservedExclusiveCount = 3*exclusiveQueueCount + 2
+	maxLongCallCount       = 8
 )
 
 // Counts bounds the processes of a pool, each of which may use quota.WorkerBytes.
 type Counts struct {
 	Shared, Dedicated, Exclusive int
+	// minShared workers always run. The others of Shared start when the actors need them.
+	minShared int
 	// longCalls is the number of workers that long calls may occupy in each exclusive queue.
 	longCalls int
 }
@@ -29,9 +34,11 @@ func ComputeCounts(memoryBytes int64, coreCount, workerCount, actorsPerWorker in
 	keptCount := max(min(totalCount/2, totalCount-exclusiveQueueCount), 1)
 	if actorsPerWorker == 1 {
 		counts.Shared = min(busyCount, maxLongCallCount, max(keptCount/4, 1))
+		counts.minShared = counts.Shared
 		counts.Dedicated = cmp.Or(workerCount, min(maxDefaultDedicatedCount, max(keptCount-counts.Shared, 1)))
 	} else {
-		counts.Shared = cmp.Or(workerCount, min(busyCount, maxDefaultSharedCount, keptCount))
+		counts.minShared = cmp.Or(workerCount, min(busyCount, maxInitialSharedCount, keptCount))
+		counts.Shared = cmp.Or(workerCount, max(min(totalCount/3, totalCount-reservedExclusiveCount, maxDefaultSharedCount), counts.minShared))
 	}
 	counts.Exclusive = min(max(totalCount-counts.Shared-counts.Dedicated, exclusiveQueueCount), maxExclusiveCount)
 	// The upload queue has twice as many long calls as the others.
