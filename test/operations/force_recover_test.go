@@ -324,6 +324,43 @@ func TestForceRecover_replacesHistoryOfReturningReplica(t *testing.T) {
 	d.verifyClone(name, tip)
 }
 
+func TestForceRecover_separatesHistoriesOfSurvivorsThatNeverMet(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	first, second, stale := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	d := &dataLoss{Cluster: c, t: t, gateway: first, tree: testcluster.NewWorkTree(t)}
+	name := first.CreateRepository("data/parent").Name
+	forkTip := d.pushCommit(name, 100)
+	fork := first.ForkRepository(name, "data/fork").Name
+	for _, node := range c.Nodes { // Each node has then caught up.
+		node.Restart()
+		c.WaitUntilHealthy()
+	}
+	var cursors []string
+	var tip string
+	for _, d.gateway = range []*testcluster.Node{first, second} {
+		c.KillAll()
+		d.gateway.Start()
+		testcluster.WaitUntil(t, func() error { return d.gateway.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
+		d.recoverAllShards()
+		tip = d.pushCommit(name, largeFileBytes)
+		var refs api.RefList
+		d.gateway.Call(http.MethodGet, "/v1/repos/"+name+"/refs", nil, &refs)
+		cursors = append(cursors, refs.EventCursor)
+	}
+	require.Equal(t, http.StatusConflict, second.Send(http.MethodHead, "/v1/repos/"+name+"/events?cursor="+url.QueryEscape(cursors[0]), nil).StatusCode)
+
+	first.RemoveData()
+	first.Start()
+	stale.Start()
+	c.WaitUntilBalanced()
+	second.Kill()
+	d.gateway = stale
+	d.verifyClone(name, tip)
+	stale.DeleteRepository(name)
+	d.verifyClone(fork, forkTip)
+}
+
 func TestForceRecover_replicatesShardAlthoughPackIsLost(t *testing.T) {
 	d := startDataLoss(t)
 	damaged, intact := d.createRepository("damaged", d.rolledBackShard), d.createRepository("intact", d.rolledBackShard)
