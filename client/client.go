@@ -97,6 +97,9 @@ type request struct {
 	key          string
 	// mediaTypes lists the types of a successful response. It is empty if that has no body.
 	mediaTypes []string
+	// isCreation makes 201 the only success. A 200 is the listing at the same path, which a proxy
+	// returns if it follows a redirect with GET.
+	isCreation bool
 }
 
 // sendOnce makes one attempt. Any response but a node's success is returned as an *Error.
@@ -121,7 +124,7 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 	if err != nil {
 		return nil, err
 	}
-	if err := checkResponse(response, r.mediaTypes); err != nil {
+	if err := checkResponse(response, r); err != nil {
 		response.Body.Close()
 		return nil, err
 	}
@@ -170,9 +173,13 @@ func getJSON[T any](ctx context.Context, c *Client, path string, query url.Value
 }
 
 // sendMutation sends input under one idempotency key. input and output may be nil.
-func (c *Client) sendMutation(ctx context.Context, method, path string, input, output any) (err error) {
+func (c *Client) sendMutation(ctx context.Context, method, path string, input, output any) error {
+	return c.sendWithKey(ctx, &request{method: method, path: path}, input, output)
+}
+
+func (c *Client) sendWithKey(ctx context.Context, r *request, input, output any) (err error) {
 	key, _ := ctx.Value(idempotencyKey{}).(string)
-	r := &request{method: method, path: path, key: cmp.Or(key, rand.Text())}
+	r.key = cmp.Or(key, rand.Text())
 	if output != nil {
 		r.mediaTypes = []string{jsonType}
 	}
@@ -187,6 +194,14 @@ func (c *Client) sendMutation(ctx context.Context, method, path string, input, o
 func mutateJSON[T any](ctx context.Context, c *Client, method, path string, input any) (*T, error) {
 	output := new(T)
 	if err := c.sendMutation(ctx, method, path, input, output); err != nil {
+		return nil, err
+	}
+	return output, nil
+}
+
+func createJSON[T any](ctx context.Context, c *Client, path string, input any) (*T, error) {
+	output := new(T)
+	if err := c.sendWithKey(ctx, &request{method: http.MethodPost, path: path, isCreation: true}, input, output); err != nil {
 		return nil, err
 	}
 	return output, nil

@@ -145,6 +145,15 @@ func TestClient_responseOfAnotherServerIsNeitherSuccessNorRejection(t *testing.T
 	}
 }
 
+func TestClient_listingDoesNotAnswerCreation(t *testing.T) {
+	runScript(t, []reply{{http.StatusOK, `{"next_cursor": null}`}}, func(t *testing.T, c *Client, _ *scriptedTransport) {
+		_, err := c.CreateRepository(t.Context(), api.CreateRequest{Name: "a/b"})
+		require.Equal(t, CodeOutcomeUnknown, GetCode(err))
+		_, err = c.CreateCommit(t.Context(), "a/b", api.CommitRequest{})
+		require.Equal(t, CodeOutcomeUnknown, GetCode(err))
+	})
+}
+
 func TestClient_retriesTruncatedJSON(t *testing.T) {
 	replies := []reply{{http.StatusCreated, ""}, {http.StatusCreated, `{"name": "a`}, {http.StatusCreated, `{"name": "a/b"}`}}
 	runScript(t, replies, func(t *testing.T, c *Client, _ *scriptedTransport) {

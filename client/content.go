@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"iter"
-	"net/http"
 
 	"gitfleet/api"
 )
@@ -33,7 +32,7 @@ func (c *Client) GetCommit(ctx context.Context, name, revision string) (*api.Com
 // CreateCommit commits file changes to a branch. It fails with CodeConflict if the branch is
 // not at input.ExpectedParent.
 func (c *Client) CreateCommit(ctx context.Context, name string, input api.CommitRequest) (*api.Commit, error) {
-	return mutateJSON[api.Commit](ctx, c, http.MethodPost, buildRepositoryPath(name)+"/commits", input)
+	return createJSON[api.Commit](ctx, c, buildRepositoryPath(name)+"/commits", input)
 }
 
 // ListTree yields the entries of the directory at path. The empty path is the root.

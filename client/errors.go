@@ -59,23 +59,23 @@ func newError(body api.Error) *Error {
 	return &Error{Code: body.Code, Message: body.Message, Retryable: body.Retryable}
 }
 
-// checkResponse returns nil if response is a node's success, with one of mediaTypes or, if that
+// checkResponse returns nil if response is a node's success, with one of r.mediaTypes or, if that
 // is empty, without a body. The *Error for a response of another server has no code.
-func checkResponse(response *http.Response, mediaTypes []string) error {
+func checkResponse(response *http.Response, r *request) error {
 	if response.StatusCode >= http.StatusBadRequest {
 		return readError(response)
 	}
 	contentType := response.Header.Get("Content-Type")
 	mediaType, _, _ := strings.Cut(contentType, ";")
 	isExpected := response.StatusCode == http.StatusAccepted || response.StatusCode == http.StatusNoContent
-	if len(mediaTypes) > 0 {
-		isExpected = (response.StatusCode == http.StatusOK || response.StatusCode == http.StatusCreated) && slices.Contains(mediaTypes, mediaType)
+	if len(r.mediaTypes) > 0 {
+		isExpected = (response.StatusCode == http.StatusOK && !r.isCreation || response.StatusCode == http.StatusCreated) && slices.Contains(r.mediaTypes, mediaType)
 	}
 	requestID := response.Header.Get(api.RequestIDHeader)
 	if isExpected && requestID != "" {
 		return nil
 	}
-	detail := fmt.Sprintf("with Content-Type %.80q and %s %.80q, which is not a gitfleet response", contentType, api.RequestIDHeader, requestID)
+	detail := fmt.Sprintf("with Content-Type %.80q and %s %.80q, which is not a gitfleet response to this request", contentType, api.RequestIDHeader, requestID)
 	if response.StatusCode >= http.StatusMultipleChoices {
 		detail = fmt.Sprintf("with Location %.200q; redirects are not followed, so configure the final URL", response.Header.Get("Location"))
 	}

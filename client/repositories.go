@@ -12,12 +12,12 @@ import (
 
 // CreateRepository creates an empty repository and returns it with a write token.
 func (c *Client) CreateRepository(ctx context.Context, input api.CreateRequest) (*api.Repository, error) {
-	return mutateJSON[api.Repository](ctx, c, http.MethodPost, "/v1/repos", input)
+	return createJSON[api.Repository](ctx, c, "/v1/repos", input)
 }
 
 // ForkRepository forks parent and returns the fork with a write token.
 func (c *Client) ForkRepository(ctx context.Context, parent string, input api.ForkRequest) (*api.Repository, error) {
-	return mutateJSON[api.Repository](ctx, c, http.MethodPost, buildRepositoryPath(parent)+"/forks", input)
+	return createJSON[api.Repository](ctx, c, buildRepositoryPath(parent)+"/forks", input)
 }
 
 // GetRepository returns the repository name.

@@ -12,7 +12,7 @@ const OwnTokenID = "self"
 
 // CreateToken mints a token.
 func (c *Client) CreateToken(ctx context.Context, input api.TokenRequest) (*api.Token, error) {
-	return mutateJSON[api.Token](ctx, c, http.MethodPost, "/v1/tokens", input)
+	return createJSON[api.Token](ctx, c, "/v1/tokens", input)
 }
 
 // RevokeToken returns once no node accepts the token with the given id.
