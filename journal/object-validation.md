@@ -61,3 +61,13 @@ was accepted that Git refuses, apart from the documented checks. It corrected th
 
 Tree depth is not limited. A push can put one new tree above a stored chain, so a check needs each tree's height in the
 pack index.
+
+## Tree depth
+
+Git 2.56 refuses to walk more than 2,048 nested directories, so such a push broke every later fetch and checkout.
+
+| Option | Verdict |
+| --- | --- |
+| Walk each pushed commit's tree, as Git does | Not built: it reads every tree twice, and stored trees on every push |
+| Store each tree's height in the pack index | Not built: exact, but a format change, and stored packs lack it |
+| Find the longest chain among the links that the pack adds, and read trees only below level 64 | Chosen. It costs 4 bytes a link and 8 a subtree link while indexing. Pushes that each add fewer than 64 levels escape it |

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -99,9 +103,30 @@ func TestPush_resentByGitIsNeverReportedAsRejected(t *testing.T) {
 		requireTip(tip)
 	}
 
-	// The hook moves the branch between the advertisement and the POST.
+	requireLostRace(t, workTree, remote, node.GetRemote("team/app"))
+}
+
+func TestPush_losesRaceBehindProxyWithoutHeadersOrKeepAlive(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	direct := node.GetRemote(node.CreateRepository("team/app").Name)
+	target, err := url.Parse(node.URL)
+	require.NoError(t, err)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) }, Transport: &http.Transport{MaxIdleConnsPerHost: -1},
+	})
+	defer proxy.Close()
+	workTree := testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", nil)
+	workTree.CommitFile("b", nil)
+	workTree.RunGit("push", direct, "main")
+	requireLostRace(t, workTree, strings.Replace(direct, target.Host, proxy.Listener.Addr().String(), 1), direct)
+}
+
+// requireLostRace pushes to remote while a hook moves the branch, through direct, between the advertisement and the POST.
+func requireLostRace(t *testing.T, workTree *testcluster.WorkTree, remote, direct string) {
+	t.Helper()
 	hooks := t.TempDir()
-	hook := "#!/bin/sh\ngit push -q --no-verify --force " + node.GetRemote("team/app") + " main~2:main\n"
+	hook := "#!/bin/sh\ngit push -q --no-verify --force " + direct + " main~2:main\n"
 	require.NoError(t, os.WriteFile(filepath.Join(hooks, "pre-push"), []byte(hook), 0o700))
 	workTree.CommitFile("loser", nil)
 	_, err := workTree.TryGit("-c", "core.hooksPath="+hooks, "push", remote, "main")

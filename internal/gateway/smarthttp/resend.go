@@ -37,7 +37,9 @@ func echoesResendMarker(userAgent string) bool {
 // canKeepPushConnection reports whether every node would recognize a copy of the push that follows
 // request. Behind a proxy, the position of a request in its connection means nothing.
 func (s *Service) canKeepPushConnection(request *Request) bool {
-	return request.IsDirect && echoesResendMarker(request.UserAgent) && s.Directory.GetClusterVersion() >= model.ClusterVersion2
+	// Git sends Basic credentials after a challenge on the same connection, so this reveals a proxy that adds no header.
+	isBehindProxy := request.StartsConnection && strings.HasPrefix(request.Authorization, "Basic ")
+	return request.IsDirect && !isBehindProxy && echoesResendMarker(request.UserAgent) && s.Directory.GetClusterVersion() >= model.ClusterVersion2
 }
 
 // resendDetector is the body of a push that may be a copy. It finds resendMarker in what is read.
