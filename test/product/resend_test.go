@@ -78,6 +78,7 @@ func TestPush_resentByGitIsNeverReportedAsRejected(t *testing.T) {
 	proxy := startPushCutter(t, address)
 	remote := strings.Replace(node.GetRemote("team/app"), address, proxy.address, 1)
 	workTree := testcluster.NewWorkTree(t)
+	workTree.RunGit("config", "http.postBuffer", "8m") // Git does not resend a push that exceeds it.
 	requireTip := func(expected string) {
 		t.Helper()
 		require.Contains(t, workTree.RunGit("ls-remote", node.GetRemote("team/app"), "main"), expected)
