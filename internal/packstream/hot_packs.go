@@ -47,7 +47,7 @@ type hotPackCache struct {
 
 func newHotPackCache(files *chunkcache.Cache) *hotPackCache {
 	return &hotPackCache{packs: otter.Must(&otter.Options[hotPackKey, *hotPack]{
-		MaximumWeight:    uint64(min(hotPackCacheBytes, files.GetMaxBytes()/4)),
+		MaximumWeight:    uint64(max(1, min(hotPackCacheBytes, files.GetMaxBytes()/4))),
 		Weigher:          func(_ hotPackKey, pack *hotPack) uint32 { return uint32(hotPackOverheadBytes + pack.blob.Size) },
 		ExpiryCalculator: otter.ExpiryAccessing[hotPackKey, *hotPack](hotPackIdleTimeout),
 		OnDeletion: func(deleted otter.DeletionEvent[hotPackKey, *hotPack]) {

@@ -14,6 +14,7 @@ import (
 
 	"gitfleet/internal/admission"
 	"gitfleet/internal/auth"
+	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
@@ -47,7 +48,7 @@ func (r *responseRecorder) HasBegun() bool { return r.header != nil }
 func (r *responseRecorder) Flush() error { return nil }
 
 // inlineStreamer is created outside of synctest, because its caches keep goroutines.
-var inlineStreamer = packstream.New(nil)
+var inlineStreamer = packstream.New(new(chunkcache.Cache))
 
 func serveBody(t *testing.T, backend shardapi.Backend, request Request, body []byte) (*responseRecorder, error) {
 	service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Streamer: inlineStreamer}
