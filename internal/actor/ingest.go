@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-// The ordinals of a stage's blobs.
+// The ordinals of a stage's blobs, which are below model.StageBlobCount.
 const (
 	pushedPackOrdinal = iota
 	indexOrdinal

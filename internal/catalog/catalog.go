@@ -27,6 +27,12 @@ type Catalog struct {
 	needsCheckpoint bool
 	// released lists the repositories whose database became garbage after the last checkpoint.
 	released []model.RepoID
+	// unpinned has the log index at which each repository last lost a pinned version, until a checkpoint.
+	unpinned map[model.RepoID]uint64
+	// hasRetiredIndex is set by the shard's first command of cluster version 2.
+	hasRetiredIndex bool
+	// remainingSteps bounds the collection that the current command still does.
+	remainingSteps int
 	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.
 	hasRevocations bool
 	recovery       Recovery
@@ -37,8 +43,14 @@ type Catalog struct {
 type Observer interface {
 	// OnRepositoryChange reports a new effect or a deletion.
 	OnRepositoryChange(repository *model.Repository)
-	// OnBlobChange reports that ListBlobs or ListStages lost or gained a blob.
-	OnBlobChange()
+	// OnBlobChange reports a blob that was published or marked as lost.
+	OnBlobChange(blob PublishedBlob)
+	// OnBlobDrop reports a blob that is no longer published.
+	OnBlobDrop(key BlobKey)
+	// OnStageClose reports that those blobs of a stage that are not in published are garbage.
+	OnStageClose(index, nonce uint64, published []model.Blob)
+	// OnCollectionDue reports that NeedsCollection is true.
+	OnCollectionDue()
 	// OnExpiryChange reports a row that expires at expiresAt.
 	OnExpiryChange(expiresAt int64)
 }
@@ -62,16 +74,15 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 	c := &Catalog{
 		overlay:  newOverlay(store, applied),
 		effects:  map[model.RepoID]LoggedEffects{},
+		unpinned: map[model.RepoID]uint64{},
 		observer: observer,
 	}
 	if c.attempts = getRow[attemptLog](&c.overlay, attemptLogKey); c.attempts == nil {
 		c.attempts = new(attemptLog)
 	}
 	c.recovery = c.loadRecovery()
-	for range scanRows[numberRow](&c.overlay, revocationTable, "") {
-		c.hasRevocations = true
-		break
-	}
+	_, revocation := findFirstRow[numberRow](&c.overlay, revocationTable, "")
+	c.hasRevocations, c.hasRetiredIndex = revocation != nil, getRow[numberRow](&c.overlay, retiredIndexKey) != nil
 	return c
 }
 
@@ -81,6 +92,7 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 	var outcome Outcome
 	if command != nil {
 		c.attempts.advanceTime(index, command.Time)
+		c.beginCollection(command.Version)
 		outcome = c.applyOnce(command)
 	}
 	outcome.Index = index
@@ -123,7 +135,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.OpenStage != 0:
 		c.insertRow(appendNumber(stageTable, c.applied), new(numberRow(command.OpenStage)))
 	case command.DiscardStage != 0:
-		c.closeStage(command.DiscardStage)
+		c.closeStage(command.DiscardStage, nil)
 	case command.Revoke != nil:
 		c.revokeToken(command.Revoke)
 	case command.Recovery != nil:
@@ -134,6 +146,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.recordPinnedAncestors(command.RecordPins)
 	case command.MarkLost != nil:
 		c.markBlobsLost(command.MarkLost)
+	case command.Collect:
+		c.continueCollection()
 	case command.Expire:
 		c.expireRows(command.Time)
 	}

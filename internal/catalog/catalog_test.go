@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,15 +13,25 @@ import (
 
 type nullObserver struct{}
 
-func (nullObserver) OnRepositoryChange(*model.Repository) {}
-func (nullObserver) OnBlobChange()                        {}
-func (nullObserver) OnExpiryChange(int64)                 {}
+func (nullObserver) OnRepositoryChange(*model.Repository)      {}
+func (nullObserver) OnBlobChange(PublishedBlob)                {}
+func (nullObserver) OnBlobDrop(BlobKey)                        {}
+func (nullObserver) OnStageClose(uint64, uint64, []model.Blob) {}
+func (nullObserver) OnCollectionDue()                          {}
+func (nullObserver) OnExpiryChange(int64)                      {}
 
 // applyNext applies command through its encoding, as a replica does.
 func applyNext(t require.TestingT, c *Catalog, command Command) Outcome {
 	decoded, err := DecodeCommand(command.Encode())
 	require.NoError(t, err)
 	return c.Apply(c.GetAppliedIndex()+1, decoded)
+}
+
+func listBlobs(c *Catalog) (blobs []model.Blob) {
+	for _, published := range c.ListBlobs(BlobKey{}, math.MaxInt) {
+		blobs = append(blobs, published.Blob)
+	}
+	return blobs
 }
 
 func newCreateCommand(id byte, name string, phase model.Phase) Command {
@@ -77,17 +88,17 @@ func TestPin_retainsBlobsOfItsSnapshotOnly(t *testing.T) {
 
 	compaction := model.Change{AddedBlobs: []model.Blob{second}, RetiredBlobs: []model.BlobID{first.ID}}
 	applyNext(t, c, Command{Commit: &Commit{Repo: id, ExpectedSeq: 1, Effect: Effect{Change: compaction}}})
-	require.Equal(t, []model.Blob{first, second}, c.ListBlobs())
+	require.Equal(t, []model.Blob{first, second}, listBlobs(c))
 
 	applyNext(t, c, Command{Delete: &id})
 	require.Nil(t, c.FindRepository("a/parent"))
 	require.Equal(t, pin, applyNext(t, c, Command{Pin: addPins}).Pins[0])
-	require.Equal(t, []model.Blob{first}, c.ListBlobs())
+	require.Equal(t, []model.Blob{first}, listBlobs(c))
 	applyNext(t, c, Command{Purge: &id})
 	require.False(t, IsReleased(c.GetRepository(id)))
 
 	applyNext(t, c, Command{Unpin: &key})
-	require.Empty(t, c.ListBlobs())
+	require.Empty(t, listBlobs(c))
 	require.Equal(t, []model.RepoID{id}, c.BeginCheckpoint().Released)
 }
 

@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"iter"
+	"maps"
+	"slices"
+	"strings"
 
 	"gitfleet/internal/model"
 )
@@ -17,6 +20,8 @@ const (
 type Checkpoint struct {
 	// Databases must be durable before the rows are stored.
 	Databases []DatabaseUpdate
+	// Unpinned lists the repositories that have lost a pinned version, each at its current Seq.
+	Unpinned []model.Snapshot
 	// Released lists the repositories whose database can be removed.
 	Released []model.RepoID
 	rows     []dirtyRow
@@ -25,14 +30,13 @@ type Checkpoint struct {
 
 // DatabaseUpdate lists the logged effects to apply to the database of Repo.
 type DatabaseUpdate struct {
-	Repo       model.RepoID
-	Effects    LoggedEffects
-	PinnedSeqs []uint64
+	Repo    model.RepoID
+	Effects LoggedEffects
 }
 
 // GetDatabaseUpdate returns what brings the database of an unreleased repository to its Seq.
 func (c *Catalog) GetDatabaseUpdate(repository *model.Repository) DatabaseUpdate {
-	return DatabaseUpdate{Repo: repository.State.ID, Effects: c.GetLoggedEffects(repository), PinnedSeqs: c.ListPinnedSeqs(repository)}
+	return DatabaseUpdate{Repo: repository.State.ID, Effects: c.GetLoggedEffects(repository)}
 }
 
 // NeedsCheckpoint reports whether activating some repository would replay too much of the log.
@@ -47,6 +51,9 @@ func (c *Catalog) BeginCheckpoint() *Checkpoint {
 		c.effects[id] = logged
 		checkpoint.Databases = append(checkpoint.Databases, c.GetDatabaseUpdate(c.GetRepository(id)))
 	}
+	for id := range c.unpinned {
+		checkpoint.Unpinned = append(checkpoint.Unpinned, model.Snapshot{Repo: id, Seq: c.GetRepository(id).State.Seq})
+	}
 	return checkpoint
 }
 
@@ -56,6 +63,7 @@ func (p *Checkpoint) ListRows() iter.Seq2[string, []byte] {
 		if !yield(attemptLogKey, appendValue(nil, &p.attempts)) {
 			return
 		}
+		slices.SortFunc(p.rows, func(a, b dirtyRow) int { return strings.Compare(a.key, b.key) })
 		for _, row := range p.rows {
 			var value []byte
 			if row.value != nil {
@@ -71,6 +79,7 @@ func (p *Checkpoint) ListRows() iter.Seq2[string, []byte] {
 // FinishCheckpoint frees the memory of what checkpoint has made durable.
 func (c *Catalog) FinishCheckpoint(checkpoint *Checkpoint) {
 	c.dropCapturedRows()
+	maps.DeleteFunc(c.unpinned, func(_ model.RepoID, index uint64) bool { return index <= c.captured })
 	c.released = c.released[len(checkpoint.Released):]
 	for _, update := range checkpoint.Databases {
 		logged, appliedCount := c.effects[update.Repo], len(update.Effects.Indexes)

@@ -52,6 +52,8 @@ type Command struct {
 	MarkLost []BlobKey `msg:"ml,omitempty"`
 	// PutReceipt is recorded under Idempotency.
 	PutReceipt []byte `msg:"pr,omitempty"`
+	// Collect continues the search for unreadable blobs that earlier commands left unfinished.
+	Collect bool `msg:"cl,omitempty"`
 	// Expire removes a batch of repositories, receipts and revocations that expired by Time.
 	Expire bool `msg:"ex,omitempty"`
 }

@@ -170,8 +170,8 @@ func (z *BlobKey) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -261,9 +261,13 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -568,6 +572,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.PutReceipt)
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "cl"
+			o = append(o, 0xa2, 0x63, 0x6c)
+			o = msgp.AppendBool(o, z.Collect)
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1112,6 +1121,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PutReceipt")
 				return
 			}
+		case "cl":
+			z.Collect, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collect")
+				return
+			}
 		case "ex":
 			z.Expire, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1229,7 +1244,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0005 := range z.MarkLost {
 		s += 1 + 2 + z.MarkLost[za0005].Repo.Msgsize() + 2 + z.MarkLost[za0005].Blob.Msgsize()
 	}
-	s += 3 + msgp.BytesPrefixSize + len(z.PutReceipt) + 3 + msgp.BoolSize
+	s += 3 + msgp.BytesPrefixSize + len(z.PutReceipt) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
 }
 

@@ -51,7 +51,7 @@ func (c *Catalog) applyCommit(command *Command) error {
 	repository := *current
 	c.appendEffect(&repository, &commit.Effect)
 	for _, stage := range commit.Stages {
-		c.closeStage(stage)
+		c.closeStage(stage, commit.Effect.Change.AddedBlobs)
 	}
 	for i, push := range commit.Pushes {
 		repository.LastPushAt = command.Time

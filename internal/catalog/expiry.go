@@ -31,7 +31,7 @@ func (c *Catalog) cancelExpiry(expiresAt int64, key string) {
 
 // GetNextExpiry returns the earliest time at which a row expires, or 0.
 func (c *Catalog) GetNextExpiry() int64 {
-	for suffix := range scanRows[numberRow](&c.overlay, expiryTable, "") {
+	if suffix, row := findFirstRow[numberRow](&c.overlay, expiryTable, ""); row != nil {
 		return int64(parseNumber(suffix))
 	}
 	return 0

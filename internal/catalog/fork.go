@@ -58,7 +58,11 @@ func (c *Catalog) removePin(key PinKey) {
 	parent := *c.GetRepository(key.Parent)
 	c.removeRow(makePinKey(key))
 	if remaining := c.addPinCount(&parent, pin.Seq, -1); remaining == 0 {
-		c.collectGarbage(&parent)
+		c.collectUnpinned(key.Parent, pin.Seq)
+		if pin.Seq < parent.State.Seq {
+			c.unpinned[key.Parent] = c.applied
+		}
+		c.releaseIfUnused(&parent)
 		c.observer.OnRepositoryChange(&parent)
 	}
 }
@@ -105,14 +109,15 @@ func (c *Catalog) abortFork(id model.RepoID) {
 	}
 }
 
-// ListPinnedSeqs returns the pinned sequence numbers of a repository in ascending order.
-func (c *Catalog) ListPinnedSeqs(repository *model.Repository) []uint64 {
-	if repository.PinCount == 0 {
+// ListPinnedSeqs returns, in ascending order, up to limit pinned sequence numbers of a repository from firstSeq.
+func (c *Catalog) ListPinnedSeqs(id model.RepoID, firstSeq uint64, limit int) (seqs []uint64) {
+	if repository := c.GetRepository(id); repository == nil || repository.PinCount == 0 {
 		return nil
 	}
-	var seqs []uint64
-	for seq := range scanRows[numberRow](&c.overlay, makeRepoKey(pinnedSeqTable, repository.State.ID), "") {
-		seqs = append(seqs, parseNumber(seq))
+	for seq := range scanRows[numberRow](&c.overlay, makeRepoKey(pinnedSeqTable, id), appendNumber("", firstSeq)) {
+		if seqs = append(seqs, parseNumber(seq)); len(seqs) == limit {
+			break
+		}
 	}
 	return seqs
 }

@@ -73,18 +73,18 @@ func (c *Catalog) markDeleted(repository model.Repository) {
 	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
 	repository.Phase = model.Deleted
 	c.putRepository(&repository)
-	c.collectGarbage(&repository)
+	if repository.State.Seq > 0 {
+		c.sweepBlobs(string(repository.State.ID[:]), "")
+	}
+	c.releaseIfUnused(&repository)
 	c.observer.OnRepositoryChange(&repository)
 }
 
-// collectGarbage drops the data of repository that neither it nor a fork can read.
-func (c *Catalog) collectGarbage(repository *model.Repository) {
-	id := repository.State.ID
-	if repository.State.Seq > 0 {
-		c.dropUnreadableBlobs(repository)
-	}
-	if IsReleased(repository) {
+// releaseIfUnused gives up the database of a repository that neither it nor a fork can read.
+func (c *Catalog) releaseIfUnused(repository *model.Repository) {
+	if id := repository.State.ID; IsReleased(repository) {
 		delete(c.effects, id)
+		delete(c.unpinned, id)
 		c.released = append(c.released, id)
 		c.putRow(makeRepoKey(unsettledTable, id), new(numberRow))
 	}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/google/btree"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -29,8 +28,9 @@ const cachedRowCount = 4096
 type overlay struct {
 	store Store
 	rows  map[string]*dirtyRow
-	// sortedRows has the elements of rows in key order.
+	// sortedRows has the elements of rows that are not deleted, in key order.
 	sortedRows *btree.BTreeG[*dirtyRow]
+	shadowed   *shadowedRanges
 	// storedRows caches rows of the Store. It has no key of rows, so a checkpoint changes none of them.
 	storedRows *lru.Cache[string, any]
 	// applied is the index of the entry being applied, captured that of the last checkpoint begun.
@@ -54,7 +54,7 @@ type rowPointer[T any] interface {
 func newOverlay(store Store, applied uint64) overlay {
 	storedRows, _ := lru.New[string, any](cachedRowCount) // Fails only for a size below 1.
 	return overlay{
-		store: store, rows: map[string]*dirtyRow{}, storedRows: storedRows, applied: applied, captured: applied,
+		store: store, rows: map[string]*dirtyRow{}, storedRows: storedRows, shadowed: newShadowedRanges(), applied: applied, captured: applied,
 		sortedRows: btree.NewG(16, func(a, b *dirtyRow) bool { return a.key < b.key }),
 	}
 }
@@ -71,41 +71,41 @@ func (o *overlay) writeRow(key string, value msgp.Marshaler, insertedAt uint64) 
 	row := o.rows[key]
 	if row == nil {
 		row = &dirtyRow{key: key, insertedAt: insertedAt}
-		o.addDirtyRow(row)
+		o.rows[key] = row
 		o.storedRows.Remove(key)
+	}
+	if value == nil {
+		o.sortedRows.Delete(row)
+	} else if row.value == nil {
+		o.sortedRows.ReplaceOrInsert(row)
 	}
 	row.value, row.writtenAt = value, o.applied
 	if value == nil && row.insertedAt > o.captured {
-		// No checkpoint has the key, so it needs no tombstone.
-		delete(o.rows, key)
-		o.sortedRows.Delete(row)
+		delete(o.rows, key) // No checkpoint has the key, so it needs no tombstone.
 	}
 }
 
-func (o *overlay) addDirtyRow(row *dirtyRow) {
-	o.rows[row.key] = row
-	o.sortedRows.ReplaceOrInsert(row)
-}
-
-// captureRows returns a copy of the dirty rows, in key order, for a checkpoint.
+// captureRows returns a copy of the dirty rows for a checkpoint.
 func (o *overlay) captureRows() []dirtyRow {
 	o.captured = o.applied
 	captured := make([]dirtyRow, 0, len(o.rows))
-	o.sortedRows.Ascend(func(row *dirtyRow) bool {
+	for _, row := range o.rows {
 		captured = append(captured, *row)
-		return true
-	})
+	}
 	return captured
 }
 
 // dropCapturedRows keeps only the rows that were written after captureRows.
 func (o *overlay) dropCapturedRows() {
 	previous := o.rows
-	o.rows = map[string]*dirtyRow{}
+	o.rows, o.shadowed = map[string]*dirtyRow{}, newShadowedRanges()
 	o.sortedRows.Clear(false)
-	for _, row := range previous {
-		if row.writtenAt > o.captured {
-			o.addDirtyRow(row)
+	for key, row := range previous {
+		if row.writtenAt <= o.captured {
+			continue
+		}
+		if o.rows[key] = row; row.value != nil {
+			o.sortedRows.ReplaceOrInsert(row)
 		}
 	}
 }
@@ -126,37 +126,6 @@ func getRow[T any, P rowPointer[T]](o *overlay, key string) P {
 	value := decodeRow[T, P](key, data)
 	o.storedRows.Add(key, value)
 	return value
-}
-
-// scanRows yields the key suffixes and values of the rows under prefix from the suffix start.
-// The caller does not write during the scan.
-func scanRows[T any, P rowPointer[T]](o *overlay, prefix, start string) iter.Seq2[string, P] {
-	return func(yield func(string, P) bool) {
-		cursor, proceed := prefix+start, true
-		// yieldDirty yields the overlay's rows from cursor through last, or through the end of
-		// the prefix if last is empty, and reports whether one of them replaces last.
-		yieldDirty := func(last string) (replaced bool) {
-			o.sortedRows.AscendGreaterOrEqual(&dirtyRow{key: cursor}, func(row *dirtyRow) bool {
-				if !strings.HasPrefix(row.key, prefix) || last != "" && row.key > last {
-					return false
-				}
-				replaced = row.key == last
-				proceed = row.value == nil || yield(row.key[len(prefix):], row.value.(P))
-				return proceed
-			})
-			cursor = last + "\x00"
-			return replaced
-		}
-		for key, data := range o.store.Scan(prefix, cursor) {
-			if replaced := yieldDirty(key); proceed && !replaced {
-				proceed = yield(key[len(prefix):], decodeRow[T, P](key, data))
-			}
-			if !proceed {
-				return
-			}
-		}
-		yieldDirty("")
-	}
 }
 
 func decodeRow[T any, P rowPointer[T]](key string, data []byte) P {

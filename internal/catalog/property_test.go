@@ -43,7 +43,7 @@ func generateCommand(random *rand.Rand, c *Catalog) Command {
 		}
 		change := &command.Commit.Effect.Change
 		change.AddedBlobs = []model.Blob{{ID: model.Stage{Index: c.GetAppliedIndex()}.NewBlobID(0)}}
-		if visible := c.ListVisibleBlobs(id); len(visible) > 1 {
+		if visible := c.ListVisibleBlobs(id, math.MaxInt); len(visible) > 1 {
 			change.RetiredBlobs = []model.BlobID{visible[0].ID}
 		}
 	}
@@ -64,8 +64,11 @@ func TestCatalog_checkpointsAreInvisible(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected, actual := New(MemoryStore{}, 0, nullObserver{}), New(MemoryStore{}, 0, nullObserver{})
 		applyToBoth := func(command Command) {
+			if expected.GetAppliedIndex() > seed { // The cluster is upgraded at some point.
+				command.Version = model.ClusterVersion2
+			}
 			require.Equal(t, applyNext(t, expected, command), applyNext(t, actual, command), "seed %d", seed)
-			require.Equal(t, expected.ListBlobs(), actual.ListBlobs(), "seed %d", seed)
+			require.Equal(t, listBlobs(expected), listBlobs(actual), "seed %d", seed)
 		}
 		var running *Checkpoint
 		for range 200 {
@@ -92,7 +95,7 @@ func TestCatalog_checkpointsAreInvisible(t *testing.T) {
 			}
 		}
 		applyToBoth(Command{Time: math.MaxInt64, Expire: true})
-		remaining := slices.Collect(maps.Keys(writeCheckpoint(actual, actual.BeginCheckpoint())))
-		require.Equal(t, []string{attemptLogKey}, remaining, "seed %d", seed)
+		remaining := slices.Sorted(maps.Keys(writeCheckpoint(actual, actual.BeginCheckpoint())))
+		require.Equal(t, []string{retiredIndexKey, attemptLogKey}, remaining, "seed %d", seed)
 	}
 }

@@ -35,19 +35,19 @@ func TestRecovery_retainsVersionOfEachEpochUntilItIsClaimed(t *testing.T) {
 		replaceBlob(t, c, id)
 	}
 	applyNext(t, c, Command{Delete: &id})
-	require.Equal(t, []uint64{1, 3}, c.ListPinnedSeqs(c.GetRepository(id)))
+	require.Equal(t, []uint64{1, 3}, c.ListPinnedSeqs(id, 0, 10))
 	require.Equal(t, model.EpochStarts{{Epoch: 1, Seq: 2}, {Epoch: 2, Seq: 4}}, c.GetRepository(id).State.Epochs)
 
 	kept, dropped := PinKey{Parent: id, Fork: model.RepoID{2}}, PinKey{Parent: id, Fork: model.RepoID{3}}
 	applyNext(t, c, Command{RestorePins: []PinClaim{{kept, 1}, {kept, 1}, {dropped, 4}}})
 	releaseRecoveryPins(t, c)
-	require.Equal(t, []uint64{0, 1}, c.ListPinnedSeqs(c.GetRepository(id)))
-	require.Equal(t, []model.Blob{{ID: model.BlobID{1}}}, c.ListBlobs())
+	require.Equal(t, []uint64{0, 1}, c.ListPinnedSeqs(id, 0, 10))
+	require.Equal(t, []model.Blob{{ID: model.BlobID{1}}}, listBlobs(c))
 
 	applyNext(t, c, Command{Unpin: &kept})
 	applyNext(t, c, Command{Unpin: &dropped})
 	require.True(t, IsReleased(c.GetRepository(id)))
-	require.Empty(t, c.ListBlobs())
+	require.Empty(t, listBlobs(c))
 }
 
 func TestRecovery_survivesCheckpointAndNeverGoesBack(t *testing.T) {

@@ -11,8 +11,11 @@ import (
 // The first byte of a key names its table. Numbers in keys are big-endian.
 const (
 	recoveryKey     = "E" // -> Recovery
+	retiredIndexKey = "V" // -> numberRow (unused); present once retiredTable is maintained
 	attemptLogKey   = "a" // -> attemptLog
 	blobTable       = "b" // repository id, blob id -> blobRow
+	collectionTable = "c" // kind of task, its arguments -> cursorRow
+	retiredTable    = "d" // repository id, RetiredSeq, ^AddedSeq, blob id -> numberRow (unused)
 	receiptTable    = "i" // idempotency key -> receiptRow
 	nameTable       = "n" // name -> model.RepoID
 	pinTable        = "p" // parent id, fork id -> Pin
@@ -25,6 +28,8 @@ const (
 )
 
 type numberRow uint64
+
+type cursorRow []byte
 
 // blobRow is a published blob, visible for AddedSeq <= seq < RetiredSeq. RetiredSeq is 0 until then.
 type blobRow struct {
@@ -68,6 +73,15 @@ func makePinKey(key PinKey) string { return makeRepoKey(pinTable, key.Parent) + 
 
 func makeBlobKey(repo model.RepoID, blob model.BlobID) string {
 	return makeRepoKey(blobTable, repo) + string(blob[:])
+}
+
+func makeRetiredKey(repo model.RepoID, row *blobRow) string {
+	return appendNumber(appendNumber(makeRepoKey(retiredTable, repo), row.RetiredSeq), ^row.AddedSeq) + string(row.Blob.ID[:])
+}
+
+// parseRetiredBlob returns the blob id at the end of a key of retiredTable.
+func parseRetiredBlob(key string) model.BlobID {
+	return model.BlobID([]byte(key[len(key)-len(model.BlobID{}):]))
 }
 
 func makeExpiryKey(expiresAt int64, key string) string {

@@ -90,6 +90,9 @@ type Stage struct {
 // a node-local blob's id is SystemShard followed by 16 random bytes.
 type BlobID [20]byte
 
+// StageBlobCount bounds the ordinals of a stage's blobs.
+const StageBlobCount = 3
+
 // NewBlobID returns the id of the stage's blob with the given ordinal.
 func (s Stage) NewBlobID(ordinal uint64) (id BlobID) {
 	binary.BigEndian.PutUint32(id[:], uint32(s.Shard))

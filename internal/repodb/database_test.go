@@ -236,3 +236,24 @@ func TestDatabase_laterVersionIsNeitherCorruptNorChanged(t *testing.T) {
 	}
 	require.Equal(t, content, h.readFile())
 }
+
+func TestNeedsPruning_waitsForAShareOfThePins(t *testing.T) {
+	const lastSeq = 200
+	h := newHistory(t, 1, lastSeq, 100, 5)
+	var pinnedSeqs []uint64
+	for seq := range uint64(100) {
+		pinnedSeqs = append(pinnedSeqs, seq+1)
+	}
+	needsPruning := func(pinnedSeqs []uint64) bool {
+		isDue, err := NeedsPruning(h.directory, model.Snapshot{Repo: h.repo, Seq: lastSeq}, pinnedSeqs)
+		require.NoError(t, err)
+		return isDue
+	}
+	require.NoError(t, h.checkpoint(1, lastSeq-5, pinnedSeqs...))
+	require.True(t, h.appendEffects(lastSeq-4, lastSeq))
+	require.False(t, needsPruning(pinnedSeqs[19:]))
+	require.True(t, needsPruning(pinnedSeqs[20:]))
+	require.NoError(t, h.checkpoint(lastSeq+1, lastSeq, pinnedSeqs[99:]...))
+	require.False(t, needsPruning(pinnedSeqs[99:]))
+	require.True(t, needsPruning(nil))
+}

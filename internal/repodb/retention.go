@@ -1,6 +1,11 @@
 package repodb
 
-import "slices"
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/repodb/sqlitefile"
+)
 
 const (
 	// RecentVersionCount is the number of newest versions that stay readable without a pin,
@@ -8,6 +13,9 @@ const (
 	RecentVersionCount = 16
 	// RetainedEventCount is the number of newest effects whose ref events are kept.
 	RetainedEventCount = 10_000
+	// A database is rewritten for its unused versions once they are at least one in
+	// pinsPerUnusedVersion of the pinned ones. So the copies add up to a multiple of its size.
+	pinsPerUnusedVersion = 4
 )
 
 // getOldestCursor returns the seq after which a database at latestSeq has every event.
@@ -29,6 +37,25 @@ func (r retention) getFirstRecentSeq() uint64 {
 func (r retention) contains(seq uint64) bool {
 	_, isPinned := slices.BinarySearch(r.pinnedSeqs, seq)
 	return isPinned || seq >= r.getFirstRecentSeq()
+}
+
+// NeedsPruning reports whether a Checkpoint without effects after stored.Seq would remove enough versions.
+func NeedsPruning(dataDirectory string, stored model.Snapshot, pinnedSeqs []uint64) (bool, error) {
+	kept, unusedCount := retention{pinnedSeqs: pinnedSeqs, lastSeq: stored.Seq}, 0
+	if kept.getFirstRecentSeq() <= 1 {
+		return false, nil
+	}
+	err := withReader(dataDirectory, stored.Repo, stored.Seq, func(r *reader) error {
+		// The recent versions of the tables stay until the journal is full, with or without a pin.
+		kept.lastSeq = min(kept.lastSeq, r.getTableSeq())
+		return r.pages.ScanTable(versionsRootPage, func(row *sqlitefile.Row) error {
+			if !kept.contains(uint64(row.ID)) {
+				unusedCount++
+			}
+			return nil
+		})
+	})
+	return unusedCount > 0 && unusedCount*pinsPerUnusedVersion >= len(pinnedSeqs), err
 }
 
 // pruneVersions deletes the versions that kept does not contain and the rows that only they

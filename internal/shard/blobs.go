@@ -2,8 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -15,9 +13,6 @@ import (
 )
 
 const (
-	blobSyncInterval = 5 * time.Minute
-	blobSyncDelay    = 100 * time.Millisecond
-
 	membershipCheckCount    = 10
 	membershipCheckTimeout  = time.Second
 	membershipCheckInterval = 50 * time.Millisecond
@@ -32,57 +27,10 @@ func (s *Service) pullBlob(ctx context.Context, call *pullBlobCall) (*actorapi.E
 	if err := s.disk.checkFreeBytes(minFreeBytesForBlobs + max(call.Source.Size, 0)); err != nil && !s.config.Blobs.Has(call.ID) {
 		return nil, err
 	}
-	defer r.blobSignal.Notify() // The stage may have been discarded during the copy.
+	if !call.Repo.IsZero() {
+		defer r.retireIfGarbage(catalog.BlobKey{Repo: call.Repo, Blob: call.ID})
+	}
 	return nil, s.config.Blobs.Pull(ctx, call.ID, call.Source)
-}
-
-// runBlobSync keeps the stored blobs equal to the published and staged ones.
-func (r *replica) runBlobSync() {
-	for interval := blobSyncInterval; r.blobSignal.WaitWithTimeout(r.ctx, interval) && wait.Sleep(r.ctx, blobSyncDelay); {
-		interval = blobSyncInterval
-		version := r.blobVersion.Load()
-		if err := r.syncBlobs(); err != nil {
-			slog.Debug("blob synchronization will be retried", "shard", r.id, "error", err)
-			interval, version = retryInterval, 0
-		}
-		r.syncedBlobVersion.Store(version)
-	}
-}
-
-func (r *replica) syncBlobs() error {
-	var published []model.Blob
-	var openStages map[uint64]uint64
-	var appliedIndex uint64
-	err := r.viewCatalog(func(c *catalog.Catalog) error {
-		published, openStages, appliedIndex = c.ListBlobs(), c.ListStages(), c.GetAppliedIndex()
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	missing := make(map[model.BlobID]model.Blob, len(published))
-	for _, blob := range published {
-		missing[blob.ID] = blob
-	}
-	stored, err := r.config.Blobs.List(r.id)
-	for _, id := range slices.Concat(stored, r.config.Blobs.ListUnreliable(r.id)) {
-		_, isPublished := missing[id]
-		// Only a stage that the applied log has closed can have left garbage.
-		if stage := id.Stage().Index; !isPublished && stage <= appliedIndex && openStages[stage] == 0 {
-			r.config.Blobs.Retire(id)
-		}
-	}
-	for _, id := range stored {
-		delete(missing, id)
-	}
-	for _, blob := range missing {
-		pullError := r.disk.checkFreeBytes(minFreeBytesForWrites + blob.Size)
-		if pullError == nil {
-			pullError = r.config.Blobs.PullLimited(r.ctx, blob.ID, blob)
-		}
-		err = errors.Join(err, pullError)
-	}
-	return err
 }
 
 // IsComplete reports whether this node's replica of shard holds every published blob.
@@ -97,15 +45,7 @@ func (s *Service) getReplicaStatus(_ context.Context, shard *model.ShardID) (*re
 		return nil, err
 	}
 	report := &replicaStatus{IsDiskFull: s.disk.checkFreeBytes(minFreeBytesForBlobs) != nil}
-	var unchecked []catalog.BlobKey
-	err = r.viewCatalog(func(c *catalog.Catalog) error {
-		report.AppliedIndex = c.GetAppliedIndex()
-		if r.syncedBlobVersion.Load() != r.blobVersion.Load() || len(s.config.Blobs.ListUnreliable(r.id)) > 0 {
-			unchecked = c.ListRequiredBlobs()
-		}
-		return nil
-	})
-	report.Complete = len(s.selectMissingBlobs(unchecked).Blobs) == 0
+	report.AppliedIndex, report.Complete, err = r.holdsBlobs()
 	return report, err
 }
 

@@ -15,7 +15,6 @@ import (
 	"gitfleet/internal/multiraft"
 	"gitfleet/internal/repodb"
 	"gitfleet/internal/status"
-	"gitfleet/internal/worker"
 )
 
 const (
@@ -65,6 +64,9 @@ func (r *replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 	}
 	if err := cmp.Or(r.updateDatabases(ctx, checkpoint.Databases), ctx.Err(), r.disk.checkFreeBytes(minFreeBytesForCheckpoints)); err != nil {
 		return err
+	}
+	for _, stored := range checkpoint.Unpinned {
+		r.shrinkDatabase(ctx, stored)
 	}
 	if err := r.rows.Write(position, checkpoint.ListRows()); err != nil {
 		return err
@@ -129,7 +131,7 @@ func (r *replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdat
 	return r.writeEffectBatches(update, func(request *actorapi.CheckpointRequest) error {
 		isWritten, err := writeJournal(r.config.DataDirectory, request)
 		if !isWritten && err == nil {
-			_, err = worker.Call(ctx, r.config.Workers, update.Repo, actorapi.Checkpoint, request)
+			err = r.updateTables(ctx, request)
 		}
 		return err
 	})
@@ -143,7 +145,7 @@ func (r *replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*
 		if err != nil {
 			return err
 		}
-		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, RowIndexes: rowIndexes, PinnedSeqs: update.PinnedSeqs}
+		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, RowIndexes: rowIndexes}
 		if err := write(request); err != nil {
 			return err
 		}

@@ -6,14 +6,18 @@ import (
 	"gitfleet/internal/catalog"
 )
 
-// runExpiry deletes repositories and rows whose time has passed. Unlike runMaintenance it calls
-// no other shard, so an unavailable one cannot delay it.
+// runExpiry deletes repositories and rows whose time has passed, and continues the collection of
+// blobs. Unlike runMaintenance it calls no other shard, so an unavailable one cannot delay it.
 func (r *replica) runExpiry() {
 	r.runLeaderLoop(r.expirySignal, func(l leader) (time.Duration, error) {
 		// An expiry that is scheduled after expireRows has read the catalog must signal the loop.
 		r.expiryCheckTime.Store(time.Now().Add(maintenanceInterval).UnixMilli())
 		interval, err := l.expireRows()
 		r.expiryCheckTime.Store(time.Now().Add(interval).UnixMilli())
+		if isDue, _ := queryCatalog(r, (*catalog.Catalog).NeedsCollection); isDue && err == nil {
+			_, err = l.propose(&catalog.Command{Collect: true})
+			return 0, err
+		}
 		return interval, err
 	})
 }

@@ -12,8 +12,11 @@ import (
 	"gitfleet/internal/status"
 )
 
-// maxPrefetchBlobBytes admits indexes and small packs. Of a larger pack, a fork reads few chunks.
-const maxPrefetchBlobBytes = 128 << 20
+const (
+	// maxPrefetchBlobBytes admits indexes and small packs. Of a larger pack, a fork reads few chunks.
+	maxPrefetchBlobBytes = 128 << 20
+	maxPrefetchBlobCount = 32
+)
 
 // createFork takes repository from pending to live. If it stops early, maintenance aborts the
 // fork and releases its pin.
@@ -64,7 +67,7 @@ func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinRes
 	var blobs []model.Blob
 	err := l.viewCatalog(func(c *catalog.Catalog) error {
 		if parent := c.GetRepository(pins.Parent); parent != nil {
-			ancestorCount, blobs = len(parent.State.Lineage.Ancestors), c.ListVisibleBlobs(pins.Parent)
+			ancestorCount, blobs = len(parent.State.Lineage.Ancestors), c.ListVisibleBlobs(pins.Parent, maxPrefetchBlobCount)
 		}
 		return nil
 	})

@@ -12,7 +12,12 @@ import (
 // markLostBlobs records the published blobs that no survivor of a forced recovery holds. Otherwise
 // no replica would count as complete, and the shard could never add a voter.
 func (l leader) markLostBlobs() error {
-	required, err := queryCatalog(l.replica, (*catalog.Catalog).ListRequiredBlobs)
+	var required []catalog.BlobKey
+	err := l.visitBlobs(nil, func(blob catalog.PublishedBlob) {
+		if !blob.IsLost {
+			required = append(required, blob.Key)
+		}
+	})
 	if err != nil {
 		return err
 	}

@@ -52,4 +52,6 @@ type unixMilliseconds int64
 type pullBlobCall struct {
 	ID     model.BlobID
 	Source model.Blob
+	// Repo is the repository of the stage. Release 0b2bdf3 omits it.
+	Repo model.RepoID
 }

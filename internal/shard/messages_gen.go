@@ -263,9 +263,9 @@ func (z *pinResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pullBlobCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "ID"
-	o = append(o, 0x82, 0xa2, 0x49, 0x44)
+	o = append(o, 0x83, 0xa2, 0x49, 0x44)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -276,6 +276,13 @@ func (z *pullBlobCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Source.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Source")
+		return
+	}
+	// string "Repo"
+	o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o, err = z.Repo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Repo")
 		return
 	}
 	return
@@ -311,6 +318,12 @@ func (z *pullBlobCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Source")
 				return
 			}
+		case "Repo":
+			bts, err = z.Repo.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -325,7 +338,7 @@ func (z *pullBlobCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pullBlobCall) Msgsize() (s int) {
-	s = 1 + 3 + z.ID.Msgsize() + 7 + z.Source.Msgsize()
+	s = 1 + 3 + z.ID.Msgsize() + 7 + z.Source.Msgsize() + 5 + z.Repo.Msgsize()
 	return
 }
 

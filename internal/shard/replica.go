@@ -41,10 +41,8 @@ type replica struct {
 	repairs          singleflight.Group
 	checkpointSignal wait.Signal
 
-	// blobVersion counts changes of the catalog's blobs; syncedBlobVersion is the last
-	// version whose blobs are all stored here.
-	blobVersion, syncedBlobVersion atomic.Uint64
-	blobSignal                     wait.Signal
+	blobs                  pendingBlobs
+	blobSignal, scanSignal wait.Signal
 
 	// The remaining fields are used while the replica leads.
 	maintenanceSignal, expirySignal, recoverySignal wait.Signal
@@ -72,13 +70,15 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
 		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(),
-		blobSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), recoverySignal: wait.NewSignal(),
+		blobSignal: wait.NewSignal(), scanSignal: wait.NewSignal(),
+		maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), recoverySignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, err
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.background.Go(r.runBlobSync)
+	r.background.Go(r.runBlobScans)
 	r.background.Go(r.runMaintenance)
 	r.background.Go(r.runExpiry)
 	r.background.Go(r.runRecovery)
@@ -95,7 +95,8 @@ func (r *replica) loadCheckpoint() error {
 		return err
 	}
 	r.checkpoint, r.catalog = position, catalog.New(r.rows, position.Index, r)
-	r.OnBlobChange()
+	r.blobs.reset()
+	r.scanSignal.Notify()
 	return nil
 }
 
@@ -181,11 +182,8 @@ func (r *replica) OnRepositoryChange(repository *model.Repository) {
 	}
 }
 
-// OnBlobChange implements catalog.Observer.
-func (r *replica) OnBlobChange() {
-	r.blobVersion.Add(1)
-	r.blobSignal.Notify()
-}
+// OnCollectionDue implements catalog.Observer.
+func (r *replica) OnCollectionDue() { r.expirySignal.Notify() }
 
 // OnExpiryChange implements catalog.Observer.
 func (r *replica) OnExpiryChange(expiresAt int64) {

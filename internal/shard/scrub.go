@@ -21,7 +21,7 @@ func (r *replica) runScrub() {
 		snapshot, _ = queryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
 			for repository := range c.ListByID(snapshot.Repo) {
 				if catalog.IsReleased(repository) {
-					continue
+					return model.Snapshot{Repo: repository.State.ID}
 				}
 				return model.Snapshot{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
 			}
@@ -30,6 +30,7 @@ func (r *replica) runScrub() {
 		if snapshot.Seq > 0 {
 			// A failed repair is counted, and tried again on the next use or pass.
 			_, _ = runWithRepair(r.ctx, r, snapshot.Repo, func() (*actorapi.Empty, error) { return nil, r.verifyDatabase(r.ctx, snapshot) })
+			r.shrinkDatabase(r.ctx, snapshot)
 		}
 	}
 }

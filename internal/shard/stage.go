@@ -106,7 +106,7 @@ func (s *stage) copyTo(ctx context.Context, node model.NodeID, spool *model.Blob
 	network := s.leader.config.Network
 	if spool != nil {
 		// After a failure, the loop below copies the pack from this node instead.
-		_, _ = pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: s.id.NewBlobID(0), Source: *spool})
+		_, _ = pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: s.id.NewBlobID(0), Source: *spool, Repo: s.repo})
 	}
 	select {
 	case <-s.built:
@@ -115,7 +115,7 @@ func (s *stage) copyTo(ctx context.Context, node model.NodeID, spool *model.Blob
 	}
 	for _, blob := range s.blobs {
 		blob.Node = network.Self()
-		if _, err := pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: blob.ID, Source: blob}); err != nil {
+		if _, err := pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: blob.ID, Source: blob, Repo: s.repo}); err != nil {
 			return err
 		}
 	}

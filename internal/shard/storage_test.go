@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -35,12 +36,13 @@ func TestIsComplete_isFalseOnceBlobIsFoundDamaged(t *testing.T) {
 
 	r := &replica{Service: &Service{config: Config{Blobs: blobs}}, id: 1, ctx: t.Context()}
 	r.replicas.Store(r.id, r)
+	r.blobs.reset()
 	r.catalog = catalog.New(catalog.MemoryStore{}, 0, r)
 	effect := catalog.Effect{Change: model.Change{AddedBlobs: []model.Blob{blob}}}
 	require.NoError(t, r.catalog.Apply(1, &catalog.Command{Create: &model.Repository{Name: "a/b"}}).Err)
 	require.NoError(t, r.catalog.Apply(2, &catalog.Command{Commit: &catalog.Commit{Effect: effect}}).Err)
-	require.NoError(t, r.syncBlobs())
-	r.syncedBlobVersion.Store(r.blobVersion.Load())
+	require.False(t, r.IsComplete(r.id), "before the first scan")
+	require.NoError(t, errors.Join(r.scanBlobs(), r.syncBlobs()))
 	require.True(t, r.IsComplete(r.id))
 
 	_, err = blobs.Acquire(blob.ID)

@@ -59,7 +59,7 @@ func (l leader) ingestSpool(ctx context.Context, spool model.Blob, request *acto
 	pulled := make(chan struct{})
 	go func() {
 		defer close(pulled)
-		if _, err := l.pullBlob(ctx, &pullBlobCall{ID: request.Stage.NewBlobID(0), Source: spool}); err != nil {
+		if _, err := l.pullBlob(ctx, &pullBlobCall{ID: request.Stage.NewBlobID(0), Source: spool, Repo: request.Repo.ID}); err != nil {
 			cancel(err)
 		}
 	}()

@@ -105,7 +105,7 @@ func (c *checker) checkAncestors() {
 			}
 			for _, layer := range repository.State.Lineage.Ancestors {
 				holder := c.shards[layer.Repo.Shard()].reference
-				if ancestor := holder.GetRepository(layer.Repo); ancestor == nil || !slices.Contains(holder.ListPinnedSeqs(ancestor), layer.Seq) {
+				if ancestor := holder.GetRepository(layer.Repo); ancestor == nil || !slices.Contains(holder.ListPinnedSeqs(layer.Repo, layer.Seq, 1), layer.Seq) {
 					reportViolation("P5: %v inherits seq %d of %v, which is not pinned", repository.State.ID, layer.Seq, layer.Repo)
 				}
 			}

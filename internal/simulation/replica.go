@@ -221,6 +221,9 @@ func (r *replica) StartInstall() {
 
 type ignoringObserver struct{}
 
-func (ignoringObserver) OnRepositoryChange(*model.Repository) {}
-func (ignoringObserver) OnBlobChange()                        {}
-func (ignoringObserver) OnExpiryChange(int64)                 {}
+func (ignoringObserver) OnRepositoryChange(*model.Repository)      {}
+func (ignoringObserver) OnBlobChange(catalog.PublishedBlob)        {}
+func (ignoringObserver) OnBlobDrop(catalog.BlobKey)                {}
+func (ignoringObserver) OnStageClose(uint64, uint64, []model.Blob) {}
+func (ignoringObserver) OnCollectionDue()                          {}
+func (ignoringObserver) OnExpiryChange(int64)                      {}

@@ -12,6 +12,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/blobstore/blobtest"
 	"gitfleet/internal/model"
+	"gitfleet/internal/repodb"
 	"gitfleet/test/testcluster"
 )
 
@@ -84,4 +85,30 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 	cluster.WaitUntilBalanced()
 	requireClones(cluster.Nodes...)
 	require.NotZero(t, cluster.SumMetric(`gitfleet_shard_database_repairs_total{result="ok"}`))
+}
+
+func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
+	t.Parallel()
+	const pushBytes, forkCount = 800 << 10, 12
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	node := cluster.Nodes[0]
+	created, source := node.CreateRepository(repositoryName), testcluster.NewWorkTree(t)
+	// The large pushes start a compaction into a file, and the small ones make it an old version.
+	for index := range forkCount + 2*repodb.RecentVersionCount {
+		source.CommitFile("file", testcluster.GenerateBytes(uint64(index), []int{pushBytes, 10}[min(index/forkCount, 1)]))
+		source.RunGit("push", node.GetRemote(repositoryName), "main")
+		if index < forkCount {
+			node.ForkRepository(repositoryName, fmt.Sprint("team/fork-", index))
+		}
+		if index == forkCount {
+			waitForStoredBytes(t, cluster, pushBytes, 2*forkCount*pushBytes)
+		}
+	}
+	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size > forkCount*pushBytes })
+	require.NotEmpty(t, cloneAndListRefs(t, node, "team/fork-5"))
+	for index := range forkCount {
+		node.DeleteRepository(fmt.Sprint("team/fork-", index))
+	}
+	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size < 3*pushBytes })
+	require.Equal(t, source.RunGit("for-each-ref"), cloneAndListRefs(t, node, repositoryName))
 }

@@ -1,0 +1,155 @@
+package catalog
+
+import (
+	"math"
+
+	"gitfleet/internal/model"
+)
+
+// A blob is dropped once neither its live repository nor a pin can see it. No command takes more
+// than maxCollectionSteps for that, each a few seeks. It leaves the rest as a row of
+// collectionTable, which Collect commands continue. See journal/bounded-apply.md.
+//
+// A replica of cluster version 1 knows neither that table nor retiredTable. So until the shard's
+// first command of version 2, each command sweeps the whole repository.
+const maxCollectionSteps = 256
+
+// The kinds of rows in collectionTable.
+const (
+	// sweepTask is followed by a key prefix of blobTable. Its value is the next key after that prefix.
+	sweepTask = collectionTable + "s"
+	// unpinTask is followed by a repository id and a seq, the argument of collectRetiredAfter.
+	unpinTask = collectionTable + "u"
+)
+
+// beginCollection precedes each command.
+func (c *Catalog) beginCollection(version model.ClusterVersion) {
+	c.remainingSteps = math.MaxInt
+	if c.hasRetiredIndex || version >= model.ClusterVersion2 {
+		c.remainingSteps = maxCollectionSteps
+	}
+	if !c.hasRetiredIndex && version >= model.ClusterVersion2 {
+		c.hasRetiredIndex = true
+		c.putRow(retiredIndexKey, new(numberRow))
+		c.sweepBlobs("", "")
+	}
+}
+
+// NeedsCollection reports whether the leader has to propose Collect.
+func (c *Catalog) NeedsCollection() bool {
+	_, task := findFirstRow[cursorRow](&c.overlay, collectionTable, "")
+	return task != nil
+}
+
+func (c *Catalog) continueCollection() {
+	for c.remainingSteps > 0 {
+		suffix, cursor := findFirstRow[cursorRow](&c.overlay, collectionTable, "")
+		if cursor == nil {
+			return
+		}
+		c.removeRow(collectionTable + suffix)
+		if kind, argument := collectionTable+suffix[:1], suffix[1:]; kind == sweepTask {
+			c.sweepBlobs(argument, string(*cursor))
+		} else {
+			c.collectRetiredAfter(parseRepoID(argument), parseNumber(argument[len(model.RepoID{}):]))
+		}
+		c.remainingSteps--
+	}
+}
+
+func (c *Catalog) deferCollection(task, cursor string) {
+	c.putRow(task, new(cursorRow(cursor)))
+	c.observer.OnCollectionDue()
+}
+
+// sweepBlobs reviews the blobs whose key has prefix, from the suffix start.
+func (c *Catalog) sweepBlobs(prefix, start string) {
+	var ids []model.RepoID
+	var rows []*blobRow
+	next := ""
+	for suffix, row := range scanRows[blobRow](&c.overlay, blobTable+prefix, start) {
+		if len(rows) >= c.remainingSteps {
+			next = suffix
+			break
+		}
+		ids, rows = append(ids, parseRepoID(prefix+suffix)), append(rows, row)
+	}
+	c.remainingSteps -= len(rows)
+	for index, row := range rows {
+		c.reviewBlob(ids[index], *row)
+	}
+	if next != "" {
+		c.deferCollection(sweepTask+prefix, next)
+	}
+}
+
+// reviewBlob drops a blob that nothing can see, and indexes one that only pins can see.
+// A deletion counts as an effect that retires every blob.
+func (c *Catalog) reviewBlob(id model.RepoID, row blobRow) {
+	repository := c.GetRepository(id)
+	if IsReleased(repository) {
+		c.dropBlob(id, &row)
+		return
+	}
+	reviewed := row
+	if row.RetiredSeq == 0 {
+		if repository.Phase != model.Deleted {
+			return
+		}
+		reviewed.RetiredSeq = repository.State.Seq + 1
+	}
+	if repository.PinCount == 0 || c.findPinnedSeq(id, row.AddedSeq) >= reviewed.RetiredSeq {
+		c.dropBlob(id, &row)
+	} else if c.hasRetiredIndex {
+		c.putRow(makeBlobKey(id, row.Blob.ID), &reviewed)
+		c.putRow(makeRetiredKey(id, &reviewed), new(numberRow))
+	}
+}
+
+func (c *Catalog) dropBlob(id model.RepoID, row *blobRow) {
+	c.removeRow(makeBlobKey(id, row.Blob.ID))
+	if key := makeRetiredKey(id, row); row.RetiredSeq != 0 && getRow[numberRow](&c.overlay, key) != nil {
+		c.removeRow(key)
+	}
+	c.observer.OnBlobDrop(BlobKey{Repo: id, Blob: row.Blob.ID})
+}
+
+// collectUnpinned follows the removal of the last pin at seq.
+func (c *Catalog) collectUnpinned(id model.RepoID, seq uint64) {
+	if c.hasRetiredIndex {
+		c.collectRetiredAfter(id, seq)
+	} else {
+		c.sweepBlobs(string(id[:]), "")
+	}
+}
+
+// collectRetiredAfter drops the unpinned blobs that were retired after seq and by the next pin. Of
+// those with one RetiredSeq it reads the newest first, since a pin that sees one sees the older ones.
+func (c *Catalog) collectRetiredAfter(id model.RepoID, seq uint64) {
+	// This seek also adds the removed row to the shadowed ranges, so no later one steps over many.
+	nextPinnedSeq := c.findPinnedSeq(id, seq)
+	for ; c.remainingSteps > 0; c.remainingSteps-- {
+		suffix, found := findFirstRow[numberRow](&c.overlay, makeRepoKey(retiredTable, id), appendNumber("", seq+1))
+		if found == nil {
+			return
+		}
+		row := getRow[blobRow](&c.overlay, makeBlobKey(id, parseRetiredBlob(suffix)))
+		switch {
+		case row.RetiredSeq > nextPinnedSeq:
+			return
+		case c.findPinnedSeq(id, row.AddedSeq) < row.RetiredSeq:
+			seq = row.RetiredSeq
+		default:
+			c.dropBlob(id, row)
+		}
+	}
+	c.deferCollection(appendNumber(makeRepoKey(unpinTask, id), seq), "")
+}
+
+// findPinnedSeq returns the first pinned seq of a repository that is at least seq, or math.MaxUint64.
+func (c *Catalog) findPinnedSeq(id model.RepoID, seq uint64) uint64 {
+	if suffix, row := findFirstRow[numberRow](&c.overlay, makeRepoKey(pinnedSeqTable, id), appendNumber("", seq)); row != nil {
+		return parseNumber(suffix)
+	}
+	return math.MaxUint64
+}
