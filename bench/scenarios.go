@@ -172,3 +172,11 @@ func newPackSizesCommand() *cobra.Command {
 		flags.DurationVar(&s.CheckpointWait, "checkpoint-wait", 24*time.Second, "idle time in which the nodes finish a checkpoint")
 	})
 }
+
+func newPinnedVersionsCommand() *cobra.Command {
+	var s scenario.PinnedVersions
+	return newScenarioCommand("pinned-versions", "Fork a parent after each of its pushes, and let all forks expire together", &s, func(flags *pflag.FlagSet) {
+		addCountFlag(flags, &s.ForkCount, "forks", 12_000, "pushes to the parent, each followed by a fork")
+		flags.DurationVar(&s.CheckpointWait, "checkpoint-wait", 24*time.Second, "idle time in which the nodes finish a checkpoint")
+	})
+}

@@ -55,6 +55,14 @@ func (m *CPUMeter) Update() map[string]time.Duration {
 	return m.used
 }
 
+// Sum is Update for all nodes together.
+func (m *CPUMeter) Sum() (total time.Duration) {
+	for _, used := range m.Update() {
+		total += used
+	}
+	return total
+}
+
 // readCPU returns the cumulative CPU time of each node, or 0 for one that cannot be read.
 func (d *Deployment) readCPU() []time.Duration {
 	readings := make([]time.Duration, len(d.Nodes))

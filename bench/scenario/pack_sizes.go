@@ -68,12 +68,8 @@ func (s *PackSizes) measureSize(ctx context.Context, run *Run, size int, table i
 		}
 		meter, writtenBytes, start := run.Deployment.NewCPUMeter(), run.Deployment.ReadWrittenBytes(), time.Now()
 		err = runTasks(ctx, len(selected), s.ClientCount, func(_ context.Context, index int) error { return step(&selected[index]) })
-		var cpu time.Duration
-		for _, used := range meter.Update() {
-			cpu += used
-		}
 		count := float64(operationCount)
-		fmt.Fprintf(table, "%d\t%s\t%d\t%.2f\t%.0f\t%.1f\n", size, name, operationCount, cpu.Seconds()*1e3/count,
+		fmt.Fprintf(table, "%d\t%s\t%d\t%.2f\t%.0f\t%.1f\n", size, name, operationCount, meter.Sum().Seconds()*1e3/count,
 			float64(run.Deployment.ReadWrittenBytes()-writtenBytes)/1024/count, time.Since(start).Seconds()*1e3/count)
 	}
 	// Clones use the repositories that no fetch has brought into a cache.

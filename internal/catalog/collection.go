@@ -100,9 +100,9 @@ func (c *Catalog) reviewBlob(id model.RepoID, row blobRow) {
 	}
 	if repository.PinCount == 0 || c.findPinnedSeq(id, row.AddedSeq) >= reviewed.RetiredSeq {
 		c.dropBlob(id, &row)
-	} else if c.hasRetiredIndex {
+	} else if key := makeRetiredKey(id, &reviewed); c.hasRetiredIndex && getRow[numberRow](&c.overlay, key) == nil {
 		c.putRow(makeBlobKey(id, row.Blob.ID), &reviewed)
-		c.putRow(makeRetiredKey(id, &reviewed), new(numberRow))
+		c.insertRow(key, new(numberRow))
 	}
 }
 

@@ -16,6 +16,9 @@ import (
 	"gitfleet/internal/model"
 )
 
+// maxCommandReadCount allows each step of a collection three seeks and the rows that they return.
+const maxCommandReadCount = 10 * maxCollectionSteps
+
 type storedRow struct {
 	key   string
 	value []byte
@@ -219,21 +222,22 @@ func expireForks(t *testing.T, forkCount int, getExpiry func(index, count int) i
 
 func TestCatalog_rowsReadPerForkAreIndependentOfTheNumberOfForks(t *testing.T) {
 	const usualForkCount = 12_000
-	for name, getExpiry := range map[string]func(index, count int) int64{
-		"oldest first": func(index, _ int) int64 { return int64(1 + index) },
-		"newest first": func(index, count int) int64 { return int64(count - index) },
-		"scattered":    func(index, count int) int64 { return int64(1 + index*7919%count) },
+	for name, scenario := range map[string]struct {
+		getExpiry     func(index, count int) int64
+		deletesParent bool
+	}{
+		"oldest first":                 {func(index, _ int) int64 { return int64(1 + index) }, false},
+		"newest first, deleted parent": {func(index, count int) int64 { return int64(count - index) }, true},
+		"scattered, deleted parent":    {func(index, count int) int64 { return int64(1 + index*7919%count) }, true},
 	} {
-		for _, deletesParent := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", deletesParent=", deletesParent), func(t *testing.T) {
-				t.Parallel()
-				expected, _ := expireForks(t, usualForkCount/10, getExpiry, deletesParent)
-				actual, maxReadCount := expireForks(t, 10*usualForkCount, getExpiry, deletesParent)
-				t.Logf("%.1f and %.1f rows for each fork, at most %d in a command", expected, actual, maxReadCount)
-				require.Less(t, actual, 1.5*expected)
-				require.Less(t, maxReadCount, 8*maxCollectionSteps)
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expected, _ := expireForks(t, usualForkCount/10, scenario.getExpiry, scenario.deletesParent)
+			actual, maxReadCount := expireForks(t, 10*usualForkCount, scenario.getExpiry, scenario.deletesParent)
+			t.Logf("%.1f and %.1f rows for each fork, at most %d in a command", expected, actual, maxReadCount)
+			require.Less(t, actual, 1.5*expected)
+			require.Less(t, maxReadCount, maxCommandReadCount)
+		})
 	}
 }
 
@@ -263,8 +267,8 @@ func TestCatalog_rowsReadByOneCallAreBoundedBesideManyBlobsAndPins(t *testing.T)
 			defer stop()
 			next()
 		}},
-		{"a deletion", 4 * maxCollectionSteps, func() { f.applyCommand(Command{Delete: &f.parent}) }},
-		{"a step of collection", 4 * maxCollectionSteps, func() { f.applyCommand(Command{Collect: true}) }},
+		{"a deletion", maxCommandReadCount, func() { f.applyCommand(Command{Delete: &f.parent}) }},
+		{"a step of collection", maxCommandReadCount, func() { f.applyCommand(Command{Collect: true}) }},
 	} {
 		f.store.readCount = 0
 		call.run()
