@@ -65,7 +65,7 @@ func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			backend := &uploadBackend{uploaded: make(chan struct{})}
-			service := Service{Backend: backend, Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Blobs: blobs}
+			service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Blobs: blobs}
 			body, client := io.Pipe()
 			go func() {
 				defer close(backend.uploaded)
