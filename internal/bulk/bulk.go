@@ -7,43 +7,66 @@
 package bulk
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"gitfleet/internal/scheduler"
 )
 
-// timeSlice is how long a Slot is held before Acquire passes it to a waiting goroutine.
-const timeSlice = time.Millisecond
+const (
+	// timeSlice is how long a Slot is held before Acquire passes it to a waiting goroutine.
+	timeSlice = time.Millisecond
+	// After shortSliceCount slices a transfer is long. Short ones then get every other turn.
+	shortSliceCount = 16
+)
 
-// getSemaphore is first called after the node has set GOMAXPROCS.
-var getSemaphore = sync.OnceValue(func() chan struct{} {
-	return make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1))
+func countSlots() int64 { return int64(max(runtime.GOMAXPROCS(0)-1, 1)) }
+
+// getQueue is first called after the node has set GOMAXPROCS.
+var getQueue = sync.OnceValue(func() *scheduler.Queue {
+	return scheduler.NewQueue(scheduler.Config{Name: "bulk", Capacity: countSlots(), LongCapacity: countSlots(), MaxWaiting: scheduler.Unlimited})
 })
 
 // Slot is the right to do bulk work. Its holder must release it before it waits for the
 // network or for another goroutine. The zero value is not held. A nil Slot limits nothing.
 type Slot struct {
-	isHeld     atomic.Bool
+	// permit is nil while the slot is not held.
+	permit     atomic.Pointer[scheduler.Permit]
+	key        scheduler.Key
+	sliceCount int
 	acquiredAt time.Time
 }
 
-// Acquire precedes each step of bulk work. Waiters are served in FIFO order.
-// Only one goroutine at a time may call it on a Slot.
+// BeginTransfer names the repository whose share the following calls of Acquire use.
+func (s *Slot) BeginTransfer(key scheduler.Key) {
+	if s != nil {
+		s.key, s.sliceCount = key, 0
+	}
+}
+
+// Acquire precedes each step of bulk work. Only one goroutine at a time may call it on a Slot.
 func (s *Slot) Acquire() {
-	if s == nil || s.isHeld.Load() && time.Since(s.acquiredAt) < timeSlice {
+	if s == nil || s.permit.Load() != nil && time.Since(s.acquiredAt) < timeSlice {
 		return
 	}
 	s.Release()
-	getSemaphore() <- struct{}{}
+	s.sliceCount++
+	// The queue refuses nothing.
+	permit, _ := getQueue().Acquire(context.Background(), scheduler.Request{Key: s.key, IsLong: s.sliceCount > shortSliceCount})
 	s.acquiredAt = time.Now()
-	s.isHeld.Store(true)
+	s.permit.Store(&permit)
 }
 
 // Release frees the slot if it is held. Any goroutine may call it.
 func (s *Slot) Release() {
-	if s != nil && s.isHeld.CompareAndSwap(true, false) {
-		<-getSemaphore()
+	if s == nil {
+		return
+	}
+	if permit := s.permit.Swap(nil); permit != nil {
+		permit.Release()
 	}
 }
 

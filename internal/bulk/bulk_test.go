@@ -12,12 +12,12 @@ import (
 func TestSlot_Acquire_boundsConcurrentHolders(t *testing.T) {
 	var holderCount atomic.Int64
 	var group sync.WaitGroup
-	for range 4 * cap(getSemaphore()) {
+	for range 4 * int(countSlots()) {
 		group.Go(func() {
 			var slot Slot
 			for range 100 {
 				slot.Acquire()
-				assert.LessOrEqual(t, int(holderCount.Add(1)), cap(getSemaphore()))
+				assert.LessOrEqual(t, int(holderCount.Add(1)), int(countSlots()))
 				runtime.Gosched()
 				holderCount.Add(-1)
 				slot.Release()
@@ -26,12 +26,12 @@ func TestSlot_Acquire_boundsConcurrentHolders(t *testing.T) {
 		})
 	}
 	group.Wait()
-	assert.Empty(t, getSemaphore())
+	assertIdle(t)
 }
 
 // No goroutine calls Release until all have held a slot, so the test ends only if slots rotate.
 func TestSlot_Acquire_yieldsAfterTimeSlice(t *testing.T) {
-	goroutineCount := int64(2 * cap(getSemaphore()))
+	goroutineCount := int64(2 * int(countSlots()))
 	var startedCount atomic.Int64
 	var group sync.WaitGroup
 	for range goroutineCount {
@@ -45,5 +45,10 @@ func TestSlot_Acquire_yieldsAfterTimeSlice(t *testing.T) {
 		})
 	}
 	group.Wait()
-	assert.Empty(t, getSemaphore())
+	assertIdle(t)
+}
+
+func assertIdle(t *testing.T) {
+	heldCount, _ := getQueue().GetUsage()
+	assert.Zero(t, heldCount)
 }

@@ -1,12 +1,15 @@
 package bulk
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"gitfleet/internal/scheduler"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	maxPause = 50 * time.Millisecond
 	// Shorter pauses than minPause are accumulated, because timers are not more precise.
 	minPause = time.Millisecond
+	// Files below shortFileBytes get every other turn, however many larger ones are written.
+	shortFileBytes = 8 << 20
 )
 
 var pauseSeconds = promauto.NewCounter(prometheus.CounterOpts{
@@ -32,15 +37,17 @@ type Pacer struct {
 	epoch time.Time
 	// contendedUntil is a time since epoch.
 	contendedUntil atomic.Int64
-	// writeLock is a FIFO lock that guards pendingPause.
-	writeLock    chan struct{}
+	// writeLock guards pendingPause.
+	writeLock    *scheduler.Queue
 	pendingPause time.Duration
 
 	mutex      sync.Mutex
 	controller pauseController
 }
 
-func newPacer() *Pacer { return &Pacer{epoch: time.Now(), writeLock: make(chan struct{}, 1)} }
+func newPacer() *Pacer {
+	return &Pacer{epoch: time.Now(), writeLock: scheduler.NewQueue(scheduler.Config{Name: "bulk-write", Capacity: 1, MaxWaiting: scheduler.Unlimited})}
+}
 
 // RecordSmallPush reports that a replica on this node has stored a small push.
 func (p *Pacer) RecordSmallPush() {
@@ -56,10 +63,10 @@ func (p *Pacer) RecordLatency(start time.Time) {
 }
 
 // RunWrite calls write, which must wait for nothing but the local disk. If isContended is set,
-// write must leave no I/O queued on the device.
-func (p *Pacer) RunWrite(write func(isContended bool)) {
-	p.writeLock <- struct{}{}
-	defer func() { <-p.writeLock }()
+// write must leave no I/O queued on the device. offset is the size of its file so far.
+func (p *Pacer) RunWrite(offset int64, write func(isContended bool)) {
+	permit, _ := p.writeLock.Acquire(context.Background(), scheduler.Request{IsLong: offset >= shortFileBytes}) // The queue refuses nothing.
+	defer permit.Release()
 	start := time.Now()
 	isContended := start.Sub(p.epoch) < time.Duration(p.contendedUntil.Load())
 	if write(isContended); !isContended {

@@ -16,7 +16,7 @@ func measureWrites(pacer *Pacer, count int) time.Duration {
 	start := time.Now()
 	var group sync.WaitGroup
 	for range count {
-		group.Go(func() { pacer.RunWrite(func(bool) { time.Sleep(writeDuration) }) })
+		group.Go(func() { pacer.RunWrite(0, func(bool) { time.Sleep(writeDuration) }) })
 	}
 	group.Wait()
 	return time.Since(start)

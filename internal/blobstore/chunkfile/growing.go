@@ -40,7 +40,7 @@ func (g *Growing) Inode() uint64 { return g.writer.inode }
 // Write is paced by bulk.Writes.
 func (g *Growing) Write(data []byte) (written int, err error) {
 	previousCount := len(g.writer.checksums)
-	bulk.Writes.RunWrite(func(isContended bool) {
+	bulk.Writes.RunWrite(g.writer.size, func(isContended bool) {
 		g.writer.isContended = isContended
 		written, err = g.writer.Write(data)
 	})

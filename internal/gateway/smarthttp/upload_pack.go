@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/bulk"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/packstream"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 	"gitfleet/internal/wait"
@@ -44,6 +46,7 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 	if stream != nil {
 		defer stream.Close()
 		if header.ContentLength = measureFetchResult(result, stream); header.ContentLength > maxPooledBytes {
+			bulk.FindSlot(e.response).BeginTransfer(scheduler.NewKey(e.target.Name))
 			err = e.ticket.BeginTransfer(ctx, int64(len(call.Body)+result.Msgsize()))
 		}
 	}
