@@ -86,6 +86,7 @@ func (a *actor) estimateSize() int64 {
 // getVersion returns the repository's actor and the version that state names. Both stay
 // resident until the end of the call.
 func (h *Host) getVersion(ctx context.Context, state *model.RepoState) (*actor, *version, error) {
+	*getRequester(ctx) = state.GetFamilyKey()
 	active := h.resident.pinActor(ctx, state.ID, state.Lineage.Ancestors)
 	found, err := h.advanceActor(ctx, active, state)
 	if found == nil && err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"gitfleet/internal/panics"
 	"gitfleet/internal/quota"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
@@ -24,6 +25,8 @@ type call struct {
 	*quota.Account
 	// pinned lists the resident entries that the call uses. residentSet.mutex guards it.
 	pinned []*residentEntry
+	// requester is the share that the derived results of the call count against.
+	requester scheduler.Key
 }
 
 type callKey struct{}
@@ -33,6 +36,14 @@ func (c *call) Value(key any) any {
 		return c
 	}
 	return c.Account.Value(key)
+}
+
+// getRequester returns the field of the call that ctx derives from, or a new key outside of a call.
+func getRequester(ctx context.Context) *scheduler.Key {
+	if c, found := ctx.Value(callKey{}).(*call); found {
+		return &c.requester
+	}
+	return new(scheduler.Key)
 }
 
 // RunCall runs one entry point of the host, and charges what that uses to an account of its own.

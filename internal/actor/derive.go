@@ -85,6 +85,8 @@ func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byt
 		return nil, err
 	}
 	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Clone != nil || spec.ChangeTablePack != nil, Vicinity: vicinity}
+	requester := getRequester(ctx)
+	request.Namespace, request.Family, request.Repository = requester.Namespace, requester.Family, requester.Repository
 	return h.awaitDerived(ctx, request)
 }
 
@@ -125,6 +127,7 @@ func (e *fetchEnvironment) Derive(derivation *uploadpack.Derivation) (*uploadpac
 
 // BuildDerived implements actorapi.BuildDerived.
 func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	*getRequester(ctx) = request.GetRequester()
 	var spec deriveSpec
 	if _, err := spec.UnmarshalMsg(request.Spec); err != nil {
 		return nil, err

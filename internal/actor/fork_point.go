@@ -20,6 +20,7 @@ import (
 // ResolveForkPoint implements actorapi.ResolveForkPoint. A fork point that the parent
 // does not have gives status.Invalid.
 func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPointRequest) (*actorapi.ForkPointResponse, error) {
+	*getRequester(ctx) = request.Repo.GetFamilyKey()
 	// The unrestricted version bypasses the actor, where no later call can find it.
 	parent, err := h.loadVersion(ctx, &request.Repo, new(layer.Layer))
 	if err != nil {

@@ -198,6 +198,8 @@ type DeriveRequest struct {
 	Vicinity Vicinity
 	// Neighbors has the Data of the building node's nearest results before and after Vicinity.
 	Neighbors [][]byte
+	// The scheduler.Key of the first call that needed the result.
+	Namespace, Family, Repository uint64
 }
 
 // Vicinity locates the depth-1 clone of a commit in its history, and is zero for other results.

@@ -236,9 +236,9 @@ func (z *CommitDiff) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 8
 	// string "Key"
-	o = append(o, 0x85, 0xa3, 0x4b, 0x65, 0x79)
+	o = append(o, 0x88, 0xa3, 0x4b, 0x65, 0x79)
 	o = msgp.AppendBytes(o, (z.Key)[:])
 	// string "Spec"
 	o = append(o, 0xa4, 0x53, 0x70, 0x65, 0x63)
@@ -261,6 +261,15 @@ func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Neighbors {
 		o = msgp.AppendBytes(o, z.Neighbors[za0003])
 	}
+	// string "Namespace"
+	o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+	o = msgp.AppendUint64(o, z.Namespace)
+	// string "Family"
+	o = append(o, 0xa6, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+	o = msgp.AppendUint64(o, z.Family)
+	// string "Repository"
+	o = append(o, 0xaa, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x79)
+	o = msgp.AppendUint64(o, z.Repository)
 	return
 }
 
@@ -354,6 +363,24 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Namespace":
+			z.Namespace, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Namespace")
+				return
+			}
+		case "Family":
+			z.Family, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Family")
+				return
+			}
+		case "Repository":
+			z.Repository, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repository")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -372,6 +399,7 @@ func (z *DeriveRequest) Msgsize() (s int) {
 	for za0003 := range z.Neighbors {
 		s += msgp.BytesPrefixSize + len(z.Neighbors[za0003])
 	}
+	s += 10 + msgp.Uint64Size + 7 + msgp.Uint64Size + 11 + msgp.Uint64Size
 	return
 }
 

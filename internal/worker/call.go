@@ -116,7 +116,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 			chosen.queue, chosen.isExclusive = p.queues.upload, true
 		}
 	case *actorapi.DeriveRequest:
-		chosen.isDerivation = true
+		chosen.key, chosen.isDerivation = request.GetRequester(), true
 		// Every dedicated worker may be waiting for this call.
 		chosen.queue, chosen.isExclusive = p.queues.derive, p.dedicated != nil
 		if request.IsLeaf {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -8,10 +9,10 @@ import (
 )
 
 const (
-	// An exclusive worker drops to lowPriority after lowPriorityDelay. That cannot be undone
+	// An exclusive worker drops by lowPriority after lowPriorityDelay. That cannot be undone
 	// without privileges, so the delay lets the workers of short calls be reused.
 	lowPriorityDelay = 500 * time.Millisecond
-	// lowPriority is the nice value with a tenth of the default CPU weight.
+	// lowPriority is the difference of nice values that gives a tenth of the node's CPU weight.
 	lowPriority = 10
 )
 
@@ -20,8 +21,9 @@ func (p *process) lowerPriority() {
 	if !p.isConnected() {
 		return
 	}
+	weight, _ := unix.Getpriority(unix.PRIO_PROCESS, os.Getpid()) // It is 20 minus the nice value.
 	threads, _ := procfs.AllThreads(p.getPID())
 	for _, thread := range threads {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, thread.PID, lowPriority)
+		_ = unix.Setpriority(unix.PRIO_PROCESS, thread.PID, 20-weight+lowPriority)
 	}
 }
