@@ -66,6 +66,7 @@ type Host struct {
 	environment  *environment
 
 	syncSignal, releaseSignal wait.Signal
+	isLogFailing              atomic.Bool
 
 	executor executor
 	// node and isActive belong to the executor. isActive is set between Start and Close.
@@ -246,6 +247,9 @@ func (h *Host) WaitForVoterChanges(ctx context.Context) {
 func (h *Host) SetHealthy(isHealthy bool) {
 	h.executor.submit(func() { h.node.SetHealthy(isHealthy) })
 }
+
+// IsLogFailing reports whether the last write or sync of the log returned an error.
+func (h *Host) IsLogFailing() bool { return h.isLogFailing.Load() }
 
 // Close fails pending requests and returns once no state machine method is running.
 func (h *Host) Close() error {

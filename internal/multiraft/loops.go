@@ -74,12 +74,11 @@ func getTickDelay(now time.Time) time.Duration {
 // runSyncLoop commits the log in groups. It outlasts a full or failing disk by retrying;
 // meanwhile the core acknowledges nothing, bounds the backlog and gives up its leaderships.
 func (h *Host) runSyncLoop() {
-	isFailing := false
 	for h.syncSignal.Wait(h.ctx) {
 		startTime, groupCount := time.Now(), 0
 		offset, err := h.log.Sync()
 		if err != nil {
-			if syncErrorsTotal.Inc(); !isFailing {
+			if syncErrorsTotal.Inc(); !h.isLogFailing.Load() {
 				slog.Error("cannot write the Raft log; retrying", "error", err)
 			}
 			wait.Sleep(h.ctx, syncRetryInterval)
@@ -94,7 +93,7 @@ func (h *Host) runSyncLoop() {
 				h.node.ReportSynced(offset)
 			})
 		}
-		if isFailing = err != nil; groupCount >= minPacedGroupCount {
+		if h.isLogFailing.Store(err != nil); groupCount >= minPacedGroupCount {
 			time.Sleep(pacedSyncInterval - time.Since(startTime))
 		}
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// minLeaderFreeBytes is the space below which a leader starts to refuse large pushes.
 	minLeaderFreeBytes = 1 << 30
+	// minReadyFreeBytes is the space below which a gateway cannot spool an ordinary large push.
+	minReadyFreeBytes = 32 << 20
 	// freeBytesHysteresis separates the conditions for giving leadership away and taking it back.
 	freeBytesHysteresis = 128 << 20
 )

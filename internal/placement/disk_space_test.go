@@ -53,3 +53,15 @@ func TestSpaceClassifier_limitsADiskLongerEachTimeItFills(t *testing.T) {
 		require.Equal(t, plan.Ample, classifier.classify(ampleBytes, now, time.Minute))
 	}
 }
+
+func TestService_IsReady_isFalseOnlyForAMinorityWithoutSpace(t *testing.T) {
+	services := startSystemShard(t)
+	waitForReadiness := func(expected bool) {
+		t.Helper()
+		require.Eventually(t, func() bool { return services[0].IsReady() == expected }, 2*time.Minute, 5*time.Millisecond)
+	}
+	setFreeBytes(services[0], minReadyFreeBytes-1)
+	waitForReadiness(false)
+	setFreeBytes(services[1], minReadyFreeBytes-1)
+	waitForReadiness(true)
+}

@@ -9,17 +9,32 @@ import (
 
 // IsReady reports whether the node should receive client requests. It becomes true when the
 // node is a member and its replicas have rejoined their groups, and stays true until the node
-// stops or is removed: a failure elsewhere must not take every gateway out of service.
+// stops, is removed or cannot write: a failure elsewhere must not take every gateway out of service.
 func (s *Service) IsReady() bool {
 	view := s.getMap()
 	node := view.GetNode(s.self)
-	if node == nil || node.Removed || s.isStopping.Load() || !s.hasSynced.Load() {
+	if node == nil || node.Removed || s.isStopping.Load() || !s.hasSynced.Load() || s.hasUnwritableDisk(view) {
 		return false
 	}
 	if !s.isReady.Load() && s.haveReplicasRejoined(view) {
 		s.isReady.Store(true)
 	}
 	return s.isReady.Load()
+}
+
+// hasUnwritableDisk reports whether this node cannot spool a push, while most nodes have space.
+// Otherwise it has to stay in service for the deletions that free space.
+func (s *Service) hasUnwritableDisk(view *mapView) bool {
+	if !s.isOutOfSpace.Load() && !s.host.IsLogFailing() {
+		return false
+	}
+	usableCount := 0
+	for _, id := range view.liveNodes {
+		if id != s.self && view.GetNode(id).Space != plan.Full {
+			usableCount++
+		}
+	}
+	return usableCount > len(view.liveNodes)/2
 }
 
 // haveReplicasRejoined reports whether every local replica follows a leader and votes again, so that

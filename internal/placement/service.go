@@ -72,6 +72,7 @@ type Service struct {
 
 	nodeSignal, leaderSignal       wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool
+	isOutOfSpace                   atomic.Bool
 	cancel                         context.CancelFunc
 	tasks                          sync.WaitGroup
 }

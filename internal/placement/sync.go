@@ -60,7 +60,9 @@ func (s *Service) sendReport(ctx context.Context) error {
 
 func (s *Service) buildReport() *report {
 	view := s.getMap()
-	built := &report{Greeting: s.getGreeting(), Space: s.space.classify(s.Shards.GetFreeBytes(), time.Now(), s.GracePeriod)}
+	freeBytes := s.Shards.GetFreeBytes()
+	s.isOutOfSpace.Store(freeBytes < minReadyFreeBytes)
+	built := &report{Greeting: s.getGreeting(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod)}
 	var peers []model.NodeID
 	for id, group := range s.iterateGroups {
 		if int(id) >= len(view.Shards) {

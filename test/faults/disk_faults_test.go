@@ -106,9 +106,9 @@ func corruptFile(random *rand.Rand, path string, size int64) error {
 // failWrites makes every file write of a node fail, as on a full disk, through RLIMIT_FSIZE.
 // The node may exit.
 func (h *harness) failWrites() {
-	node := h.pickNode()
-	h.logf("  node %s", node.ID)
+	node := h.pickLostNode()
 	setFileSizeLimit(node, 0)
+	h.checkLiveness(node)
 	h.holdFault()
 	setFileSizeLimit(node, unix.RLIM_INFINITY)
 	if h.runLoadFor(time.Second, time.Second); !node.IsRunning() {

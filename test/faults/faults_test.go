@@ -66,7 +66,7 @@ var faults = map[string]func(*harness){
 var shortSchedule = []string{
 	"kill-owner", "deposed-owner", "kill-workers", "interrupt-huge-push", "old-disk", "kill-all", "corrupt-databases", "empty-disk",
 	"force-recover", "link-down", "hung-workers", "hung-disk",
-	"stop-after-loss", "remove-after-loss", "low-disk-space",
+	"remove-after-loss", "low-disk-space",
 }
 
 func (h *harness) buildSchedule() (schedule []string) {

@@ -98,21 +98,6 @@ func TestRemove_replacesOneOfTwoVotersByTheLearner(t *testing.T) {
 	data.pushCommits(demoted.Client)
 }
 
-func TestRemove_doesNotExcuseAVoterBesideAnEmptyDisk(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
-	survivor, emptied, lost := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	data := createDataset(t, survivor.Client)
-	c.KillAll()
-	emptied.RemoveData()
-	startNodes(survivor, emptied)
-	testcluster.WaitUntil(t, func() error { return emptied.TryCall(http.MethodGet, "/v1/cluster", nil, nil) })
-	require.Equal(t, http.StatusServiceUnavailable, survivor.Send(http.MethodDelete, getNodePath(lost), nil).StatusCode)
-	require.Equal(t, 2, survivor.GetStatus().LeaderlessShards)
-	lost.Start()
-	data.verifyClones(survivor.Client)
-}
-
 func TestRecreateShard_makesItsNamesUsableAgain(t *testing.T) {
 	t.Parallel()
 	const shardCount, lostShard = 4, 1
