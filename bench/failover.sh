@@ -64,7 +64,12 @@ start_cluster() {
 
 drop_packets() { ip rule add from "$1" to "$2" blackhole; }
 
-stop_workers() { kill -STOP $(cat /proc/"${node_pids[4]}"/task/*/children) 2>/dev/null || true; }
+# stop_workers skips a child between vfork and exec, which would block its parent.
+stop_workers() {
+  for pid in $(cat /proc/"${node_pids[4]}"/task/*/children); do
+    grep -qsxz worker "/proc/$pid/cmdline" && kill -STOP "$pid" 2>/dev/null || true
+  done
+}
 
 inject_fault() {
   case $fault in

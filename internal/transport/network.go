@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"gitfleet/internal/connlimit"
 	"gitfleet/internal/model"
@@ -42,13 +43,14 @@ type Config struct {
 
 // Network connects a node to the others through one port with mutual TLS.
 type Network struct {
-	config    Config
-	tlsConfig *tls.Config
-	listener  net.Listener
-	mux       *Mux
-	executor  *executor
-	streams   *streamService
-	onMessage atomic.Pointer[func(model.NodeID, []byte)]
+	config     Config
+	tlsConfig  *tls.Config
+	listener   net.Listener
+	mux        *Mux
+	executor   *executor
+	streams    *streamService
+	relayDials *rate.Limiter
+	onMessage  atomic.Pointer[func(model.NodeID, []byte)]
 	// peers maps a model.NodeID, or the address of a seed, to its *peer.
 	peers       sync.Map
 	lifetime    context.Context
@@ -74,7 +76,10 @@ func NewNetwork(config Config) (*Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind peer address: %w", err)
 	}
-	n := &Network{config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{}}
+	n := &Network{
+		config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{},
+		relayDials: rate.NewLimiter(relayDialsPerSecond, relayDialsPerSecond),
+	}
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.streams = newStreamService(n)
 	return n, nil

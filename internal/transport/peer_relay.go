@@ -17,6 +17,8 @@ const (
 	// doubles with each failure. A dead node thus costs each caller one handshake every few seconds.
 	minRelayInterval = 250 * time.Millisecond
 	maxRelayInterval = 8 * time.Second
+	// relayDialsPerSecond bounds the handshakes that relays add when every dial of a node is slow.
+	relayDialsPerSecond = 32
 	// drainInterval separates the checks of whether a replaced connection is still in use.
 	drainInterval = time.Second
 )
@@ -37,10 +39,13 @@ func (p *peer) startRelayDial() {
 	p.startRelayDialLocked()
 }
 
-// startRelayDialLocked does nothing if the peer is connected, or the last attempt is too recent.
+// startRelayDialLocked does nothing if the peer is connected, or attempts are too frequent.
 func (p *peer) startRelayDialLocked() {
 	last := p.relayDial.Load()
 	if p.id == 0 || p.current.Load().isUsable() || last != nil && time.Since(last.start) < max(p.relayInterval, minRelayInterval) {
+		return
+	}
+	if !p.network.relayDials.Allow() {
 		return
 	}
 	next := &relayDial{start: time.Now(), ended: make(chan struct{})}

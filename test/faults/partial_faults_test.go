@@ -69,11 +69,20 @@ func signalWorkers(pids []int, signal syscall.Signal) {
 	}
 }
 
+// listExecutedWorkers omits a child between vfork and exec. Stopping that one would stop the node
+// itself, which is the fault pause-owner.
+func listExecutedWorkers(node *testcluster.Node) []int {
+	return slices.DeleteFunc(listWorkers(node), func(pid int) bool {
+		commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // The worker may have exited.
+		return !strings.HasSuffix(string(commandLine), "\x00worker\x00")
+	})
+}
+
 // stopWorkers sends SIGSTOP to some or all workers of an owner, and never SIGCONT.
 func (h *harness) stopWorkers() {
 	owner := h.getReplicas(pickElement(h, h.load.ListPermanentNames()))[0]
-	pids := listWorkers(owner)
-	pids = pids[:pickElement(h, []int{1, len(pids), len(pids)})]
+	pids := listExecutedWorkers(owner)
+	pids = pids[:pickElement(h, []int{min(1, len(pids)), len(pids), len(pids)})]
 	h.logf("  stop %d workers of %s", len(pids), owner.ID)
 	h.requireNoFailures(func() {
 		signalWorkers(pids, syscall.SIGSTOP)
@@ -91,7 +100,7 @@ func (h *harness) stopEveryWorker() {
 	h.requireRemovalFromService(node, "workers", func() {
 		stopping.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-				signalWorkers(listWorkers(node), syscall.SIGSTOP)
+				signalWorkers(listExecutedWorkers(node), syscall.SIGSTOP)
 			}
 		})
 	})

@@ -1,9 +1,11 @@
 package operations
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/failpoint"
+	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
 
@@ -46,4 +49,51 @@ func TestFaultyNode_canBeDrainedAndRemoved(t *testing.T) {
 	healthy.Call(http.MethodDelete, "/v1/cluster/nodes/"+faulty.ID, nil, nil)
 	waitForNode(func(node api.Node) bool { return node.ID != faulty.ID })
 	healthy.Call(http.MethodGet, "/v1/repos/fault/before", nil, nil)
+}
+
+func TestRepoList_printsAvailableShardsOnRequest(t *testing.T) {
+	t.Parallel()
+	const shardCount = 8
+	c := testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: shardCount})
+	var names []string
+	for index := range 4 * shardCount {
+		names = append(names, c.Nodes[0].CreateRepository(fmt.Sprintf("list/%02d", index)).Name)
+	}
+	lost := c.Nodes[0].GetPlacement(names[0]).Replicas
+	for _, id := range lost {
+		c.GetNode(id).Kill()
+	}
+	gateway := c.GetRunningNode()
+	require.Equal(t, http.StatusBadRequest, gateway.Send(http.MethodGet, "/v1/repos?allow_incomplete=perhaps", nil).StatusCode)
+
+	// A shard that is only electing a leader may be missing from one of the two listings.
+	testcluster.WaitUntil(t, func() error {
+		var page api.RepositoryList
+		gateway.Call(http.MethodGet, "/v1/repos?allow_incomplete=true", nil, &page)
+		require.True(t, page.Incomplete)
+		require.Contains(t, page.UnavailableShards, uint32(model.FindShard(names[0], shardCount)))
+		expected := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return slices.Contains(page.UnavailableShards, uint32(model.FindShard(name, shardCount)))
+		})
+		require.Equal(t, expected, listNames(page.Repos))
+
+		output, err := exec.Command(testcluster.GetExecutable(t), "repo", "list", "--json", "--allow-incomplete", "--url", gateway.URL, "--token", c.AdminToken).Output()
+		var exit *exec.ExitError
+		require.ErrorAs(t, err, &exit)
+		var printed []api.Repository
+		require.NoError(t, json.Unmarshal(output, &printed))
+		if len(expected) == 0 || !slices.Equal(expected, listNames(printed)) {
+			return fmt.Errorf("the command printed %v, expected %v", listNames(printed), expected)
+		}
+		require.Contains(t, string(exit.Stderr), fmt.Sprintf("shards %v are unavailable", page.UnavailableShards))
+		return nil
+	})
+}
+
+func listNames(repositories []api.Repository) []string {
+	names := []string{}
+	for _, repository := range repositories {
+		names = append(names, repository.Name)
+	}
+	return names
 }
