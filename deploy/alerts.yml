@@ -25,6 +25,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      - alert: GitfleetNodeFaulty
+        expr: gitfleet_node_faulty > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because its disk or its workers hang."
+      - alert: GitfleetLinkDown
+        expr: gitfleet_transport_relayed_peers > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} nodes only through a relay; check the network."
       - alert: GitfleetPlacementLeaderUnreachable
         expr: time() - gitfleet_placement_last_report_timestamp_seconds > 120
         for: 2m
