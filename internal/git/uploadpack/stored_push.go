@@ -90,6 +90,10 @@ var chainCache = odb.NewCache(0, "")
 // planPushChain writes all entries of chain. Each object was new when it was pushed, so none is
 // sent twice, and the client has every delta base that is not in chain.
 func (e *exchange) planPushChain(chain []*odb.Pack) (*model.Plan, error) {
+	if index := chain[0].Index; len(chain) == 1 && !hasInternalRefDelta(index) { // The usual fetch.
+		entries := chain[0].Data.(pack.Bytes)[pack.HeaderSize:index.GetOffset(index.Len())]
+		return &model.Plan{Format: e.request.Format, ObjectCount: index.Len(), Segments: []model.Segment{{Inline: entries}}}, nil
+	}
 	store, objects := odb.NewStore(e.request.Format, chainCache, chain), &e.selection.Objects
 	var packBytes int64
 	for packIndex, stored := range chain {
@@ -112,4 +116,13 @@ func (e *exchange) planPushChain(chain []*odb.Pack) (*model.Plan, error) {
 	}
 	_, err := writer.finishSegments()
 	return &model.Plan{Format: e.request.Format, ObjectCount: uint32(objects.Len()), Segments: writer.segments}, err
+}
+
+func hasInternalRefDelta(index *pack.Index) bool {
+	for position := range index.Len() {
+		if entry := index.GetEntry(position); entry.Kind == pack.RefDelta && !index.IsExternal(entry.Base) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package uploadpack_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -91,6 +92,27 @@ func TestServeStoredPushes_needsAnUnbrokenChain(t *testing.T) {
 		_, isServed = uploadpack.ServeStoredPushes(slices.Delete(slices.Clone(pushes), missing, missing+1), object.SHA1, body, true)
 		require.False(t, isServed, "push %d is missing", missing)
 	}
+}
+
+func TestServeStoredPushes_convertsRefDeltasWithinOnePush(t *testing.T) {
+	s, client := newServer(t), gittest.NewRepository(t, object.SHA1)
+	s.source.AddCommits(1, 1, 1)
+	s.fetchInto(client, "want "+s.pushMain())
+	content := s.source.RunGit("show", "main:module0/package0/file0.txt")
+	addFile := func(name string) string {
+		return fmt.Sprintf("M 100644 inline %s\ndata %d\n%[1]s%[3]s", name, len(name+content), content)
+	}
+	commitChanges(s.source, addFile("first"), addFile("second"))
+	s.storePack(s.reverseEntries(s.source.CreatePack("main ^main~1")))
+	push := uploadpack.StoredPush{
+		Commit: s.source.ResolveID("main"), Parent: s.refs[0].ID, Pack: s.blobs[len(s.blobs)-1].Bytes(), Index: s.store.ListPacks()[1].Index.Encode(),
+	}
+	arguments := []string{"thin-pack", "ofs-delta", "want " + push.Commit.String(), "have " + push.Parent.String()}
+	response, isServed := uploadpack.ServeStoredPushes([]uploadpack.StoredPush{push}, object.SHA1, encodeFetch(arguments...), true)
+	require.True(t, isServed)
+	data := s.encodePack(response.Plan)
+	requireStructure(t, client, data, arguments)
+	require.Less(t, len(data), len(push.Pack), "an offset is shorter than an id")
 }
 
 func FuzzServeStoredPushes(f *testing.F) {
