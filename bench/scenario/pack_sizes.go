@@ -123,7 +123,7 @@ func (r *sizedRepository) cloneFrom(run *Run, source repository, kind verify.Clo
 	return run.cloneRepository(cloneRequest{source: source, kind: kind, forkStart: time.Now(), checkRefs: r.checkRefs}, time.Now())
 }
 
-// buildSizedPack returns a commit on parent whose files are new and incompressible, and its pack of
+// buildSizedPack returns a commit on parent whose files have new names and are incompressible, and its pack of
 // slightly less than packBytes.
 func buildSizedPack(parent object.ID, packBytes int) (object.ID, []byte) {
 	const entryOverheadBytes = 96
@@ -135,7 +135,7 @@ func buildSizedPack(parent object.ID, packBytes int) (object.ID, []byte) {
 	for index := range max(packBytes/sizedFileBytes, 1) {
 		_, _ = random.Read(content) // It never fails.
 		blob := builder.AddObject(object.TypeBlob, content)
-		tree = append(fmt.Appendf(tree, "100644 %06d\x00", index), blob.Bytes()...)
+		tree = append(fmt.Appendf(tree, "100644 %x-%06d\x00", seed[:3], index), blob.Bytes()...)
 	}
 	return builder.AddCommitOfTree(builder.AddObject(object.TypeTree, tree), parent), builder.Encode()
 }

@@ -1,6 +1,7 @@
 package repodb
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,5 +75,20 @@ func BenchmarkCheckpoint_busyRepository(b *testing.B) {
 		for seq := uint64(0); seq < effectCount; seq += batchSize {
 			require.NoError(b, h.checkpoint(seq+1, seq+batchSize))
 		}
+	}
+}
+
+// BenchmarkCheckpoint_rowBlobs writes a new database with five row blobs.
+func BenchmarkCheckpoint_rowBlobs(b *testing.B) {
+	for _, packBytes := range []int{300 << 10, 1 << 20} {
+		h := newHistory(b, 1, 5, packBytes, 1000)
+		b.Run(fmt.Sprint(packBytes>>10, "KiB"), func(b *testing.B) {
+			start := readProcessCPU()
+			for b.Loop() {
+				require.NoError(b, Remove(h.directory, h.repo))
+				require.NoError(b, h.checkpoint(1, 5))
+			}
+			b.ReportMetric(float64((readProcessCPU()-start).Microseconds())/float64(5*b.N), "cpu-us/pack")
+		})
 	}
 }
