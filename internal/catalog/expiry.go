@@ -6,7 +6,8 @@ import (
 	"gitfleet/internal/model"
 )
 
-const maxExpiriesPerCommand = 256
+// MaxExpiriesPerCommand bounds the rows that one Expire removes.
+const MaxExpiriesPerCommand = 256
 
 // ComputeExpiry returns the time ttlSeconds after now, or 0 if ttlSeconds is 0.
 func ComputeExpiry(now, ttlSeconds int64) int64 {
@@ -37,15 +38,21 @@ func (c *Catalog) GetNextExpiry() int64 {
 	return 0
 }
 
-func (c *Catalog) expireRows(now int64) {
-	var expired []string
+// CountExpired returns the number of rows that Expire would remove at now.
+func (c *Catalog) CountExpired(now int64) int { return len(c.listExpired(now)) }
+
+func (c *Catalog) listExpired(now int64) (expired []string) {
 	for suffix := range scanRows[numberRow](&c.overlay, expiryTable, "") {
-		if int64(parseNumber(suffix)) > now || len(expired) == maxExpiriesPerCommand {
+		if int64(parseNumber(suffix)) > now || len(expired) == MaxExpiriesPerCommand {
 			break
 		}
 		expired = append(expired, suffix)
 	}
-	for _, suffix := range expired {
+	return expired
+}
+
+func (c *Catalog) expireRows(now int64) {
+	for _, suffix := range c.listExpired(now) {
 		key := suffix[8:]
 		if id, isRepository := strings.CutPrefix(key, repositoryTable); isRepository {
 			c.markDeleted(*c.GetRepository(parseRepoID(id)))

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"gitfleet/internal/layer"
-	"gitfleet/internal/status"
 )
 
 // difference accumulates the effects between two kept versions, so that a pack or a ref
@@ -14,6 +13,8 @@ type difference struct {
 	refs         map[string]*layer.RefEntry
 	retiredPacks []layer.OrdinalRange
 	addedPacks   []*layer.Pack
+	// visible is as of the last version that was written.
+	visible *visiblePacks
 }
 
 func (d *difference) addEffect(effect *layer.Effect) {
@@ -28,9 +29,9 @@ func (d *difference) addEffect(effect *layer.Effect) {
 	d.addedPacks = append(d.addedPacks, effect.AddedPacks...)
 }
 
-// applyEffects stores the encoded effects that follow current, the newest version of the tables.
-func (db *database) applyEffects(current version, effects [][]byte, kept retention, readRows RowsReader) (err error) {
-	pending := difference{refs: make(map[string]*layer.RefEntry)}
+// applyEffects stores the encoded effects that follow the newest version of the tables.
+func (db *database) applyEffects(copied *copiedPages, effects [][]byte, kept retention, readRows RowsReader) (err error) {
+	current, pending := copied.version, difference{refs: make(map[string]*layer.RefEntry), visible: copied.visible}
 	for _, encoded := range effects {
 		var effect layer.Effect
 		if err := layer.Decode(encoded, &effect); err != nil {
@@ -64,6 +65,7 @@ func (db *database) writeVersion(current *version, pending *difference, readRows
 	if err := db.writePacks(current, pending, readRows); err != nil {
 		return err
 	}
+	current.packSeqs = pending.visible.encodeSeqs()
 	_, err := db.executeStatement(`INSERT INTO versions VALUES (?, ?)`, int64(current.Summary.Seq), db.encodeRecord(current))
 	return err
 }
@@ -71,12 +73,10 @@ func (db *database) writeVersion(current *version, pending *difference, readRows
 func (db *database) writeRefs(current *version, pending *difference) error {
 	seq := int64(current.Summary.Seq)
 	for _, name := range slices.Sorted(maps.Keys(pending.refs)) {
-		retiredCount, err := db.executeStatement(`UPDATE refs SET retired_seq = ?1 WHERE name = ?2 AND retired_seq > ?1`, seq, []byte(name))
+		retiredCount, err := db.executeStatement(`UPDATE refs SET retired_seq = ?1
+			WHERE name = ?2 AND added_seq = (SELECT max(added_seq) FROM refs WHERE name = ?2) AND retired_seq > ?1`, seq, []byte(name))
 		if err != nil {
 			return err
-		}
-		if retiredCount > 1 {
-			return status.Errorf(status.Corrupt, "ref %q has %d visible rows before seq %d", name, retiredCount, seq)
 		}
 		current.RowCount -= retiredCount
 		if entry := pending.refs[name]; entry.IsStored() {
@@ -92,8 +92,10 @@ func (db *database) writeRefs(current *version, pending *difference) error {
 func (db *database) writePacks(current *version, pending *difference, readRows RowsReader) error {
 	seq := int64(current.Summary.Seq)
 	for _, retired := range pending.retiredPacks {
-		retiredCount, err := db.executeStatement(`UPDATE packs SET retired_seq = ?1 WHERE ordinal >= ?2 AND ordinal < ?3 AND retired_seq > ?1`,
-			seq, retired.Start, retired.End)
+		// With their number known, the scan ends at the oldest retired row.
+		retiredCount, err := db.executeStatement(`UPDATE packs SET retired_seq = ?1 WHERE rowid IN
+			(SELECT rowid FROM packs WHERE ordinal >= ?2 AND ordinal < ?3 AND retired_seq > ?1 ORDER BY rowid DESC LIMIT ?4)`,
+			seq, retired.Start, retired.End, pending.visible.retirePacks(retired))
 		if err != nil {
 			return err
 		}
@@ -103,6 +105,7 @@ func (db *database) writePacks(current *version, pending *difference, readRows R
 		if _, err := db.executeStatement(`INSERT INTO packs VALUES (?, ?, ?, ?)`, pack.Ordinal, seq, int64(maxSeq), db.encodeRecord(pack)); err != nil {
 			return err
 		}
+		pending.visible.addPack(packKey{pack.Ordinal, seq})
 		if pack.IsRows() {
 			if err := db.writeChunks(pack, seq, readRows); err != nil {
 				return err

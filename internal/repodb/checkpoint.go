@@ -99,7 +99,7 @@ func (db *database) updateTables(copied *copiedPages, effects [][]byte, kept ret
 			return err
 		}
 	}
-	if err := db.applyEffects(copied.version, effects, kept, readRows); err != nil {
+	if err := db.applyEffects(copied, effects, kept, readRows); err != nil {
 		return err
 	}
 	if err := db.pruneVersions(kept); err != nil {
@@ -140,23 +140,31 @@ type copiedPages struct {
 	version              version
 	journal              [][]byte
 	isRewound, hasChunks bool
+	// visible is nil unless many versions are pinned.
+	visible *visiblePacks
 }
 
 // copyPages writes the pages of the database that request extends to output. A request from
 // seq 1 may start an empty database.
 func copyPages(output *os.File, dataDirectory string, request *actorapi.CheckpointRequest) (copied copiedPages, err error) {
+	if len(request.PinnedSeqs) >= minPinsForPackSeqs {
+		copied.visible = new(visiblePacks)
+	}
 	if request.FirstSeq == 1 && errors.Is(unix.Access(GetPath(dataDirectory, request.Repo), unix.F_OK), fs.ErrNotExist) {
 		template, err := getTemplate()
 		if err == nil {
 			_, err = output.Write(template)
 		}
-		return copiedPages{}, err
+		return copied, err
 	}
 	err = withReader(dataDirectory, request.Repo, request.FirstSeq-1, func(r *reader) (err error) {
 		stored := r.journal
 		copied.version, copied.hasChunks = r.tableVersion, r.hasChunks
 		if copied.isRewound, err = r.hasDroppedEffects(request); copied.isRewound && err == nil {
 			copied.version, stored, err = r.findRewindTarget(request.FirstSeq - 1)
+		}
+		if copied.visible != nil && err == nil {
+			copied.visible, err = r.listVisiblePacks(copied.version)
 		}
 		if err != nil {
 			return err

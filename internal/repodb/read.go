@@ -1,6 +1,7 @@
 package repodb
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -47,7 +48,7 @@ func (r *reader) readLayer(account *quota.Account, chosen version) (_ *layer.Lay
 	}
 	contents := layer.Contents{Summary: chosen.Summary}
 	seq := int64(chosen.Summary.Seq)
-	if contents.Packs, err = r.readPacks(account, seq); err != nil {
+	if contents.Packs, err = r.readPacks(account, chosen); err != nil {
 		return nil, err
 	}
 	if contents.Refs, err = r.readRefs(account, seq, max(0, int(chosen.RowCount)-len(contents.Packs))); err != nil {
@@ -63,12 +64,9 @@ func isRowVisible(row *sqlitefile.Row, seq int64) bool {
 	return row.ReadInteger(addedSeqColumn) <= seq && seq < row.ReadInteger(retiredSeqColumn)
 }
 
-// readPacks returns the packs that are visible at seq, sorted by ordinal.
-func (r *reader) readPacks(account *quota.Account, seq int64) (packs []*layer.Pack, err error) {
-	err = r.pages.ScanTable(packsRootPage, func(row *sqlitefile.Row) error {
-		if !isRowVisible(row, seq) {
-			return nil
-		}
+// readPacks returns the packs that are visible in chosen, sorted by ordinal.
+func (r *reader) readPacks(account *quota.Account, chosen version) (packs []*layer.Pack, err error) {
+	err = r.scanVisiblePacks(chosen, func(row *sqlitefile.Row) error {
 		if err := account.Charge(2 * row.GetSize()); err != nil { // Load copies the record.
 			return err
 		}
@@ -83,7 +81,14 @@ func (r *reader) readPacks(account *quota.Account, seq int64) (packs []*layer.Pa
 func (r *reader) readRefs(account *quota.Account, seq int64, expectedCount int) ([]layer.RefEntry, error) {
 	entries := make([]layer.RefEntry, 0, expectedCount)
 	var entry layer.RefEntry
-	err := r.pages.ScanTable(refsRootPage, func(row *sqlitefile.Row) error {
+	// Of the rows of one name, only the last that was added by seq can be visible.
+	var lastName []byte
+	var lastAddedSeq int64
+	skipsRowsBefore := func(next *sqlitefile.Row) bool {
+		return bytes.Equal(next.ReadBlob(keyColumn), lastName) && (next.ReadInteger(addedSeqColumn) <= seq || lastAddedSeq > seq)
+	}
+	err := r.pages.ScanIndex(refsRootPage, skipsRowsBefore, func(row *sqlitefile.Row) error {
+		lastName, lastAddedSeq = append(lastName[:0], row.ReadBlob(keyColumn)...), row.ReadInteger(addedSeqColumn)
 		if !isRowVisible(row, seq) {
 			return nil
 		}

@@ -54,7 +54,12 @@ func (r *reader) verifyRows() error {
 			addedSeqs, retiredSeqs = append(addedSeqs, addedSeq), append(retiredSeqs, retiredSeq)
 		}
 	}
+	var lastAddedSeq int64
 	packsErr := r.pages.ScanTable(packsRootPage, func(row *sqlitefile.Row) error {
+		previousSeq := lastAddedSeq
+		if lastAddedSeq = row.ReadInteger(addedSeqColumn); lastAddedSeq < previousSeq {
+			return status.Errorf(status.Corrupt, "a pack of seq %d follows one of seq %d", lastAddedSeq, previousSeq)
+		}
 		addLifetime(row)
 		return r.decodePack(row, new(layer.Pack))
 	})

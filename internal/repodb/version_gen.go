@@ -7,7 +7,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *version) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *versionFields) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -21,7 +21,7 @@ func (z *version) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *version) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *versionFields) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -47,7 +47,7 @@ func (z *version) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *version) Msgsize() (s int) {
+func (z *versionFields) Msgsize() (s int) {
 	s = 1 + z.Summary.Msgsize() + msgp.Int64Size
 	return
 }

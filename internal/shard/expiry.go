@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"gitfleet/internal/catalog"
@@ -35,6 +36,9 @@ func (l leader) expireRows() (time.Duration, error) {
 	if now < next {
 		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
 	}
-	_, err = l.propose(&catalog.Command{Time: now, Expire: true})
+	count, err := queryCatalog(l.replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
+	if err = cmp.Or(err, l.maintenanceRate.WaitN(l.ctx, count)); err == nil {
+		_, err = l.propose(&catalog.Command{Time: now, Expire: true})
+	}
 	return 0, err
 }

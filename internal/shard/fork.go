@@ -93,7 +93,11 @@ func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinRes
 	return responses, nil
 }
 
-func (l leader) removePin(_ context.Context, call *pinCall) (*actorapi.Empty, error) {
+func (l leader) removePin(ctx context.Context, call *pinCall) (*actorapi.Empty, error) {
+	if err := l.unpinSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer l.unpinSlots.Release(1)
 	_, err := l.propose(&catalog.Command{Unpin: &call.Key})
 	return nil, err
 }

@@ -21,6 +21,13 @@ const (
 	retryInterval       = time.Second
 	settleBatchSize     = 256
 	pinsPerReconcile    = 32
+
+	// maintenanceRowsPerSecond paces the shards that one node leads, so that forks that expire together
+	// leave the CPU to requests. Collecting a repository costs as much as expiring rowsPerCollection.
+	maintenanceRowsPerSecond = 5000
+	rowsPerCollection        = 4
+	// maxConcurrentUnpins bounds the entries of all nodes' collections that a push waits behind.
+	maxConcurrentUnpins = 64
 )
 
 // runLeaderLoop calls runRound while the replica leads: after a signal, and after the interval
@@ -72,7 +79,7 @@ func (l leader) settleBatch(batch []*model.Repository, failedShards *sync.Map) e
 		if repository.Phase == model.PendingFork {
 			_, isSkipped = l.activeForks.Load(repository.State.ID)
 		}
-		if isSkipped {
+		if isSkipped || l.maintenanceRate.WaitN(l.ctx, rowsPerCollection) != nil {
 			continue
 		}
 		group.Go(func() error {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"gitfleet/internal/bulk"
@@ -53,6 +54,7 @@ type replica struct {
 	clock           quorumClock
 	writes          writeQueues
 	pins            pinBatcher
+	unpinSlots      *semaphore.Weighted
 	compactions     singleflight.Group
 	// activeForks and activeStages hold what requests on this node are still working on.
 	// Maintenance aborts any other pending fork or open stage.
@@ -70,7 +72,7 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
 		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(),
-		blobSignal: wait.NewSignal(), scanSignal: wait.NewSignal(),
+		blobSignal: wait.NewSignal(), scanSignal: wait.NewSignal(), unpinSlots: semaphore.NewWeighted(maxConcurrentUnpins),
 		maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), recoverySignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {

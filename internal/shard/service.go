@@ -15,10 +15,12 @@ import (
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/admission"
 	"gitfleet/internal/blobstore"
+	"gitfleet/internal/catalog"
 	"gitfleet/internal/catalogdb"
 	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/model"
@@ -70,6 +72,7 @@ type Service struct {
 	replaySlots        *semaphore.Weighted
 	compactionSlots    *scheduler.Queue
 	databaseWriteSlots *semaphore.Weighted
+	maintenanceRate    *rate.Limiter
 }
 
 // Open opens the node's catalog store and removes the unfinished copies of an earlier process.
@@ -93,6 +96,7 @@ func Open(config Config) (*Service, error) {
 		load:               admission.NewOwnerLoad(),
 		compactionSlots:    scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
+		maintenanceRate:    rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),
 	}, nil
 }
 

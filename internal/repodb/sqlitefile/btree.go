@@ -92,31 +92,54 @@ func (f *File) ScanTable(rootPage uint32, visit func(*Row) error) error {
 
 // ScanTableFrom is ScanTable for the rows whose ID is at least firstID.
 func (f *File) ScanTableFrom(rootPage uint32, firstID int64, visit func(*Row) error) error {
-	f.remainingReadCount = f.pageCount
-	if err := f.scanNode(rootPage, 1, firstID, visit); !errors.Is(err, ErrStop) {
+	return f.runScan(rootPage, scan{firstID: firstID, visit: visit})
+}
+
+// ScanIndex is ScanTable for a WITHOUT ROWID table. If skipsRowsBefore returns true for a later
+// row, the scan may omit the rows between the last visited one and that one.
+func (f *File) ScanIndex(rootPage uint32, skipsRowsBefore func(*Row) bool, visit func(*Row) error) error {
+	return f.runScan(rootPage, scan{skipsRowsBefore: skipsRowsBefore, visit: visit})
+}
+
+type scan struct {
+	firstID         int64
+	skipsRowsBefore func(*Row) bool
+	visit           func(*Row) error
+}
+
+func (f *File) runScan(rootPage uint32, s scan) error {
+	f.remainingReadCount = 2 * f.pageCount // skipsRowsBefore and visit may read the same overflow pages.
+	if err := f.scanNode(rootPage, 1, s); !errors.Is(err, ErrStop) {
 		return err
 	}
 	return nil
 }
 
-func (f *File) scanNode(number uint32, depth int, firstID int64, visit func(*Row) error) error {
+func (f *File) scanNode(number uint32, depth int, s scan) error {
 	n, err := f.readNode(number, depth)
 	for index := 0; err == nil && index < n.countCells(); index++ {
 		var c cell
-		if c, err = n.parseCell(index); err != nil || c.rowID < firstID {
+		if c, err = n.parseCell(index); err != nil || c.rowID < s.firstID {
 			continue
 		}
-		if !n.isLeaf {
-			err = f.scanNode(c.leftChild, depth+1, firstID, visit)
+		skipsChild := n.isLeaf
+		if !skipsChild && n.hasRows() && s.skipsRowsBefore != nil {
+			err = f.visitRow(&c, n.isTable, func(row *Row) error {
+				skipsChild = s.skipsRowsBefore(row)
+				return nil
+			})
+		}
+		if err == nil && !skipsChild {
+			err = f.scanNode(c.leftChild, depth+1, s)
 		}
 		if err == nil && n.hasRows() {
-			err = f.visitRow(&c, n.isTable, visit)
+			err = f.visitRow(&c, n.isTable, s.visit)
 		}
 	}
 	if err != nil || n.isLeaf {
 		return err
 	}
-	return f.scanNode(n.rightChild, depth+1, firstID, visit)
+	return f.scanNode(n.rightChild, depth+1, s)
 }
 
 // ReadLastRow calls visit with the last row of the table at rootPage, unless that is empty.

@@ -38,8 +38,9 @@ type File struct {
 	prefix    []byte
 	pageSize  int
 	pageCount uint32
-	// remainingReadCount ends a cycle: a valid traversal reads each page at most once.
+	// remainingReadCount ends a cycle: a valid traversal reads each page at most twice.
 	remainingReadCount uint32
+	readCount          int
 	row                Row
 }
 
@@ -75,6 +76,9 @@ func Open(source io.ReaderAt, size int64, prefix []byte) (*File, error) {
 	return f, nil
 }
 
+// GetReadCount returns the number of pages that traversals have visited.
+func (f *File) GetReadCount() int { return f.readCount }
+
 // GetSize returns the offset at which the last page ends.
 func (f *File) GetSize() int64 { return int64(f.pageCount) * int64(f.pageSize) }
 
@@ -96,5 +100,6 @@ func (f *File) readPage(number uint32) ([]byte, error) {
 		return nil, newInvalidError("page %d of %d is out of range or part of a cycle", number, f.pageCount)
 	}
 	f.remainingReadCount--
+	f.readCount++
 	return f.ReadRange(int64(number-1)*int64(f.pageSize), f.pageSize)
 }
