@@ -355,3 +355,29 @@ func TestHost_usualSessionOfRestrictedForkNeedsNoReachableSet(t *testing.T) {
 		fork.pushRef(mainBranch, g.addCommit(g.addCommit(base)), func(id object.ID) bool { return cloned[id] })
 	}
 }
+
+func TestHost_packWithoutChangeTableIsWalked(t *testing.T) {
+	parent := newVisibleRepository(t, 1, 40)
+	g := parent.graph
+	trees, tip := []object.ID{g.links[parent.refs[mainBranch]][0], g.editTree(object.ID{}, 0)}, parent.refs[mainBranch]
+	for len(g.addReachable(idSet{}, trees[0])) < 30 {
+		trees[0] = g.editTree(trees[0], 3)
+	}
+	// Each commit replaces the whole tree, so a table would have far more entries than the packs.
+	for number := range 600 {
+		content := fmt.Appendf(nil, "tree %s\nparent %s\nauthor %[3]s\ncommitter %[3]s\n\nSwitch\n", trees[number%2], tip, testSignature)
+		tip = g.addObject(object.TypeCommit, content, trees[number%2], tip)
+	}
+	parent.pushRef(mainBranch, g.addCommit(tip), func(id object.ID) bool { return parent.visible[id] })
+	tableCount := 0
+	parent.node.interceptDerive = func(request *actorapi.DeriveRequest) error {
+		if request.IsLeaf {
+			tableCount++
+			require.Empty(t, callHost(parent.node, (*Host).BuildDerived, request).Data)
+		}
+		return nil
+	}
+	fork := &visibleRepository{parent.forkAt("", tip.String()), g, map[string]object.ID{mainBranch: tip}, g.addReachable(idSet{}, tip)}
+	fork.requireVisibility()
+	require.Positive(t, tableCount)
+}

@@ -130,14 +130,6 @@ func (w *Walker) AllReach(sources, targets []odb.Location) (bool, error) {
 	return true, nil
 }
 
-// HasAncestor reports whether the commit tip is or descends from ancestor. It visits only
-// commits of a later generation than ancestor.
-func (w *Walker) HasAncestor(tip, ancestor odb.Location) (bool, error) {
-	search := reachSearch{walker: w, minGeneration: w.store.GetCommit(ancestor).Generation, remainingSteps: math.MaxInt}
-	search.targets.Add(ancestor)
-	return search.findTarget(tip)
-}
-
 type reachSearch struct {
 	walker           *Walker
 	targets, visited Set

@@ -74,7 +74,7 @@ type ChangeTableOpener func(packIndex int) (io.ReadCloser, error)
 
 // SelectReachable returns every object that is reachable from root, which may have any type.
 func (w *Walker) SelectReachable(root odb.Location, openChangeTable ChangeTableOpener) (reachable Set, err error) {
-	var tags, commits Set
+	var tags Set
 	if root, err = w.Peel(root, &tags); err != nil {
 		return reachable, err
 	}
@@ -83,10 +83,11 @@ func (w *Walker) SelectReachable(root odb.Location, openChangeTable ChangeTableO
 		err = w.SelectObject(&selection, root, protocol.Filter{})
 		return selection.Objects, err
 	}
-	err = w.WalkCommits(&Range{Include: []odb.Location{root}}, func(commit odb.Location) (bool, error) { return commits.Add(commit), nil })
+	ancestors, err := w.visitAncestors(root, 0, func(odb.Location) bool { return true })
 	if err != nil {
 		return reachable, err
 	}
+	commits := ancestors.convertToSet()
 	collector := treeCollector{walker: w, objects: &reachable}
 	packIndex, err := collector.addLeadingPacks(&commits)
 	// Links never lead to a newer pack, so in this order every tree in reachable is complete.
@@ -137,11 +138,11 @@ func (c *treeCollector) addChangeTable(commits *Set, packIndex int, openChangeTa
 		slog.Warn("walking a pack without its change table", "error", err)
 		return false, nil
 	}
-	c.objects.AddAll(&changes)
+	c.objects.AddAll(new(changes.convertToSet()))
 	return true, nil
 }
 
-func readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes Set, err error) {
+func readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes denseSet, err error) {
 	readNumber := func() (number uint64) {
 		if err == nil {
 			number, err = binary.ReadUvarint(table)
@@ -155,7 +156,7 @@ func readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes 
 		isSelected := commits.Contains(odb.Location{Pack: packIndex, Position: uint32(readNumber())})
 		for count := readNumber(); count > 0 && err == nil; count-- {
 			if changed := (odb.Location{Pack: int(readNumber()), Position: uint32(readNumber())}); isSelected {
-				changes.Add(changed)
+				changes.add(changed)
 			}
 		}
 	}

@@ -9,19 +9,49 @@ import (
 	"gitfleet/internal/git/protocol"
 )
 
-// RemoveAncestors removes from commits those that are tip or its ancestors. It visits only commits
-// of a later generation than the oldest of them.
+// visitAncestors visits tip and its ancestors once each, depth first, until visit returns false. It does not
+// continue behind a commit whose generation is minGeneration or less.
+func (w *Walker) visitAncestors(tip odb.Location, minGeneration uint32, visit func(odb.Location) bool) (visited denseSet, err error) {
+	for stack := append(make([]odb.Location, 0, 4), tip); len(stack) > 0 && err == nil; {
+		commit := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; !visited.add(commit) {
+			continue
+		}
+		if !visit(commit) {
+			break
+		}
+		if w.store.GetCommit(commit).Generation > minGeneration {
+			stack, err = w.AppendParents(stack, commit)
+		}
+	}
+	return visited, err
+}
+
+// HasAncestor reports whether the commit tip is or descends from ancestor.
+func (w *Walker) HasAncestor(tip, ancestor odb.Location) (bool, error) {
+	var missing Set
+	missing.Add(ancestor)
+	err := w.RemoveAncestors(&missing, tip)
+	return missing.Len() == 0, err
+}
+
+// RemoveAncestors removes from commits those that are tip or its ancestors. It continues only behind
+// commits of a later generation than the oldest of them.
 func (w *Walker) RemoveAncestors(commits *Set, tip odb.Location) error {
+	if commits.Remove(tip); commits.Len() == 0 {
+		return nil
+	}
 	remainingCount, minGeneration := commits.Len(), uint32(math.MaxUint32)
 	for commit := range commits.All() {
 		minGeneration = min(minGeneration, w.store.GetCommit(commit).Generation)
 	}
-	return w.WalkCommits(&Range{Include: []odb.Location{tip}}, func(commit odb.Location) (bool, error) {
+	_, err := w.visitAncestors(tip, minGeneration, func(commit odb.Location) bool {
 		if commits.Remove(commit) {
 			remainingCount--
 		}
-		return remainingCount > 0 && w.store.GetCommit(commit).Generation > minGeneration, nil
+		return remainingCount > 0
 	})
+	return err
 }
 
 // RemoveTreeContents removes from objects the given trees and what they contain. It searches breadth

@@ -15,8 +15,7 @@ import (
 //msgp:replace protocol.FilterKind with:uint8
 
 // Derivation names the pack entries of a history that lies in the first PackCount packs
-// of a store. Its result is valid in every store that starts with the same visible objects
-// in the same packs.
+// of a store. Its result is valid in every store that starts with the same packs.
 type Derivation struct {
 	PackCount int
 	// Tips and Grafts are encoded revwalk.Sets.
