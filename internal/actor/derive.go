@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/failpoint"
@@ -21,7 +21,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
-//msgp:ignore derivedCache
+//msgp:ignore derivedCache reachableSet
 
 const (
 	// The versions of the kinds of deriveSpec and of their results. One is part of every
@@ -29,18 +29,24 @@ const (
 	reachableSetVersion = 1
 	changeTableVersion  = 128
 	derivedCloneVersion = 3
-
-	maxCachedReachableSets = 16
 )
 
 // derivedCache holds the results that the actors of one worker share.
 type derivedCache struct {
 	rebuiltEntries *odb.Cache
-	reachableSets  *lru.Cache[[16]byte, *revwalk.Set]
+	reachableSets  *otter.Cache[[16]byte, reachableSet]
+}
+
+type reachableSet struct {
+	*revwalk.Set
+	size uint32
 }
 
 func newDerivedCache() *derivedCache {
-	reachableSets, _ := lru.New[[16]byte, *revwalk.Set](maxCachedReachableSets) // Fails only for a size below 1.
+	reachableSets := otter.Must(&otter.Options[[16]byte, reachableSet]{
+		MaximumWeight: quota.ReachableSetCacheBytes,
+		Weigher:       func(_ [16]byte, cached reachableSet) uint32 { return cached.size },
+	})
 	return &derivedCache{rebuiltEntries: odb.NewCache(quota.RebuiltEntryCacheBytes, ""), reachableSets: reachableSets}
 }
 

@@ -42,7 +42,7 @@ func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestor
 	if err != nil {
 		return nil, err
 	}
-	if reachable, found := h.derived.reachableSets.Get(key); found {
+	if reachable, found := h.derived.reachableSets.GetIfPresent(key); found {
 		return reachable.Contains, nil
 	}
 	data, err := h.requestDerived(ctx, spec, key, actorapi.Vicinity{})
@@ -53,7 +53,7 @@ func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestor
 	if err := reachable.UnmarshalBinary(data); err != nil {
 		return nil, err
 	}
-	h.derived.reachableSets.Add(key, reachable)
+	h.derived.reachableSets.Set(key, reachableSet{reachable, uint32(len(data) + len(store.ListPacks())*packOverheadBytes)})
 	return reachable.Contains, nil
 }
 

@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/blobstore/blobtest"
 	"gitfleet/internal/connlimit"
 	"gitfleet/internal/propertytest"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
@@ -89,11 +90,11 @@ func TestTicket_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController("")
 		first, second := controller.NewTicket(t.Context(), "a"), controller.NewTicket(t.Context(), "b")
-		require.NoError(t, first.reserveBytes(t.Context(), largeBodyBudgetBytes))
+		require.NoError(t, first.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
 		require.Equal(t, status.Overloaded, status.GetCode(second.reserveBytes(t.Context(), smallBodyBytes+1)))
 		require.NoError(t, second.reserveBytes(t.Context(), smallBodyBytes))
 		first.Release()
-		require.NoError(t, second.reserveBytes(t.Context(), largeBodyBudgetBytes))
+		require.NoError(t, second.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
 	})
 }
 
@@ -162,6 +163,7 @@ func TestTicket_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
 
 func TestTicket_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const maxTransferUnits = int(quota.Transfers / transferUnitBytes)
 		controller, limiter := NewController(""), connlimit.NewLimiter("test", 2*maxTransferUnits)
 		var closedCount atomic.Int32
 		capacity := min(connlimit.GetClientLimit()/2, maxTransferUnits)

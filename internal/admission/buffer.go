@@ -16,7 +16,6 @@ const (
 	blockBytes = 64 << 10
 	// A Buffer prefers memory for its first preferredMemoryBlocks, and a file for the others.
 	preferredMemoryBlocks = 16
-	maxBufferMemoryBytes  = 32 << 20
 	maxBufferFileBytes    = 4 << 30
 	// maxFileStepBlocks bounds the doubling of a Buffer's share of the files.
 	maxFileStepBlocks = 256

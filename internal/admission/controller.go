@@ -11,19 +11,17 @@ import (
 	"time"
 
 	"gitfleet/internal/connlimit"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
 )
 
 const (
-	// Bodies of more than smallBodyBytes share largeBodyBudgetBytes of bodyBudgetBytes.
-	smallBodyBytes       = 512 << 10
-	bodyBudgetBytes      = 192 << 20
-	largeBodyBudgetBytes = 128 << 20
+	// Bodies of more than smallBodyBytes share two thirds of quota.RequestBodies.
+	smallBodyBytes = 512 << 10
 
-	// A transfer takes one unit, and another for each transferUnitBytes that it keeps in memory.
-	transferUnitBytes = 128 << 10
-	maxTransferUnits  = 4096
+	// A transfer takes one unit for the buffer of a pack, and another for each transferUnitBytes that it keeps in memory.
+	transferUnitBytes = 256 << 10
 )
 
 // Controller holds the queues of one gateway.
@@ -54,6 +52,7 @@ func NewController(directory string) *Controller {
 func newController(directory string, processorCount int64) *Controller {
 	slots := min(maxSlotsPerProcessor*processorCount, maxSlots)
 	initial := newSlotQueue(scheduler.Config{Name: "initial", Capacity: slots, Share: 128, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
+	bodyBytes := quota.RequestBodies.GetBytes()
 	return &Controller{
 		Initial:      initial,
 		Continuation: newSlotQueue(scheduler.Config{Name: "continuation", Capacity: slots, Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
@@ -61,14 +60,14 @@ func newController(directory string, processorCount int64) *Controller {
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
 		load:         newLoadController(initial, min(minSlotsPerProcessor*processorCount, slots), slots),
 		bodyBytes: scheduler.NewQueue(scheduler.Config{
-			Name: "bytes", Capacity: bodyBudgetBytes, LongCapacity: largeBodyBudgetBytes, Share: largeBodyBudgetBytes / 2,
+			Name: "bytes", Capacity: bodyBytes, LongCapacity: bodyBytes / 3 * 2, Share: bodyBytes / 3,
 			MaxWaiting: 1024, Timeout: 30 * time.Second,
 		}),
 		transfers: scheduler.NewQueue(scheduler.Config{
-			Name: "transfer", Capacity: int64(min(connlimit.GetClientLimit()/2, maxTransferUnits)), MaxWaiting: connlimit.GetClientLimit() / 8,
+			Name: "transfer", Capacity: min(int64(connlimit.GetClientLimit()/2), quota.Transfers.GetBytes()/transferUnitBytes), MaxWaiting: connlimit.GetClientLimit() / 8,
 			Timeout: 30 * time.Second, Reclaim: scheduler.PreemptLargest, Quantum: 250 * time.Millisecond,
 		}),
-		buffers: newBufferPool(directory, maxBufferMemoryBytes, maxBufferFileBytes),
+		buffers: newBufferPool(directory, quota.SpooledBlocks.GetBytes(), maxBufferFileBytes),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"gitfleet/internal/blobstore/blobtest"
 	"gitfleet/internal/propertytest"
+	"gitfleet/internal/quota"
 	"gitfleet/internal/status"
 )
 
@@ -45,7 +46,7 @@ func relayResponse(t require.TestingT, buffers *bufferPool, output io.Writer, bo
 }
 
 func newTestPool(t *testing.T) *bufferPool {
-	return newBufferPool(t.TempDir(), maxBufferMemoryBytes, maxBufferFileBytes)
+	return newBufferPool(t.TempDir(), int64(quota.SpooledBlocks), maxBufferFileBytes)
 }
 
 func TestTicket_RelayResponse_releasesWorkerBeforeClientReads(t *testing.T) {

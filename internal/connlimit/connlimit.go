@@ -14,12 +14,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/quota"
 )
 
 const (
-	// maxClientConnections bounds the memory of idle and waiting clients.
-	maxClientConnections = 20_000
-	maxPeerHandshakes    = 1024
+	// clientConnectionBytes approximates the heap of an idle or waiting client.
+	clientConnectionBytes = 32 << 10
+	maxPeerHandshakes     = 1024
 )
 
 var evictionCounters = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -28,7 +30,9 @@ var evictionCounters = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // GetClientLimit returns the number of client connections. They take a third of the descriptors, and
 // their temporary files another third. The rest is for peers, workers and stored files.
-func GetClientLimit() int { return int(min(getDescriptorLimit()/3, maxClientConnections)) }
+func GetClientLimit() int {
+	return int(min(getDescriptorLimit()/3, uint64(quota.ClientConnections.GetBytes()/clientConnectionBytes)))
+}
 
 // GetHandshakeLimit returns the number of peer connections that have not authenticated yet.
 func GetHandshakeLimit() int { return int(min(getDescriptorLimit()/16, maxPeerHandshakes)) }

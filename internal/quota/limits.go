@@ -11,6 +11,8 @@ const (
 	// ObjectCacheBytes is for inflated objects, and RebuiltEntryCacheBytes for pack entries (odb.Cache).
 	ObjectCacheBytes       = 12 << 20
 	RebuiltEntryCacheBytes = 4 << 20
+	// ReachableSetCacheBytes is for the visible objects of restricted forks (actor.derivedCache).
+	ReachableSetCacheBytes = 1 << 20
 
 	// ShortCallsBytes and LongCallsBytes are for what running calls charge (Pool).
 	ShortCallsBytes = 6 << 20
@@ -49,12 +51,17 @@ const (
 	shortCallBytes = 1 << 20
 	maxWorkBytes   = 16 << 20
 	maxLongCalls   = 2
+	// The work of short calls beyond freeWorkBytes may take about a quarter of the main thread, and
+	// delay a small push by about 10 ms. A call that would exceed that becomes long instead.
+	freeWorkBytes           = 256 << 10
+	mainThreadWorkPerSecond = 100 << 20
+	mainThreadBurstBytes    = 4 << 20
 )
 
 // SumBudgets returns the memory of a shared worker whose budgets are all used up.
 func SumBudgets() int64 {
 	const responseCopyCount = 2 // The received frame and its decoded form.
-	return ResidentBytes + ObjectCacheBytes + RebuiltEntryCacheBytes + ShortCallsBytes + LongCallsBytes +
+	return ResidentBytes + ObjectCacheBytes + RebuiltEntryCacheBytes + ReachableSetCacheBytes + ShortCallsBytes + LongCallsBytes +
 		ActorRequestsBytes + DatabaseRequestsBytes + (MaxActorCalls+MaxDatabaseCalls)*CallBytes +
 		2*MaxLoads*responseCopyCount*UnchargedResponseBytes + UnsentBytes + RuntimeBytes + GarbageBytes
 }

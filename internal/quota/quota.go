@@ -9,6 +9,9 @@ package quota
 import (
 	"context"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"gitfleet/internal/status"
 )
@@ -21,7 +24,8 @@ var (
 
 // Pool holds the budgets of the calls of one shared worker. It is safe for concurrent use.
 type Pool struct {
-	addLongCalls func(delta int)
+	addLongCalls   func(delta int)
+	mainThreadWork *rate.Limiter
 
 	mutex                 sync.Mutex
 	shortBytes, longBytes int64
@@ -30,7 +34,9 @@ type Pool struct {
 
 // NewPool returns an unused pool. A call runs addLongCalls(1) when it becomes long, which may
 // block, and addLongCalls(-1) at its end.
-func NewPool(addLongCalls func(delta int)) *Pool { return &Pool{addLongCalls: addLongCalls} }
+func NewPool(addLongCalls func(delta int)) *Pool {
+	return &Pool{addLongCalls: addLongCalls, mainThreadWork: rate.NewLimiter(mainThreadWorkPerSecond, mainThreadBurstBytes)}
+}
 
 // Account is the context of one call and the record of what it uses. It is safe for concurrent
 // use. An account that is nil or closed, or whose pool is nil, has no limit.
@@ -101,7 +107,7 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 		p.longBytes += growth
 	case a.isLong:
 		return errExhausted
-	case max(memoryBytes, workBytes) <= shortCallBytes && p.shortBytes+growth <= ShortCallsBytes:
+	case max(memoryBytes, workBytes) <= shortCallBytes && p.shortBytes+growth <= ShortCallsBytes && a.allowsShortWork(workBytes):
 		p.shortBytes += growth
 	case p.longCallCount < maxLongCalls && p.longBytes+memoryBytes <= LongCallsBytes:
 		p.shortBytes, p.longBytes = p.shortBytes-a.memoryBytes, p.longBytes+memoryBytes
@@ -112,6 +118,12 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 	}
 	a.memoryBytes, a.workBytes = memoryBytes, workBytes
 	return nil
+}
+
+// allowsShortWork reports whether the call's work may grow to workBytes on the main thread.
+func (a *Account) allowsShortWork(workBytes int64) bool {
+	growth := workBytes - max(a.workBytes, freeWorkBytes)
+	return growth <= 0 || a.pool.mainThreadWork.AllowN(time.Now(), int(growth))
 }
 
 // GetRefusal returns the error of the first refused charge, or nil. It overrides the result of

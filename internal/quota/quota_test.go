@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -36,6 +38,24 @@ func TestAccount_Charge_leavesRoomForShortCalls(t *testing.T) {
 	defer cancel()
 	require.True(t, FromContext(ctx).IsLimited())
 	require.NoError(t, FromContext(ctx).Charge(shortCallBytes))
+}
+
+func TestAccount_Spend_boundsWorkOnMainThread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		longCallCount := 0
+		pool := NewPool(func(delta int) { longCallCount += delta })
+		admittedCount := 0
+		for range 100 {
+			if pool.OpenAccount(t.Context()).Spend(shortCallBytes) == nil {
+				admittedCount++
+			}
+		}
+		require.Equal(t, maxLongCalls, longCallCount)
+		require.Equal(t, mainThreadBurstBytes/(shortCallBytes-freeWorkBytes)+maxLongCalls, admittedCount)
+		require.NoError(t, pool.OpenAccount(t.Context()).Spend(freeWorkBytes))
+		time.Sleep(time.Second) // The time is virtual.
+		require.NoError(t, pool.OpenAccount(t.Context()).Spend(shortCallBytes))
+	})
 }
 
 func TestPool_neverExceedsBudgets(t *testing.T) {

@@ -28,9 +28,10 @@ type settings struct {
 	MaxActors      int
 }
 
-type evictRequest struct{ Repos []model.RepoID }
-
-type trimRequest struct{ EvictsActors bool }
+type evictRequest struct {
+	Repos []model.RepoID
+	IsAll bool
+}
 
 // actorStatistics is the encodable form of actor.Statistics.
 type actorStatistics struct {
@@ -45,6 +46,6 @@ var (
 	evictMethod      = transport.NewMethod[evictRequest, actorapi.Empty](85)
 	statisticsMethod = transport.NewMethod[actorapi.Empty, actorStatistics](86)
 	// trimMethod returns the memory of an exclusive worker's last call to the system.
-	trimMethod = transport.NewMethod[trimRequest, actorapi.Empty](87)
+	trimMethod = transport.NewMethod[actorapi.Empty, actorapi.Empty](87)
 	pingMethod = transport.NewMethod[actorapi.Empty, actorapi.Empty](88)
 )

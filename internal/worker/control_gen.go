@@ -90,9 +90,9 @@ func (z *actorStatistics) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *evictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "Repos"
-	o = append(o, 0x81, 0xa5, 0x52, 0x65, 0x70, 0x6f, 0x73)
+	o = append(o, 0x82, 0xa5, 0x52, 0x65, 0x70, 0x6f, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Repos)))
 	for za0001 := range z.Repos {
 		o, err = z.Repos[za0001].MarshalMsg(o)
@@ -101,6 +101,9 @@ func (z *evictRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "IsAll"
+	o = append(o, 0xa5, 0x49, 0x73, 0x41, 0x6c, 0x6c)
+	o = msgp.AppendBool(o, z.IsAll)
 	return
 }
 
@@ -141,6 +144,12 @@ func (z *evictRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IsAll":
+			z.IsAll, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAll")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -159,57 +168,6 @@ func (z *evictRequest) Msgsize() (s int) {
 	for za0001 := range z.Repos {
 		s += z.Repos[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z trimRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
-	// string "EvictsActors"
-	o = append(o, 0x81, 0xac, 0x45, 0x76, 0x69, 0x63, 0x74, 0x73, 0x41, 0x63, 0x74, 0x6f, 0x72, 0x73)
-	o = msgp.AppendBool(o, z.EvictsActors)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *trimRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "EvictsActors":
-			z.EvictsActors, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EvictsActors")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z trimRequest) Msgsize() (s int) {
-	s = 1 + 13 + msgp.BoolSize
+	s += 6 + msgp.BoolSize
 	return
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"gitfleet/internal/actorapi"
 	"gitfleet/internal/scheduler"
 )
 
@@ -62,10 +63,18 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 		return lease{}, err
 	}
 	exclusiveJobs.Inc()
-	keepPriority := time.AfterFunc(lowPriorityDelay, borrowed.lowerPriority).Stop
+	delay := lowPriorityDelay
+	if _, waitingCount := chosen.queue.GetUsage(); waitingCount > 0 {
+		delay = 0 // A stream of short calls takes as much CPU time as a long one.
+	}
+	keepPriority := time.AfterFunc(delay, borrowed.lowerPriority).Stop
 	acquired.process, acquired.release = borrowed, func(isFinished bool) {
-		if !keepPriority() || !isFinished {
-			borrowed.stop() // An abandoned call would share the memory with the next one.
+		if !keepPriority() {
+			borrowed.lowerPriority() // The timer's call may not have begun.
+		}
+		// An abandoned call would share the memory with the next one.
+		if _, waitingCount := chosen.queue.GetUsage(); !isFinished || borrowed.hasLowPriority.Load() && waitingCount == 0 && !chosen.affinity.isMoved {
+			borrowed.stop()
 		}
 		e.returnProcess(borrowed, chosen.affinity)
 	}
@@ -80,7 +89,7 @@ func (e *exclusiveWorkers) borrowProcess(ctx context.Context, requested affinity
 		return e.supervisor.startProcess(e.settings)
 	}
 	if taken.timer != nil && !taken.affinity.matches(requested) {
-		if _, err := trimMethod.Call(ctx, taken.process.conn, &trimRequest{EvictsActors: true}); err != nil {
+		if _, err := evictMethod.Call(ctx, taken.process.conn, &evictRequest{IsAll: true}); err != nil {
 			taken.process.stop() // The call fails like any other whose worker died.
 		}
 	}
@@ -165,11 +174,11 @@ func (e *exclusiveWorkers) trimIdle(w *idleWorker) {
 			defer e.mutex.Unlock()
 			e.stopIdle(w)
 		})
-	} else if e.countUnreserved() > maxUnreservedCount {
+	} else if e.countUnreserved() > maxUnreservedCount || w.process.hasLowPriority.Load() {
 		e.stopIdle(w)
 		return
 	}
-	go func() { _, _ = trimMethod.Call(context.Background(), w.process.conn, &trimRequest{}) }()
+	go func() { _, _ = trimMethod.Call(context.Background(), w.process.conn, &actorapi.Empty{}) }()
 }
 
 func (e *exclusiveWorkers) countUnreserved() (count int) {

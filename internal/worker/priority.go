@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// An exclusive worker drops by lowPriority after lowPriorityDelay. That cannot be undone
-	// without privileges, so the delay lets the workers of short calls be reused.
+	// An exclusive worker drops by lowPriority after lowPriorityDelay, or at once if other calls wait.
+	// That cannot be undone without privileges, so the worker is replaced when its queue is empty.
 	lowPriorityDelay = 500 * time.Millisecond
 	// lowPriority is the difference of nice values that gives a tenth of the node's CPU weight.
 	lowPriority = 10
@@ -18,7 +18,7 @@ const (
 
 // lowerPriority applies to every thread, and later threads inherit it. A failure costs only latency.
 func (p *process) lowerPriority() {
-	if !p.isConnected() {
+	if !p.isConnected() || p.hasLowPriority.Swap(true) {
 		return
 	}
 	weight, _ := unix.Getpriority(unix.PRIO_PROCESS, os.Getpid()) // It is 20 minus the nice value.

@@ -45,7 +45,7 @@ func estimateRequestBytes(methodID uint8, request any) (size int) {
 			size += 2 * model.MaxRowMergeBytes // The worker asks for one row blob at a time.
 		}
 	case *actorapi.DeriveRequest:
-		return requestCopyCount * len(request.Spec)
+		return requestCopyCount * request.Msgsize()
 	default:
 		if methodID == actorapi.VerifyDatabase.GetID() {
 			return sqliteBytes

@@ -94,6 +94,9 @@ func registerActorMethods(mux *transport.Mux, host *actor.Host, threads *extraTh
 
 func registerControlMethods(mux *transport.Mux, host *actor.Host) {
 	evictMethod.Handle(mux, func(_ context.Context, request *evictRequest) (*actorapi.Empty, error) {
+		if request.IsAll {
+			host.EvictAll()
+		}
 		host.Evict(request.Repos)
 		return nil, nil
 	})
@@ -101,10 +104,7 @@ func registerControlMethods(mux *transport.Mux, host *actor.Host) {
 		return new(actorStatistics(host.GetStatistics())), nil
 	})
 	pingMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorapi.Empty, error) { return nil, nil })
-	trimMethod.Handle(mux, func(_ context.Context, request *trimRequest) (*actorapi.Empty, error) {
-		if request.EvictsActors {
-			host.EvictAll()
-		}
+	trimMethod.Handle(mux, func(context.Context, *actorapi.Empty) (*actorapi.Empty, error) {
 		debug.FreeOSMemory()
 		return nil, nil
 	})

@@ -6,6 +6,7 @@
 package revwalk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -21,7 +22,7 @@ const (
 	treeCost        Cost = 4000
 	treeByteCost    Cost = 6
 	monitorInterval Cost = 2_000_000
-	// costPerByte bounds the sets, queues and responses that a traversal builds by its cost.
+	// costPerByte converts cost to a quota.Account's work. It also bounds the sets, queues and responses that a traversal builds by its cost.
 	costPerByte Cost = 3
 )
 
@@ -52,7 +53,8 @@ func (w *Walker) Spend(cost Cost) error {
 	if w.spent-w.reported < monitorInterval {
 		return nil
 	}
-	if err := w.store.GetAccount().Charge(int64((w.spent - w.reported) / costPerByte)); err != nil {
+	account, size := w.store.GetAccount(), int64((w.spent-w.reported)/costPerByte)
+	if err := cmp.Or(account.Charge(size), account.Spend(size)); err != nil {
 		return err
 	}
 	w.reported = w.spent
