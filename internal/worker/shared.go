@@ -13,6 +13,8 @@ const (
 	maxRepositoryCallCount = 32
 	// A request that needs less than minReservedBytes is covered by quota.CallBytes.
 	minReservedBytes = 8 << 10
+	// Content requests and others from minLongRequestBytes leave a quarter of the budget to small pushes.
+	minLongRequestBytes = httpConnectionBytes
 )
 
 // sharedWorker admits the calls of many repositories to one worker. The calls on actors that fill
@@ -42,13 +44,12 @@ func newSharedBudget(name string, maxCallCount, maxBytes int64) sharedBudget {
 func (w *sharedWorker) acquireLease(ctx context.Context, chosen route) (acquired lease, err error) {
 	budget, request := w.actorCalls, scheduler.Request{Key: chosen.key}
 	request.Key.Family = 0
-	if !chosen.usesActor {
+	if !chosen.usesActor || chosen.isDerivation {
 		budget = w.databaseCalls
-	} else if chosen.isDerivation {
-		budget.calls = w.databaseCalls.calls
 	}
 	acquired.call, err = acquirePermit(ctx, budget.calls, request)
 	if request.Size = int64(chosen.requestBytes); err == nil && request.Size >= minReservedBytes {
+		request.IsLong = budget == w.actorCalls && request.Size >= minLongRequestBytes
 		acquired.requestBytes, err = acquirePermit(ctx, budget.requestBytes, request)
 	}
 	if err == nil {
