@@ -57,3 +57,24 @@ The checksum was cached only when a clone ended, so every clone that started ear
 first one hashes as it sends. A later one takes the cached state at its end; if the first is slower, one stream
 reads the pack again for all that wait. Six simultaneous full clones of 1.7 GB through one node, alternating
 runs on two vCPUs of a busy machine, cost the nodes 11.5, 12.9 and 11.5 CPU seconds before, and 8.8, 7.3 and 7.8 after.
+
+## Hot packs in the page cache
+
+The copy in memory broke the rule that no pack is buffered, in the one process without a hard cap. A hot response is now
+a framed file in the chunk cache, written in the background. Verifying it on every send would bring back the cost that
+the copy had removed, so each 256 KiB is verified at most once a second, and again whenever the file's change time moves.
+The CRC up to each 256 KiB is kept, so a response that meets damage continues from its plan.
+
+`bench burst --forks 600 --clients 8`, a 5.6 MB tip, three nodes on two vCPUs of a busy machine, and the client on a
+third. Server CPU per operation in ms, alternating runs:
+
+| | From the heap | From the file |
+| --- | --- | --- |
+| Plain, `sendfile` | 3.68, 4.08, 4.38 | 3.38, 3.51, 3.79 |
+| TLS, verified `pread` (not kept) | 5.05, 4.93 | 5.36, 5.84 |
+| TLS, from a mapping | 5.17, 5.91, 5.69 | 5.45, 5.23, 4.52 |
+
+On loopback `sendfile` moves work to the receiver, which copies from cold pages: the client's CPU rose from 2.0-2.3 to
+2.4-2.5 ms, and with the client as the bottleneck, throughput fell from 311, 361 and 314 to 281, 307 and 309 operations/s.
+A network card reads those pages itself; that was not measured. With TLS the mapped pages count in the node's resident
+set, but the kernel can reclaim them.

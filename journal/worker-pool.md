@@ -49,6 +49,8 @@ The second gain is within the noise.
 
 ## Memory
 
+This section describes 0b2bdf3. [worker-memory.md](worker-memory.md) has what replaced it.
+
 | Part of a shared worker | Budget |
 | --- | --- |
 | Actors and inherited layers | 32 MB |

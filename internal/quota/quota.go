@@ -24,8 +24,8 @@ var (
 
 // Pool holds the budgets of the calls of one shared worker. It is safe for concurrent use.
 type Pool struct {
-	addLongCalls   func(delta int)
-	mainThreadWork *rate.Limiter
+	addLongCalls func(delta int)
+	heavyWork    *rate.Limiter
 
 	mutex                 sync.Mutex
 	shortBytes, longBytes int64
@@ -35,7 +35,7 @@ type Pool struct {
 // NewPool returns an unused pool. A call runs addLongCalls(1) when it becomes long, which may
 // block, and addLongCalls(-1) at its end.
 func NewPool(addLongCalls func(delta int)) *Pool {
-	return &Pool{addLongCalls: addLongCalls, mainThreadWork: rate.NewLimiter(mainThreadWorkPerSecond, mainThreadBurstBytes)}
+	return &Pool{addLongCalls: addLongCalls, heavyWork: rate.NewLimiter(workBytesPerSecond, maxWorkBytes)}
 }
 
 // Account is the context of one call and the record of what it uses. It is safe for concurrent
@@ -103,11 +103,13 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 	switch {
 	case memoryBytes > LongCallsBytes || workBytes > maxWorkBytes:
 		return ErrOverLimit
+	case !a.allowsWork(workBytes):
+		return errExhausted
 	case a.isLong && p.longBytes+growth <= LongCallsBytes:
 		p.longBytes += growth
 	case a.isLong:
 		return errExhausted
-	case max(memoryBytes, workBytes) <= shortCallBytes && p.shortBytes+growth <= ShortCallsBytes && a.allowsShortWork(workBytes):
+	case max(memoryBytes, workBytes) <= shortCallBytes && p.shortBytes+growth <= ShortCallsBytes:
 		p.shortBytes += growth
 	case p.longCallCount < maxLongCalls && p.longBytes+memoryBytes <= LongCallsBytes:
 		p.shortBytes, p.longBytes = p.shortBytes-a.memoryBytes, p.longBytes+memoryBytes
@@ -120,10 +122,10 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 	return nil
 }
 
-// allowsShortWork reports whether the call's work may grow to workBytes on the main thread.
-func (a *Account) allowsShortWork(workBytes int64) bool {
+// allowsWork reports whether the call's work may grow to workBytes now.
+func (a *Account) allowsWork(workBytes int64) bool {
 	growth := workBytes - max(a.workBytes, freeWorkBytes)
-	return growth <= 0 || a.pool.mainThreadWork.AllowN(time.Now(), int(growth))
+	return growth <= 0 || a.pool.heavyWork.AllowN(time.Now(), int(growth))
 }
 
 // GetRefusal returns the error of the first refused charge, or nil. It overrides the result of

@@ -40,18 +40,16 @@ func TestAccount_Charge_leavesRoomForShortCalls(t *testing.T) {
 	require.NoError(t, FromContext(ctx).Charge(shortCallBytes))
 }
 
-func TestAccount_Spend_boundsWorkOnMainThread(t *testing.T) {
+func TestAccount_Spend_boundsRateOfHeavyWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		longCallCount := 0
-		pool := NewPool(func(delta int) { longCallCount += delta })
+		pool := NewPool(func(int) {})
 		admittedCount := 0
 		for range 100 {
 			if pool.OpenAccount(t.Context()).Spend(shortCallBytes) == nil {
 				admittedCount++
 			}
 		}
-		require.Equal(t, maxLongCalls, longCallCount)
-		require.Equal(t, mainThreadBurstBytes/(shortCallBytes-freeWorkBytes)+maxLongCalls, admittedCount)
+		require.Equal(t, maxWorkBytes/(shortCallBytes-freeWorkBytes), admittedCount)
 		require.NoError(t, pool.OpenAccount(t.Context()).Spend(freeWorkBytes))
 		time.Sleep(time.Second) // The time is virtual.
 		require.NoError(t, pool.OpenAccount(t.Context()).Spend(shortCallBytes))
