@@ -44,13 +44,25 @@ An account also counts work. Above 1 MiB of memory or work a call takes one of t
 
 Wrong guess: that this was enough. 200 clients whose pushes each inflate to 900 KB stayed just below it, and Go runs
 goroutines in arrival order, so a small push waited for a whole round. Any threshold has such a flood. Work above
-256 KiB a call now also draws on a token bucket, and a call that finds it empty becomes long. A lower fixed threshold
+256 KiB a call now also draws on a token bucket. At first a call that found it empty became long. That gained nothing: on
+saturated cores the long calls ran one after another, and none was refused. Now it leaves. A lower fixed threshold
 would send ordinary 200 KB pushes to exclusive workers even when the thread is idle.
 
 Likewise a stream of short exclusive calls never reached the 500 ms after which a worker is reniced. A call whose queue
 has a backlog is now reniced at once.
 
-RESULTS
+`bench neighbours` with one node on two vCPUs, 300 operations/s and windows of 6 s, one run each. The machine had a load
+average of 70 to 115, and the undisturbed p99 was between 11 and 113 ms, so only large differences mean anything.
+
+| Tenant | p99 of the main job before, ms | After | Workers killed before | After | Tenant's operations before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wide-commits` | 1,983 | 30 | 4 | 0 | 44 | 87 |
+| `many-refs` | 14,680, and 744 failures | 110 | 5 | 0 | 244 | 69 |
+| `many-file-commits` | 1,770 | 116, 103 | 0 | 0 | 598 | 311, 313 |
+| `compressible-pushes` | 1,049 | 836, and 434 failures | 0 | 0 | 4,767 | 3,375 |
+
+The last row is a miss, and so is `mid-sized-actors` (479 ms). Both are closed loops of cheap requests that saturate the
+node itself; how much of the delay is in the worker was not separated.
 
 ## The node
 
