@@ -304,3 +304,24 @@ func TestStaleDisk_fencesElectionOfRemovedVoter(t *testing.T) {
 	s.runFor(releaseTime + time.Second - s.now)
 	require.Equal(t, term, s.getStatus(s.second).Term, "the removed voter received a third vote")
 }
+
+func TestLeader_staysWhileEveryDiskIsSlow(t *testing.T) {
+	var termCount uint64
+	var longestWrite time.Duration
+	for seed := range uint64(10) {
+		s := startScenario(t, seed)
+		s.isReconciling = true
+		term := s.getStatus(s.leader).Term
+		for _, n := range s.nodes {
+			n.meanSyncLatency = 1700 * time.Millisecond
+		}
+		lastWriteTime := s.now
+		for deadline := s.now + time.Minute; s.now < deadline; s.runFor(50 * time.Millisecond) {
+			s.submitCommand(scenarioShard, &catalog.Command{}, func(catalog.Outcome) { lastWriteTime = s.now })
+			longestWrite = max(longestWrite, s.now-lastWriteTime)
+		}
+		termCount += s.getStatus(s.leader).Term - term
+	}
+	t.Logf("%d new terms in 10 minutes; longest time without a write %v", termCount, longestWrite)
+	require.LessOrEqual(t, termCount, uint64(10))
+}

@@ -1,7 +1,20 @@
 package core
 
-// heartbeatUnhealthy is a flag of messageHeartbeat.
-const heartbeatUnhealthy = 1
+// The flags of messageHeartbeat.
+const (
+	heartbeatUnhealthy = 1 << iota
+	heartbeatSlowLog
+)
+
+// A log counts as slow for slowLogTicks after a sync has taken slowSyncTicks.
+const (
+	slowSyncTicks = stallTimeoutTicks / 2
+	slowLogTicks  = 100
+)
+
+func (n *Node) getHeartbeatFlags() uint64 {
+	return encodeBool(!n.isHealthy())*heartbeatUnhealthy | encodeBool(n.isLogSlow())*heartbeatSlowLog
+}
 
 // SetHealthy declares whether the node can serve. An unhealthy node transfers its leaderships and
 // its peers treat it as lost, but it goes on voting and reporting as far as it can.
@@ -14,6 +27,8 @@ func (n *Node) SetHealthy(isHealthy bool) {
 
 // isLogStalled reports whether the disk is hung, full or failing.
 func (n *Node) isLogStalled() bool { return n.now-n.lastSyncTick >= stallTimeoutTicks }
+
+func (n *Node) isLogSlow() bool { return n.now-n.lastSlowSyncTick < slowLogTicks }
 
 func (n *Node) isHealthy() bool { return !n.isDeclaredUnhealthy && !n.isLogStalled() }
 

@@ -28,7 +28,7 @@ func (n *Node) sendHeartbeats() {
 			n.getPeer(r.leader).isShared = true
 		}
 	}
-	flags := model.ShardID(encodeBool(!n.isHealthy()) * heartbeatUnhealthy)
+	flags := model.ShardID(n.getHeartbeatFlags())
 	for _, p := range n.peers {
 		if p.isShared || n.now-p.lastRequestTick < peerTimeoutTicks {
 			n.addMessage(p.id, messageHeartbeat, flags, encodeBool(p.isShared), encodeBool(n.canLead()))
@@ -50,7 +50,7 @@ func (r *Replica) sendClaims() {
 
 // handleHeartbeat starts elections in the groups that from has stopped claiming.
 func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canLead bool) {
-	from.declinesLeadership = !canLead
+	from.declinesLeadership, from.isLogSlow = !canLead, flags&heartbeatSlowLog != 0
 	// A fault that this node shares, such as a stall of a common disk, is no reason to replace from.
 	if from.isUnhealthy = flags&heartbeatUnhealthy != 0; !from.isUnhealthy || !n.isHealthy() {
 		from.lastHealthyTick = n.now

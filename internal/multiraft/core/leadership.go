@@ -172,7 +172,7 @@ func (r *Replica) TransferLeadership(node model.NodeID) error {
 	if r.leadership == nil {
 		return NewNotLeaderError(r.shard, r.leader)
 	}
-	if f := r.findFollower(node); f == nil || !r.canTakeOver(f, r.getProgress(node)) {
+	if f := r.findFollower(node); f == nil || !r.canTakeOver(f, r.getProgress(node)) || f.peer.isLogSlow && !r.node.isLogSlow() {
 		return status.Errorf(status.Unavailable, "node %d is not a caught-up voter of shard %d that can lead", node, r.shard)
 	}
 	r.startTransfer(node)
@@ -216,14 +216,16 @@ func (r *Replica) transferToSuccessor() {
 }
 
 // findSuccessor returns a caught-up voter, or 0 if there is none or this replica does not lead.
-// The choice varies, to spread a node's groups and to get past a voter that declines.
+// The choice varies, to spread a node's groups and to get past a voter that declines. A stalled
+// log alone is no reason to choose a slow one: each election takes several syncs without service.
 func (r *Replica) findSuccessor() model.NodeID {
 	if r.leadership == nil {
 		return 0
 	}
 	var candidates []model.NodeID
+	acceptsSlowLog := r.node.isHandingOver() || r.node.isDeclaredUnhealthy
 	r.visitFollowers(func(f *follower, progress tracker.Progress) {
-		if r.canTakeOver(f, progress) {
+		if r.canTakeOver(f, progress) && (acceptsSlowLog || !f.peer.isLogSlow) {
 			candidates = append(candidates, f.peer.id)
 		}
 	})

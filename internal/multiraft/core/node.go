@@ -32,6 +32,7 @@ type Node struct {
 	compaction compactionState
 	// lastSyncTick is the last tick at which the log was durable or a sync completed.
 	lastSyncTick      uint64
+	lastSlowSyncTick  uint64
 	nextHeartbeatTick uint64
 	// handOverTick is the tick of StartHandOver, or 0.
 	handOverTick        uint64
@@ -107,6 +108,8 @@ func (n *Node) Tick() {
 	n.now++
 	if !n.HasUnsyncedRecords() {
 		n.lastSyncTick = n.now
+	} else if n.now-n.lastSyncTick >= slowSyncTicks {
+		n.lastSlowSyncTick = n.now
 	}
 	for _, r := range n.replicas {
 		r.tickRecovery()
