@@ -60,10 +60,10 @@ Virtual times are from `internal/simulation/demotion_test.go`, with 1 ms for a m
 | --- | --- |
 | Flapping link without a relay, down for 1 s | None |
 | The same, down for 3 s | Two changes of voters in each cycle. Each refuses writes for 4.4 ms, and the gateway repeats them. The term stays |
-| Second failure just after a paused node returns | The shard stops if it comes before the promotion: 0.11 s in the median and 0.65 s at most, plus the time to catch up. 0b2bdf3 would have served. The return of the second node or its removal ends that |
+| Second failure just after a paused node returns | The shard stops if it comes before the promotion: 0.11 s in the median and 0.65 s at most. On five real nodes under light load, all 81 groups had three voters 0.08 to 0.26 s after each of six pauses of 4 s. 0b2bdf3 would have served. The return of the second node or its removal ends that |
 | Second failure just after a restarted node returns | None once `/readyz` answers 200, because readiness waits for the promotion |
 | Two voters remain | Every write waits for both disks, as it did with one of three voters down. A restart of either stops the shard until that node is back; 0b2bdf3 stopped until the lost one was |
-| Rolling restart | A node that is down for 2 s is demoted and promoted in each group. A stop takes up to 0.5 s longer with `--shutdown-delay=0s`, and no longer with the default |
+| Rolling restart | A node that is down for 2 s is demoted and promoted in each group. Four such restarts under light load were ready after 0.45 to 0.55 s, and no request through a fifth node failed. A stop takes up to 0.5 s longer with `--shutdown-delay=0s`, and no longer with the default |
 | Rolling upgrade from 0b2bdf3 | Nobody is demoted until the cluster version is 2, because an old leader would count the departing node's acknowledgment. `remove` works before that if the waiting replicas are upgraded |
 | CPU | None that could be measured. Three alternating runs on a very busy guest, with 256 callers: 58 to 67 µs a proposal before and 50 to 68 after; 5.6 to 6.9 µs a read confirmation before and 4.4 to 7.0 after |
 

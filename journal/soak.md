@@ -65,11 +65,20 @@ The guess was wrong: nothing outlasts the disk. A disk stall of 19 s fits the sy
 The soak now samples the duration of syncs and saves all stacks during a stall. Four runs, two hours in
 all, had none.
 
-The cause is still not proven. A write needs a worker and two synced logs, and a cached read needs neither, so
-either could have stalled. The commit after that build moved database pages out of the workers' cgroups, where a full
-worker had 12 MB for them. Today a node whose workers or disk make no progress gives up its shards within seconds
-(the faults `no-workers` and `hung-disk`), and a sync that takes over a second is logged. A disk that all replicas
-share still stalls their writes for as long as it stalls. In the simulation, 19 s of that demotes nobody.
+That conclusion was half wrong. The last row hides the mechanism: syncs of 2 s should cost a push about 4 s, not 14.8.
+With slow syncs on every node, each leader stalls in turn and hands over to a follower that stalls next, and every
+election takes several syncs. So a period of slow syncs, with no long stall at all, stopped writes for as long as it lasted.
+A stalled leader now hands over only to a follower whose syncs have stayed under 0.7 s for 10 s.
+
+| Syncs of 1.7, 1.9 and 2.1 s on three nodes for 19 s; two alternating runs | 0b2bdf3 | Now |
+| --- | --- | --- |
+| Elections, with 49 groups | 97, 97 | 0, 0 |
+| Longest time without a push to a busy repository | 17.1 s, 19.4 s | 7.2 s, 7.2 s |
+| Failed pushes and reads | 67, 127 | 0, 0 |
+| Simulation, ten minutes of syncs with a mean of 1.7 s: new terms, and the longest time without a write | 132, 46 s | 0, 9 s |
+
+That reproduces the symptom with the rule that the benchmark's build had. The original run left no evidence, so it is
+not proof. A sync that takes over a second is now logged.
 
 ## Wrong guesses
 
