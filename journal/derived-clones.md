@@ -57,7 +57,7 @@ The ranges omit the first clone and one outlier in each series, of up to 173 ms.
 
 | Option | Outcome |
 | --- | --- |
-| A faster deflate level | Level 1 saved up to a third of the time and made the packs 4 to 12% larger, for every later clone. Not kept. |
+| A faster deflate level | Level 1 saved about a third of the time for git/git and made the packs 4 to 12% larger, for every later clone. Not kept. |
 | Derive an anchor commit, and the difference from it | Not built. A lone clone would pay for both, and derivations would wait for one another. |
 | Copy rebuilt objects from whichever nearby clones the builder already has | Chosen. The bytes are the same with or without them, so resumption still works. |
 

@@ -28,6 +28,8 @@ In a thin pack, an object that is stored whole also gets one try. Limiting that 
 
 It skips the common prefix and suffix, indexes the rest of the base in blocks of 16 bytes, and probes up to 16 blocks for each position. It takes 14% of the planning time; loading objects through their stored chains takes 42%. The index is at most 2 MiB, and both objects spill to files beyond 4 MiB. Results share the worker's cache of rebuilt entries, keyed by object and base.
 
+Replaced incompressible files cost 20 ms a MiB before the encoder gave up. It now skips one position for each 512 bytes without a match, and rejects such a MiB in 0.3 ms. The packs of both histories grew by at most 0.3%.
+
 The fast deflate level for thin packs was removed. With it, the cached bytes of an object depended on which request came first, which could end a [resumed clone](derived-clones.md#losing-a-derived-pack-during-a-clone).
 
 ## Result

@@ -16,6 +16,9 @@ const (
 	maxProbeCount = 16
 	// goodMatchBytes ends the search for a longer match.
 	goodMatchBytes = 2048
+	// After n bytes without a match, n >> skipShift positions are skipped, so unrelated content is
+	// rejected quickly. A match is extended backwards over the skipped bytes.
+	skipShift = 9
 
 	maxInsertBytes = 0x7f
 	// maxCopyBytes is the longest copy that git writes.
@@ -46,17 +49,18 @@ func AppendDelta(buffer, base, target []byte, maxBytes int) (_ []byte, isEncoded
 	e.indexBlocks(base, prefix, len(base)-suffix)
 	buffer, target = appendCopy(buffer, 0, prefix), target[prefix:len(target)-suffix]
 
-	for position := 0; position+blockBytes <= len(target); {
+	for position := 0; position+blockBytes <= len(target) && len(buffer) <= maxLength; {
 		offset, length := e.findMatch(base, target[position:])
 		if length == 0 {
-			if position++; len(buffer)+position > maxLength+e.stride {
-				return buffer, false
-			}
+			position += 1 + position>>skipShift
 			continue
 		}
 		extension := measureSuffix(base[:offset], target[:position])
 		buffer = appendCopy(appendInsert(buffer, target[:position-extension]), offset-extension, length+extension)
 		target, position = target[position+length:], 0
+	}
+	if len(buffer)+len(target) > maxLength {
+		return buffer, false
 	}
 	buffer = appendCopy(appendInsert(buffer, target), len(base)-suffix, suffix)
 	return buffer, len(buffer) <= maxLength

@@ -61,3 +61,12 @@ func FuzzAppendDelta(f *testing.F) {
 	f.Add([]byte("0123456789abcdef0123456789ABCDEF"), []byte("x0123456789ABCDEF0123456789abcdefy"))
 	f.Fuzz(func(t *testing.T, base, target []byte) { requireDelta(t, base, target) })
 }
+
+func BenchmarkAppendDelta_unrelated(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	base, target := generateText(random, 1<<20, 256), generateText(random, 1<<20, 256)
+	b.SetBytes(int64(len(target)))
+	for b.Loop() {
+		AppendDelta(nil, base, target, len(target)/2)
+	}
+}
