@@ -33,6 +33,8 @@ One entry writer now serves planned fetches, derived clones and the leader's rec
 
 The added 0.25 to 0.4 ms belong to clones whose sending costs 5 ms or more. Thin pushes are no longer one range each, so the derived full clone of a history that arrived in many large pushes is mostly a copy.
 
+The session benchmark first showed 4 to 16% more server CPU an operation, in every run, although a profile attributed only 0.75% to the change. The generator had become the bottleneck: it recognized pushed entries by their bytes, so rewritten headers made it inflate them, and the lower rate reduced the server's batching. With fingerprints that accept either header, four alternating runs gave 696, 692, 685 and 665 µs before, and 678, 727, 614 and 641 after. A single recent push without a `REF_DELTA` on its own objects now bypasses the entry writer, which had caused the 0.75%.
+
 ## Protocol v0 for few refs
 
 dulwich sends a filter only in v2, so the v0 answer made its `blob:none` clone complete. Only a `User-Agent` of `git/` and a version now gets v0 in place of v2.

@@ -4,6 +4,7 @@ package verify
 import (
 	"bytes"
 	"crypto/sha1"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,25 +25,30 @@ func Errorf(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrWrongAnswer, fmt.Errorf(format, arguments...))
 }
 
-// Fingerprint identifies the bytes of a pack entry: 16 bits of length and 48 bits of hash.
-type Fingerprint uint64
+// Fingerprint identifies a pack entry, whether it names its delta base by id or by offset.
+type Fingerprint struct {
+	streamLength, idPrefix uint32
+	digest                 uint64
+}
 
-const fingerprintHashBits = 48
+func getIDPrefix(id *object.ID) uint32 { return binary.LittleEndian.Uint32(id[:]) }
 
-func computeFingerprint(entry []byte) Fingerprint {
-	return Fingerprint(uint64(len(entry))<<fingerprintHashBits | xxhash.Sum64(entry)>>(64-fingerprintHashBits))
+func computeDigest(header *pack.EntryHeader, basePrefix uint32, stream []byte) uint64 {
+	return xxhash.Sum64(stream) ^ uint64(basePrefix)<<32 ^ uint64(header.DataSize)<<3 ^ uint64(min(header.Kind, pack.OffsetDelta))
 }
 
 // ComputeFingerprints returns the fingerprints of the entries of change.
 func ComputeFingerprints(change *workload.Change) []Fingerprint {
 	fingerprints := make([]Fingerprint, len(change.Entries))
 	for index, entry := range change.Entries {
-		fingerprints[index] = computeFingerprint(entry)
+		header, length, _ := pack.ParseEntryHeader(object.SHA1, entry) // The workload has encoded it.
+		fingerprints[index] = Fingerprint{
+			streamLength: uint32(len(entry) - length), idPrefix: getIDPrefix(&change.IDs[index]),
+			digest: computeDigest(&header, getIDPrefix(&header.BaseID), entry[length:]),
+		}
 	}
 	return fingerprints
 }
-
-func (f Fingerprint) getLength() int { return int(f >> fingerprintHashBits) }
 
 // CheckChecksum checks the trailer of a pack.
 func CheckChecksum(data []byte) error {
@@ -84,17 +90,32 @@ func CheckFetch(data []byte, branch *workload.Branch, haveCount int, pushed []Fi
 // isPermutation reports whether encoded is the concatenation of the expected entries in any order.
 func isPermutation(encoded []byte, expected []Fingerprint) bool {
 	remaining := append(make([]Fingerprint, 0, 64), expected...)
+	offsets, idPrefixes := make([]int, 0, 64), make([]uint32, 0, 64)
+	offset := 0
 	for len(remaining) > 0 {
+		header, length, err := pack.ParseEntryHeader(object.SHA1, encoded[offset:])
+		if err != nil {
+			return false
+		}
+		basePrefix, stream := getIDPrefix(&header.BaseID), encoded[offset+length:]
+		if header.Kind == pack.OffsetDelta {
+			base, found := slices.BinarySearch(offsets, offset-int(header.BaseDistance))
+			if !found {
+				return false
+			}
+			basePrefix = idPrefixes[base]
+		}
 		index := slices.IndexFunc(remaining, func(f Fingerprint) bool {
-			return f.getLength() <= len(encoded) && computeFingerprint(encoded[:f.getLength()]) == f
+			return int(f.streamLength) <= len(stream) && computeDigest(&header, basePrefix, stream[:f.streamLength]) == f.digest
 		})
 		if index < 0 {
 			return false
 		}
-		encoded = encoded[remaining[index].getLength():]
+		offsets, idPrefixes = append(offsets, offset), append(idPrefixes, remaining[index].idPrefix)
+		offset += length + int(remaining[index].streamLength)
 		remaining = slices.Delete(remaining, index, index+1)
 	}
-	return len(encoded) == 0
+	return offset == len(encoded)
 }
 
 func checkObjects(entries []*entry, branch *workload.Branch, haveCount int) error {

@@ -94,6 +94,27 @@ func TestCheckFetch_detectsChangedContentUnderValidChecksums(t *testing.T) {
 	})
 }
 
+func TestIsPermutation_checksTheBaseOfAnOffsetDelta(t *testing.T) {
+	branch := baseline.NewBranch(2)
+	first, second := addChange(branch, 1), addChange(branch, 1)
+	encodeWithOffsets := func(findBase func(id object.ID) int) (encoded []byte) {
+		var offsets []int
+		for _, entry := range slices.Concat(first.Entries, second.Entries) {
+			header, length, err := pack.ParseEntryHeader(object.SHA1, entry)
+			require.NoError(t, err)
+			if slices.Contains(first.IDs, header.BaseID) {
+				header.Kind, header.BaseDistance = pack.OffsetDelta, int64(len(encoded)-offsets[findBase(header.BaseID)])
+			}
+			offsets = append(offsets, len(encoded))
+			encoded = append(pack.AppendEntryHeader(encoded, header), entry[length:]...)
+		}
+		return encoded
+	}
+	expected := slices.Concat(ComputeFingerprints(first), ComputeFingerprints(second))
+	require.True(t, isPermutation(encodeWithOffsets(func(id object.ID) int { return slices.Index(first.IDs, id) }), expected))
+	require.False(t, isPermutation(encodeWithOffsets(func(object.ID) int { return 0 }), expected))
+}
+
 func checkClone(t *testing.T, checker *CloneChecker, data []byte, kind CloneKind, shallows ...object.ID) error {
 	clone := checker.BeginClone()
 	for chunk := range slices.Chunk(data, 1000) {

@@ -57,8 +57,9 @@ type Change struct {
 	Old, New object.ID
 	// Pack is thin: files and trees are deltas on their previous versions.
 	Pack []byte
-	// Entries are the encoded entries of Pack.
+	// Entries are the encoded entries of Pack, and IDs those of their objects.
 	Entries [][]byte
+	IDs     []object.ID
 
 	tree    workingTree
 	commits []hash
@@ -77,12 +78,12 @@ func (b *Branch) PrepareChangeOnto(parent *Change, number int) *Change {
 
 func (b *Branch) prepareCommits(parent *Change, firstNumber, commitCount int) *Change {
 	const typicalEntryBytes, typicalEntryCount = 2048, 13
-	change := &Change{Old: parent.New, tree: parent.tree, Entries: make([][]byte, 0, typicalEntryCount)}
+	change := &Change{Old: parent.New, tree: parent.tree, Entries: make([][]byte, 0, typicalEntryCount), IDs: make([]object.ID, 0, typicalEntryCount)}
 	buffer := make([]byte, 0, typicalEntryBytes)
 	addEntry := func(added *revision) {
 		start := len(buffer)
 		buffer = added.appendEntry(buffer)
-		change.Entries = append(change.Entries, buffer[start:])
+		change.Entries, change.IDs = append(change.Entries, buffer[start:]), append(change.IDs, added.id.toID())
 	}
 	var tip hash
 	copy(tip[:], parent.New.Bytes())
@@ -92,6 +93,7 @@ func (b *Branch) prepareCommits(parent *Change, firstNumber, commitCount int) *C
 	}
 	// Git writes the commit first and each tree before its children.
 	slices.Reverse(change.Entries)
+	slices.Reverse(change.IDs)
 	change.New, change.Pack = tip.toID(), encodePack(len(change.Entries), change.Entries...)
 	return change
 }
