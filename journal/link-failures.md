@@ -35,7 +35,8 @@ These were found by reading the code before the first run, so none has a figure 
 A caller cannot tell a dead node from a failed link, so every dead node attracts relay dials. They run beside the
 direct dial, and a call waits for one for at most 100 ms, so failover does not wait for them. Their interval doubles
 from 250 ms to 8 s for each peer, and a node starts at most 32 a second. Only nodes with an open direct connection are
-asked, so a node that is cut off from all others dials nothing. The cost at 1,000 nodes is computed, not measured:
+asked, so a node that is cut off from all others dials nothing. With relays, three failovers each in the fault
+harness on two cores took 1.21 to 1.35 s after a kill, 1.35 to 1.41 s after a pause and 1.27 to 1.52 s after a cut-off. The cost at 1,000 nodes is computed, not measured:
 a dead node causes at most 250 extra handshakes a second in the whole cluster, spread over all nodes.
 
 ## Results
@@ -43,3 +44,5 @@ a dead node causes at most 250 extra handshakes a second in the whole cluster, s
 On five machines at 70% load, the slowest request took 1.5 s with a link cut in both directions and 1.9 s with one
 direction cut, and none failed. No node was unready.
 The time is that of detecting silence. On one machine with network namespaces it was 1.2 s.
+With the whole fault harness on two
+cores, and its liveness check as extra load, the slowest requests of three runs took 1.4, 2.8 and 4.3 s.
