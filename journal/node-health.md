@@ -29,7 +29,7 @@ expires last after a common stall would find itself alone.
 With all five disks capped at 10 IOPS, probes took 0.25 to 2.25 s on four nodes. The fifth had a second loop
 device below its data, reached 3 s, and was unready for 5 s. A factor of 8 would have avoided that, but would take
 6 s to detect a real hang when peers report 0.75 s, so it stays 4. In that run the Raft rule, which is absolute at 1.5 s,
-was crossed by every node in turn, and reads failed with "not the serving leader".
+was crossed by every node in turn, and reads failed with "not the serving leader". [soak.md](soak.md) has the change that followed.
 
 ## Workers
 
