@@ -69,6 +69,18 @@ func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
 	}
 }
 
+func TestFleet_reportsThreeWindows(t *testing.T) {
+	t.Parallel()
+	arguments := "fleet --nodes=4 --server-cpus= --sessions=8 --clients=4 --warmup=0s --duration=1s --open-loop-duration=1s --kill-duration=2s"
+	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t)+"+tls")
+	require.Len(t, reports, 3)
+	require.Contains(t, output, "while n3 is killed")
+	require.Empty(t, reports[1].Errors)
+	for _, result := range reports[:2] {
+		require.Positive(t, result.Total.Outcomes[report.Completed], output)
+	}
+}
+
 func TestNeighbours_runsEveryTenant(t *testing.T) {
 	arguments := "neighbours --scale=0.002 --rate=50 --sessions=8 --clients=4 --warmup=0s --duration=200ms"
 	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t))

@@ -81,12 +81,13 @@ func newColdCommand() *cobra.Command {
 }
 
 func newFleetCommand() *cobra.Command {
-	s := scenario.Cold{Session: scenario.Session{BaselineCount: 4, FullClonePercent: 10}}
+	s := scenario.Fleet{Cold: scenario.Cold{Session: scenario.Session{BaselineCount: 4, FullClonePercent: 10}}}
 	command := newScenarioCommand("fleet", "The main job on 12 nodes with client TLS, at saturation and then at 70% of it", &s, func(flags *pflag.FlagSet) {
 		addLoadFlags(flags, &s.Load, 256)
 		addShapeFlags(flags, &s.Shape)
 		addCountFlag(flags, &s.SessionCount, "sessions", 30_000, "live sessions")
-		flags.BoolVar(&s.SkipOpenLoop, "saturation-only", false, "omit the window at 70% of saturation")
+		flags.DurationVar(&s.OpenLoopDuration, "open-loop-duration", 330*time.Second, "length of the window at 70% of saturation; 0 omits it")
+		flags.DurationVar(&s.KillDuration, "kill-duration", time.Minute, "length of a last window at 70% in which a node is killed; 0 omits it")
 	})
 	for name, value := range map[string]string{"duration": "330s", "nodes": "12", "server-cpus": "0-11"} {
 		flag := command.Flag(name)

@@ -74,7 +74,7 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 	if err := runTasks(ctx, s.SessionCount, setupClients, r.staggerSlot); err != nil {
 		return err
 	}
-	if err := r.separateOwner(); err != nil {
+	if err := r.separateOwner(s.SeparateOwner); err != nil {
 		return err
 	}
 	if err := measure(r, load); err != nil {
@@ -88,8 +88,8 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 	})
 }
 
-func (r *sessionRun) separateOwner() (err error) {
-	if r.SeparateOwner == "" {
+func (r *sessionRun) separateOwner(node string) (err error) {
+	if node == "" {
 		return nil
 	}
 	var names []string
@@ -98,7 +98,7 @@ func (r *sessionRun) separateOwner() (err error) {
 			names = append(names, a.ref.repository.name)
 		}
 	}
-	r.run.separated, err = r.run.findOwnedShards(r.SeparateOwner, names)
+	r.run.separated, err = r.run.findOwnedShards(node, names)
 	return err
 }
 
