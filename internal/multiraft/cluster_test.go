@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/status"
 	"gitfleet/internal/transport"
 	"gitfleet/internal/transport/transporttest"
 )
@@ -174,8 +175,13 @@ func (c *testCluster) waitForLeader(shard model.ShardID) (leader *Group, term ui
 // and returns the index.
 func (c *testCluster) proposeEntry(data []byte) uint64 {
 	c.t.Helper()
-	leader, term := c.waitForLeader(testShard)
-	result, err := leader.Propose(term, data)
+	var result any
+	var err error
+	// A leader refuses proposals while it demotes a stopped node.
+	for isRefused := true; isRefused; isRefused = status.GetCode(err) == status.NotLeader {
+		leader, term := c.waitForLeader(testShard)
+		result, err = leader.Propose(term, data)
+	}
 	require.NoError(c.t, err)
 	c.checksum = crc32.Update(c.checksum, crc32.IEEETable, data)
 	require.Equal(c.t, c.checksum, result.(checksumState).checksum)
