@@ -17,6 +17,7 @@ import (
 	"gitfleet/bench/gitclient"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
 
@@ -206,4 +207,23 @@ func TestWorker_largeActorsStayInTheirOwnWorkers(t *testing.T) {
 	cluster.runClients(t, func(client int) error {
 		return pushCommit(remotes[client%len(remotes)], new(gittest.PackBuilder), fmt.Sprint("refs/heads/b", client), tip)
 	})
+}
+
+func TestNode_boundsWorkersByItsMemory(t *testing.T) {
+	const maxWorkerCount = 8 // What 2 GiB hold besides the heap.
+	cluster := startSingleWorkerCluster(t, "--memory-bytes=2GiB")
+	cluster.runClients(t, func(client int) error {
+		var created api.Repository
+		if err := cluster.Nodes[0].TryCall(http.MethodPost, "/v1/repos", api.CreateRequest{Name: fmt.Sprint("large/", client)}, &created); err != nil {
+			return err
+		}
+		var builder gittest.PackBuilder
+		remote, commit := cluster.getRemote(created), builder.AddCommit(testcluster.GenerateBytes(uint64(client), model.MaxRowPackBytes+2<<20))
+		if err := pushCommit(remote, &builder, mainRef, commit); err != nil {
+			return err
+		}
+		_, err := remote.Fetch(gitclient.FetchRequest{Ref: mainRef, Depth: 1, Pack: io.Discard})
+		return errors.Join(err, cluster.callRepository(remote, http.MethodGet, "/archive", nil))
+	})
+	require.LessOrEqual(t, cluster.SumMetric("gitfleet_workers"), float64(maxWorkerCount+2*2)) // A follower has a shared and a spare worker.
 }

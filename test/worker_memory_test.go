@@ -23,14 +23,14 @@ type singleWorkerCluster struct {
 	endpoint *gitclient.Endpoint
 }
 
-func startSingleWorkerCluster(t *testing.T) singleWorkerCluster {
+func startSingleWorkerCluster(t *testing.T, flags ...string) singleWorkerCluster {
 	if _, err := cgroup.Open(); err != nil {
 		t.Skip("no writable memory cgroup:", err)
 	}
 	if testcluster.HasRaceDetector() {
 		t.Skip("the race detector multiplies memory use")
 	}
-	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--workers=1", "--checkpoint-bytes=33554432"}})
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: append(flags, "--workers=1", "--checkpoint-bytes=33554432")})
 	endpoint, err := gitclient.NewEndpoint(cluster.Nodes[0].URL)
 	require.NoError(t, err)
 	endpoint.Timeout = testcluster.Timeout
