@@ -38,6 +38,12 @@ The main job on three nodes and two vCPUs of a busy machine, alternating runs, s
 653, 799, 737 before and 723, 711, 668 with accounts. A run of 300 sessions made four exclusive calls, one for each
 baseline's push.
 
+With 96 clients mixing six kinds of large request on 24 repositories for 20 s, the shared worker's anonymous memory
+peaked at 90 MiB. An exclusive worker peaked at 99 MiB, for a REST commit to a tree of 16 MiB.
+
+A cgroup for every actor remains an option. With 1,000 uniformly active sessions and 128 such workers a node, an operation
+cost 1,040 µs against 743 µs in shared workers, one run each.
+
 ## CPU time
 
 An account also counts work. Above 1 MiB of memory or work a call takes one of two extra threads, or leaves.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -226,4 +228,26 @@ func TestNode_boundsWorkersByItsMemory(t *testing.T) {
 		return errors.Join(err, cluster.callRepository(remote, http.MethodGet, "/archive", nil))
 	})
 	require.LessOrEqual(t, cluster.SumMetric("gitfleet_workers"), float64(maxWorkerCount+2*2)) // A follower has a shared and a spare worker.
+}
+
+func TestNode_sendsRepeatedClonesFromPageCache(t *testing.T) {
+	const packBytes = 100 << 20
+	cluster := startSingleWorkerCluster(t)
+	remote, _ := cluster.createRepository(t, "hot/pack", func(builder *gittest.PackBuilder) object.ID {
+		return builder.AddCommit(testcluster.GenerateBytes(1, packBytes))
+	})
+	node, err := procfs.NewProc(cluster.Nodes[0].PID)
+	require.NoError(t, err)
+	var checksums []uint32
+	var anonymousBytes []uint64
+	for range 16 {
+		checksum := crc32.NewIEEE()
+		_, err := remote.Fetch(gitclient.FetchRequest{Ref: mainRef, Pack: checksum})
+		require.NoError(t, err)
+		status, err := node.NewStatus()
+		require.NoError(t, err)
+		checksums, anonymousBytes = append(checksums, checksum.Sum32()), append(anonymousBytes, status.RssAnon)
+	}
+	require.Len(t, slices.Compact(checksums), 1)
+	require.Less(t, slices.Max(anonymousBytes), anonymousBytes[0]+packBytes/2)
 }
