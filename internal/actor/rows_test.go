@@ -96,3 +96,30 @@ func TestHost_writesOnlyInlinePacksAndPairsOfFilesAtClusterVersion1(t *testing.T
 	require.Len(t, merged.Change.AddedBlobs, 2)
 	require.Len(t, merged.Change.RetiredBlobs, 2)
 }
+
+// BenchmarkActivation_packSizes loads a repository with five packs of one size from its database.
+func BenchmarkActivation_packSizes(b *testing.B) {
+	for _, kind := range []string{"inline", "rows", "files"} {
+		for _, size := range []int{300 << 10, 1000 << 10} {
+			b.Run(fmt.Sprint(kind, "/", size>>10, "KiB"), func(b *testing.B) {
+				r := newTestNode(b).createRepository()
+				if kind == "inline" {
+					r.node.clusterVersion = model.ClusterVersion1
+				}
+				for number := range 5 {
+					if mutation := newFileCommit(fmt.Sprint(number), newRandomContent(size)); kind == "files" {
+						r.pushLarge(mutation.Pack, mutation.Updates...)
+					} else {
+						r.pushAccepted(mutation)
+					}
+				}
+				r.checkpoint()
+				for b.Loop() {
+					r.node.host.Evict([]model.RepoID{r.state.ID})
+					r.node.host.blobPacks.packs.Clear()
+					r.openView()
+				}
+			})
+		}
+	}
+}

@@ -78,17 +78,23 @@ func BenchmarkCheckpoint_busyRepository(b *testing.B) {
 	}
 }
 
-// BenchmarkCheckpoint_rowBlobs writes a new database with five row blobs.
-func BenchmarkCheckpoint_rowBlobs(b *testing.B) {
-	for _, packBytes := range []int{300 << 10, 1 << 20} {
-		h := newHistory(b, 1, 5, packBytes, 1000)
-		b.Run(fmt.Sprint(packBytes>>10, "KiB"), func(b *testing.B) {
-			start := readProcessCPU()
+// BenchmarkCheckpoint_rowBlob writes a new database with one row blob, and then makes the
+// copy that every later update of its tables needs. See journal/chunked-rows.md.
+func BenchmarkCheckpoint_rowBlob(b *testing.B) {
+	for _, packKiB := range []int{300, 1 << 10, 16 << 10, 64 << 10, 600 << 10} {
+		b.Run(fmt.Sprint(packKiB, "KiB"), func(b *testing.B) {
+			h := newHistory(b, 1, 1, packKiB<<10*5/3, 1000) // The first pack has 3/5 of the mean size.
+			var writeCPU, copyCPU time.Duration
 			for b.Loop() {
 				require.NoError(b, Remove(h.directory, h.repo))
-				require.NoError(b, h.checkpoint(1, 5))
+				start := readProcessCPU()
+				require.NoError(b, h.checkpoint(1, 1))
+				written := readProcessCPU()
+				require.NoError(b, h.checkpoint(2, 1))
+				writeCPU, copyCPU = writeCPU+written-start, copyCPU+readProcessCPU()-written
 			}
-			b.ReportMetric(float64((readProcessCPU()-start).Microseconds())/float64(5*b.N), "cpu-us/pack")
+			b.ReportMetric(writeCPU.Seconds()*1e3/float64(b.N), "write-cpu-ms")
+			b.ReportMetric(copyCPU.Seconds()*1e3/float64(b.N), "copy-cpu-ms")
 		})
 	}
 }

@@ -132,8 +132,9 @@ func (r *replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	size, err := r.copyDatabase(ctx, source, snapshot)
 	switch status.GetCode(err) {
 	case "":
-		limiter := r.config.Blobs.RepairLimiter()
-		return limiter.WaitN(ctx, min(int(size), limiter.Burst()))
+		for limiter := r.config.Blobs.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {
+			err = limiter.WaitN(ctx, min(int(size), limiter.Burst()))
+		}
 	case status.NotFound:
 		return nil // The log after the checkpoint releases the repository.
 	case status.Corrupt:
