@@ -48,17 +48,21 @@ func retryRefusals(call func() error) (err error) {
 	return err
 }
 
-func TestWorker_manyInlinePacksStayWithinCgroup(t *testing.T) {
+func TestWorker_manyInlinePacksStayWithinCgroup(t *testing.T) { pushManyPacks(t, 48, 60<<10) }
+
+func TestWorker_manyRowBlobsStayWithinCgroup(t *testing.T) { pushManyPacks(t, 12, 240<<10) }
+
+func pushManyPacks(t *testing.T, pushCount, fileBytes int) {
 	cluster := startSingleWorkerCluster(t)
 	var clients errgroup.Group
 	for index := range 96 {
 		remote := cluster.getRemote(cluster.Nodes[0].CreateRepository(fmt.Sprint("packs/", index)))
 		clients.Go(func() (err error) {
 			var tip object.ID
-			for number := 0; number < 12 && err == nil; number++ {
+			for number := 0; number < pushCount && err == nil; number++ {
 				var builder gittest.PackBuilder
 				update := gitclient.Update{Ref: "refs/heads/main", Old: tip}
-				tip = builder.AddCommit(testcluster.GenerateBytes(uint64(number), 240<<10), tip)
+				tip = builder.AddCommit(testcluster.GenerateBytes(uint64(number), fileBytes), tip)
 				update.New = tip
 				err = retryRefusals(func() error {
 					return remote.Push(gitclient.PushRequest{Updates: []gitclient.Update{update}, Pack: builder.Encode()})

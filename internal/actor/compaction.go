@@ -107,7 +107,7 @@ func getMaxLoggedMergeBytes(request *actorapi.StageRequest, isFlattening bool, p
 	case request.ClusterVersion >= model.ClusterVersion2:
 		maxBytes = model.MaxRowMergeBytes
 	case isFlattening: // A fork is waiting, and one log entry is faster than two replicated files.
-		maxBytes = model.MaxInlinePackBytes
+		maxBytes = model.MaxSmallPushBytes
 	}
 	var packBytes int64
 	for _, opened := range packs {

@@ -20,7 +20,7 @@ import (
 func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
 	newBlobPack := func(size int64) *layer.Pack { return &layer.Pack{DataBlob: &model.Blob{Size: size}} }
 	content, repo := make([]byte, model.MaxInlinePackBytes), model.NewRepoID(1)
-	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 18, "rows": 20, "mixed": 27} {
+	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 16, "rows": 20, "mixed": 27} {
 		random := rand.New(rand.NewPCG(1, 1))
 		own := new(layer.Layer)
 		var pushedBytes, rewrittenBytes int64

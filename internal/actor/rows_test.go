@@ -68,7 +68,7 @@ func TestHost_Compact_storesRowsUpToTheirLimitAndFilesAbove(t *testing.T) {
 			isDue = r.pushAccepted(newFileCommit(fmt.Sprint(r.state.Seq), content)).NeedsMinorCompaction
 		}
 	}
-	pushUntilDue(200 << 10)
+	pushUntilDue(model.MaxInlinePackBytes - 1000)
 	r.node.restartHosts()
 	merged := r.compact()
 	r.pushAccepted(newDeltaCommit("rows", content))

@@ -4,7 +4,10 @@ import "gitfleet/internal/git/object"
 
 const (
 	// MaxInlinePackBytes is the largest pack that is stored as one row and that an actor keeps in memory.
-	MaxInlinePackBytes = 256 << 10
+	MaxInlinePackBytes = 64 << 10
+	// MaxSmallPushBytes is the largest request that a gateway does not admit as an upload. At cluster
+	// version 1 it also takes the place of the other limits.
+	MaxSmallPushBytes = 256 << 10
 	// MaxRowPackBytes is the largest pushed pack that travels in the log and is stored as chunk rows.
 	// A larger one costs less as a file. See journal/chunked-rows.md.
 	MaxRowPackBytes = 1 << 20
@@ -15,7 +18,7 @@ const (
 // GetMaxLoggedPackBytes returns the largest pushed pack that travels in the log at version v.
 func (v ClusterVersion) GetMaxLoggedPackBytes() int {
 	if v < ClusterVersion2 {
-		return MaxInlinePackBytes
+		return MaxSmallPushBytes
 	}
 	return MaxRowPackBytes
 }

@@ -46,8 +46,8 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 	created := cluster.Nodes[0].CreateRepository(repositoryName)
 	source, pushedBytes := testcluster.NewWorkTree(t), int64(0)
 	sizes := []int{300 << 10, model.MaxRowPackBytes - 1000, 100}
-	for range 10 { // These start a compaction.
-		sizes = append(sizes, 230<<10)
+	for range 36 { // These start a compaction.
+		sizes = append(sizes, 60<<10)
 	}
 	for index, size := range sizes {
 		source.CommitFile(fmt.Sprint(index), testcluster.GenerateBytes(uint64(index), size))

@@ -21,13 +21,15 @@ import (
 
 const (
 	smallPushBytes = 200
-	// inlinePushBytes is just below the size from which a pack is stored as a blob.
-	inlinePushBytes = 230 << 10
+	// inlinePushBytes is just below the size from which cluster version 2 stores a pack as chunk rows.
+	inlinePushBytes = 62 << 10
+	// fillerPushBytes travels in the log at every cluster version.
+	fillerPushBytes = 230 << 10
 	// rowPushBytes is a blob at cluster version 1, and chunk rows at version 2.
 	rowPushBytes   = 600 << 10
 	largePushBytes = model.MaxRowPackBytes
 	// compactionPushCount pushes of inlinePushBytes start a compaction.
-	compactionPushCount = 10
+	compactionPushCount = 34
 )
 
 // dataSet is what a cluster has acknowledged, and the checks that it is still served.
@@ -207,7 +209,7 @@ func (d *dataSet) verifyRepository(expected *repository, node *testcluster.Node)
 // waitWithCheckpoints fills the logs, which causes checkpoints, until check returns nil.
 func (d *dataSet) waitWithCheckpoints(check func() error) {
 	source := testcluster.NewWorkTree(d.t)
-	source.CommitFile("filler", testcluster.GenerateBytes(0, inlinePushBytes))
+	source.CommitFile("filler", testcluster.GenerateBytes(0, fillerPushBytes))
 	testcluster.WaitUntil(d.t, func() error {
 		filler := d.node.CreateRepository(fmt.Sprint("filler/", len(d.fillerIDs)))
 		d.fillerIDs = append(d.fillerIDs, filler.ID)

@@ -32,7 +32,7 @@ func allowLongPause(body io.Reader, isAllowed bool) {
 	}
 }
 
-// serveLargePush serves a push whose commands or pack exceed the inline limit. Its body is prefix followed by rest.
+// serveLargePush serves a push whose commands or pack exceed model.MaxSmallPushBytes. Its body is prefix followed by rest.
 func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Reader) error {
 	received, err := e.ticket.HoldBytes(ctx, prefix)
 	if err != nil {

@@ -36,11 +36,11 @@ func (e *exchange) servePush(ctx context.Context) error {
 		return err
 	}
 	defer decoded.release()
-	body, err := e.ticket.ReadBody(ctx, decoded.reader, decoded.size, model.MaxInlinePackBytes)
+	body, err := e.ticket.ReadBody(ctx, decoded.reader, decoded.size, model.MaxSmallPushBytes)
 	if err != nil {
 		return err
 	}
-	if len(body) > model.MaxInlinePackBytes {
+	if len(body) > model.MaxSmallPushBytes {
 		return e.serveLargePush(ctx, body, decoded.reader)
 	}
 	if err := e.ticket.Enter(ctx, e.Admission.Continuation); err != nil {

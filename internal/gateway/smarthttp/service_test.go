@@ -68,7 +68,7 @@ func encodeDeletions(count int) (body []byte) {
 }
 
 func TestService_Serve_slowPush(t *testing.T) {
-	body := encodeDeletions(model.MaxInlinePackBytes / 80)
+	body := encodeDeletions(model.MaxSmallPushBytes / 80)
 	keepalives := strings.Repeat(pktline.KeepalivePacket, 2)
 	for code, expectedText := range map[status.Code]string{
 		"":                    "ok refs/heads/b0",
