@@ -22,7 +22,7 @@ other work shared the disk.
 
 File reads include the checksum. Files also need no worker to serve them, can be mapped,
 free their space on unlink, and leave the database small enough to copy whole. Packs of at
-most 256 KB stay rows.
+most 256 KB stayed rows; [chunked-rows.md](chunked-rows.md) later raised that limit.
 
 Paced writeback is slower and varies more (the 201 MB/s run was the first). It is kept
 because one unpaced sync delays the Raft log by a small push's whole 50 ms latency budget.
