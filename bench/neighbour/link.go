@@ -51,6 +51,9 @@ func (s *linkSocket) countBytes(direction *int, count int) {
 }
 
 func (s *linkSocket) Read(buffer []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil {
+		return 0, err
+	}
 	if s.bytesPerSecond > 0 {
 		buffer = buffer[:min(len(buffer), slowChunkBytes)]
 	}

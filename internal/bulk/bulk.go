@@ -21,6 +21,8 @@ const (
 	timeSlice = time.Millisecond
 	// After shortSliceCount slices a transfer is long. Short ones then get every other turn.
 	shortSliceCount = 16
+	// maxSlicePause bounds the wait of a short transfer behind a long one that pauses.
+	maxSlicePause = 8 * timeSlice
 )
 
 func countSlots() int64 { return int64(max(runtime.GOMAXPROCS(0)-1, 1)) }
@@ -51,6 +53,9 @@ func (s *Slot) BeginTransfer(key scheduler.Key) {
 func (s *Slot) Acquire() {
 	if s == nil || s.permit.Load() != nil && time.Since(s.acquiredAt) < timeSlice {
 		return
+	}
+	if s.permit.Load() != nil && s.sliceCount > shortSliceCount {
+		time.Sleep(Writes.ComputePause(s.acquiredAt, maxSlicePause))
 	}
 	s.Release()
 	s.sliceCount++

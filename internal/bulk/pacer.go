@@ -24,7 +24,7 @@ const (
 )
 
 var pauseSeconds = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "gitfleet_bulk_write_pause_seconds_total", Help: "Time for which uploads and blob copies paused in favor of small pushes.",
+	Name: "gitfleet_bulk_write_pause_seconds_total", Help: "Time for which uploads, blob copies, long clones and exclusive workers paused in favor of small pushes.",
 })
 
 // Writes paces the uploads and blob copies of this process.
@@ -41,6 +41,8 @@ type Pacer struct {
 	writeLock    *scheduler.Queue
 	pendingPause time.Duration
 
+	smallPushes activity
+
 	mutex      sync.Mutex
 	controller pauseController
 }
@@ -51,7 +53,9 @@ func newPacer() *Pacer {
 
 // RecordSmallPush reports that a replica on this node has stored a small push.
 func (p *Pacer) RecordSmallPush() {
-	p.contendedUntil.Store(int64(time.Since(p.epoch) + contentionPeriod))
+	now := time.Since(p.epoch)
+	p.smallPushes.recordOperation(now)
+	p.contendedUntil.Store(int64(now + contentionPeriod))
 }
 
 // RecordLatency reports that this node has finished, as the owner, a small push that began at start.
@@ -80,4 +84,30 @@ func (p *Pacer) RunWrite(offset int64, write func(isContended bool)) {
 		pauseSeconds.Add(pause.Seconds())
 		time.Sleep(pause)
 	}
+}
+
+// IsBusy reports whether this node stores small pushes frequently.
+func (p *Pacer) IsBusy() bool { return p.smallPushes.isActive(time.Since(p.epoch)) }
+
+// BeginLongCall keeps the small pushes during a long call out of the baseline.
+func (p *Pacer) BeginLongCall() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.controller.extendWork(time.Now(), ratioLifetime)
+}
+
+// ComputePause returns how long to leave idle the CPU that long work has used since start. That is 0
+// unless small pushes are frequent, and slower than they were without long work.
+func (p *Pacer) ComputePause(start time.Time, limit time.Duration) time.Duration {
+	if !p.IsBusy() {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	p.controller.extendWork(start, now.Sub(start))
+	pause := min(time.Duration(float64(now.Sub(start))*2*(p.controller.ratio-minPauseRatio)), limit)
+	p.controller.extendWork(now, pause)
+	pauseSeconds.Add(pause.Seconds())
+	return pause
 }

@@ -50,3 +50,26 @@ func TestPacer_pauseFollowsPushLatencyWithinBounds(t *testing.T) {
 		assert.InDelta(t, minPauseRatio, measureRatio(baseline), 0.01)
 	})
 }
+
+func TestPacer_ComputePause_onlyWhileFrequentSmallPushesSuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newPacer()
+		runCall := func(pushCount int, pushLatency time.Duration) time.Duration {
+			start := time.Now()
+			for range pushCount {
+				time.Sleep(time.Second / time.Duration(pushCount))
+				pacer.RecordSmallPush()
+				pacer.RecordLatency(time.Now().Add(-pushLatency))
+			}
+			return pacer.ComputePause(start, time.Minute)
+		}
+		runCall(500, time.Millisecond)
+		for _, step := range []struct {
+			pushCount             int
+			pushLatency, expected time.Duration
+		}{{500, time.Millisecond, 0}, {500, 5 * time.Millisecond, 7 * time.Second}, {10, 5 * time.Millisecond, 0}, {500, time.Millisecond, 0}} {
+			pacer.BeginLongCall()
+			assert.Equal(t, step.expected, runCall(step.pushCount, step.pushLatency), step)
+		}
+	})
+}

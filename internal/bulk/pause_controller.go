@@ -34,11 +34,18 @@ type pauseController struct {
 
 // addWrite returns the pause after a write.
 func (c *pauseController) addWrite(start, end time.Time) time.Duration {
+	c.extendWork(start, end.Sub(start))
+	return time.Duration(float64(end.Sub(start)) * c.ratio)
+}
+
+// extendWork records bulk work, or a pause of it, that may end in the future.
+func (c *pauseController) extendWork(start time.Time, duration time.Duration) {
 	if start.Sub(c.lastWrite) > ratioLifetime {
 		c.ratio = initialPauseRatio
 	}
-	c.lastWrite = end
-	return time.Duration(float64(end.Sub(start)) * c.ratio)
+	if end := start.Add(duration); end.After(c.lastWrite) {
+		c.lastWrite = end
+	}
 }
 
 func (c *pauseController) addPush(start time.Time, latency time.Duration) {

@@ -28,6 +28,8 @@ type route struct {
 	isExclusive bool
 	// isLong is set for a call that is known to keep an exclusive worker beyond exclusiveQuantum.
 	isLong bool
+	// isMaintenance is set for a compaction or a checkpoint, for which small pushes may have to wait.
+	isMaintenance bool
 	// isDerivation is set for a call that calls on actors wait for.
 	isDerivation bool
 	// requestBytes is the memory that the call needs whatever the repository contains.
@@ -114,6 +116,8 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		chosen.key, chosen.queue, chosen.isLong = request.Repo.GetFamilyKey(), p.queues.write, request.IsMajor
 		if methodID == actorapi.Ingest.GetID() {
 			chosen.queue, chosen.isExclusive = p.queues.upload, true
+		} else {
+			chosen.isMaintenance = true
 		}
 	case *actorapi.DeriveRequest:
 		chosen.key, chosen.isDerivation = request.GetRequester(), true
@@ -123,7 +127,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 			chosen.queue = p.queues.deriveLeaf
 		}
 	case *actorapi.CheckpointRequest:
-		chosen.queue, chosen.usesActor = p.queues.database, false
+		chosen.queue, chosen.usesActor, chosen.isMaintenance = p.queues.database, false, true
 	case *actorapi.EventsRequest:
 		chosen.key, chosen.queue, chosen.usesActor = request.Repo.GetFamilyKey(), p.queues.database, false
 	case *model.Snapshot:

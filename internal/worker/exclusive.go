@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"gitfleet/internal/actorapi"
+	"gitfleet/internal/bulk"
 	"gitfleet/internal/scheduler"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	trimDelay = time.Second
 	// A reserved worker stops after reservationTimeout without a call.
 	reservationTimeout = time.Minute
+	// maxCallPause bounds how long a queue with a backlog leaves a worker idle after a call.
+	maxCallPause = 2 * time.Second
 )
 
 // exclusiveWorkers lends processes to one call at a time. A worker keeps the actors of its last
@@ -53,18 +57,23 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	var preempt context.CancelFunc
 	acquired.preempted, preempt = context.WithCancel(context.Background())
 	request := scheduler.Request{Key: chosen.key, IsLong: chosen.isLong, Preempt: preempt}
-	if acquired.call, err = acquirePermit(ctx, chosen.queue, request); err != nil {
+	permit, err := acquirePermit(ctx, chosen.queue, request)
+	if err != nil {
 		return lease{}, err
 	}
 	borrowed, err := e.borrowProcess(ctx, chosen.affinity)
 	if err != nil {
 		e.returnProcess(nil, affinity{})
-		acquired.end(true)
+		permit.Release()
 		return lease{}, err
 	}
 	exclusiveJobs.Inc()
-	delay := lowPriorityDelay
-	if _, waitingCount := chosen.queue.GetUsage(); waitingCount > 0 {
+	start, delay, preempted := time.Now(), lowPriorityDelay, acquired.preempted
+	isPaced := !chosen.isMaintenance && hasBacklog(chosen.queue)
+	if isPaced {
+		bulk.Writes.BeginLongCall()
+	}
+	if hasBacklog(chosen.queue) || bulk.Writes.IsBusy() {
 		delay = 0 // A stream of short calls takes as much CPU time as a long one.
 	}
 	keepPriority := time.AfterFunc(delay, borrowed.lowerPriority).Stop
@@ -73,12 +82,26 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 			borrowed.lowerPriority() // The timer's call may not have begun.
 		}
 		// An abandoned call would share the memory with the next one.
-		if _, waitingCount := chosen.queue.GetUsage(); !isFinished || borrowed.hasLowPriority.Load() && waitingCount == 0 && !chosen.affinity.isMoved {
+		if !isFinished || borrowed.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !bulk.Writes.IsBusy() && !chosen.affinity.isMoved {
 			borrowed.stop()
 		}
 		e.returnProcess(borrowed, chosen.affinity)
+		if !isPaced {
+			permit.Release()
+			return
+		}
+		// The results of a call cost the node CPU time too, which no priority limits.
+		go func() {
+			defer permit.Release()
+			wait.Sleep(preempted, bulk.Writes.ComputePause(start, maxCallPause))
+		}()
 	}
 	return acquired, nil
+}
+
+func hasBacklog(queue *scheduler.Queue) bool {
+	_, waitingCount := queue.GetUsage()
+	return waitingCount > 0
 }
 
 // borrowProcess returns a worker that holds no state other than that of requested.
@@ -174,7 +197,7 @@ func (e *exclusiveWorkers) trimIdle(w *idleWorker) {
 			defer e.mutex.Unlock()
 			e.stopIdle(w)
 		})
-	} else if e.countUnreserved() > maxUnreservedCount || w.process.hasLowPriority.Load() {
+	} else if e.countUnreserved() > maxUnreservedCount || w.process.hasLowPriority.Load() && !bulk.Writes.IsBusy() {
 		e.stopIdle(w)
 		return
 	}

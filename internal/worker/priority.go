@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// An exclusive worker drops by lowPriority after lowPriorityDelay, or at once if other calls wait.
-	// That cannot be undone without privileges, so the worker is replaced when its queue is empty.
+	// An exclusive worker drops by lowPriority after lowPriorityDelay, or at once if other calls wait
+	// or small pushes are frequent. That cannot be undone without privileges, so it is replaced afterwards.
 	lowPriorityDelay = 500 * time.Millisecond
 	// lowPriority is the difference of nice values that gives a tenth of the node's CPU weight.
 	lowPriority = 10

@@ -11,6 +11,9 @@ import (
 // deferredAcceptSeconds is how long the kernel withholds a connection that has sent nothing.
 const deferredAcceptSeconds = 1
 
+// maxUnsentBytes bounds what the kernel buffers for a slow client, beyond the bytes in flight.
+const maxUnsentBytes = 256 << 10
+
 // Listen returns a listener whose sockets need few system calls and packets.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1}
@@ -24,6 +27,7 @@ func Listen(address string) (net.Listener, error) {
 	// a response carries the acknowledgment of its request.
 	_ = raw.Control(func(descriptor uintptr) {
 		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferredAcceptSeconds))
 	})
 	if err != nil {
