@@ -53,12 +53,13 @@ func newController(directory string, processorCount int64) *Controller {
 	slots := min(maxSlotsPerProcessor*processorCount, maxSlots)
 	initial := newSlotQueue(scheduler.Config{Name: "initial", Capacity: slots, Share: 128, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
 	bodyBytes := quota.RequestBodies.GetBytes()
+	content := newSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: 30 * time.Second})
 	return &Controller{
 		Initial:      initial,
 		Continuation: newSlotQueue(scheduler.Config{Name: "continuation", Capacity: slots, Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
-		Content:      newSlotQueue(scheduler.Config{Name: "content", Capacity: 128, Share: 32, MaxWaiting: 1024, Timeout: 30 * time.Second}),
+		Content:      content,
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
-		load:         newLoadController(initial, min(minSlotsPerProcessor*processorCount, slots), slots),
+		load:         newLoadController(initial, content, min(minSlotsPerProcessor*processorCount, slots), slots),
 		bodyBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "bytes", Capacity: bodyBytes, LongCapacity: bodyBytes / 3 * 2, Share: bodyBytes / 3,
 			MaxWaiting: 1024, Timeout: 30 * time.Second,

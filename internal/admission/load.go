@@ -21,6 +21,9 @@ const (
 	// maxSlotsPerProcessor covers the requests that wait for a failover.
 	maxSlotsPerProcessor = 1024
 	maxSlots             = 4096
+	// Content calls cost more than other requests and are not refused, so they get a fraction of the slots.
+	slotsPerContentSlot = 8
+	maxContentSlots     = 128
 	// A request that runs for a quantum is waiting in a queue of its owner, and its slot is lent to
 	// another. If that is true of more than one in maxLongRatio, the owners are overloaded too, and
 	// the quantum grows.
@@ -49,7 +52,7 @@ var (
 // processors, and decides which new operations to refuse. A slow or failed owner makes requests slow
 // but leaves the processors idle, so it does not look like overload. See journal/admission-control.md.
 type loadController struct {
-	queue              *scheduler.Queue
+	queue, content     *scheduler.Queue
 	minSlots, maxSlots int64
 	// readDelay returns the mean scheduling delay since its last call.
 	readDelay func() time.Duration
@@ -74,8 +77,8 @@ type loadController struct {
 	lastShortBacklog, lastRefusal time.Duration
 }
 
-func newLoadController(queue *scheduler.Queue, minSlots, maxSlots int64) *loadController {
-	l := &loadController{queue: queue, minSlots: minSlots, maxSlots: maxSlots, slots: maxSlots, quantum: minQuantum, readDelay: new(delayMeter).readMean, epoch: time.Now()}
+func newLoadController(queue, content *scheduler.Queue, minSlots, maxSlots int64) *loadController {
+	l := &loadController{queue: queue, content: content, minSlots: minSlots, maxSlots: maxSlots, slots: maxSlots, quantum: minQuantum, readDelay: new(delayMeter).readMean, epoch: time.Now()}
 	l.shortBacklog.Store(minSlots)
 	return l
 }
@@ -137,6 +140,7 @@ func (l *loadController) advanceWindow() {
 	l.resizeQueue(delay > maxSchedulingDelay, wasIdle)
 	l.adaptQuantum(l.longCount.Swap(0)*maxLongRatio > max(l.finishedCount.Swap(0), maxLongRatio))
 	l.queue.SetLimits(l.slots, l.quantum)
+	l.content.SetLimits(min(max(l.slots/slotsPerContentSlot, 2), maxContentSlots), minQuantum)
 	l.shortBacklog.Store(max(admitted*int64(overloadWait)/int64(elapsed), l.minSlots))
 	if wasIdle || 2*backlogged <= admitted+refused {
 		l.lastShortBacklog = now
