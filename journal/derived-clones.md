@@ -69,6 +69,10 @@ The ranges omit the first clone and one outlier in each series, of up to 173 ms.
 | The nearest | 107, 106 | 159, 166 |
 | The nearest on each side (chosen) | 102, 98 | 139, 145 |
 
+## Unshallowing
+
+Planning `--unshallow` of git/git takes about 10 s with [new deltas](new-deltas.md). Of 16 concurrent ones on two exclusive workers, four reached the queue's timeout of 60 s. A derivation can now exclude commits and be thin, so clients with the same shallow commits share one: all 16 finished in 20 s instead of up to 70 s, for 18 s of CPU instead of 136 s. That needs those commits to lie in the stable packs; otherwise the result would repeat the client's trees, and the request is planned alone.
+
 ## Losing a derived pack during a clone
 
 Only its builder has a derived pack, so that node's crash aborted the clones that were streaming it.

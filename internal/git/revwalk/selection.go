@@ -50,21 +50,21 @@ func (w *Walker) SelectRange(selection *Selection, commits *Range, filter protoc
 	return selector.removeRedundantObjects()
 }
 
-// SelectHistory returns the objects of commits, which must exclude nothing. For a single
-// commit, repeated holds the objects that more than one tree entry names.
-func (w *Walker) SelectHistory(commits *Range, filter protocol.Filter, recordCounterpart func(selected, counterpart odb.Location)) (objects, repeated Set, err error) {
+// SelectHistory is SelectRange for an empty selection. For a single commit, it also returns
+// the objects that more than one tree entry names.
+func (w *Walker) SelectHistory(selection *Selection, commits *Range, filter protocol.Filter) (repeated Set, err error) {
 	if !commits.IsSingleCommit() {
-		selection := Selection{RecordCounterpart: recordCounterpart}
-		err = w.SelectRange(&selection, commits, filter)
-		return selection.Objects, repeated, err
+		return repeated, w.SelectRange(selection, commits, filter)
 	}
-	collector := treeCollector{walker: w, filter: filter, objects: &objects, repeated: &repeated}
+	collector := treeCollector{walker: w, filter: filter, objects: &selection.Objects, repeated: &repeated}
 	err = collector.addHistory(commits)
-	return objects, repeated, err
+	return repeated, err
 }
 
 // IsSingleCommit reports whether r is one commit at depth 1.
-func (r *Range) IsSingleCommit() bool { return len(r.Include) == 1 && r.Grafts.Contains(r.Include[0]) }
+func (r *Range) IsSingleCommit() bool {
+	return len(r.Include) == 1 && len(r.Exclude) == 0 && r.Grafts.Contains(r.Include[0])
+}
 
 // SelectObject adds a tree or blob that a want names, and what filter leaves of a tree's descendants.
 func (w *Walker) SelectObject(selection *Selection, location odb.Location, filter protocol.Filter) error {

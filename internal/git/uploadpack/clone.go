@@ -19,10 +19,11 @@ const (
 	maxUnstableDeltaBytes = 4 << 20
 )
 
-// selectDerivedObjects starts the selection of a clone with the part that it shares with
-// other clones. It returns nil if there is no such part.
+// selectDerivedObjects starts the selection of a clone, or of a fetch that unshallows one, with
+// the part that it shares with other such requests. It returns nil if there is no such part.
 func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
-	if len(e.commits.Exclude) > 0 || len(e.commits.Include) == 0 {
+	isUnshallow := e.request.Deepen.Depth == protocol.InfiniteDepth && e.commits.Grafts.Len() > 0
+	if len(e.commits.Exclude) > 0 && !isUnshallow || len(e.commits.Include) == 0 {
 		return nil, nil
 	}
 	packCount := e.countStablePacks()
@@ -30,7 +31,7 @@ func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
 		return nil, nil
 	}
 	// Links never lead to a newer pack, so all history behind tips is in the stable packs.
-	var tips, grafts revwalk.Set
+	var tips, excludes, grafts revwalk.Set
 	err := e.walker.WalkCommits(&e.commits, func(commit odb.Location) (bool, error) {
 		if commit.Pack < packCount {
 			tips.Add(commit)
@@ -48,7 +49,15 @@ func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
 			grafts.Add(commit)
 		}
 	}
-	derived, err := e.deriveEntries(&tips, &grafts, true)
+	if isUnshallow && grafts.Len() < e.commits.Grafts.Len() {
+		return nil, nil // The derivation would send the client's trees again.
+	}
+	for _, commit := range e.commits.Exclude {
+		if commit.Pack < packCount {
+			excludes.Add(commit)
+		}
+	}
+	derived, err := e.deriveEntries(&tips, &excludes, &grafts, true)
 	if derived != nil {
 		e.selection.Objects.AddAll(&derived.objects)
 	}
@@ -99,7 +108,7 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 	}
 	var tips, repeated revwalk.Set
 	tips.Add(ancestors[0])
-	derived, err := e.deriveEntries(&tips, &tips, false)
+	derived, err := e.deriveEntries(&tips, &revwalk.Set{}, &tips, false)
 	if derived == nil {
 		return nil, err
 	}
@@ -110,14 +119,20 @@ func (e *exchange) selectBoundaryByDifference(packCount int) (*derivedEntries, e
 	return derived, err
 }
 
-func (e *exchange) deriveEntries(tips, grafts *revwalk.Set, isCopiedWhole bool) (_ *derivedEntries, err error) {
+func (e *exchange) deriveEntries(tips, excludes, grafts *revwalk.Set, isCopiedWhole bool) (_ *derivedEntries, err error) {
 	derivation := &Derivation{
 		FilterKind:         e.request.Filter.Kind,
 		BlobLimit:          e.request.Filter.BlobLimit,
 		AllowsOffsetDeltas: e.request.OffsetDelta,
+		AllowsThin:         e.allowsThinPack(),
 	}
-	for tip := range tips.All() {
-		derivation.PackCount = tip.Pack + 1
+	for _, commits := range [...]*revwalk.Set{tips, excludes} {
+		for commit := range commits.All() {
+			derivation.PackCount = max(derivation.PackCount, commit.Pack+1)
+		}
+	}
+	if derivation.Excludes, err = excludes.MarshalBinary(); err != nil {
+		return nil, err
 	}
 	if derivation.Tips, derivation.Grafts, err = encodeSets(tips, grafts); err != nil {
 		return nil, err

@@ -18,11 +18,11 @@ import (
 // of a store. Its result is valid in every store that starts with the same packs.
 type Derivation struct {
 	PackCount int
-	// Tips and Grafts are encoded revwalk.Sets.
-	Tips, Grafts       []byte
-	FilterKind         protocol.FilterKind
-	BlobLimit          int64
-	AllowsOffsetDeltas bool
+	// Tips, Excludes and Grafts are the parts of a revwalk.Range as encoded revwalk.Sets.
+	Tips, Excludes, Grafts         []byte
+	FilterKind                     protocol.FilterKind
+	BlobLimit                      int64
+	AllowsOffsetDeltas, AllowsThin bool
 }
 
 // DerivedPack is the result of a Derivation: an entry for each object.
@@ -54,9 +54,9 @@ func (d *Derivation) FindSingleCommit() (commit odb.Location, found bool) {
 }
 
 func (d *Derivation) decodeRange() (commits revwalk.Range, err error) {
-	var tips revwalk.Set
-	err = errors.Join(tips.UnmarshalBinary(d.Tips), commits.Grafts.UnmarshalBinary(d.Grafts))
-	commits.Include = slices.Collect(tips.All())
+	var tips, excludes revwalk.Set
+	err = errors.Join(tips.UnmarshalBinary(d.Tips), excludes.UnmarshalBinary(d.Excludes), commits.Grafts.UnmarshalBinary(d.Grafts))
+	commits.Include, commits.Exclude = slices.Collect(tips.All()), slices.Collect(excludes.All())
 	return commits, err
 }
 
@@ -69,17 +69,17 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors 
 	}
 	counterparts := &counterpartLog{store: store}
 	defer counterparts.release()
-	recordCounterpart := counterparts.addPair
-	if commits.Grafts.Len() == 0 { // A whole history has nearly all of its stored bases.
-		recordCounterpart = nil
+	var selection revwalk.Selection
+	if commits.Grafts.Len() > 0 { // A whole history has nearly all of its stored bases.
+		selection.RecordCounterpart = counterparts.addPair
 	}
-	walker := revwalk.NewWalker(store, environment.CheckCost)
-	objects, repeated, err := walker.SelectHistory(&commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit}, recordCounterpart)
+	walker, objects := revwalk.NewWalker(store, environment.CheckCost), &selection.Objects
+	repeated, err := walker.SelectHistory(&selection, &commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit})
 	if err != nil {
 		return nil, err
 	}
 	derived := &DerivedPack{}
-	if derived.Objects, derived.Repeated, err = encodeSets(&objects, &repeated); err != nil {
+	if derived.Objects, derived.Repeated, err = encodeSets(objects, &repeated); err != nil {
 		return nil, err
 	}
 	encoder := objectEncoder{store: store, walker: walker}
@@ -94,7 +94,7 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors 
 		for _, stored := range store.ListPacks()[:d.PackCount] {
 			derived.PackKeys = append(derived.PackKeys, stored.Index.GetKey())
 		}
-		if err := walker.Spend(estimateRebuildCost(&encoder, &objects)); err != nil {
+		if err := walker.Spend(estimateRebuildCost(&encoder, objects)); err != nil {
 			return nil, err
 		}
 	}
@@ -103,8 +103,9 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors 
 		store:              store,
 		encoder:            encoder,
 		allowsOffsetDeltas: d.AllowsOffsetDeltas,
+		isThinBase:         newThinBaseTest(&selection, d.AllowsThin),
 	}
-	return derived, derived.writeEntries(writer, &objects, counterparts, rowBytes)
+	return derived, derived.writeEntries(writer, objects, counterparts, rowBytes)
 }
 
 // estimateRebuildCost lets a derivation that exceeds its budget fail before it has done the work.

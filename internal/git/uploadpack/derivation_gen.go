@@ -12,13 +12,16 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Derivation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 8
 	// string "PackCount"
-	o = append(o, 0x86, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x88, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.PackCount)
 	// string "Tips"
 	o = append(o, 0xa4, 0x54, 0x69, 0x70, 0x73)
 	o = msgp.AppendBytes(o, z.Tips)
+	// string "Excludes"
+	o = append(o, 0xa8, 0x45, 0x78, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x73)
+	o = msgp.AppendBytes(o, z.Excludes)
 	// string "Grafts"
 	o = append(o, 0xa6, 0x47, 0x72, 0x61, 0x66, 0x74, 0x73)
 	o = msgp.AppendBytes(o, z.Grafts)
@@ -31,6 +34,9 @@ func (z *Derivation) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "AllowsOffsetDeltas"
 	o = append(o, 0xb2, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x4f, 0x66, 0x66, 0x73, 0x65, 0x74, 0x44, 0x65, 0x6c, 0x74, 0x61, 0x73)
 	o = msgp.AppendBool(o, z.AllowsOffsetDeltas)
+	// string "AllowsThin"
+	o = append(o, 0xaa, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x54, 0x68, 0x69, 0x6e)
+	o = msgp.AppendBool(o, z.AllowsThin)
 	return
 }
 
@@ -64,6 +70,12 @@ func (z *Derivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Tips")
 				return
 			}
+		case "Excludes":
+			z.Excludes, bts, err = msgp.ReadBytesBytes(bts, z.Excludes)
+			if err != nil {
+				err = msgp.WrapError(err, "Excludes")
+				return
+			}
 		case "Grafts":
 			z.Grafts, bts, err = msgp.ReadBytesBytes(bts, z.Grafts)
 			if err != nil {
@@ -92,6 +104,12 @@ func (z *Derivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllowsOffsetDeltas")
 				return
 			}
+		case "AllowsThin":
+			z.AllowsThin, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowsThin")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -106,7 +124,7 @@ func (z *Derivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Derivation) Msgsize() (s int) {
-	s = 1 + 10 + msgp.IntSize + 5 + msgp.BytesPrefixSize + len(z.Tips) + 7 + msgp.BytesPrefixSize + len(z.Grafts) + 11 + msgp.Uint8Size + 10 + msgp.Int64Size + 19 + msgp.BoolSize
+	s = 1 + 10 + msgp.IntSize + 5 + msgp.BytesPrefixSize + len(z.Tips) + 9 + msgp.BytesPrefixSize + len(z.Excludes) + 7 + msgp.BytesPrefixSize + len(z.Grafts) + 11 + msgp.Uint8Size + 10 + msgp.Int64Size + 19 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }
 

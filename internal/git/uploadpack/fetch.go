@@ -114,6 +114,9 @@ func (e *exchange) selectObjects() (*derivedEntries, error) {
 	if err := e.walker.SelectRange(&e.selection, &e.commits, e.request.Filter); err != nil {
 		return nil, err
 	}
+	if derived != nil && derived.isCopiedWhole {
+		e.selection.Objects.AddAll(&derived.objects) // SelectRange removes objects that the client has.
+	}
 	for location := range e.wantedObjects.All() {
 		if err := e.walker.SelectObject(&e.selection, location, e.request.Filter); err != nil {
 			return nil, err

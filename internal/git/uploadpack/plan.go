@@ -22,9 +22,7 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 		derived:            derived,
 		encoder:            objectEncoder{store: e.Store, walker: e.walker, cache: e.RebuiltEntries},
 		allowsOffsetDeltas: e.request.OffsetDelta,
-	}
-	if e.allowsThinPack() {
-		writer.isThinBase = func(base odb.Location) bool { return base != noBase && e.selection.Bases.Contains(base) }
+		isThinBase:         newThinBaseTest(&e.selection, e.allowsThinPack()),
 	}
 	defer writer.discardSpool()
 	remaining, err := e.addDerivedEntries(writer, derived)
@@ -45,6 +43,14 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 // every REF_DELTA base that it lacks, with everything that the base reaches.
 func (e *exchange) allowsThinPack() bool {
 	return e.request.ThinPack && len(e.commits.Exclude) > 0 && e.request.Filter.Kind == protocol.NoFilter
+}
+
+// newThinBaseTest returns the value of entryWriter.isThinBase.
+func newThinBaseTest(selection *revwalk.Selection, allowsThin bool) func(odb.Location) bool {
+	if !allowsThin {
+		return nil
+	}
+	return func(base odb.Location) bool { return base != noBase && selection.Bases.Contains(base) }
 }
 
 // resolveSources replaces the sources of segments with indexes into the plan's blobs.

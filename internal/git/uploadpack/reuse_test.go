@@ -98,6 +98,23 @@ func TestServe_clonesOfManyPushesAreMostlyDerived(t *testing.T) {
 	require.Equal(t, 17, countDerivedPacks("main", want))
 }
 
+func TestServe_unshallowingClientsShareOneDerivation(t *testing.T) {
+	s := newImportedServer(t)
+	boundary := s.resolveHex("main~5")
+	for range 3 {
+		client, tip := gittest.NewRepository(t, object.SHA1), s.resolveHex("main")
+		s.fetchInto(client, "ofs-delta", "want "+boundary, "deepen 1")
+		snapshotCount := len(listStoredObjects(client))
+		plan := s.fetchInto(client, "thin-pack", "ofs-delta", "want "+tip, "have "+boundary, "shallow "+boundary, "deepen 2147483647")
+		expected := s.listExpectedObjects("main")
+		require.Equal(t, expected, listStoredObjects(client))
+		require.EqualValues(t, len(expected)-snapshotCount, plan.ObjectCount)
+		s.source.AddCommits(1, 3, 150)
+		s.pushMain()
+	}
+	require.Len(t, s.derived, 2, "one for the clones and one for the fetches")
+}
+
 func TestServe_omitsPackEndsBeforeTheSameBytes(t *testing.T) {
 	s := newServer(t)
 	s.source.AddCommits(5, 10, 10)
