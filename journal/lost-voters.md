@@ -36,6 +36,7 @@ removes a node which is only cut off.
 | 2 of 10,000 | Each repeated removal restarted the recovery, because the applied membership still had two voters | The newest reported membership decides |
 | 2 of 20,000 | Only the lost leader had stored that a removal was committed, and the removed replica was already destroyed. The others needed its vote | An empty entry precedes the destruction |
 | 1 of 12,000 | The same, but the lost node was the removed one, and the map no longer named it | An empty entry precedes the end of the move |
+| 1 of 100,000 | After a removal, the departing node and the removed one's earlier acknowledgment committed a demotion. The surviving voter lacked it, and the learner that had it could not lead | The departing node counts only after the surviving voter |
 
 A stopping node also took a heartbeat that was in flight as proof that the lost node was alive. It now ignores
 those of the first tick.

@@ -3,7 +3,9 @@ package core
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"gitfleet/internal/model"
 )
@@ -46,7 +48,7 @@ func (r *Replica) canDemote(f *follower) bool {
 
 // isDepartingAcknowledgment reports whether response would help to commit the change that leaves
 // two voters without its sender. Both of those have to store that change: a stale disk takes its
-// floor only from the other one. With an excused voter, no other disk is stale.
+// floor only from the other one. If one is excused, the sender completes the quorum after the other has.
 func (r *Replica) isDepartingAcknowledgment(response *raftpb.Message) bool {
 	for _, pending := range slices.Backward(r.log.memberships) {
 		if pending.index <= r.dispatched.Index {
@@ -54,10 +56,20 @@ func (r *Replica) isDepartingAcknowledgment(response *raftpb.Message) bool {
 		}
 		if pending.index <= response.GetIndex() && len(pending.voters) == minVoterCount && len(r.dispatched.Voters) > minVoterCount &&
 			!slices.Contains(pending.voters, model.NodeID(response.GetFrom())) && !response.GetReject() {
-			return r.leadership == nil || !r.leadership.hasExcusedVoter
+			return r.leadership == nil || !r.isStoredByUnexcusedVoters(pending.voters, response.GetIndex())
 		}
 	}
 	return false
+}
+
+func (r *Replica) isStoredByUnexcusedVoters(voters []model.NodeID, index uint64) bool {
+	isStored := true
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if node := model.NodeID(id); slices.Contains(voters, node) && node != r.leadership.excusedVoter && progress.Match < index {
+			isStored = false
+		}
+	})
+	return isStored
 }
 
 // demotion implements Proposal. A failed demotion is proposed again by a later tick.

@@ -23,8 +23,8 @@ type leadership struct {
 	// readRound is the last round that was started.
 	readRound  uint64
 	transferee model.NodeID
-	// hasExcusedVoter is set by ExcuseVoter, until the next change of the membership.
-	hasExcusedVoter bool
+	// excusedVoter is set by ExcuseVoter, until the next change of the membership.
+	excusedVoter model.NodeID
 }
 
 // follower is the leader's view of another voter or learner.
@@ -73,7 +73,7 @@ func (r *Replica) updateFollowers() {
 		f.isVoter = slices.Contains(r.dispatched.Voters, node)
 		followers = append(followers, f)
 	}
-	r.leadership.followers, r.leadership.hasExcusedVoter = followers, false
+	r.leadership.followers, r.leadership.excusedVoter = followers, 0
 }
 
 func (r *Replica) findFollower(node model.NodeID) *follower {

@@ -19,7 +19,7 @@ func (r *Replica) ExcuseVoter(node model.NodeID) {
 		return
 	}
 	if r.leadership != nil && slices.Contains(r.dispatched.Voters, node) {
-		r.leadership.hasExcusedVoter = true
+		r.leadership.excusedVoter = node
 		if r.log.isDurable() { // Repeat an acknowledgment that isDepartingAcknowledgment may have dropped.
 			acknowledgment := newRaftMessage(raftpb.MsgAppResp, r.leader, r.leader, r.log.term)
 			*acknowledgment.Index = r.log.getLast().index
