@@ -29,7 +29,8 @@ func newFailureDetector(term uint64, now time.Time, gracePeriod time.Duration) *
 
 // listChangedNodes returns the records that differ from current, given the unexpired reports.
 // The majority of a node's replica peers decides its liveness. Without a majority, it is live
-// if it reports itself, and down once it has had reportTimeout to do so.
+// if it reports itself, and down once it has had reportTimeout to do so. A node that reports
+// a fault is down in any case, because no peer has a verdict on it once its replicas have left.
 func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.NodeID]*report, now time.Time, reportTimeout time.Duration) []plan.Node {
 	var changed []plan.Node
 	votes := map[model.NodeID]int{}
@@ -57,7 +58,11 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 		if hasReported && current.ClusterVersion >= model.ClusterVersion2 {
 			node.Space = received.Space
 		}
-		switch vote := votes[node.ID]; {
+		vote := votes[node.ID]
+		if hasReported && received.IsFaulty {
+			vote = -1
+		}
+		switch {
 		case vote > 0 || vote == 0 && hasReported:
 			node.Liveness = plan.Live
 			delete(d.downSince, node.ID)

@@ -58,6 +58,19 @@ func TestFailureDetector_silentNodeDiesAfterGracePeriod(t *testing.T) {
 	}
 }
 
+func TestFailureDetector_faultyNodeWithoutPeersStaysDead(t *testing.T) {
+	m, detector := createMap(3), newFailureDetector(1, time.Now(), testGracePeriod)
+	reports := createReports(m.Nodes)
+	for index, step := range []struct {
+		isFaulty bool
+		expected plan.Liveness
+	}{{true, plan.Down}, {true, plan.Dead}, {true, plan.Dead}, {false, plan.Live}} {
+		reports[m.Nodes[0].ID].IsFaulty = step.isFaulty
+		m = runDetector(detector, m, reports, time.Duration(index)*testGracePeriod)
+		require.Equal(t, step.expected, m.Nodes[0].Liveness, "step %d", index)
+	}
+}
+
 func TestFailureDetector_majorityOfPeersDecides(t *testing.T) {
 	m := createMap(4)
 	reports, isolated := createReports(m.Nodes), m.Nodes[0].ID

@@ -68,6 +68,8 @@ type report struct {
 	// WaitingShards lists the shards whose move cannot progress; see isMoveWaiting.
 	WaitingShards []model.ShardID `msg:"l,omitempty"`
 	Space         plan.Space      `msg:"p,omitempty"`
+	// IsFaulty is true while the node refuses calls or cannot write its log.
+	IsFaulty bool `msg:"f,omitempty"`
 }
 
 type shardVersion struct {

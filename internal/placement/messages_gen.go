@@ -876,8 +876,8 @@ func (z *replicaState) Msgsize() (s int) {
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.WaitingShards == nil {
 		zb0001Len--
@@ -886,6 +886,10 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Space == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.IsFaulty == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -935,6 +939,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendUint8(o, uint8(z.Space))
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "f"
+			o = append(o, 0xa1, 0x66)
+			o = msgp.AppendBool(o, z.IsFaulty)
 		}
 	}
 	return
@@ -1095,6 +1104,12 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Space = plan.Space(zb0011)
 			}
+		case "f":
+			z.IsFaulty, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsFaulty")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1109,7 +1124,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size
+	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size + 2 + msgp.BoolSize
 	return
 }
 

@@ -62,7 +62,10 @@ func (s *Service) buildReport() *report {
 	view := s.getMap()
 	freeBytes := s.Shards.GetFreeBytes()
 	s.isOutOfSpace.Store(freeBytes < minReadyFreeBytes)
-	built := &report{Greeting: s.getGreeting(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod)}
+	built := &report{
+		Greeting: s.getGreeting(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod),
+		IsFaulty: s.Network.GetFault() != nil || s.host.IsLogFailing(),
+	}
 	var peers []model.NodeID
 	for id, group := range s.iterateGroups {
 		if int(id) >= len(view.Shards) {

@@ -18,18 +18,51 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-func TestFaultyNode_canBeDrainedAndRemoved(t *testing.T) {
-	t.Parallel()
-	const faultyIndex = 0
+const faultyIndex = 0
+
+// startWithDiskProbeFailpoint returns a cluster, and a function that makes the node faultyIndex faulty.
+func startWithDiskProbeFailpoint(t *testing.T, options testcluster.Options) (c *testcluster.Cluster, holdProbe func()) {
 	directory := t.TempDir()
-	c := testcluster.Start(t, testcluster.Options{NodeCount: 4, ConfigureNode: func(node *testcluster.Node) {
+	options.ConfigureNode = func(node *testcluster.Node) {
 		if node.Index == faultyIndex {
 			node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+directory)
 		}
-	}})
+	}
+	return testcluster.Start(t, options), func() {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, string(failpoint.DiskProbe)), nil, 0o600))
+	}
+}
+
+// No peer has a verdict on a node without replicas, and the node itself goes on reporting.
+func TestFaultyNode_receivesNoReplicasOnceEmpty(t *testing.T) {
+	t.Parallel()
+	c, holdProbe := startWithDiskProbeFailpoint(t, testcluster.Options{NodeCount: 5, NodeFlags: []string{"--grace-period=1s"}})
+	waitForRepair := func(lost ...*testcluster.Node) {
+		testcluster.WaitUntil(t, func() error {
+			var status api.Cluster
+			err := c.Nodes[1].TryCall(http.MethodGet, "/v1/cluster", nil, &status)
+			if err == nil && (status.UnderReplicatedShards > 0 || !status.Recovery.Balanced || slices.ContainsFunc(lost, func(node *testcluster.Node) bool {
+				return status.Nodes[node.Index].State != api.NodeDead || status.Nodes[node.Index].ReplicaCount > 0
+			})) {
+				return fmt.Errorf("cluster status is %+v", status)
+			}
+			return err
+		})
+	}
+	faulty, killed := c.Nodes[faultyIndex], c.Nodes[4]
+	holdProbe()
+	waitForRepair(faulty)
+	killed.Kill()
+	waitForRepair(faulty, killed)
+	c.Nodes[1].Call(http.MethodDelete, "/v1/cluster/nodes/"+faulty.ID, nil, nil)
+}
+
+func TestFaultyNode_canBeDrainedAndRemoved(t *testing.T) {
+	t.Parallel()
+	c, holdProbe := startWithDiskProbeFailpoint(t, testcluster.Options{NodeCount: 4})
 	faulty, healthy := c.Nodes[faultyIndex], c.Nodes[1]
 	healthy.CreateRepository("fault/before")
-	require.NoError(t, os.WriteFile(filepath.Join(directory, string(failpoint.DiskProbe)), nil, 0o600))
+	holdProbe()
 	waitForNode := func(isExpected func(api.Node) bool) {
 		testcluster.WaitUntil(t, func() error {
 			var status api.Cluster
