@@ -108,7 +108,10 @@ func (s *session) sendPush(target *repository, endpoint *gitclient.Endpoint, opt
 	if rejection, ok := errors.AsType[*gitclient.RejectedError](err); ok {
 		classifyRejection(&operation, rejection.Reasons)
 	} else if errors.Is(err, gitclient.ErrRemote) && strings.Contains(err.Error(), "was not applied") {
-		operation.Outcome = history.Failed
+		// A push that has lasted until the first keepalive gets the message of its 404 on side-band 3.
+		if operation.Outcome = history.Failed; strings.HasSuffix(err.Error(), "repository "+target.name+" does not exist") {
+			operation.Outcome = history.NotFound
+		}
 	}
 	return s.recordOperation(operation, err)
 }
