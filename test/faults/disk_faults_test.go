@@ -40,13 +40,17 @@ func (h *harness) emptyDisk() {
 	h.startNodes(node)
 }
 
-// rollBackDisk restores an old copy of a follower's disk after that follower and the owner alone
-// acknowledged writes. It then leaves the two replicas that lack these writes together.
-func (h *harness) rollBackDisk() {
+func (h *harness) emptyDamagedDisk() {
 	if h.damaged != nil {
 		h.emptyDisk()
 		h.waitUntilHealthy()
 	}
+}
+
+// rollBackDisk restores an old copy of a follower's disk after that follower and the owner alone
+// acknowledged writes. It then leaves the two replicas that lack these writes together.
+func (h *harness) rollBackDisk() {
+	h.emptyDamagedDisk()
 	replicas := h.getReplicas(pickElement(h, h.load.ListPermanentNames()))
 	owner, restored, lagging := replicas[0], replicas[1], replicas[2]
 	restored.Kill()

@@ -15,10 +15,12 @@ import (
 )
 
 var (
-	seed       = flag.Uint64("seed", 1, "seed of the workload and of the schedule of faults")
-	faultCount = flag.Int("faults", 0, "number of faults, drawn in shuffled rounds (default the short schedule)")
-	faultKinds = flag.String("kinds", "", "comma-separated kinds that -faults draws from (default all)")
-	actionRate = flag.Int("rate", 120, "actions started per second")
+	seed            = flag.Uint64("seed", 1, "seed of the workload and of the schedule of faults")
+	faultCount      = flag.Int("faults", 0, "number of faults, drawn in shuffled rounds (default the short schedule)")
+	faultKinds      = flag.String("kinds", "", "comma-separated kinds that -faults draws from (default all)")
+	actionRate      = flag.Int("rate", 120, "actions started per second")
+	nodeCount       = flag.Int("nodes", 5, "number of nodes; faults that wait for three copies need spare ones")
+	nodeGracePeriod = flag.Duration("grace-period", gracePeriod, "--grace-period of the nodes")
 )
 
 // faults holds every kind of fault. Each function injects the fault and ends it.
@@ -60,6 +62,13 @@ var faults = map[string]func(*harness){
 	"corrupt-catalog":     corruptFiles("catalog"),
 	"corrupt-placement":   corruptFiles("placement"),
 	"force-recover":       (*harness).forceRecovery,
+	"flapping-link":       (*harness).flapLink,
+	"two-links":           (*harness).breakTwoLinks,
+	"link-and-restart":    (*harness).restartWithBrokenLink,
+	"loss-after-return":   (*harness).killAfterReturn,
+	"remove-after-return": (*harness).removeAfterReturn,
+	"stale-voter":         (*harness).rollBackRemainingVoter,
+	"remove-running":      (*harness).removeRunningNode,
 	"combined":            (*harness).combineFaults,
 }
 

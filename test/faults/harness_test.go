@@ -26,10 +26,8 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-const (
-	nodeCount   = 5
-	gracePeriod = 4 * time.Second
-)
+// gracePeriod is the default of -grace-period. The durations of faults derive from it.
+const gracePeriod = 4 * time.Second
 
 // harness is a cluster under load. Its methods run on the test's goroutine.
 type harness struct {
@@ -52,12 +50,12 @@ type harness struct {
 
 func startHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{t: t, random: rand.New(rand.NewPCG(seed, seed)), network: newNetwork(t), failoverTimes: map[string][]time.Duration{}}
-	for range nodeCount {
+	for range *nodeCount {
 		h.proxies = append(h.proxies, listenOnLoopback(t))
 	}
 	h.cluster = testcluster.Start(t, testcluster.Options{
-		NodeCount: nodeCount, ConfigureNode: h.configureNode,
-		NodeFlags: []string{"--checkpoint-bytes=2MiB", "--grace-period=" + gracePeriod.String(), fmt.Sprint("--cache-bytes=", cacheBytes)},
+		NodeCount: *nodeCount, ConfigureNode: h.configureNode,
+		NodeFlags: []string{"--checkpoint-bytes=2MiB", "--grace-period=" + nodeGracePeriod.String(), fmt.Sprint("--cache-bytes=", cacheBytes)},
 	})
 	h.members = slices.Clone(h.cluster.Nodes)
 	h.registerProcesses()

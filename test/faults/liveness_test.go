@@ -55,6 +55,9 @@ func isReady(node *testcluster.Node) bool {
 // waitForThreeCopies requires the cluster to replace the replicas of faulty, whose fault is in force.
 func (h *harness) waitForThreeCopies(faulty *testcluster.Node) {
 	h.t.Helper()
+	if len(h.members) <= 3 {
+		return // No node can take the replicas.
+	}
 	start := time.Now()
 	h.waitForStatusWithout(faulty, func(status *api.Cluster) bool {
 		return status.UnderReplicatedShards == 0 && !slices.ContainsFunc(status.Nodes, func(node api.Node) bool {

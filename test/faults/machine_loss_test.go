@@ -19,10 +19,7 @@ import (
 // pickLostNode returns a replica of a busy repository. It first empties a corrupt disk, which
 // would be a second loss.
 func (h *harness) pickLostNode() *testcluster.Node {
-	if h.damaged != nil {
-		h.emptyDisk()
-		h.waitUntilHealthy()
-	}
+	h.emptyDamagedDisk()
 	node := pickElement(h, h.getReplicas(pickElement(h, h.load.ListPermanentNames())))
 	h.logf("  lose %s", node.ID)
 	return node
@@ -59,16 +56,20 @@ func (h *harness) killAfterLoss() {
 	lost := h.pickLostNode()
 	restarted := h.pickRestartedNodes(lost)
 	lost.Kill()
-	h.waitForStatusWithout(lost, func(status *api.Cluster) bool {
-		return status.LeaderlessShards == 0 &&
-			!slices.ContainsFunc(status.UnhealthyShards, func(shard api.UnhealthyShard) bool { return slices.Contains(shard.Voters, lost.ID) })
-	})
+	h.waitForDemotion(lost)
 	h.logf("  kill %d nodes", len(restarted))
 	killNodes(restarted...)
 	h.startNodes(restarted...)
 	h.checkLiveness(lost)
 	h.waitForThreeCopies(lost)
 	h.startNodes(lost)
+}
+
+func (h *harness) waitForDemotion(lost *testcluster.Node) {
+	h.waitForStatusWithout(lost, func(status *api.Cluster) bool {
+		return status.LeaderlessShards == 0 &&
+			!slices.ContainsFunc(status.UnhealthyShards, func(shard api.UnhealthyShard) bool { return slices.Contains(shard.Voters, lost.ID) })
+	})
 }
 
 func killNodes(nodes ...*testcluster.Node) {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/test/faults/history"
 	"gitfleet/test/testcluster"
 )
 
@@ -40,22 +41,42 @@ func (h *harness) requireNoFailures(inject func(), faulty ...*testcluster.Node) 
 		if operation.IsTransient() && !unrelatedFailurePattern.MatchString(operation.Error) {
 			h.t.Errorf("a request through a healthy node failed: %s", operation)
 		}
-		longest = max(longest, operation.End-operation.Start)
+		if operation.Kind != history.Feed { // A subscription stays open on purpose.
+			longest = max(longest, operation.End-operation.Start)
+		}
 	}
 	h.logf("  the slowest request through a healthy node took %.2f s", longest.Seconds())
 }
 
-// breakLink cuts the link between an owner and any other node, in one or both directions.
-func (h *harness) breakLink() {
+// drawBrokenLink returns the link between an owner and any other node, in one or both directions.
+func (h *harness) drawBrokenLink() (isCut partition, isReset bool) {
 	owner := h.getReplicas(pickElement(h, h.load.ListPermanentNames()))[0]
 	ends := []int{owner.Index, h.pickNode(owner).Index}
 	h.random.Shuffle(2, func(i, j int) { ends[i], ends[j] = ends[j], ends[i] })
 	isOneWay, isReset := h.random.IntN(2) == 0, h.random.IntN(3) == 0
 	h.logf("  link from n%d to n%d, one way %t, reset %t", ends[0], ends[1], isOneWay, isReset)
+	return func(from, to int) bool {
+		return from == ends[0] && to == ends[1] || !isOneWay && from == ends[1] && to == ends[0]
+	}, isReset
+}
+
+// flapLink cuts and repairs one link for periods around the transport's timeouts.
+func (h *harness) flapLink() {
+	isCut, isReset := h.drawBrokenLink()
 	h.requireNoFailures(func() {
-		h.network.setFault(func(from, to int) bool {
-			return from == ends[0] && to == ends[1] || !isOneWay && from == ends[1] && to == ends[0]
-		}, isReset)
+		for range 8 {
+			h.network.setFault(isCut, isReset)
+			h.runLoadFor(100*time.Millisecond, 2500*time.Millisecond)
+			h.network.setPartition(nil)
+			h.runLoadFor(100*time.Millisecond, 2500*time.Millisecond)
+		}
+	})
+}
+
+func (h *harness) breakLink() {
+	isCut, isReset := h.drawBrokenLink()
+	h.requireNoFailures(func() {
+		h.network.setFault(isCut, isReset)
 		defer h.network.setPartition(nil)
 		h.runLoadFor(gracePeriod, gracePeriod+time.Second)
 		h.checkLiveness()

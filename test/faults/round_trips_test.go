@@ -58,7 +58,7 @@ func serveDelayProxy(listener net.Listener, address string, delay *atomic.Int64)
 // operation through a node without a replica, in round trips.
 func BenchmarkRoundTrips(b *testing.B) {
 	var delay atomic.Int64
-	cluster := testcluster.Start(b, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(node *testcluster.Node) {
+	cluster := testcluster.Start(b, testcluster.Options{NodeCount: *nodeCount, ConfigureNode: func(node *testcluster.Node) {
 		proxy := listenOnLoopback(b)
 		node.Command = append(node.Command, "--advertise="+proxy.Addr().String())
 		go serveDelayProxy(proxy, node.PeerAddress, &delay)
