@@ -23,7 +23,7 @@ func (r *Replica) ExcuseVoter(node model.NodeID) {
 		if r.log.isDurable() { // Repeat an acknowledgment that isDepartingAcknowledgment may have dropped.
 			acknowledgment := newRaftMessage(raftpb.MsgAppResp, r.leader, r.leader, r.log.term)
 			*acknowledgment.Index = r.log.getLast().index
-			r.stepRaft(acknowledgment)
+			r.deliverResponse(acknowledgment)
 		}
 	}
 	if r.leader != 0 {
