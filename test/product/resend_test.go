@@ -1,6 +1,7 @@
 package product
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"net"
@@ -63,7 +64,14 @@ func (p *pushCutter) relayConnection(client net.Conn, target string) {
 	go func() {
 		defer server.Close()
 		_, _ = io.Copy(filterWriter{server, func(data []byte) bool {
-			return bytes.HasPrefix(data, []byte("POST")) && p.dropsRequest.Swap(false)
+			if !bytes.HasPrefix(data, []byte("POST")) || !p.dropsRequest.Swap(false) {
+				return false
+			}
+			// Git does not resend a request that it could not finish sending.
+			if request, err := http.ReadRequest(bufio.NewReader(io.MultiReader(bytes.NewReader(data), client))); err == nil {
+				_, _ = io.Copy(io.Discard, request.Body)
+			}
+			return true
 		}}, client)
 	}()
 	_, _ = io.Copy(filterWriter{client, func(data []byte) bool {
