@@ -71,6 +71,21 @@ Wrong guess: packs up to 256 KiB were best left inline. With 200 clients and ten
 Inline packs filled the workers and started a compaction at every eighth push. The limit is now 64 KiB, the size of the
 journal: a larger effect needs an update of the tables anyway. Lower limits were not measured.
 
+## Small pushes beside row blobs
+
+Wrong guess: the admission of uploads would protect small pushes. Files had also been [paced](large-push-pacing.md), and
+the log is not. Sessions at 200 operations a second ran beside 200 clients that pushed 1,000 KiB each, once, and twice for the last row:
+
+| | Small push p50, ms | p99, ms | Large pushes a second |
+| --- | --: | --: | --: |
+| 0b2bdf3, files | 12 | 174 | 37 |
+| Rows | 4,030, and 4 refused | 5,112 | 93 |
+| An owner commits 4 MiB at a time | 885 | 1,278 | 111 |
+| **2 MiB, with the pacer's pause, and a gateway sends 3 MiB at a time** | 27, 18 | 143, 199 | 66, 71 |
+
+The owner's limit alone left up to 64 MiB from each gateway on the connections that small calls share. A push stops
+counting after 250 ms at the owner and 500 ms at the gateway, so a stalled one does not hold up other repositories.
+
 ## Compaction
 
 A merged pack of up to 3 MiB is a row blob, so that the compaction of 2 MiB of inline packs makes no file. By the table

@@ -37,6 +37,8 @@ type Controller struct {
 	load *loadController
 	// uploads admits large pushes to their owners.
 	uploads *scheduler.Queue
+	// loggedBytes admits those large pushes that are sent to their owners in one call.
+	loggedBytes *scheduler.Queue
 	// bodyBytes admits complete request bodies to memory.
 	bodyBytes *scheduler.Queue
 	// transfers admits the requests whose pace the client sets. They leave half of the connections to others.
@@ -59,6 +61,7 @@ func newController(directory string, processorCount int64) *Controller {
 		Continuation: newSlotQueue(scheduler.Config{Name: "continuation", Capacity: slots, Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
 		Content:      content,
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
+		loggedBytes:  scheduler.NewQueue(scheduler.Config{Name: "logged-upload", Capacity: maxLoggedBytes, Share: maxLoggedBytes / 2, MaxWaiting: 1024, Timeout: time.Minute}),
 		load:         newLoadController(initial, content, min(minSlotsPerProcessor*processorCount, slots), slots),
 		bodyBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "bytes", Capacity: bodyBytes, LongCapacity: bodyBytes / 3 * 2, Share: bodyBytes / 3,

@@ -11,6 +11,12 @@ import (
 // unreservedBytes is the size up to which the connection limit alone bounds a request's memory.
 const unreservedBytes = 16 << 10
 
+const (
+	maxLoggedBytes = 3 << 20
+	// After loggedUploadQuantum a push no longer counts, so an unavailable shard does not stop the others.
+	loggedUploadQuantum = 500 * time.Millisecond
+)
+
 // Ticket is what one request holds. It is used by one goroutine.
 type Ticket struct {
 	controller *Controller
@@ -55,6 +61,16 @@ func (t *Ticket) EnterUpload(ctx context.Context, isLong bool) (err error) {
 	t.releaseSlot()
 	t.slot, err = t.controller.uploads.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
 	return err
+}
+
+// EnterLoggedUpload precedes EnterUpload for a push of size bytes that travels in the log. Small
+// requests wait behind it on the connection to its owner, so few are sent at once. The caller calls end.
+func (t *Ticket) EnterLoggedUpload(ctx context.Context, size int64) (end func(), err error) {
+	permit, err := t.controller.loggedBytes.Acquire(ctx, scheduler.Request{Key: t.key, Size: size})
+	if err != nil {
+		return nil, err
+	}
+	return permit.ReleaseWithin(loggedUploadQuantum), nil
 }
 
 // Leave returns the slot and the reserved memory before a wait for the client. Outside a

@@ -66,13 +66,27 @@ func (p *Pacer) RecordLatency(start time.Time) {
 	p.controller.addPush(start, latency)
 }
 
+// RecordWrite reports a bulk write outside RunWrite that began at start, and returns the pause that must follow it.
+func (p *Pacer) RecordWrite(start time.Time) time.Duration {
+	if !p.isContended(start) {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return min(p.controller.addWrite(start, time.Now()), maxPause)
+}
+
+func (p *Pacer) isContended(now time.Time) bool {
+	return now.Sub(p.epoch) < time.Duration(p.contendedUntil.Load())
+}
+
 // RunWrite calls write, which must wait for nothing but the local disk. If isContended is set,
 // write must leave no I/O queued on the device. offset is the size of its file so far.
 func (p *Pacer) RunWrite(offset int64, write func(isContended bool)) {
 	permit, _ := p.writeLock.Acquire(context.Background(), scheduler.Request{IsLong: offset >= shortFileBytes}) // The queue refuses nothing.
 	defer permit.Release()
 	start := time.Now()
-	isContended := start.Sub(p.epoch) < time.Duration(p.contendedUntil.Load())
+	isContended := p.isContended(start)
 	if write(isContended); !isContended {
 		return
 	}

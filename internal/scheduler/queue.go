@@ -123,6 +123,17 @@ func (p *Permit) Release() {
 	}
 }
 
+// ReleaseWithin takes over the permit, and releases it after timeout unless release is called
+// earlier. It suits a queue that paces work, which one stalled holder must not stop.
+func (p *Permit) ReleaseWithin(timeout time.Duration) (release func()) {
+	timer := time.AfterFunc(timeout, p.Release)
+	return func() {
+		if timer.Stop() {
+			p.Release()
+		}
+	}
+}
+
 // Acquire waits for the units. It fails with status.Overloaded if the queue is full, at
 // Config.Timeout and when ctx ends.
 func (q *Queue) Acquire(ctx context.Context, request Request) (Permit, error) {

@@ -256,3 +256,18 @@ func BenchmarkQueue_Acquire(b *testing.B) {
 		permit.Release()
 	}
 }
+
+func TestPermit_ReleaseWithin_releasesOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(Config{Name: "test", Capacity: 1, MaxWaiting: 1})
+		stalled, start := q.TryAcquire(Request{}), time.Now()
+		releaseStalled := stalled.ReleaseWithin(time.Second)
+		next, err := q.Acquire(t.Context(), Request{})
+		require.NoError(t, err)
+		require.Equal(t, time.Second, time.Since(start))
+		releaseStalled()
+		require.False(t, new(q.TryAcquire(Request{})).IsHeld())
+		next.ReleaseWithin(time.Second)()
+		require.True(t, new(q.TryAcquire(Request{})).IsHeld())
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/bulk"
 	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/shardapi"
 	"gitfleet/internal/status"
 )
@@ -41,7 +42,16 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)
 	}
-	defer bulk.Writes.RecordLatency(time.Now())
+	if len(request.Pack) <= model.MaxInlinePackBytes {
+		defer bulk.Writes.RecordLatency(time.Now())
+		return l.writes.submit(repository.State.ID, write, l.runBatch)
+	}
+	permit, err := l.rowBytes.Acquire(ctx, scheduler.Request{Key: new(repository.GetActorState()).GetKey(), Size: int64(len(request.Pack))})
+	if err != nil {
+		return nil, err
+	}
+	start, release := time.Now(), permit.ReleaseWithin(rowBytesQuantum)
+	defer func() { time.AfterFunc(bulk.Writes.RecordWrite(start), release) }()
 	return l.writes.submit(repository.State.ID, write, l.runBatch)
 }
 

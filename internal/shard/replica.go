@@ -157,7 +157,7 @@ func (r *replica) Apply(index uint64, data []byte) any {
 				slog.Error("cannot raise the cluster version", "error", err)
 			}
 		}
-		if command.Commit != nil && len(command.Commit.Stages) == 0 {
+		if command.Commit != nil && len(command.Commit.Stages)+len(command.Commit.Effect.Rows) == 0 {
 			bulk.Writes.RecordSmallPush()
 		}
 	}

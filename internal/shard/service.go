@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/semaphore"
@@ -37,6 +38,12 @@ import (
 const (
 	maxConcurrentCompactions    = 4
 	maxConcurrentDatabaseWrites = 16
+	// maxPendingRowBytes bounds the row blobs that a node is committing as the owner. A small push
+	// waits behind them in the workers, on the connections and in the log. See journal/chunked-rows.md.
+	maxPendingRowBytes = 2 * model.MaxRowPackBytes
+	rowBytesTimeout    = 30 * time.Second
+	// After rowBytesQuantum a push no longer counts, so one that is slow to index does not stop the others.
+	rowBytesQuantum = 250 * time.Millisecond
 )
 
 // Config holds the parts of a node that its replicas use.
@@ -73,6 +80,7 @@ type Service struct {
 	compactionSlots    *scheduler.Queue
 	databaseWriteSlots *semaphore.Weighted
 	maintenanceRate    *rate.Limiter
+	rowBytes           *scheduler.Queue
 }
 
 // Open opens the node's catalog store and removes the unfinished copies of an earlier process.
@@ -97,6 +105,9 @@ func Open(config Config) (*Service, error) {
 		compactionSlots:    scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		databaseWriteSlots: semaphore.NewWeighted(maxConcurrentDatabaseWrites),
 		maintenanceRate:    rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),
+		rowBytes: scheduler.NewQueue(scheduler.Config{
+			Name: "row-bytes", Capacity: maxPendingRowBytes, Share: maxPendingRowBytes / 2, MaxWaiting: scheduler.Unlimited, Timeout: rowBytesTimeout,
+		}),
 	}, nil
 }
 

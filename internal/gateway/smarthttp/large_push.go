@@ -139,6 +139,13 @@ func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, sp
 		defer panics.Recover(&push.err, status.OutcomeUnknown)
 		ticket := e.Admission.NewTicket(context.Background(), e.target.Name)
 		defer ticket.Release()
+		if spool == nil {
+			var endUpload func()
+			if endUpload, push.err = ticket.EnterLoggedUpload(ctx, received.Size()); push.err != nil {
+				return
+			}
+			defer endUpload()
+		}
 		var rest []byte
 		if push.err = ticket.EnterUpload(ctx, isLong); push.err == nil {
 			push.commands, rest, push.err = loadPush(ctx, &ticket, received)
