@@ -113,9 +113,33 @@ For the owner's limit, the workers of one of three nodes shared a CPU with 20 bu
 
 A minimum of 512 repositories gained nothing in a similar experiment, because the slow owner then held every slot of both gateways.
 
-### What remains
+### What remained
 
-The margin is small, and shrinks as operations get cheaper: nothing bounds the CPU time of plain refusals, so goodput keeps
-falling beyond three times capacity. Latency is seconds. A node with one CPU holds 512 admitted operations, and its accept
-loop runs once in each round of the scheduler, so hundreds of connections wait in the listen queue. The limits also need
-two seconds to fall, which is the price of not refusing during a failover.
+Nothing bounded the CPU time of plain refusals, and latency was seconds: a node with one CPU held 512 admitted operations.
+
+## Third design
+
+The target became 90% of the peak with a p99 under 250 ms.
+
+- **Slots follow the runtime's scheduling delay, not request latency.** A failover leaves the CPUs idle, so the floor could
+  fall from 256 to 16 a CPU. A burst may still queue 1,024 operations; refusals start when a backlog has lasted 1 s.
+- **A request stops counting after 50 ms,** or slow calls of one tenant would hold the few slots. With a fixed 100 ms, a
+  backlog of 1.1 s hid in the workers without any refusal. The time now doubles while over 5% of requests are slow.
+- **Admitted operations count until they reach the queue.** The check precedes the challenge, so it admitted 550 at once
+  into an empty queue and then refused everything for 300 ms.
+- **The accepting goroutine refuses.** It reads the first request line, so a plain refusal is still fair. A TLS connection
+  is reset at random, at the rate that leaves one refusal after a handshake for eight admissions. The first controller
+  ignored windows without an admission and shed too little; the second also follows the scheduling delay.
+
+Three nodes on 3 vCPUs, one run each. The first two ran side by side on a contended host, with slightly older code.
+
+| Run | Peak, operations/s | Goodput | Push p50 / p99, ms |
+| --- | --- | --- | --- |
+| Plain, contended | 5,387 | 68% | 91 / 446 |
+| TLS, contended | 3,149 | 55% | 123 / 1,573 |
+| Plain | 5,658 | 85% | 75 / 287 |
+| TLS, with a peak that the host may have lowered | 2,212 | 101% | 103 / 270 |
+
+The changes were not measured separately. A refusal still appears to cost about 50 µs on this guest, even a bare reset,
+against 520 µs for an operation; 90% needs under 25. A closed loop of 1,024 clients that retry after 50 ms now gets
+refusals instead of a queue, and 75% of the peak at a push p99 of 162 ms.
