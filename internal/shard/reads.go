@@ -70,16 +70,12 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 		return nil, err
 	}
 	request := &actorapi.FetchRequest{Repo: repository.GetActorState(), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
-	plan := func() (*actorapi.FetchResponse, error) {
-		return callActor(ctx, l.replica, repository.State.ID, actorapi.Fetch, request)
+	if !call.OmitsPack {
+		if response := l.recentPushes.serveFetch(request); response != nil {
+			return response, nil
+		}
 	}
-	if call.OmitsPack {
-		return plan()
-	}
-	if response := l.recentPushes.serveFetch(request); response != nil {
-		return response, nil
-	}
-	return l.fetches.planFetch(ctx, request, plan)
+	return callActor(ctx, l.replica, repository.State.ID, actorapi.Fetch, request)
 }
 
 func (l leader) getPlacement(ctx context.Context, target *shardapi.Target) (*shardapi.Placement, error) {

@@ -68,7 +68,6 @@ type Service struct {
 
 	refs         *otter.Cache[model.RepoID, cachedRefs]
 	recentPushes *recentPushCache
-	fetches      sharedFetches
 	layers       *layerCache
 	exports      *layerCache
 	derived      derivedCaches
