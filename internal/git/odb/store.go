@@ -6,7 +6,6 @@
 package odb
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -68,42 +67,27 @@ type Store struct {
 	format      object.Format
 	cache       *Cache
 	packs       []*Pack
-	filters     []filter
 	isVisible   func(Location) bool
-	sequence    *packSequence
 	restriction *Restriction
 	account     *quota.Account
 }
 
 // NewStore returns a view of packs, oldest first. The caller must not modify packs afterwards.
 func NewStore(format object.Format, cache *Cache, packs []*Pack) *Store {
-	s := &Store{format: format, cache: cache, packs: packs, filters: make([]filter, len(packs), len(packs)+1), sequence: newPackSequence(len(packs))}
-	for index, p := range packs {
-		s.filters[index] = p.filter
-	}
-	return s
+	return &Store{format: format, cache: cache, packs: packs}
 }
 
-// WithPack returns a view that also contains newest. The first call on a view is the cheapest.
+// WithPack returns a view that also contains newest.
 func (s *Store) WithPack(newest *Pack) *Store {
 	extended := *s
 	extended.packs = slices.Concat(s.packs, []*Pack{newest})
-	if !s.sequence.tryExtend(len(s.packs)) {
-		extended.detachSequence()
-	}
-	extended.filters = append(extended.filters, newest.filter)
 	return &extended
 }
 
-// WithTentativePack returns a view that also contains a pack that may still be rejected. It shares
-// no lookup hints with s, and its lookups skip no copy.
+// WithTentativePack returns a view that also contains a pack that may still be rejected. Its
+// lookups skip no copy.
 func (s *Store) WithTentativePack(newest *Pack) *Store {
 	return s.WithVisibility(nil).WithPack(newest)
-}
-
-// detachSequence ends the sharing between a new view and the one that it was copied from.
-func (s *Store) detachSequence() {
-	s.sequence, s.filters = newPackSequence(len(s.packs)), slices.Clip(s.filters)
 }
 
 // WithVisibility returns a view whose lookups skip the copies for which isVisible is false;
@@ -113,7 +97,6 @@ func (s *Store) detachSequence() {
 func (s *Store) WithVisibility(isVisible func(Location) bool) *Store {
 	restricted := *s
 	restricted.isVisible = isVisible
-	restricted.detachSequence()
 	return &restricted
 }
 
@@ -150,20 +133,7 @@ func (s *Store) IsVisible(location Location) bool {
 func (s *Store) Find(id object.ID) (Location, bool) { return s.FindHash(id[:s.format.Size()]) }
 
 // FindHash is Find for a binary id.
-func (s *Store) FindHash(hash []byte) (Location, bool) {
-	if location, found := s.sequence.getHint(hash); found && s.hasHashAt(location, hash) {
-		return location, true
-	}
-	location, found := s.findOldestFrom(0, hash, s.isVisible)
-	if found {
-		s.sequence.setHint(hash, location)
-	}
-	return location, found
-}
-
-func (s *Store) hasHashAt(location Location, hash []byte) bool {
-	return location.Pack < len(s.packs) && bytes.Equal(s.packs[location.Pack].Index.GetHash(location.Position), hash)
-}
+func (s *Store) FindHash(hash []byte) (Location, bool) { return s.findOldestFrom(0, hash, s.isVisible) }
 
 // Locate is Find with an error that wraps ErrNotFound.
 func (s *Store) Locate(id object.ID) (Location, error) {
@@ -176,8 +146,8 @@ func (s *Store) Locate(id object.ID) (Location, error) {
 
 func (s *Store) findOldestFrom(firstPack int, hash []byte, isVisible func(Location) bool) (Location, bool) {
 	word, mask := getFilterBits(hash)
-	for index := firstPack; index < len(s.filters); index++ {
-		if s.filters[index][word]&mask != mask {
+	for index := firstPack; index < len(s.packs); index++ {
+		if s.packs[index].filter[word]&mask != mask {
 			continue
 		}
 		position, found := s.packs[index].Index.FindHash(hash)
@@ -220,17 +190,9 @@ func (s *Store) FindBase(location Location) (Location, error) {
 	if !index.IsExternal(link) {
 		return Location{location.Pack, link}, nil
 	}
-	base, found := s.findOldestCopy(index.GetHash(link))
+	base, found := s.findOldestFrom(0, index.GetHash(link), nil)
 	if !found || base.Pack >= location.Pack {
 		return base, fmt.Errorf("delta base %s of object %s is in no older pack", index.GetID(link), s.GetID(location))
 	}
 	return base, nil
-}
-
-// findOldestCopy is FindHash that includes hidden copies.
-func (s *Store) findOldestCopy(hash []byte) (Location, bool) {
-	if s.isVisible == nil {
-		return s.FindHash(hash)
-	}
-	return s.findOldestFrom(0, hash, nil)
 }
