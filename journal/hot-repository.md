@@ -49,7 +49,7 @@ by 10%.
 | Option | Winners/s | Winner's `Prepare`, ms | Outcome |
 | --- | --- | --- | --- |
 | None | 107, 109, 107 | 1.6 | |
-| Identical incremental fetches share one actor call | 105, 109, 115 | 1.4 | Kept; it halves the calls |
+| Identical incremental fetches share one actor call | 105, 109, 115 | 1.4 | It halved the calls; [removed later](shortcuts.md) |
 | Also compress rebuilt objects of a thin pack at the fastest level | 115, 116, 118 | 1.3 | Kept |
 | Delay a push's advertisement while the contended ref is being updated | 128, 141, 142, against 152, 144, 149 | Not timed | Dropped, although it avoided two thirds of the losing uploads |
 

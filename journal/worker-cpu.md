@@ -56,8 +56,8 @@ they kept its code pages cached.
 | --- | --- | --- |
 | Check and look up only the tree entries that differ from the delta base | -14% | Was already in place |
 | Inflate each delta once, and list used Huffman symbols without branches | 0% | Kept for [hot repositories](hot-repository.md) |
-| Share recent lookups and the filter array between versions of a store | -4% | Kept |
-| Read bases with a raw `preadv2(RWF_NOWAIT)`, which does not wake Go's monitor thread | -7%; -2% without one outlier | Kept |
+| Share recent lookups and the filter array between versions of a store | -4% | [Removed later](shortcuts.md) |
+| Read bases with a raw `preadv2(RWF_NOWAIT)`, which does not wake Go's monitor thread | -7%; -2% without one outlier | [Removed later](shortcuts.md) |
 | CLOCK in one array instead of the library's linked LRU list | -2% | Kept |
 | Reuse the buffers of superseded blobs, which are half of the allocated bytes | +7% | Dropped; the cause was not found |
 | Let the object cache borrow only a third of the unused budget, for fewer collections | +6% | Dropped |
