@@ -86,6 +86,10 @@ the log is not. Sessions at 200 operations a second ran beside 200 clients that 
 The owner's limit alone left up to 64 MiB from each gateway on the connections that small calls share. A push stops
 counting after 250 ms at the owner and 500 ms at the gateway, so a stalled one does not hold up other repositories.
 
+The tables above were measured before this pacing. With it and 50 to 200 clients, the push alone took 2.1 and 2.5 ms at 48 and
+80 KiB, 6.3 and 10 ms at 240 and 304 KiB, and 35 and 28 ms at 1,000 and 1,104 KiB. So under such a backlog, where waiting pushes
+spill to the gateway's temporary files, a file already wins slightly below the limit.
+
 ## Compaction
 
 A merged pack of up to 3 MiB is a row blob, so that the compaction of 2 MiB of inline packs makes no file. By the table
