@@ -29,3 +29,5 @@ proportional to the change, and a bitmap operation is proportional to the reposi
 
 Bitmaps would save at most a few seconds on a fetch that lacks most of a million objects. They would cost
 a traversal after every large push and compaction, and a third blob to replicate.
+
+This did not measure restricted forks. [restricted-forks.md](restricted-forks.md) says why they need no bitmaps either.
