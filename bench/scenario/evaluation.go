@@ -27,8 +27,8 @@ type Evaluation struct {
 	AdvertisedForkCount int
 	// IdleDuration precedes the pushes of the idle-push case.
 	IdleDuration time.Duration
-	// PartCount is the number of pushes that carry the baseline of the many-pushes case.
-	PartCount int
+	// BaselinePushCount pushes carry the baseline, and ComparedPushCount its copy in the many-pushes case.
+	BaselinePushCount, ComparedPushCount int
 	// The batch case has ForkCount forks at CommitCount commits, and PushRate pushes to the parent a second.
 	ForkCount, CommitCount, ClientCount int
 	PushRate                            float64
@@ -42,7 +42,7 @@ var evaluationCases = []struct {
 	{"old-commit", (*evaluationRun).cloneOldCommits},
 	{"ls-remote", (*evaluationRun).listRefsOfForks},
 	{"incremental", (*evaluationRun).fetchIncrements},
-	{"many-pushes", (*evaluationRun).clonePartedBaseline},
+	{"many-pushes", (*evaluationRun).cloneAfterManyPushes},
 	{"old-objects", (*evaluationRun).fetchOldObjects},
 	{"moving-parent", (*evaluationRun).cloneMovingParent},
 	{"idle-push", (*evaluationRun).pushAfterIdling},
@@ -102,7 +102,7 @@ func (s *Evaluation) Execute(ctx context.Context, run *Run) (err error) {
 }
 
 func (r *evaluationRun) runSharedCases(ctx context.Context) (err error) {
-	if r.baseline, err = r.importHistory(ctx, 1); err != nil {
+	if r.baseline, err = r.importHistory(ctx, r.BaselinePushCount); err != nil {
 		return err
 	}
 	return r.run.measureWindow(func() error {
@@ -128,13 +128,13 @@ func (r *evaluationRun) allocateNames(count int) []string {
 	return r.names[len(r.names)-count:]
 }
 
-// importHistory creates a repository and has git send the history to it in partCount pushes.
-func (r *evaluationRun) importHistory(ctx context.Context, partCount int) (repository, error) {
+// importHistory creates a repository and has git send the history to it in pushCount pushes.
+func (r *evaluationRun) importHistory(ctx context.Context, pushCount int) (repository, error) {
 	created, err := r.run.createRepository(ctx, r.allocateNames(1)[0])
 	if err != nil {
 		return created, err
 	}
-	for _, commit := range r.history.SpreadCommits(partCount) {
+	for _, commit := range r.history.SpreadCommits(pushCount) {
 		a := r.run.beginAttempt("import", created.name, time.Now())
 		if err := a.recordResult(a.runGit(r.history.Directory, nil, "push", placeholderURL, commit.String()+":"+mainRef)); err != nil {
 			return created, err

@@ -62,17 +62,17 @@ func (r *evaluationRun) transferHead(a *attempt, client string, arguments []stri
 	return err
 }
 
-// clonePartedBaseline compares depth-1 clones of a history that arrived in one push and in many.
-func (r *evaluationRun) clonePartedBaseline(ctx context.Context) error {
-	parted, err := r.importHistory(ctx, r.PartCount)
+// cloneAfterManyPushes compares depth-1 clones of the baseline and of a copy that arrived in many pushes.
+func (r *evaluationRun) cloneAfterManyPushes(ctx context.Context) error {
+	copied, err := r.importHistory(ctx, r.ComparedPushCount)
 	if err != nil {
 		return err
 	}
-	state, labels := "first", []string{"one push", fmt.Sprint(r.PartCount, " pushes")}
+	state, labels := "first", []string{"of the baseline", fmt.Sprint("after ", r.ComparedPushCount, " pushes")}
 	for range 1 + r.SampleCount {
-		for index, source := range []repository{r.baseline, parted} {
+		for index, source := range []repository{r.baseline, copied} {
 			ref := &ownedRef{repository: source, name: mainRef, acknowledged: r.history.GetAncestor(0)}
-			if err := r.timeSteps(state+" clone after "+labels[index], func() error { return r.cloneShallow(ref, time.Now()) }); err != nil {
+			if err := r.timeSteps(state+" clone "+labels[index], func() error { return r.cloneShallow(ref, time.Now()) }); err != nil {
 				return err
 			}
 		}

@@ -151,7 +151,7 @@ func (r *evaluationRun) runBatch(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.baseline, err = r.importHistory(ctx, 1); err != nil {
+	if r.baseline, err = r.importHistory(ctx, r.BaselinePushCount); err != nil {
 		return err
 	}
 	burst := &burstRun{Burst: &Burst{Parent: r.baseline.name, ForkCount: r.ForkCount, ClientCount: r.ClientCount, PushRate: r.PushRate}, run: r.run}
