@@ -39,9 +39,14 @@ all roots. Busy machine, one run each:
 
 | Repository | Objects | Table, MB | CPU of the first request, s | Of each further root, ms | Of each root in 0b2bdf3, s |
 | --- | --: | --: | --: | --: | --: |
-TABLEROWS
+| django | 431,000 | 2.7 | 2.6 | 56 | 1.6 |
+| git/git | 414,000 | 1.7 | 9.5 | 56 | 4.3 |
+| Generated, 500,000 commits | 5,000,000 | | 20 | 450 | |
 
-The first request is as slow as every root was before, and stock git, which checks nothing, answers in 35 ms. The table
+The table sizes are those of packs with all refs. The last row precedes the depth-first search below. On it, a fork at an old commit with
+its clone took 67 ms, a push 4 to 5 ms, and 450 `ls-remote`s had a p99 of 139 ms.
+
+The first request is slower than any one root was before, and stock git, which checks nothing, answers in 25 to 45 ms. The table
 is a cache, lost after 3 idle minutes or a restart of its builder. Storing it would remove that wait for later forks. It was not done,
 because among Git's commands only a partial clone that reads an old file gets here.
 

@@ -39,7 +39,12 @@ func (c *Client) Create(ctx context.Context, id model.BlobID) (*Writer, error) {
 // CreateLocal starts a node-local blob. A shared one is cached by other nodes and expires
 // when unused; any other is removed once a packstream.Stream has sent it.
 func (c *Client) CreateLocal(ctx context.Context, shared bool) (*Writer, error) {
-	return c.createWriter(ctx, newLocalID(shared), localDirtyBytes)
+	if shared {
+		// It outlives the call. The dirty pages of several would fill the worker's cgroup, and the kernel
+		// would then stall the worker and flush every file of the machine in one burst.
+		return c.createWriter(ctx, newLocalID(true), chunkfile.DurableDirtyBytes)
+	}
+	return c.createWriter(ctx, newLocalID(false), localDirtyBytes)
 }
 
 func (c *Client) createWriter(ctx context.Context, id model.BlobID, dirtyBytes int64) (*Writer, error) {

@@ -20,8 +20,9 @@ const (
 	maxHotPackBytes      = 128 << 20
 	hotPackOverheadBytes = 64 << 10 // It limits the packs that are only counted to 16,384.
 	hotPackIdleTimeout   = 30 * time.Second
-	// A pack is written to a file at its hotRequestCount-th request.
-	hotRequestCount = 8
+	// A pack is written to a file at its hotRequestCount-th request. A batch with a few clones of each
+	// of many commits stays below that, so it writes no second copy of its derived packs.
+	hotRequestCount = 32
 )
 
 type hotPackKey struct {
