@@ -77,4 +77,17 @@ What remains observable is time: refusing a hidden id takes longer than refusing
 
 ## The batch
 
-BATCH
+10,000 forks of django at 500 commits take about 270 s of server CPU, of which the 500 derived packs are nearly half. Three
+nodes on 8 vCPUs used only 4.5 to 5.5 of them, and the slow pushes came with slow syncs of the log. Each derived pack has 9 MB
+and is copied to every node, and some became hot packs as well: 18 GB of cache files on the one disk. Other programs used the same
+disk, so single runs differ by more than some of these changes.
+
+| Change | Short runs: pushes above 50 ms on the servers | Full run, s | Parent push p99, ms |
+| --- | --- | --- | --- |
+| None | 1.4% | 60 | 139 |
+| Workers write a derived pack back at once | 0.7% | | |
+| And nodes write fetched chunks back at once | 0.5% | 62 | 201 |
+| The first, and hot packs from the 32nd request instead of the 8th (chosen) | | 49 | 152 |
+
+The wrong guess was that pacing the writes would meet the target of 50 ms. It does not reduce them. What should is a derived pack
+that refers to its neighbor's bytes instead of copying them, or a gateway that relays one without storing it. Neither was built.
