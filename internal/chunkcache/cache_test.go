@@ -2,8 +2,10 @@ package chunkcache
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
+	"syscall"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -287,4 +289,16 @@ func TestPrefetch_copiesOnlyAfterBurst(t *testing.T) {
 	require.False(t, nodes[1].Holds(rare))
 	nodes[0].config.Network.Close()
 	requireContent(t, nodes[1].openBlob(t, frequent))
+}
+
+// Only the code Unavailable makes a gateway repeat the request.
+func TestCache_fullDiskIsUnavailable(t *testing.T) {
+	node := startNodes(t, 1)[0]
+	ReadRows.Handle(node.config.Network.Mux(), func(context.Context, *RowsRequest) (*RowsResponse, error) {
+		return &RowsResponse{Data: []byte("row")}, nil
+	})
+	blob := model.Blob{ID: testStage.NewBlobID(0), Size: 3, Repo: model.RepoID{1}}
+	err := node.fillChunk(t.Context(), blob, 0, func(chunkfile.Chunk) error { return syscall.ENOSPC })
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, status.Unavailable, status.GetCode(err))
 }
