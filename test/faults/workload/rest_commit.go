@@ -22,8 +22,8 @@ func (s *session) commitOverREST() {
 	}
 	body, updates := s.buildPush(target, refs, pushOptions{refs: []int{mainRef}})
 	input, key := s.describeCommit(s.commits.findCommit(body.Updates[0].New)), s.generateName("key")
-	send := func(current *session) (defect string, err error) {
-		caller := gitclient.API{Endpoint: current.pickEndpoint(), Token: target.token, IdempotencyKey: key}
+	send := func(endpoint *gitclient.Endpoint) (defect string, err error) {
+		caller := gitclient.API{Endpoint: endpoint, Token: target.token, IdempotencyKey: key}
 		response, err := caller.Call(http.MethodPost, "/v1/repos/"+target.name+"/commits", input)
 		var created api.Commit
 		if err == nil && (json.Unmarshal(response, &created) != nil || created.ID != updates[0].New) {
@@ -36,7 +36,10 @@ func (s *session) commitOverREST() {
 	var err error
 	wasUnanswered := false
 	push.Outcome = s.repeatUntilAnswered(func() *history.Operation {
-		push.Defect, err = send(s)
+		endpoint := s.pickEndpoint()
+		if push.Defect, err = send(endpoint); !wasUnanswered {
+			push.URL = endpoint.URL // An unknown outcome belongs to the first node that did not answer.
+		}
 		if gitclient.GetStatus(err) == http.StatusBadRequest {
 			push.Defect = history.MissingObjectsDefect
 			return &history.Operation{Outcome: history.MissingObject}
@@ -48,7 +51,7 @@ func (s *session) commitOverREST() {
 	case err == nil && s.isDroppingWrites.Load(): // A replay could apply the commit again.
 	case err == nil:
 		s.replays.addItem(func(later *session) {
-			if defect, err := send(later); defect != "" || classifyError(err) == history.NameExists {
+			if defect, err := send(later.pickEndpoint()); defect != "" || classifyError(err) == history.NameExists {
 				defect = fmt.Sprintf("a replay does not return commit %s; %s", updates[0].New, defect)
 				later.recordOperation(history.Operation{Kind: history.Push, Outcome: history.Failed, Name: target.name, Defect: defect}, err)
 			}
