@@ -44,6 +44,25 @@ child between `vfork` and `exec`, which blocks the parent's thread and so its ne
 needs a separate process that spawns workers. The node then looks paused, which is handled, so the test now stops
 only children that have executed.
 
+## Two faults that only a second test found
+
+**A faulty node became live once it was empty.** Its replica peers decide a node's liveness, and its own report does
+if it has none. So a node with hung workers was emptied, counted as live, and was assigned replicas that it refused.
+`gitfleet status` hid that, because it lists a node that does not answer as down, and the harness stopped looking at the
+first moment with three copies. The report now carries the fault.
+
+**A node that can only dial, or only be dialed.** Frames use a connection of either direction, so Raft can work while
+every stream fails. With its dials blocked, a node stayed ready for the two minutes of the test and answered 503.
+
+| Option | Verdict |
+| --- | --- |
+| Ask the node to dial back for each stream | Serves only the peers to which it already has a connection |
+| Dial its own advertised address | Passes no firewall |
+| Dial itself through a relay, once a second | Chosen. Two handshakes on each of two relays; their CPU time was not measured. Unready after 2.8 to 3.6 s |
+
+The same test showed a race: after a timeout a node discarded the connection that its peer had opened, even one opened
+just now. The peer never dialed again, since that connection answered its pings. It is now kept, and used if a new dial fails.
+
 ## Hedging
 
 A hedge after a fixed delay would build every large derived clone twice, and would send a burst of clones past

@@ -6,54 +6,28 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/failpoint"
-	"gitfleet/internal/wait"
 )
 
 const (
-	probeFileName = "probe"
-	probeBytes    = 4096
-	probeInterval = 500 * time.Millisecond
+	probeFileName     = "probe"
+	probeBytes        = 4096
+	diskProbeInterval = 500 * time.Millisecond
 )
 
-// DiskProbe measures the stall of the file system that holds a directory.
-type DiskProbe struct{ stallTicks atomic.Int64 }
-
-// StartDiskProbe writes, syncs and reads a file in directory, repeatedly until ctx ends.
-func StartDiskProbe(ctx context.Context, directory string) *DiskProbe {
-	probe := &DiskProbe{}
-	go func() {
-		for wait.Sleep(ctx, probeInterval) {
-			probe.runProbe(ctx, filepath.Join(directory, probeFileName))
-		}
-	}()
-	return probe
-}
-
-// GetStall returns how long the running probe has taken, or 0.
-func (p *DiskProbe) GetStall() time.Duration {
-	return time.Duration(p.stallTicks.Load()) * tickInterval
-}
-
-func (p *DiskProbe) runProbe(ctx context.Context, path string) {
-	defer p.stallTicks.Store(0)
-	running, endProbe := context.WithCancel(ctx)
-	go func() {
-		err := rewriteFile(path)
-		endProbe()
+// StartDiskProbe measures the stall of the file system that holds directory. It writes, syncs and
+// reads a file there, repeatedly until ctx ends.
+func StartDiskProbe(ctx context.Context, directory string) *Probe {
+	return startProbe(ctx, diskProbeInterval, func() {
 		// An error is progress: a full disk can still be read, and the log handles a failed one.
-		if err != nil {
+		if err := rewriteFile(filepath.Join(directory, probeFileName)); err != nil {
 			slog.Debug("disk probe failed", "error", err)
 		}
-	}()
-	for wait.Sleep(running, tickInterval) {
-		p.stallTicks.Add(1)
-	}
+	})
 }
 
 // rewriteFile reaches the device with a write and with a read.

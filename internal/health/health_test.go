@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
@@ -69,8 +70,8 @@ func TestMonitor_toleratesStallThatMostNodesShare(t *testing.T) {
 
 func TestDiskProbe_writesItsFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), probeFileName)
-	probe := &DiskProbe{}
-	probe.runProbe(t.Context(), path)
+	probe := &Probe{}
+	probe.runOperation(t.Context(), func() { assert.NoError(t, rewriteFile(path)) })
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.EqualValues(t, probeBytes, info.Size())

@@ -1,7 +1,7 @@
 // Package health decides whether this node makes progress, and lets readers avoid a node that
 // does not.
 //
-// A stall is the time for which a resource, the disk or the workers, has owed a sign of progress.
+// A stall is the time for which a resource, such as the disk, has owed a sign of progress.
 // A node is faulty if a stall is long by itself and also beside those of other nodes, so a load
 // that slows every node takes none out of service. Time is counted in ticks: a pause of this
 // process is not a stall. See journal/node-health.md.
@@ -40,10 +40,10 @@ const (
 
 var (
 	faultGauge = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "gitfleet_node_faulty", Help: "1 while this node refuses requests because its disk or its workers make no progress.",
+		Name: "gitfleet_node_faulty", Help: "1 while this node refuses requests because its disk, its workers or its new connections make no progress.",
 	})
 	stallGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "gitfleet_node_stall_seconds", Help: "Longest wait of the last 5 seconds for progress of the disk or the workers.",
+		Name: "gitfleet_node_stall_seconds", Help: "Longest wait of the last 5 seconds for progress of the disk, the workers or new connections.",
 	}, []string{"resource"})
 )
 

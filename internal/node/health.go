@@ -14,9 +14,13 @@ func (n *node) startHealthMonitor() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.addCloser(cancel)
 	disk := health.StartDiskProbe(ctx, n.config.DataDirectory)
+	connections := health.StartConnectionProbe(ctx, n.network, n.directory)
 	monitor := health.NewMonitor(health.Config{
 		Network: n.network, Directory: n.directory, OnChange: n.applyHealth,
-		Resources: []health.Resource{{Name: "disk", GetStall: disk.GetStall}, {Name: "workers", GetStall: n.workers.GetStall}},
+		Resources: []health.Resource{
+			{Name: "disk", GetStall: disk.GetStall}, {Name: "workers", GetStall: n.workers.GetStall},
+			{Name: "connections", GetStall: connections.GetStall},
+		},
 	})
 	go monitor.Run(ctx)
 	return nil

@@ -126,13 +126,14 @@ func (p *peer) getLink() *link {
 		return current
 	}
 	isSuspected := current != nil && current.conn.hasTimedOutSince(time.Now().Add(-suspicionPeriod))
-	if current != nil && current.established.Load() {
-		if p.relayInterval = 0; isSuspected {
-			p.accepted = nil // It takes the same route, and would need as long to time out.
-		}
+	wasEstablished := current != nil && current.established.Load()
+	if wasEstablished {
+		p.relayInterval = 0
 	}
 	switch {
-	case p.accepted.isOpen():
+	// After a timeout, accepted may take the same route and need as long to fail. It is used only if a
+	// new dial does not succeed either: the peer does not dial again while accepted answers its pings.
+	case p.accepted.isOpen() && (!wasEstablished || !isSuspected):
 		current = newEstablishedLink(p.accepted, 0)
 	case current == nil || time.Since(current.dialStart) >= redialInterval:
 		if isSuspected || current != nil && current.relay != 0 {
@@ -155,6 +156,7 @@ func (p *peer) startDial(isSuspected bool) *link {
 	go func() {
 		defer close(next.dialEnded)
 		defer time.AfterFunc(relayDelay, p.startRelayDial).Stop()
+		defer time.AfterFunc(dialWait, func() { p.preferAccepted(next) }).Stop()
 		stream, err := p.network.dial(next.conn.lifetime, destination{node: p.id, seedAddress: p.seedAddress}, protocolFrames)
 		if err != nil {
 			failedDials.Inc()
@@ -166,6 +168,15 @@ func (p *peer) startDial(isSuspected bool) *link {
 		next.established.Store(true)
 	}()
 	return next
+}
+
+// preferAccepted ends the dial of slow if the peer has opened a connection.
+func (p *peer) preferAccepted(slow *link) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.accepted.isOpen() && !slow.established.Load() {
+		slow.conn.Close()
+	}
 }
 
 func (p *peer) startConn(conn *Conn, stream *socket.SecureConn) {

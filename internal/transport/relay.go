@@ -77,6 +77,18 @@ func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protoco
 	return last.stream, last.relay, last.err
 }
 
+// DialSelf opens and closes a connection to this node through a relay. That needs one dial by this
+// node and one by the relay. isConclusive is false if too few nodes are connected to tell a fault
+// of this node from one of a link.
+func (n *Network) DialSelf(ctx context.Context) (isConclusive bool, err error) {
+	isConclusive = len(n.chooseRelays(n.config.Self)) == relayCandidateCount
+	stream, _, err := n.dialAnyRelay(ctx, n.config.Self, protocolHTTP)
+	if err == nil {
+		stream.Close()
+	}
+	return isConclusive, err
+}
+
 // openTunnel returns a TCP connection whose bytes relay exchanges with the peer port of target.
 func (n *Network) openTunnel(ctx context.Context, relay, target model.NodeID) (net.Conn, error) {
 	stream, err := n.dial(ctx, destination{node: relay}, protocolRelay)

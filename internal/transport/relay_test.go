@@ -21,6 +21,8 @@ import (
 type triangle struct {
 	caller, target, relay *transport.Network
 	directAddress         atomic.Pointer[string]
+	// relayedAddress, if not nil, is where the relay finds node 2.
+	relayedAddress atomic.Pointer[string]
 	// relayDialCount counts the relay's lookups of node 2.
 	relayDialCount atomic.Int32
 }
@@ -33,6 +35,9 @@ func startTriangle(t *testing.T) *triangle {
 				return *nodes.directAddress.Load(), true
 			} else if node == 2 {
 				nodes.relayDialCount.Add(1)
+				if address := nodes.relayedAddress.Load(); address != nil {
+					return *address, true
+				}
 			}
 			return networks[node].Address(), true
 		}
@@ -180,4 +185,20 @@ func TestMethod_WithTimeout_endsUnansweredCall(t *testing.T) {
 	_, err := blockMethod.WithTimeout(time.Millisecond).Call(t.Context(), client.Peer(2), &model.Segment{})
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
 	require.NoError(t, callEcho(t, client.Peer(2)))
+}
+
+func TestNetwork_DialSelf_failsOnlyIfNoRelayCanDial(t *testing.T) {
+	nodes := startTriangle(t)
+	nodes.directAddress.Store(new(startResettingListener(t)))
+	waitUntilReachable(t, nodes.target.Peer(1))
+	requireResult := func(isExpectedConclusive, isExpectedFailure bool) {
+		isConclusive, err := nodes.target.DialSelf(t.Context())
+		require.Equal(t, isExpectedConclusive, isConclusive)
+		require.Equal(t, isExpectedFailure, err != nil, "error %v", err)
+	}
+	requireResult(false, true)
+	waitUntilReachable(t, nodes.target.Peer(3))
+	requireResult(true, false)
+	nodes.relayedAddress.Store(nodes.directAddress.Load())
+	requireResult(true, true)
 }

@@ -45,6 +45,8 @@ var faults = map[string]func(*harness){
 	"one-way":             (*harness).cutOneDirection,
 	"one-link":            (*harness).cutOneLink,
 	"link-down":           (*harness).breakLink,
+	"blocked-dials":       (*harness).blockDials,
+	"blocked-port":        (*harness).blockPort,
 	"hung-workers":        (*harness).stopWorkers,
 	"no-workers":          (*harness).stopEveryWorker,
 	"hung-disk":           (*harness).freezeDisk,

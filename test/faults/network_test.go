@@ -28,6 +28,8 @@ type network struct {
 	isCut   partition
 	// isReset closes a connection instead of holding its bytes.
 	isReset bool
+	// isByDialer applies isCut to the node that dialed and the one that accepted, like a firewall.
+	isByDialer bool
 	// nodeIndexes is indexed by process id.
 	nodeIndexes sync.Map
 }
@@ -42,10 +44,12 @@ func newNetwork(t *testing.T) *network {
 // setPartition replaces the partition. nil heals it.
 func (n *network) setPartition(isCut partition) { n.setFault(isCut, false) }
 
-func (n *network) setFault(isCut partition, isReset bool) {
+func (n *network) setFault(isCut partition, isReset bool) { n.replaceFault(isCut, isReset, false) }
+
+func (n *network) replaceFault(isCut partition, isReset, isByDialer bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.isCut, n.isReset = isCut, isReset
+	n.isCut, n.isReset, n.isByDialer = isCut, isReset, isByDialer
 	n.changed.Broadcast()
 }
 
@@ -69,8 +73,7 @@ func (n *network) serveProxy(listener net.Listener, index int, address string) {
 		}
 		go func() {
 			getSource := sync.OnceValue(func() int { return n.findSource(incoming) })
-			getDestination := func() int { return index }
-			if !n.waitForLink(getSource, getDestination) {
+			if !n.waitForLink(getSource, index, false) {
 				incoming.Close()
 				return
 			}
@@ -79,18 +82,18 @@ func (n *network) serveProxy(listener net.Listener, index int, address string) {
 				incoming.Close()
 				return
 			}
-			go n.relayBytes(incoming, outgoing, getSource, getDestination)
-			n.relayBytes(outgoing, incoming, getDestination, getSource)
+			go n.relayBytes(incoming, outgoing, getSource, index, false)
+			n.relayBytes(outgoing, incoming, getSource, index, true)
 		}()
 	}
 }
 
-func (n *network) relayBytes(input, output net.Conn, getFrom, getTo func() int) {
+func (n *network) relayBytes(input, output net.Conn, getDialer func() int, listener int, isReverse bool) {
 	defer output.Close()
 	buffer := make([]byte, 64<<10)
 	for {
 		count, readErr := input.Read(buffer)
-		if !n.waitForLink(getFrom, getTo) {
+		if !n.waitForLink(getDialer, listener, isReverse) {
 			input.Close()
 			return
 		}
@@ -101,17 +104,23 @@ func (n *network) relayBytes(input, output net.Conn, getFrom, getTo func() int) 
 }
 
 // waitForLink identifies the ends of a connection only during a partition, because that is slow.
-func (n *network) waitForLink(getFrom, getTo func() int) (isOpen bool) {
+func (n *network) waitForLink(getDialer func() int, listener int, isReverse bool) (isOpen bool) {
 	n.mutex.Lock()
 	isHealed := n.isCut == nil
 	n.mutex.Unlock()
 	if isHealed {
 		return true
 	}
-	from, to := getFrom(), getTo()
+	dialer := getDialer()
+	isCut := func() bool {
+		if isReverse && !n.isByDialer {
+			return n.isCut(listener, dialer)
+		}
+		return n.isCut(dialer, listener)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for n.isCut != nil && n.isCut(from, to) {
+	for n.isCut != nil && isCut() {
 		if n.isReset {
 			return false
 		}

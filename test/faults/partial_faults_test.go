@@ -75,12 +75,34 @@ func (h *harness) flapLink() {
 
 func (h *harness) breakLink() {
 	isCut, isReset := h.drawBrokenLink()
+	h.holdBrokenLink(func() { h.network.setFault(isCut, isReset) })
+}
+
+func (h *harness) holdBrokenLink(inject func()) {
 	h.requireNoFailures(func() {
-		h.network.setFault(isCut, isReset)
+		inject()
 		defer h.network.setPartition(nil)
 		h.runLoadFor(gracePeriod, gracePeriod+time.Second)
 		h.checkLiveness()
 		h.waitUntilHealthy()
+	})
+}
+
+// blockDials cuts the connections that one end of a link dials. Those of the other end work.
+func (h *harness) blockDials() {
+	isCut, isReset := h.drawBrokenLink()
+	h.holdBrokenLink(func() { h.network.replaceFault(isCut, isReset, true) })
+}
+
+// blockPort cuts every connection that a node dials, or every one that it accepts. Calls and Raft
+// messages then use the connections of the other direction, but streams cannot.
+func (h *harness) blockPort() {
+	node := h.pickLostNode()
+	isInbound, isReset := h.random.IntN(2) == 0, h.random.IntN(2) == 0
+	h.logf("  inbound %t, reset %t", isInbound, isReset)
+	defer h.network.setPartition(nil)
+	h.requireRemovalFromService(node, "connections", func() {
+		h.network.replaceFault(func(from, to int) bool { return isInbound && to == node.Index || !isInbound && from == node.Index }, isReset, true)
 	})
 }
 
