@@ -50,6 +50,9 @@ The first request is slower than any one root was before, and stock git, which c
 is a cache, lost after 3 idle minutes or a restart of its builder. Storing it would remove that wait for later forks. It was not done,
 because among Git's commands only a partial clone that reads an old file gets here.
 
+With flask sent as 2,283 pushes instead of one, a push took 4 ms, and an old tree 82 ms and then 31 ms for each further root. A fork at an old commit
+with its clone took 167 ms instead of 54.
+
 A history that keeps switching between large trees has a table far larger than itself. Such a pack gets none and is walked.
 
 The commit graph was first searched in generation order with a roaring set: 57 ms for git/git and 2.9 ms for django.
@@ -77,7 +80,7 @@ What remains observable is time: refusing a hidden id takes longer than refusing
 
 ## The batch
 
-10,000 forks of django at 500 commits take about 270 s of server CPU, of which the 500 derived packs are nearly half. Three
+10,000 forks of django at 500 commits take about 270 s of server CPU, of which the 500 derived packs are an estimated half. Three
 nodes on 8 vCPUs used only 4.5 to 5.5 of them, and the slow pushes came with slow syncs of the log. Each derived pack has 9 MB
 and is copied to every node, and some became hot packs as well: 18 GB of cache files on the one disk. Other programs used the same
 disk, so single runs differ by more than some of these changes.
@@ -88,6 +91,8 @@ disk, so single runs differ by more than some of these changes.
 | Workers write a derived pack back at once | 0.7% | | |
 | And nodes write fetched chunks back at once | 0.5% | 62 | 201 |
 | The first, and hot packs from the 32nd request instead of the 8th (chosen) | | 49 | 152 |
+| The same with the logs on tmpfs, to find the cause | | 47 | 52 |
 
+With the logs off that disk, 4 of 10,470 pushes took more than 50 ms on the servers, instead of 109 of 10,496.
 The wrong guess was that pacing the writes would meet the target of 50 ms. It does not reduce them. What should is a derived pack
 that refers to its neighbor's bytes instead of copying them, or a gateway that relays one without storing it. Neither was built.
