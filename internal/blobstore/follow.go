@@ -24,7 +24,7 @@ type Progress struct {
 // WaitForBytes blocks until Pull has written more than offset bytes of a blob, or all of
 // it. A complete blob is not durable until Pull has returned.
 func (s *Store) WaitForBytes(ctx context.Context, id model.BlobID, offset int64) (Progress, error) {
-	for {
+	for expired := time.After(pullStartTimeout); ; {
 		var latest transfer
 		s.mutex.Lock()
 		if t := s.transfers[id]; t != nil {
@@ -38,11 +38,14 @@ func (s *Store) WaitForBytes(ctx context.Context, id model.BlobID, offset int64)
 		if latest.attempt != nil {
 			return s.waitForAttempt(ctx, latest.attempt, id, latest.file, offset)
 		}
+		if s.isRetired(id) { // A new leader has discarded the stage, and no Pull will follow.
+			return Progress{}, status.Errorf(status.Unavailable, "blob %s was retired before it was read", id)
+		}
 		select {
 		case <-started:
 		case <-ctx.Done():
 			return Progress{}, newPullError(id, ctx.Err())
-		case <-time.After(pullStartTimeout):
+		case <-expired:
 			return Progress{}, status.Errorf(status.Unavailable, "no pull of blob %s started within %v", id, pullStartTimeout)
 		}
 	}

@@ -105,6 +105,15 @@ func TestPull_failedUploadFailsFollowerAndLeavesNoFile(t *testing.T) {
 	requireNoTemporaryFiles(t, stores[1])
 }
 
+func TestWaitForBytes_failsForRetiredBlob(t *testing.T) {
+	store := startStores(t)[0]
+	replicateContent(t, testContent, store)
+	store.Retire(testID)
+	_, err := store.WaitForBytes(t.Context(), testID, 0)
+	require.ErrorContains(t, err, "was retired")
+	require.Equal(t, status.Unavailable, status.GetCode(err))
+}
+
 func TestPull_removedSpoolFallsBackToReplica(t *testing.T) {
 	stores := startStores(t)
 	spool := createSpool(t, stores[0], testContent)

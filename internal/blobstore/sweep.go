@@ -35,6 +35,13 @@ func (s *Store) Retire(id model.BlobID) {
 	}
 }
 
+func (s *Store) isRetired(id model.BlobID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, retired := s.retired[id]
+	return retired
+}
+
 func (s *Store) cancelRetirement(id model.BlobID) {
 	s.namespace.RLock()
 	defer s.namespace.RUnlock()
