@@ -30,6 +30,8 @@ const (
 var (
 	// stalePattern matches the reasons for which a push loses a compare-and-swap.
 	stalePattern = regexp.MustCompile(`^(fetch first|atomic push failure)$`)
+	// notFoundPattern matches the messages of the statuses that classifyError records as NotFound.
+	notFoundPattern = regexp.MustCompile(`not applied: (repository \S+ does not exist|the token belongs to another repository than \S+)$`)
 	// missingPattern matches the errors that blame the objects of a request.
 	missingPattern = regexp.MustCompile(`missing necessary objects|not our ref|unpacker error`)
 )
@@ -108,8 +110,8 @@ func (s *session) sendPush(target *repository, endpoint *gitclient.Endpoint, opt
 	if rejection, ok := errors.AsType[*gitclient.RejectedError](err); ok {
 		classifyRejection(&operation, rejection.Reasons)
 	} else if errors.Is(err, gitclient.ErrRemote) && strings.Contains(err.Error(), "was not applied") {
-		// A push that has lasted until the first keepalive gets the message of its 404 on side-band 3.
-		if operation.Outcome = history.Failed; strings.HasSuffix(err.Error(), "repository "+target.name+" does not exist") {
+		// A push that has lasted until the first keepalive gets the message of its 403 or 404 on side-band 3.
+		if operation.Outcome = history.Failed; notFoundPattern.MatchString(err.Error()) {
 			operation.Outcome = history.NotFound
 		}
 	}
