@@ -14,7 +14,7 @@ import (
 
 // CheckLiveness requires every repository to acknowledge a small push through each of urls before
 // ctx ends, and each permanent one also a push that exceeds a log entry. A temporary repository
-// may be deleted instead. The pushes are part of the history.
+// may be deleted instead, or have lost an ancestor. The checker judges that: the pushes are part of the history.
 func (w *Workload) CheckLiveness(ctx context.Context, urls []string) error {
 	var group errgroup.Group
 	group.SetLimit(auditConcurrency)
@@ -39,7 +39,9 @@ func (s *session) requirePush(target *repository, endpoint *gitclient.Endpoint, 
 		switch {
 		case s.ctx.Err() != nil:
 			return fmt.Errorf("%s acknowledged no push of %d bytes through %s in time; the last attempt is %s", target.name, fileBytes, endpoint.URL, push)
-		case push.Outcome == history.OK, push.Outcome == history.NotFound && !slices.Contains(s.permanent, target):
+		case push.Outcome == history.OK:
+			return nil
+		case (push.Outcome == history.NotFound || push.Outcome == history.AncestorLost) && !slices.Contains(s.permanent, target):
 			return nil
 		case push.Outcome != history.Stale:
 			time.Sleep(retryInterval)
