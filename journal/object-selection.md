@@ -33,6 +33,6 @@ Stored reachability bitmaps were not built. They would help the remaining case: 
 
 - Review found a duplicate object. A restricted fork pushes an object whose older copy is hidden. A restricted fork of that fork sees the older copy again, while the commit-diff bit still selected the newer one. The shortcut now requires that the whole pack is visible.
 - Stock git's `deepen-since` and `deepen-not` declare commits shallow that lie behind a merge on the boundary and are never sent. Copying that made a later `--unshallow` over v0 fail with `error in object: unshallow`, in 5 of 40 random histories. The boundary is now limited to reachable commits.
-- Concatenated pushes contain `REF_DELTA` entries whose base is in the same pack. If that pack is also thin, a partial clone fetches those bases again by id, with everything that they reach. One of 200 random histories showed it, as an extra tag. A fetch with a filter now gets a self-contained pack.
+- Concatenated pushes contain `REF_DELTA` entries whose base is in the same pack. If that pack is also thin, a partial clone fetches those bases again by id, with everything that they reach. One of 200 random histories showed it, as an extra tag. A fetch with a filter and without [offset deltas](offset-deltas.md) gets a self-contained pack.
 - libgit2 1.9.7 rejected two things that git accepts: `object-format` as the last capability, and a newline after a v0 `shallow` line.
 - The differential test first used `file://` as its reference and reported missing tags. A v0 client over HTTP follows different tags depending on whether it keeps or unpacks the pack, with stock git as the server too. The reference is now `git http-backend`, with the same `fetch.unpackLimit` on both sides.

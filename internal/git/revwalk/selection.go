@@ -1,6 +1,7 @@
 package revwalk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -98,6 +99,10 @@ type rangeSelector struct {
 	previous counterparts
 	// edges lists up to maxEdgeTrees of the client's commits that served as bases.
 	edges []odb.Location
+	// sortedExcludes is commits.Exclude by generation, once findNearestExclude has run.
+	sortedExcludes []odb.Location
+	// isDeepening is set if the selection starts behind one of the client's commits.
+	isDeepening bool
 }
 
 func (s *rangeSelector) addCommitsOldestFirst() error {
@@ -131,7 +136,10 @@ func (s *rangeSelector) addCommit(commit odb.Location) error {
 	isMissing := func(parent odb.Location) bool { return !slices.Contains(s.commits.Exclude, parent) }
 	hasParents := len(bases) > 0 && (!s.commits.Grafts.Contains(commit) || !slices.ContainsFunc(bases, isMissing))
 	if !hasParents {
-		bases = append(append(bases[:0], s.previous.list()...), s.commits.Exclude[:min(len(s.commits.Exclude), 1)]...)
+		if bases = append(bases[:0], s.previous.list()...); len(s.commits.Exclude) > 0 {
+			nearest := s.findNearestExclude(commit)
+			bases, s.isDeepening = append(bases, nearest), s.isDeepening || s.getGeneration(nearest) > s.getGeneration(commit)
+		}
 	}
 	s.previous = counterparts{}
 	s.previous.add(commit)
@@ -146,8 +154,27 @@ func (s *rangeSelector) addCommit(commit odb.Location) error {
 	return s.addCommitTree(commit, bases)
 }
 
+func (s *rangeSelector) getGeneration(commit odb.Location) int64 {
+	return int64(s.walker.store.GetCommit(commit).Generation)
+}
+
+// findNearestExclude returns the client's commit whose generation is closest to that of commit.
+func (s *rangeSelector) findNearestExclude(commit odb.Location) odb.Location {
+	compare := func(first, second odb.Location) int { return cmp.Compare(s.getGeneration(first), s.getGeneration(second)) }
+	if s.sortedExcludes == nil {
+		s.sortedExcludes = slices.SortedStableFunc(slices.Values(s.commits.Exclude), compare)
+	}
+	index, _ := slices.BinarySearchFunc(s.sortedExcludes, commit, compare)
+	older, newer := s.sortedExcludes[max(index-1, 0)], s.sortedExcludes[min(index, len(s.sortedExcludes)-1)]
+	if generation := s.getGeneration(commit); generation-s.getGeneration(older) < s.getGeneration(newer)-generation {
+		return older
+	}
+	return newer
+}
+
 // removeRedundantObjects removes what the client has at another path, as after a rename,
-// or in a newer commit, as when it deepens. That needs a walk of its complete trees.
+// or in a newer commit, as when it deepens. That needs a walk of its complete trees. A deepening
+// always gets one, because its first commit is compared with a newer one and the later commits undo that difference.
 func (s *rangeSelector) removeRedundantObjects() error {
 	if len(s.edges) == 0 {
 		return nil
@@ -155,7 +182,7 @@ func (s *rangeSelector) removeRedundantObjects() error {
 	if first := s.commits.Exclude[0]; !slices.Contains(s.edges, first) {
 		s.edges = append(s.edges, first)
 	}
-	if !s.exceedsRedundantBytes() {
+	if !s.isDeepening && !s.exceedsRedundantBytes() {
 		return nil
 	}
 	var clientObjects Set

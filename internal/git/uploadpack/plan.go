@@ -39,10 +39,10 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 	return e.resolveSources(writer.segments, spool, derived), nil
 }
 
-// allowsThinPack is false for a partial clone. Given a thin pack, such a client fetches by id
-// every REF_DELTA base that it lacks, with everything that the base reaches.
+// allowsThinPack is false for a partial clone without offset deltas. Given a thin pack, such a client
+// fetches by id every REF_DELTA base that it lacked, also one in the pack, with everything that the base reaches.
 func (e *exchange) allowsThinPack() bool {
-	return e.request.ThinPack && len(e.commits.Exclude) > 0 && e.request.Filter.Kind == protocol.NoFilter
+	return e.request.ThinPack && len(e.commits.Exclude) > 0 && (e.request.Filter.Kind == protocol.NoFilter || e.request.OffsetDelta)
 }
 
 // newThinBaseTest returns the value of entryWriter.isThinBase.

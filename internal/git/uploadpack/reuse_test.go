@@ -49,6 +49,35 @@ func TestServe_newDeltasKeepPacksNearTheSizeOfGits(t *testing.T) {
 	require.Less(t, len(s.encodePack(plan)), len(expected)*5/4)
 }
 
+func TestServe_deepeningSendsNoObjectThatTheClientHas(t *testing.T) {
+	s := newImportedServer(t)
+	tip, boundary := s.resolveHex("main"), s.resolveHex("main~49")
+	for _, addedCount := range []int{1, 5} {
+		client := gittest.NewRepository(t, object.SHA1)
+		s.fetchInto(client, "want "+tip, "deepen 50")
+		previousCount := len(listStoredObjects(client))
+		plan := s.fetchInto(client, "thin-pack", "ofs-delta", "want "+tip, "have "+tip, "shallow "+boundary, fmt.Sprint("deepen ", addedCount), "deepen-relative")
+		expected := s.listExpectedObjects(fmt.Sprint("main -", 50+addedCount))
+		require.Equal(t, expected, listStoredObjects(client))
+		require.EqualValues(t, len(expected)-previousCount, plan.ObjectCount)
+		s.requireSizeNearGit(plan, fmt.Sprintf("%s~1 ^%[1]s~%d", boundary, 1+addedCount))
+	}
+}
+
+func TestServe_filteredFetchIsThinOnlyWithOffsetDeltas(t *testing.T) {
+	s := newImportedServer(t)
+	tip, previous := s.resolveHex("main"), s.resolveHex("main~3")
+	for _, filter := range []string{"filter blob:none", "filter blob:limit=1000000"} {
+		measurePack := func(capabilities ...string) int {
+			client := gittest.NewRepository(t, object.SHA1) // It is no partial clone, so it cannot fetch a missing base.
+			s.fetchInto(client, "want "+previous, filter)
+			return len(s.encodePack(s.fetchInto(client, append(capabilities, "want "+tip, "have "+previous, filter)...)))
+		}
+		require.Less(t, measurePack("thin-pack", "ofs-delta"), measurePack("ofs-delta")*3/4, filter)
+		require.Equal(t, measurePack(), measurePack("thin-pack"), filter)
+	}
+}
+
 func TestDerivation_Build_neighborSavesReadsAndChangesNoByte(t *testing.T) {
 	s := newImportedServer(t)
 	cloneFromColdCaches := func(revision string) (data []byte, readCount int) {
