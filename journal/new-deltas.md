@@ -24,17 +24,21 @@ The wrong guess was that the stored chains would be needed, to find similar file
 
 In a thin pack, an object that is stored whole also gets one try. Limiting that try to the client's version cut the CPU of django's `--unshallow` from 9.2 s to 3.4 s (git: 10.5 s), but raised its size from 0.80 to 1.08, and that of 1,000 commits of git/git from 0.88 to 0.95. It was not kept.
 
-## Deepening and partial clones
+## Deepening, partial clones and reverts
 
-Random sequences of fetches from pallets/flask and psf/requests found two kinds that the table above lacks. Sizes are
+Random sequences of fetches from pallets/flask and psf/requests found three kinds that the table above lacks. Sizes are
 relative to `git upload-pack`, for the fetches that had exceeded 1.25.
 
 | Fetch | Cause | Change | Before | After |
 | --- | --- | --- | --- | --- |
 | Moves a shallow boundary (9) | The new boundary commit was compared with the client's newest commit, and up to 128 KiB of the client's own objects were sent again | Compare with the client's commit of the nearest generation, and always remove the client's objects | 2.1 to 10.5, median 3.4 | 0.99 to 2.1, median 1.11 |
 | With a filter (21) | The pack was never thin, because a partial clone fetches the base of every `REF_DELTA` again | Thin if the client accepts offset deltas, with which no `REF_DELTA` has its base in the pack | 1.3 to 6.4, median 1.8 | 0.90 to 1.6, median 1.00 |
+| Contains a revert (3) | The client's version was selected again. It and its successor were each other's counterpart, so one went whole | Skip an object that an earlier commit replaced | 1.6 to 4.5 | 0.93 to 0.99 |
 
 Removing the objects of 16 more of the client's commits improved one of the nine, from 1.8 to 1.35, and was not kept.
+
+Before these changes 54 of 505 random fetches exceeded 1.25 times git's size plus 2 KB. With new seeds afterwards 7 of 599 did,
+by up to 2.3 times, all into shallow clones. The total was 0.94 of git's.
 
 ## The encoder
 

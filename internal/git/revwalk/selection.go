@@ -160,7 +160,9 @@ func (s *rangeSelector) getGeneration(commit odb.Location) int64 {
 
 // findNearestExclude returns the client's commit whose generation is closest to that of commit.
 func (s *rangeSelector) findNearestExclude(commit odb.Location) odb.Location {
-	compare := func(first, second odb.Location) int { return cmp.Compare(s.getGeneration(first), s.getGeneration(second)) }
+	compare := func(first, second odb.Location) int {
+		return cmp.Compare(s.getGeneration(first), s.getGeneration(second))
+	}
 	if s.sortedExcludes == nil {
 		s.sortedExcludes = slices.SortedStableFunc(slices.Values(s.commits.Exclude), compare)
 	}

@@ -36,7 +36,8 @@ type treeCollector struct {
 	walker  *Walker
 	filter  protocol.Filter
 	objects *Set
-	// replaced, if not nil, receives the counterparts of the added objects.
+	// replaced, if not nil, receives the counterparts of the added objects. A base has them, so
+	// a later commit that restores one does not add it.
 	replaced *Set
 	// repeated, if not nil, receives the objects that were in objects already.
 	repeated *Set
@@ -84,7 +85,7 @@ func (c *treeCollector) isOmitted(location odb.Location, objectType object.Type)
 }
 
 func (c *treeCollector) addObject(location odb.Location, objectType object.Type, bases counterparts) {
-	if c.isOmitted(location, objectType) {
+	if c.isOmitted(location, objectType) || c.replaced != nil && c.replaced.Contains(location) {
 		return
 	}
 	if !c.objects.Add(location) {

@@ -64,6 +64,21 @@ func TestServe_deepeningSendsNoObjectThatTheClientHas(t *testing.T) {
 	}
 }
 
+func TestServe_revertedChangeDoesNotResendTheClientsVersion(t *testing.T) {
+	s := newServer(t)
+	s.source.AddCommits(1, 10, 10)
+	previous := s.resolveHex("main")
+	s.source.AddCommits(1, 10, 10)
+	commitChanges(s.source, "M 040000 "+s.resolveHex(previous+":module0")+" module0")
+	tip, client := s.pushMain(), gittest.NewRepository(t, object.SHA1)
+	s.fetchInto(client, "want "+previous)
+	previousCount := len(listStoredObjects(client))
+	plan := s.fetchInto(client, "thin-pack", "ofs-delta", "want "+tip, "have "+previous)
+	expected := s.listExpectedObjects("main")
+	require.Equal(t, expected, listStoredObjects(client))
+	require.EqualValues(t, len(expected)-previousCount, plan.ObjectCount)
+}
+
 func TestServe_filteredFetchIsThinOnlyWithOffsetDeltas(t *testing.T) {
 	s := newImportedServer(t)
 	tip, previous := s.resolveHex("main"), s.resolveHex("main~3")
