@@ -23,11 +23,7 @@ func prepareInflatingPushes(baseBytes, deltaCount, repeatCount int) func(*enviro
 		for number := range deltaCount {
 			template.AddRefDelta(base, gittest.EncodeDelta(baseBytes, repeatCount, fmt.Sprint(number)))
 		}
-		return func(client, serial int) error {
-			builder := template.Clone()
-			tip := builder.AddCommit(fmt.Append(nil, serial))
-			return e.getRemote(client, fastLink, names[client]).Push(newRefCreation(fmt.Sprint("refs/heads/push-", serial), tip, builder.Encode()))
-		}, err
+		return func(client, serial int) error { return e.pushWithCommit(client, names[client], &template, serial) }, err
 	}
 }
 

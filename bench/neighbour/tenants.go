@@ -36,6 +36,19 @@ var Tenants = []Tenant{
 	{"long-ref-names", "reads of one ref from 100 repositories of 3,000 refs with names of 1 KB", 100, prepareRefPages(3000, 490)},
 	{"many-file-commits", "REST commits of 1,000 files in 3,000 directories", 32, prepareManyFileCommits},
 	{"large-comparisons", "comparisons with a directory of 100,000 files", 32, prepareLargeComparisons},
+	{"many-forks", "pushes of 1 KB that inflate to 200 KB, each to its own fork", 1000, preparePushesToForks(200_000)},
+	{"mid-sized-pushes", "pushes of 900 KB at full speed", 64, preparePushes(900_000, fastLink, false)},
+	{"creation-storm", "creations and deletions of repositories", 200, prepareCreationStorm},
+	{"token-storm", "new tokens, each with an idempotency key", 200, prepareTokenStorm},
+	{"listings", "listings of 1,000 repositories", 200, prepareListings},
+	{"fork-chains", "a push and then a fork of the newest fork, without end", 32, prepareForkChains},
+	{"hidden-haves", "fetches from restricted forks with 256 hidden commits as haves", 64, prepareHiddenHaves},
+	{"ref-churn", "pushes that create or delete 1,000 refs", 64, prepareRefChurn},
+	{"slow-raw-files", "downloads of a file of 20 MB at 20 KB/s", 300, prepareSlowRawFiles},
+	{"idle-feeds", "ref feeds of 2,000 repositories that do not change", 6000, prepareIdleFeeds},
+	{"pipelined-requests", "batches of 200 pipelined requests", 200, preparePipelinedRequests(true)},
+	{"invalid-tokens", "batches of 200 pipelined requests with an invalid token", 200, preparePipelinedRequests(false)},
+	{"abandoned-requests", "requests for an archive that are reset after 100 ms and repeated", 100, prepareAbandonedRequests},
 }
 
 // longHistory makes a selection of objects take a large fraction of a second.
@@ -129,7 +142,7 @@ func prepareDownloads(path string, speed link) func(*environment) (step, error) 
 }
 
 func prepareEventFeeds(e *environment) (step, error) {
-	name, baseline, err := e.createBaseline(workload.Shape{FileCount: 48, CommitCount: 1})
+	name, baseline, err := e.createBaseline(tinyHistory)
 	branch := baseline.NewBranch(e.Seed)
 	return func(client, _ int) error {
 		if client > 0 {
@@ -147,7 +160,7 @@ func prepareEventFeeds(e *environment) (step, error) {
 }
 
 func prepareHotRepository(e *environment) (step, error) {
-	name, _, err := e.createBaseline(workload.Shape{FileCount: 48, CommitCount: 1})
+	name, _, err := e.createBaseline(tinyHistory)
 	return func(client, _ int) error {
 		_, err := e.getRemote(client, fastLink, name).ListRefs()
 		return err
@@ -155,7 +168,7 @@ func prepareHotRepository(e *environment) (step, error) {
 }
 
 func prepareForkStorm(e *environment) (step, error) {
-	parent, _, err := e.createBaseline(workload.Shape{FileCount: 48, CommitCount: 1})
+	parent, _, err := e.createBaseline(tinyHistory)
 	return func(client, serial int) error {
 		name := e.addName("fork", serial)
 		if err := e.forkRepository(client, parent, api.ForkRequest{Name: name}); err != nil {
