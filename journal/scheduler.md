@@ -44,8 +44,7 @@ The changes within a column were not measured separately. The budget of the midd
 [worker-memory.md](worker-memory.md), which the last column includes. The wrong guess was that a low priority would be
 enough: the results of a call cost the node CPU time too, so the queue itself has to pause.
 
-## What remains
+## Busy repositories
 
-Admission counts requests and not their cost. Many repositories that each keep one expensive request running look like
-the main job, and an overloaded node refuses both. `many-refs` was not profiled; the guess is that the node decodes and
-formats 6 MB for each advertisement. Charging measured CPU time to a key, and refusing by it, is the next step.
+Many repositories that each keep one expensive request running still looked like the main job, and an overloaded node
+refused both. [busy-repositories.md](busy-repositories.md) continues from there.

@@ -37,7 +37,7 @@ func enqueueWaiter(ctx context.Context, class *scheduler.Queue, name string, adm
 func newControllerWithSlots(slots int) *Controller {
 	controller := NewController("")
 	controller.Initial = scheduler.NewQueue(scheduler.Config{Capacity: int64(slots), MaxWaiting: 100, Timeout: time.Second})
-	controller.load = newLoadController(controller.Initial, controller.Content, int64(slots), int64(slots))
+	controller.load = newLoadController(controller.Initial, controller.Content, controller.load.throttle, int64(slots), int64(slots))
 	controller.load.isOverloaded.Store(true)
 	return controller
 }

@@ -7,13 +7,17 @@
 package admission
 
 import (
+	"context"
 	"runtime"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"gitfleet/internal/connlimit"
 	"gitfleet/internal/quota"
 	"gitfleet/internal/scheduler"
 	"gitfleet/internal/status"
+	"gitfleet/internal/wait"
 )
 
 const (
@@ -22,6 +26,10 @@ const (
 
 	// A transfer takes one unit for the buffer of a pack, and another for each transferUnitBytes that it keeps in memory.
 	transferUnitBytes = 256 << 10
+
+	// Beyond maxRejectionRate a second, a request that fails before admission is answered after rejectionDelay.
+	maxRejectionRate = 200
+	rejectionDelay   = 500 * time.Millisecond
 )
 
 // Controller holds the queues of one gateway.
@@ -35,6 +43,8 @@ type Controller struct {
 	Content *scheduler.Queue
 
 	load *loadController
+	// rejections counts the requests that fail before admission.
+	rejections *rate.Limiter
 	// uploads admits large pushes to their owners.
 	uploads *scheduler.Queue
 	// loggedBytes admits those large pushes that are sent to their owners in one call.
@@ -62,7 +72,8 @@ func newController(directory string, processorCount int64) *Controller {
 		Content:      content,
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
 		loggedBytes:  scheduler.NewQueue(scheduler.Config{Name: "logged-upload", Capacity: maxLoggedBytes, Share: maxLoggedBytes / 2, MaxWaiting: 1024, Timeout: time.Minute}),
-		load:         newLoadController(initial, content, min(minSlotsPerProcessor*processorCount, slots), slots),
+		load:         newLoadController(initial, content, newThrottle(initial, new(contentionMeter).isContended), min(minSlotsPerProcessor*processorCount, slots), slots),
+		rejections:   rate.NewLimiter(maxRejectionRate, maxRejectionRate),
 		bodyBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "bytes", Capacity: bodyBytes, LongCapacity: bodyBytes / 3 * 2, Share: bodyBytes / 3,
 			MaxWaiting: 1024, Timeout: 30 * time.Second,
@@ -91,6 +102,14 @@ func (c *Controller) CheckCapacity(name string) error {
 		return ErrOverloaded
 	}
 	return nil
+}
+
+// PaceRejection precedes the response to a request with an invalid token, permission or path. Such a
+// request has no share, so only a delay keeps a client that repeats it from taking the processors.
+func (c *Controller) PaceRejection(ctx context.Context) {
+	if !c.rejections.Allow() {
+		wait.Sleep(ctx, rejectionDelay)
+	}
 }
 
 // IsOverloaded reports whether new operations are refused at a short backlog.

@@ -36,6 +36,8 @@ const (
 	overloadWait     = 25 * time.Millisecond
 	burstDuration    = time.Second
 	recoveryDuration = time.Second
+	// While busy repositories wait, a backlog may be what they left before they were detected.
+	throttledBurstDuration = 4 * time.Second
 	// Under overload, handshakes are refused while the scheduling delay exceeds maxHandshakeDelay, or
 	// more than one operation in admissionsPerRefusal is refused after its handshake.
 	admissionsPerRefusal = 8
@@ -53,6 +55,7 @@ var (
 // but leaves the processors idle, so it does not look like overload. See journal/admission-control.md.
 type loadController struct {
 	queue, content     *scheduler.Queue
+	throttle           *scheduler.Throttle
 	minSlots, maxSlots int64
 	// readDelay returns the mean scheduling delay since its last call.
 	readDelay func() time.Duration
@@ -77,8 +80,11 @@ type loadController struct {
 	lastShortBacklog, lastRefusal time.Duration
 }
 
-func newLoadController(queue, content *scheduler.Queue, minSlots, maxSlots int64) *loadController {
-	l := &loadController{queue: queue, content: content, minSlots: minSlots, maxSlots: maxSlots, slots: maxSlots, quantum: minQuantum, readDelay: new(delayMeter).readMean, epoch: time.Now()}
+func newLoadController(queue, content *scheduler.Queue, throttle *scheduler.Throttle, minSlots, maxSlots int64) *loadController {
+	l := &loadController{
+		queue: queue, content: content, throttle: throttle, minSlots: minSlots, maxSlots: maxSlots, slots: maxSlots,
+		quantum: minQuantum, readDelay: new(delayMeter).readMean, epoch: time.Now(),
+	}
 	l.shortBacklog.Store(minSlots)
 	return l
 }
@@ -88,6 +94,10 @@ func (l *loadController) admitOperation(key scheduler.Key) bool {
 	l.advanceWindow()
 	precedingCount, isOverloaded := int64(l.queue.CountPreceding(key)), l.isOverloaded.Load()
 	if isOverloaded {
+		if l.throttle.HasBacklog(key) {
+			initialRefusals.Inc() // It is not in refusedCount, or busy repositories would prolong the overload.
+			return false
+		}
 		precedingCount += max(l.getArrivingCount(key).Load(), 0)
 	}
 	if precedingCount >= l.shortBacklog.Load() {
@@ -148,7 +158,11 @@ func (l *loadController) advanceWindow() {
 	if refused > 0 && !wasIdle {
 		l.lastRefusal = now
 	}
-	isOverloaded := now-l.lastShortBacklog > burstDuration || l.lastRefusal > 0 && now-l.lastRefusal < recoveryDuration
+	allowedDuration := burstDuration
+	if l.throttle.HasWaiting() {
+		allowedDuration = throttledBurstDuration
+	}
+	isOverloaded := now-l.lastShortBacklog > allowedDuration || l.lastRefusal > 0 && now-l.lastRefusal < recoveryDuration
 	shedFraction := 0.0
 	if l.isHandshakeScreened.Load() && !wasIdle && (isOverloaded || l.shedFraction.Load() != 0) {
 		shedFraction = l.adaptShedFraction(admitted, refused, delay)

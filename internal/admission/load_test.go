@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,7 @@ type loadResult struct {
 func newSimulatedNode() *simulatedNode {
 	n := &simulatedNode{Controller: newController("", 1), serviceTime: time.Millisecond, getBackendLatency: func(int) time.Duration { return 0 }}
 	n.load.readDelay = func() time.Duration { return n.useProcessor(0) }
+	n.load.throttle = newThrottle(n.Initial, func() bool { return n.useProcessor(0) > maxSchedulingDelay })
 	return n
 }
 
@@ -109,6 +111,47 @@ func TestController_overloadByOneNamespaceRefusesNoOther(t *testing.T) {
 		result := node.offerLoad(t, "b", 4*node.serviceTime, 0, 4*time.Second)
 		abusers.Wait()
 		require.Zero(t, result.refusedCount)
+	})
+}
+
+func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		var busyClients sync.WaitGroup
+		var busyRequestCount atomic.Int64
+		end := time.Now().Add(8 * time.Second)
+		for index := range 200 {
+			busyClients.Go(func() {
+				for name := fmt.Sprint("a/busy-", index); time.Now().Before(end); {
+					ticket := node.NewTicket(t.Context(), name)
+					if node.CheckCapacity(name) != nil || ticket.Enter(t.Context(), node.Initial) != nil {
+						time.Sleep(time.Second)
+						continue
+					}
+					time.Sleep(node.useProcessor(node.serviceTime))
+					ticket.Release()
+					busyRequestCount.Add(1)
+				}
+			})
+		}
+		result := node.offerLoad(t, "a", 2*node.serviceTime, 0, 8*time.Second)
+		busyClients.Wait()
+		require.Zero(t, result.refusedCount)
+		slices.Sort(result.latencies)
+		require.Less(t, result.latencies[len(result.latencies)*3/4], 25*time.Millisecond)
+		require.Greater(t, busyRequestCount.Load(), int64(3500), "the busy repositories get the other half of the processor")
+	})
+}
+
+func TestController_PaceRejection_delaysOnlyFloods(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, start := NewController(""), time.Now()
+		for range maxRejectionRate {
+			controller.PaceRejection(t.Context())
+		}
+		require.Zero(t, time.Since(start))
+		controller.PaceRejection(t.Context())
+		require.Equal(t, rejectionDelay, time.Since(start))
 	})
 }
 

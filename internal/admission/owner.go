@@ -37,6 +37,9 @@ const (
 // and not requests, so a few busy repositories cause no refusal of the others, and it refuses
 // only the namespaces that exceed an equal share.
 type OwnerLoad struct {
+	// usage finds the busy repositories, whose requests are slow because they wait for a throttle.
+	usage *scheduler.UsageMeter
+
 	mutex                           sync.Mutex
 	requestCounts, repositoryCounts keyCounts
 	// slots bounds the repositories with a running request. It falls while the median request
@@ -52,7 +55,7 @@ func (c latencyCounts) isMostlySlow() bool { return 2*c.slow > max(c.total, wind
 
 // NewOwnerLoad returns the load of an idle node.
 func NewOwnerLoad() *OwnerLoad {
-	return &OwnerLoad{slots: maxSlots, requestCounts: keyCounts{}, repositoryCounts: keyCounts{}, windowStart: time.Now(), lastFast: time.Now()}
+	return &OwnerLoad{usage: scheduler.NewUsageMeter(), slots: maxSlots, requestCounts: keyCounts{}, repositoryCounts: keyCounts{}, windowStart: time.Now(), lastFast: time.Now()}
 }
 
 // AdmitOperation reports whether a new operation on the repository name may start.
@@ -78,13 +81,14 @@ func (o *OwnerLoad) BeginRequest(name string) (start time.Time) {
 
 // EndRequest ends a request that BeginRequest counted.
 func (o *OwnerLoad) EndRequest(name string, step Step, start time.Time) {
-	now := time.Now()
+	now, key := time.Now(), scheduler.NewKey(name)
+	wasBusy := o.usage.RecordRequest(key, now.Sub(start))
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.requestCounts.addCount(name, -1) == 0 {
 		o.repositoryCounts.addCount(getNamespace(name), -1)
 	}
-	if o.latencies[step].total++; now.Sub(start) > ownerTargetLatency {
+	if o.latencies[step].total++; now.Sub(start) > ownerTargetLatency && !wasBusy {
 		o.latencies[step].slow++
 	}
 	if o.latencies[FirstStep].total+o.latencies[LaterStep].total >= windowRequestCount && now.Sub(o.windowStart) >= ownerWindow {

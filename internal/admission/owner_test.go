@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"fmt"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +15,8 @@ import (
 func recordLatency(load *OwnerLoad, latency, duration time.Duration) {
 	for range duration / time.Millisecond {
 		time.Sleep(time.Millisecond)
-		load.EndRequest("a/other", LaterStep, load.BeginRequest("a/other").Add(-latency))
+		name := fmt.Sprint("a/other-", time.Now().UnixMilli())
+		load.EndRequest(name, LaterStep, load.BeginRequest(name).Add(-latency))
 	}
 }
 
@@ -35,5 +38,27 @@ func TestOwnerLoad_refusesOnlyLastingBacklogOfManyRepositories(t *testing.T) {
 		recordLatency(load, 0, 10*time.Second)
 		recordLatency(load, time.Second, 2*time.Second)
 		require.True(t, load.AdmitOperation("a/new"), "the activations after a failover")
+	})
+}
+
+func TestOwnerLoad_busyRepositoriesCauseNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		load := NewOwnerLoad()
+		var clients sync.WaitGroup
+		for index := range 4 * minOwnerSlots {
+			clients.Go(func() {
+				name := "a/" + strconv.Itoa(index)
+				for range 20 {
+					start := load.BeginRequest(name)
+					time.Sleep(500*time.Millisecond + time.Duration(index)*time.Millisecond)
+					load.EndRequest(name, LaterStep, start)
+				}
+			})
+		}
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			require.True(t, load.AdmitOperation("a/new"))
+		}
+		clients.Wait()
 	})
 }

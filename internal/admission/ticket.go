@@ -26,6 +26,7 @@ type Ticket struct {
 	// class is the queue of slot, or nil. initialSlot accompanies a slot of Continuation.
 	class             *scheduler.Queue
 	slot, initialSlot scheduler.Permit
+	throttle          scheduler.ThrottlePermit
 	enteredAt         time.Time
 	bodyBytes         scheduler.Permit
 	transfer          scheduler.Permit
@@ -40,13 +41,13 @@ func (c *Controller) NewTicket(ctx context.Context, name string) Ticket {
 }
 
 // Enter gives up the current slot, if any, and takes one of class.
-func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) (err error) {
+func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) error {
 	t.releaseSlot()
 	t.conn.SetBusy(true)
 	if class == t.controller.Initial {
 		t.controller.load.addArriving(t.key, -1)
 	}
-	if t.slot, err = class.Acquire(ctx, scheduler.Request{Key: t.key}); err != nil {
+	if err := t.acquireSlot(ctx, class, false); err != nil {
 		return err
 	}
 	if class == t.controller.Continuation {
@@ -57,9 +58,16 @@ func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) (err error) 
 }
 
 // EnterUpload takes a slot for a large push. isLong is set if its pack is still arriving.
-func (t *Ticket) EnterUpload(ctx context.Context, isLong bool) (err error) {
+func (t *Ticket) EnterUpload(ctx context.Context, isLong bool) error {
 	t.releaseSlot()
-	t.slot, err = t.controller.uploads.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
+	return t.acquireSlot(ctx, t.controller.uploads, isLong)
+}
+
+// acquireSlot passes the throttle first, so that busy repositories cause no backlog in queue.
+func (t *Ticket) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong bool) (err error) {
+	if t.throttle, err = t.controller.load.throttle.Acquire(ctx, t.key, queue == t.controller.uploads); err == nil {
+		t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
+	}
 	return err
 }
 
@@ -120,6 +128,7 @@ func (t *Ticket) reserveBytes(ctx context.Context, size int64) (err error) {
 func (t *Ticket) releaseSlot() {
 	t.slot.Release()
 	t.initialSlot.Release()
+	t.throttle.Release()
 	if t.class != nil && (t.class == t.controller.Initial || t.class == t.controller.Continuation) {
 		t.controller.load.recordRequest(time.Since(t.enteredAt))
 	}

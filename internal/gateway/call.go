@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -68,22 +69,28 @@ func writeJSONError(writer http.ResponseWriter, err error) (statusCode int) {
 	return statusCode
 }
 
-func (s *Server) serveRoute(c *call, route *route) error {
+func (s *Server) validateCall(c *call, route *route) error {
 	if err := s.authenticateCall(c); err != nil {
 		return err
 	}
 	if err := c.authorizePath(route.permission); err != nil {
 		return err
 	}
-	if err := c.parseQuery(route.parameters); err != nil {
+	return c.parseQuery(route.parameters)
+}
+
+func (s *Server) serveRoute(c *call, route *route) error {
+	if err := s.validateCall(c, route); err != nil {
+		s.admission.PaceRejection(c.ctx)
 		return err
 	}
 	if err := s.config.Network.GetFault(); err != nil && route.class != nil {
 		return err
 	}
 	key := c.subject
-	if key == "" {
-		key = c.claims.Subject
+	if key == "" || route.metrics == forkMetrics {
+		// Listings must not delay the creations of the same token, nor forks the pushes to their parent.
+		key = cmp.Or(key, c.claims.Subject) + "/" + c.request.Pattern
 	}
 	if route.class == s.admission.Initial {
 		if err := s.admission.CheckCapacity(key); err != nil {

@@ -74,12 +74,12 @@ func (s *Server) newMux() *http.ServeMux {
 	}
 	for path, methods := range methodsByPath {
 		allowed := strings.Join(methods, ", ")
-		mux.Handle(path, newErrorHandler(func(c *call) error {
+		mux.Handle(path, s.newErrorHandler(func(c *call) error {
 			c.writer.Header().Set("Allow", allowed)
 			return status.Errorf(methodNotAllowed, "method %.20s is not allowed on %s: expected %s", c.request.Method, path, allowed)
 		}))
 	}
-	mux.Handle("/", newErrorHandler(func(c *call) error {
+	mux.Handle("/", s.newErrorHandler(func(c *call) error {
 		return status.Errorf(status.NotFound, "there is no endpoint %.300q; /v1/openapi.yaml lists the endpoints", c.request.URL.Path)
 	}))
 	mux.HandleFunc("GET /{$}", redirectToStatusPage)
@@ -89,8 +89,9 @@ func (s *Server) newMux() *http.ServeMux {
 	return mux
 }
 
-func newErrorHandler(getError func(*call) error) http.HandlerFunc {
+func (s *Server) newErrorHandler(getError func(*call) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
+		s.admission.PaceRejection(request.Context())
 		serveCall(writer, request, adminMetrics, getError)
 	}
 }

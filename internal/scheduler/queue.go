@@ -25,6 +25,9 @@ const Unlimited = math.MaxInt
 // penaltyFactor is above 1 so that an account that has not been served lately goes ahead of all that have.
 const penaltyFactor = 2
 
+// penaltiesPerTimeout keeps one slow request from making the next one of its account time out.
+const penaltiesPerTimeout = 4
+
 // Config configures a Queue.
 type Config struct {
 	// Name appears in metrics and refusals. Several queues may have the same name.
@@ -102,7 +105,7 @@ func NewQueue(config Config) *Queue {
 		metrics: newQueueMetrics(config.Name),
 		start:   time.Now(),
 		config:  config,
-		tree:    tree{root: newEmptyNode(), accounts: map[accountKey]*node{}},
+		tree:    tree{root: newEmptyNode(), accounts: map[accountKey]*node{}, maxPenalty: cmp.Or(config.Timeout/penaltiesPerTimeout, math.MaxInt64)},
 	}
 }
 
@@ -218,6 +221,13 @@ func (q *Queue) CountPreceding(key Key) int {
 	default:
 		return q.tree.countPreceding(root, key.Namespace, key.Family, key.Repository)
 	}
+}
+
+// GetCapacity returns Config.Capacity.
+func (q *Queue) GetCapacity() int64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.config.Capacity
 }
 
 // GetUsage returns the held units and the number of waiting requests.

@@ -76,6 +76,8 @@ type tree struct {
 	// history is a direct-mapped cache, which is allocated at the first contention.
 	history      *[historyLength]penalty
 	lastSequence uint64
+	// maxPenalty bounds how far an account goes behind its siblings.
+	maxPenalty time.Duration
 }
 
 // addRequest returns the node of a request that neither waits nor holds units yet.
@@ -164,7 +166,7 @@ func (t *tree) addUnits(request *node, units int64, now, delay time.Duration) {
 	for n := request.parent; n.parent != nil; n = n.parent {
 		n.heldUnits += units
 		if siblingCount := len(n.parent.backlog); siblingCount > 0 {
-			t.moveBack(n, now+delay*time.Duration(siblingCount))
+			t.moveBack(n, now+min(delay*time.Duration(siblingCount), t.maxPenalty))
 			t.savePenalty(n)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
 	"gitfleet/internal/quota"
+	"gitfleet/internal/scheduler"
 	"gitfleet/internal/wait"
 )
 
@@ -38,8 +39,9 @@ func startSharedSet(processes *supervisor, config settings, counts Counts) (*sha
 	s := &sharedSet{minCount: counts.minShared}
 	s.activeCount.Store(int32(s.minCount))
 	var starts errgroup.Group
+	usage := scheduler.NewUsageMeter()
 	for index := range counts.Shared {
-		shared := newSharedWorker(processes, config, index < s.minCount)
+		shared := newSharedWorker(processes, config, index < s.minCount, usage)
 		if s.workers = append(s.workers, shared); index < s.minCount {
 			starts.Go(func() error {
 				_, err := shared.getProcess()

@@ -111,6 +111,7 @@ func (s *Service) serveOperation(ctx context.Context, request *Request, response
 	}
 	target, err := s.authorizeRequest(request)
 	if err != nil {
+		s.Admission.PaceRejection(ctx)
 		return err
 	}
 	e := exchange{Service: s, request: request, response: response, target: target, ticket: s.Admission.NewTicket(ctx, target.Name), resend: resend}

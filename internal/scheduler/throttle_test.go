@@ -1,0 +1,118 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const serviceTime = time.Millisecond
+
+// throttledServer serves requests in arrival order, in virtual time, behind a throttle that admits two in mixed traffic.
+type throttledServer struct {
+	*Throttle
+	turn chan struct{}
+}
+
+func newThrottledServer() *throttledServer {
+	config := Config{Capacity: 1000, MaxWaiting: Unlimited, Timeout: 2 * time.Second, Quantum: time.Second}
+	return &throttledServer{turn: make(chan struct{}, 1), Throttle: NewThrottle(NewUsageMeter(), config, func(window ThrottleWindow) int64 {
+		if window.IsMixed {
+			return 2
+		}
+		return config.Capacity
+	})}
+}
+
+func (s *throttledServer) runRequest(t *testing.T, name string) (latency time.Duration) {
+	start := time.Now()
+	permit, err := s.Acquire(t.Context(), NewKey(name), false)
+	assert.NoError(t, err)
+	defer permit.Release()
+	s.turn <- struct{}{}
+	time.Sleep(serviceTime)
+	<-s.turn
+	return time.Since(start)
+}
+
+// startBusyClients sends requests to count repositories without a pause. stop returns the requests of each.
+func (s *throttledServer) startBusyClients(t *testing.T, count int) (stop func() []int) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	requestCounts := make([]int, count)
+	for index := range count {
+		clients.Go(func() {
+			for ; ctx.Err() == nil; requestCounts[index]++ {
+				s.runRequest(t, fmt.Sprint("a/busy-", index))
+			}
+		})
+	}
+	return func() []int {
+		cancel()
+		clients.Wait()
+		return requestCounts
+	}
+}
+
+func TestThrottle_Acquire_othersOvertakeManyBusyRepositories(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newThrottledServer()
+		stop := server.startBusyClients(t, 200)
+		var others sync.WaitGroup
+		for index := range 1000 {
+			time.Sleep(5 * serviceTime)
+			others.Go(func() {
+				if latency := server.runRequest(t, fmt.Sprint("a/other-", index)); index >= 400 {
+					assert.LessOrEqual(t, latency, 4*serviceTime)
+				}
+			})
+		}
+		others.Wait()
+		for _, requestCount := range stop() {
+			require.GreaterOrEqual(t, requestCount, 10, "the busy repositories share the rest of the server")
+		}
+	})
+}
+
+func TestThrottle_Acquire_busyRepositoriesAloneDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newThrottledServer()
+		stop := server.startBusyClients(t, 200)
+		time.Sleep(5 * time.Second)
+		heldUnits, waitingCount := server.queue.GetUsage()
+		stop()
+		require.Greater(t, heldUnits, int64(190))
+		require.Zero(t, waitingCount)
+	})
+}
+
+func TestThrottle_Acquire_detectsFloodBeforeItsFirstResponse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newThrottledServer()
+		for range 100 {
+			_, err := server.Acquire(t.Context(), NewKey("a/flood"), false)
+			require.NoError(t, err)
+		}
+		heldUnits, _ := server.queue.GetUsage()
+		require.EqualValues(t, 100-1-busyLevel/runningLevel, heldUnits)
+	})
+}
+
+func TestUsageMeter_RecordRequest_slowRequestsHaveNoLastingEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter, key := NewUsageMeter(), NewKey("a/b")
+		for range 2 {
+			time.Sleep(time.Minute)
+			require.False(t, meter.RecordRequest(key, time.Minute))
+		}
+		require.True(t, meter.RecordRequest(key, 0))
+		time.Sleep(minBusyLifetime)
+		require.False(t, meter.RecordRequest(key, 0))
+	})
+}

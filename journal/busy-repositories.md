@@ -1,0 +1,48 @@
+# Busy repositories
+
+## Problem
+
+[Equal shares](scheduler.md) protect a namespace, but not a repository among hundreds of busy ones in its own namespace.
+Each of those has a share and always uses it, so a request of the main job waited for a whole round. After a second of that
+the gateway saw overload and refused the namespace. Shared workers admitted 768 calls and ran them in arrival order, so
+their fair queue never had a waiter. Requests with an invalid token passed no queue at all.
+
+## Design
+
+What tells a careless client from the main job is neither its number of repositories nor the cost of one request: it
+leaves no pause. A sketch of leaky buckets measures that for each repository. Busy ones pass a narrow queue before they take
+any slot, so they cause no backlog where overload is measured. The same type runs in front of each shared worker.
+
+## What was tried
+
+`bench neighbours`, three nodes on 2 vCPUs of a busy machine, one run each. The undisturbed p99 was 13 to 120 ms, so only
+large differences count. Cells are the main job's p99 in ms, and its refused operations. Each row includes those above it.
+
+| Change | `compressible-pushes` | `mid-sized-pushes` | `listings` |
+| --- | --- | --- | --- |
+| None | 1,114; 0 | 2,458; 2,983 | 3,768; 5,080 |
+| A queue at the gateway, narrowed by the runtime's scheduling delay | 1,098; 0 | 1,737; 120 | 260; 0 |
+| A queue at each worker | 1,180; 0 | 2,228; 363 | |
+| The kernel's run queue delay as a second signal | 598; 0 | 2,294; 0 | 1,573; 0 |
+| Narrowing only while others are slow; large pushes always queue; a longer memory | 786; 0 | 2,621; 498 | 3,244; 581 |
+| A narrow start, a charge for running requests, a bounded penalty; at 500 instead of 800 operations/s | 65; 0 | 63; 0 | 54; 0 |
+
+The last row also includes the [pacing of row blobs](chunked-rows.md), and its changes were not measured separately.
+
+- **The runtime's delay does not see workers.** It was 20 to 250 µs while they took the cores, because a thread that waits
+  for a core has no runnable goroutine yet. The kernel's figure alone is no signal either: it was above 1 whenever cores were shared.
+- **The onset mattered most.** A flood that starts at full width queues seconds of work. The main job's sessions then have
+  no pauses either, are classed as busy, and stay in the narrow queue.
+- **A slow client hides.** A pause of 100 ms between an advertisement and its upload emptied the bucket, and 20 uploads
+  started at once. Large pushes are known to be costly, so they no longer depend on the bucket.
+- **The scheduler's penalty had no bound.** One slow request in a queue of one unit put its repository minutes behind, past
+  the timeout.
+
+A controller that compares latency with a baseline was not built. Without a signal for idle processors it would hold a
+hot repository back on a slow disk, and it has no baseline if the busy client came first.
+
+## Cost
+
+On the same 2 vCPUs, one run each: `session` with 128 clients did 3,176 operations/s before and 3,394 after. `burst` did 536
+and 538 forks/s. Its forks are a busy repository, so their p99 rose from 66 to 154 ms, while that of its clones fell from 57
+to 41 ms and that of the parent's pushes from 51 to 31 ms.
