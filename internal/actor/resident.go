@@ -17,6 +17,9 @@ import (
 // is told of a deletion, and elsewhere the entry would keep the deleted pack indexes on disk.
 const idleSweepInterval = 3 * time.Minute
 
+// An actor from largeActorBytes displaces hundreds of others.
+const largeActorBytes = 512 << 10
+
 // Statistics describes the actors of a Host.
 type Statistics struct {
 	ActorCount      int
@@ -36,6 +39,14 @@ type residentEntry struct {
 	pinCount int
 }
 
+// getLargeBytes returns the size of a large actor, or 0.
+func (e *residentEntry) getLargeBytes() int64 {
+	if e.actor == nil || e.size < largeActorBytes {
+		return 0
+	}
+	return e.size
+}
+
 // residentSet keeps actors and inherited layers in one LRU order under one byte budget.
 // Using an actor also refreshes its layers, so a layer is evicted only after the actors
 // that refer to it. Eviction drops a reference and does no I/O. It skips pinned entries,
@@ -52,6 +63,8 @@ type residentSet struct {
 	entries    *simplelru.LRU[model.Snapshot, *residentEntry]
 	layerCount map[model.RepoID]int
 	statistics Statistics
+	// largeBytes is the sum of getLargeBytes.
+	largeBytes int64
 	// isSweepScheduled stays false while the set is empty, so that an idle worker has no timer.
 	isSweepScheduled bool
 }
@@ -67,6 +80,7 @@ func newResidentSet(config Config, objects *odb.Cache) *residentSet {
 
 func (s *residentSet) subtractEntry(key model.Snapshot, entry *residentEntry) {
 	s.statistics.ResidentBytes -= entry.size
+	s.largeBytes -= entry.getLargeBytes()
 	if entry.actor != nil {
 		s.statistics.ActorCount--
 	} else if s.layerCount[key.Repo]--; s.layerCount[key.Repo] == 0 {
@@ -168,7 +182,10 @@ func (s *residentSet) addLayer(snapshot model.Snapshot, added *sharedLayer, size
 // no room in a shared worker, it evicts entry and fails.
 func (s *residentSet) resizeEntry(key model.Snapshot, entry *residentEntry, size int64) (err error) {
 	s.statistics.ResidentBytes += size - entry.size
+	s.largeBytes -= entry.getLargeBytes()
 	entry.size = size
+	s.largeBytes += entry.getLargeBytes()
+	s.evictLargeActors(entry)
 	for remainingCount := s.entries.Len(); remainingCount > 0 && s.isOverLimit(); remainingCount-- {
 		oldestKey, oldest, _ := s.entries.GetOldest()
 		if oldest == entry || oldest.pinCount > 0 {
@@ -186,6 +203,23 @@ func (s *residentSet) resizeEntry(key model.Snapshot, entry *residentEntry, size
 	}
 	s.objects.SetExtraBytes(max(0, s.maxBytes-s.statistics.ResidentBytes))
 	return err
+}
+
+// evictLargeActors makes room at the expense of large actors while they hold more than half of a shared
+// worker. In LRU order alone, a cycle through a few of them would evict all other repositories.
+func (s *residentSet) evictLargeActors(kept *residentEntry) {
+	hasExcess := func() bool {
+		return s.isShared && s.largeBytes > s.maxBytes/2 && s.statistics.ResidentBytes > s.maxBytes
+	}
+	if !hasExcess() {
+		return
+	}
+	for _, key := range s.entries.Keys() {
+		if entry, _ := s.entries.Peek(key); hasExcess() && entry != kept && entry.pinCount == 0 && entry.getLargeBytes() > 0 {
+			s.entries.Remove(key)
+			s.statistics.EvictionCount++
+		}
+	}
 }
 
 func (s *residentSet) isOverLimit() bool {
