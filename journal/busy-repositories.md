@@ -30,13 +30,16 @@ large differences count. Cells are the main job's p99 in ms, and its refused ope
 The last row also includes the [pacing of row blobs](chunked-rows.md), and its changes were not measured separately.
 
 - **The runtime's delay does not see workers.** It was 20 to 250 µs while they took the cores, because a thread that waits
-  for a core has no runnable goroutine yet. The kernel's figure alone is no signal either: it was above 1 whenever cores were shared.
+  for a core has no runnable goroutine yet.
+- **The kernel's run queue delay was a harmful signal.** It was high whenever processes shared cores, busy or not. After a stall,
+  400 sessions stayed in a queue of one slot for 5 s while the processors were idle. The idle time in `/proc/stat` replaced it.
 - **The onset mattered most.** A flood that starts at full width queues seconds of work. The main job's sessions then have
   no pauses either, are classed as busy, and stay in the narrow queue.
 - **A slow client hides.** A pause of 100 ms between an advertisement and its upload emptied the bucket, and 20 uploads
   started at once. Large pushes are known to be costly, so they no longer depend on the bucket.
 - **The scheduler's penalty had no bound.** One slow request in a queue of one unit put its repository minutes behind, past
-  the timeout.
+  the timeout. With a bound of 7.5 s, the sessions that `many-forks` had made busy still needed 6 s to leave the queue. It is now
+  1 s, and repositories that stay busy have one share together.
 
 A controller that compares latency with a baseline was not built. Without a signal for idle processors it would hold a
 hot repository back on a slow disk, and it has no baseline if the busy client came first.

@@ -1,11 +1,11 @@
 package admission
 
 import (
-	"os"
 	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/scheduler"
 )
@@ -17,8 +17,8 @@ const (
 	minIdleBusySlots = 4
 	// A request that holds the throttle for busyQuantum is waiting in a queue of its owner.
 	busyQuantum = 250 * time.Millisecond
-	// The processors are contended if the node's threads wait for maxWaitRatio times as long as they run.
-	maxWaitRatio = 0.7
+	// The processors are contended while they are idle for less than minIdleFraction of the time.
+	minIdleFraction = 0.1
 )
 
 // busyController sizes the throttle of a gateway. Busy repositories get the processor time that
@@ -32,7 +32,7 @@ type busyController struct {
 }
 
 func newThrottle(slots *scheduler.Queue, isContended func() bool) *scheduler.Throttle {
-	config := scheduler.Config{Name: "busy", Capacity: maxSlots, MaxWaiting: maxBacklog, Timeout: 30 * time.Second, Quantum: busyQuantum}
+	config := scheduler.Config{Name: "busy", Capacity: maxSlots, MaxWaiting: maxBacklog, Timeout: time.Minute, Quantum: busyQuantum}
 	return scheduler.NewThrottle(scheduler.NewUsageMeter(), config, (&busyController{slots: slots, isContended: isContended}).computeCapacity)
 }
 
@@ -41,10 +41,12 @@ func (c *busyController) computeCapacity(window scheduler.ThrottleWindow) int64 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	limit := max(c.slots.GetCapacity()*7/8, 1)
+	// Reading in each window with busy requests keeps the meter's interval short.
+	isContended := window.IsMixed && window.HeldUnits > 0 && c.isContended()
 	switch heldSlots, _ := c.slots.GetUsage(); {
 	case !window.IsMixed:
 		return limit
-	case window.HeldUnits > 0 && window.IsSlow && c.isContended():
+	case window.IsSlow && isContended:
 		return min(max(min(window.Capacity, window.HeldUnits)/2, heldSlots/slotsPerBusySlot, 1), limit)
 	default:
 		// Capacity that has not been used is no evidence that the node can serve it.
@@ -52,22 +54,32 @@ func (c *busyController) computeCapacity(window scheduler.ThrottleWindow) int64 
 	}
 }
 
-// contentionMeter reads both run queues that a request passes. The runtime's does not show the
-// time for which the workers keep the node's threads from the processors.
+// contentionMeter reads the idle time of the processors, and the runtime's scheduling delay. That delay
+// shows a container's quota, but not the workers that keep the node's threads from the processors.
 type contentionMeter struct {
-	goroutines                             delayMeter
-	runningNanoseconds, waitingNanoseconds int64
+	goroutines                delayMeter
+	idleSeconds, totalSeconds float64
 }
 
 func (m *contentionMeter) isContended() bool {
 	previous := *m
-	m.runningNanoseconds, m.waitingNanoseconds = 0, 0
-	threads, _ := procfs.AllThreads(os.Getpid()) // Without these statistics, only the runtime's delay counts.
-	for _, thread := range threads {
-		statistics, _ := thread.Schedstat()
-		m.runningNanoseconds += int64(statistics.RunningNanoseconds)
-		m.waitingNanoseconds += int64(statistics.WaitingNanoseconds)
+	m.idleSeconds, m.totalSeconds = readProcessorTimes()
+	return m.goroutines.readMean() > maxSchedulingDelay || m.idleSeconds-previous.idleSeconds < minIdleFraction*(m.totalSeconds-previous.totalSeconds)
+}
+
+// readProcessorTimes sums the processors that this process may use. A failure gives 0.
+func readProcessorTimes() (idleSeconds, totalSeconds float64) {
+	var allowed unix.CPUSet
+	files, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0, 0
 	}
-	waited, ran := m.waitingNanoseconds-previous.waitingNanoseconds, m.runningNanoseconds-previous.runningNanoseconds
-	return m.goroutines.readMean() > maxSchedulingDelay || float64(waited) > maxWaitRatio*float64(ran)
+	statistics, _ := files.Stat()
+	for index, times := range statistics.CPU {
+		if allowed.IsSet(int(index)) {
+			idleSeconds += times.Idle + times.Iowait + times.Nice // Work of low priority yields at once.
+			totalSeconds += times.Idle + times.Iowait + times.Nice + times.User + times.System + times.IRQ + times.SoftIRQ + times.Steal
+		}
+	}
+	return idleSeconds, totalSeconds
 }

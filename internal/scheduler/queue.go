@@ -25,8 +25,8 @@ const Unlimited = math.MaxInt
 // penaltyFactor is above 1 so that an account that has not been served lately goes ahead of all that have.
 const penaltyFactor = 2
 
-// penaltiesPerTimeout keeps one slow request from making the next one of its account time out.
-const penaltiesPerTimeout = 4
+// maxExemptPenalty bounds the penalty under ExemptLong, where a slow request has mostly waited elsewhere.
+const maxExemptPenalty = time.Second
 
 // Config configures a Queue.
 type Config struct {
@@ -100,12 +100,16 @@ type Queue struct {
 // NewQueue returns a queue whose whole capacity is free.
 func NewQueue(config Config) *Queue {
 	config.LongCapacity = cmp.Or(config.LongCapacity, max(config.Capacity*3/4, 1))
+	maxPenalty := time.Duration(math.MaxInt64)
+	if config.Reclaim == ExemptLong {
+		maxPenalty = maxExemptPenalty
+	}
 	return &Queue{
 		refusal: status.Errorf(status.Overloaded, "this node is overloaded (queue %s); nothing was applied, retry the command", config.Name),
 		metrics: newQueueMetrics(config.Name),
 		start:   time.Now(),
 		config:  config,
-		tree:    tree{root: newEmptyNode(), accounts: map[accountKey]*node{}, maxPenalty: cmp.Or(config.Timeout/penaltiesPerTimeout, math.MaxInt64)},
+		tree:    tree{root: newEmptyNode(), accounts: map[accountKey]*node{}, maxPenalty: maxPenalty},
 	}
 }
 

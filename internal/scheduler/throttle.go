@@ -19,6 +19,10 @@ const (
 	// grows with the time that the repository has spent in a Throttle, up to maxBusyLifetime.
 	minBusyLifetime, maxBusyLifetime = 100 * time.Millisecond, 2 * time.Second
 	throttledTimePerLifetime         = 4
+	// From persistentLevel, which takes about 2 s in a Throttle, the repositories of a namespace have one share
+	// together. One that is busy only briefly then does not wait for all of them.
+	persistentLevel  = busyLevel + 600*time.Millisecond
+	persistentFamily = 1
 	// usageCellCount keeps false positives under 1% with 1,000 busy repositories.
 	usageCellCount = 1 << 14
 
@@ -126,6 +130,9 @@ func (t *Throttle) Acquire(ctx context.Context, key Key, isCostly bool) (acquire
 	acquired = ThrottlePermit{throttle: t, repository: key.Repository, arrival: now, level: t.usage.getLevel(key.Repository, now), start: now}
 	switch {
 	case isCostly || acquired.level > busyLevel:
+		if key.Family = 0; acquired.level > persistentLevel {
+			key.Family = persistentFamily
+		}
 		if acquired.permit, err = t.queue.Acquire(ctx, Request{Key: key}); err != nil {
 			return ThrottlePermit{}, err
 		}
@@ -159,9 +166,9 @@ func (t *Throttle) HasWaiting() bool {
 	return waitingCount > 0
 }
 
-// HasBacklog reports whether a request of key would wait behind another.
+// HasBacklog reports whether the repository of key is busy and would find waiting requests.
 func (t *Throttle) HasBacklog(key Key) bool {
-	return t.usage.getLevel(key.Repository, t.usage.getTime()) > busyLevel && t.queue.CountPreceding(key) > 0
+	return t.usage.getLevel(key.Repository, t.usage.getTime()) > busyLevel && t.HasWaiting()
 }
 
 // Release ends the request. It is idempotent.

@@ -21,7 +21,7 @@ type throttledServer struct {
 }
 
 func newThrottledServer() *throttledServer {
-	config := Config{Capacity: 1000, MaxWaiting: Unlimited, Timeout: 2 * time.Second, Quantum: time.Second}
+	config := Config{Capacity: 1000, MaxWaiting: Unlimited, Quantum: time.Second}
 	return &throttledServer{turn: make(chan struct{}, 1), Throttle: NewThrottle(NewUsageMeter(), config, func(window ThrottleWindow) int64 {
 		if window.IsMixed {
 			return 2
@@ -74,8 +74,12 @@ func TestThrottle_Acquire_othersOvertakeManyBusyRepositories(t *testing.T) {
 			})
 		}
 		others.Wait()
+		server.usage.changeLevel(NewKey("a/brief").Repository, server.usage.getTime(), busyLevel+minBusyLifetime)
+		for range 3 {
+			assert.LessOrEqual(t, server.runRequest(t, "a/brief"), 8*serviceTime, "a repository that has just become busy")
+		}
 		for _, requestCount := range stop() {
-			require.GreaterOrEqual(t, requestCount, 10, "the busy repositories share the rest of the server")
+			require.GreaterOrEqual(t, requestCount, 8, "the busy repositories share the rest of the server")
 		}
 	})
 }
