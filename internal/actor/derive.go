@@ -169,7 +169,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 		return nil, err
 	}
 	if derived.Spool.Size > 0 {
-		response.Blobs = []model.Blob{derived.Spool}
+		response.Blobs = append([]model.Blob{derived.Spool}, derived.SharedSpools...)
 	}
 	response.Data, err = derived.MarshalMsg(nil)
 	return response, err

@@ -141,5 +141,5 @@ func (e *exchange) deriveEntries(tips, excludes, grafts *revwalk.Set, isCopiedWh
 	if derived == nil || err != nil {
 		return nil, err
 	}
-	return newDerivedEntries(derived, e.environment, isCopiedWhole)
+	return newDerivedEntries(derived, &e.shared, isCopiedWhole)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/spill"
@@ -29,11 +30,13 @@ type Derivation struct {
 type DerivedPack struct {
 	// Objects and Repeated are the encoded results of revwalk.Walker.SelectHistory.
 	Objects, Repeated []byte
-	// The BlobIndex of a segment is the index of a pack in the store, or -1 for Spool.
+	// The BlobIndex of a segment is the index of a pack in the store, -1 for Spool, or -2-i for SharedSpools[i].
 	Segments []model.Segment
 	Size     int64
 	// Spool has Size 0 if no segment needs it.
 	Spool model.Blob
+	// SharedSpools are the spools of other results.
+	SharedSpools []model.Blob
 	// RowBytes is the size of a row of the table that Spool has at TableOffset. It is 0 if
 	// every entry is a stored one, unchanged.
 	RowBytes    int
@@ -41,6 +44,10 @@ type DerivedPack struct {
 	// PackKeys identifies the packs of a depth-1 clone of one commit.
 	PackKeys [][16]byte
 }
+
+// maxSharedSizeFactor limits the spools that a result shares to a multiple of a neighbor's size.
+// A node that sends the result copies them whole, and they expire no earlier than the result.
+const maxSharedSizeFactor = 4
 
 // derivedLimits bounds a plan that is copied for every clone.
 var derivedLimits = planLimits{inlineBytes: 4 << 10, segmentCount: 16}
@@ -60,9 +67,9 @@ func (d *Derivation) decodeRange() (commits revwalk.Range, err error) {
 	return commits, err
 }
 
-// Build computes the derivation. It does not call environment.Derive. neighbors are results of
-// other derivations, which save time and do not change the entries.
-func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors []*DerivedPack) (*DerivedPack, error) {
+// Build computes the derivation. It does not call environment.Derive. neighborPacks are results of
+// other derivations, which save time and space and do not change the entries.
+func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPacks []*DerivedPack) (*DerivedPack, error) {
 	commits, err := d.decodeRange()
 	if err != nil {
 		return nil, err
@@ -83,8 +90,10 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors 
 		return nil, err
 	}
 	encoder := objectEncoder{store: store, walker: walker}
-	encoder.neighbors, err = openNeighbors(neighbors, store, environment)
-	defer encoder.neighbors.release()
+	shared := &sharedSpools{environment: environment}
+	defer shared.release()
+	neighbors, err := openNeighbors(neighborPacks, store, shared)
+	defer neighbors.release()
 	if err != nil {
 		return nil, err
 	}
@@ -94,14 +103,17 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors 
 		for _, stored := range store.ListPacks()[:d.PackCount] {
 			derived.PackKeys = append(derived.PackKeys, stored.Index.GetKey())
 		}
-		if err := walker.Spend(estimateRebuildCost(&encoder, objects)); err != nil {
+		if err := walker.Spend(estimateRebuildCost(&encoder, neighbors, objects)); err != nil {
 			return nil, err
 		}
 	}
+	limits := derivedLimits
+	limits.sharedBytes = maxSharedSizeFactor * neighbors.getMaxSize()
 	writer := &entryWriter{
-		segmentWriter:      segmentWriter{walker: walker, packs: store.ListPacks(), limits: derivedLimits, createSpool: environment.CreateBlob},
+		segmentWriter:      segmentWriter{walker: walker, packs: store.ListPacks(), shared: shared, limits: limits, createSpool: environment.CreateBlob},
 		store:              store,
 		encoder:            encoder,
+		neighbors:          neighbors,
 		allowsOffsetDeltas: d.AllowsOffsetDeltas,
 		isThinBase:         newThinBaseTest(&selection, d.AllowsThin),
 	}
@@ -109,9 +121,14 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighbors 
 }
 
 // estimateRebuildCost lets a derivation that exceeds its budget fail before it has done the work.
-func estimateRebuildCost(encoder *objectEncoder, objects *revwalk.Set) (cost revwalk.Cost) {
+func estimateRebuildCost(encoder *objectEncoder, neighbors neighborList, objects *revwalk.Set) (cost revwalk.Cost) {
 	for location := range objects.All() {
-		if !encoder.store.GetEntry(location).Kind.IsDelta() {
+		stored := encoder.store.GetEntry(location)
+		if !stored.Kind.IsDelta() {
+			continue
+		}
+		if _, found := neighbors.findEntry(location, pack.EntryHeader{Kind: pack.Kind(stored.Type), DataSize: stored.Size}, noBase); found {
+			cost += copyCost
 			continue
 		}
 		if base, err := encoder.store.FindBase(location); err == nil && !objects.Contains(base) {
@@ -138,13 +155,13 @@ func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, co
 	if err := writer.flushRange(); err != nil {
 		return err
 	}
-	if writer.spool != nil || writer.inlineBytes > 0 {
+	if writer.spool != nil || writer.inlineBytes > 0 || writer.sharedBytes > 0 {
 		p.RowBytes, p.TableOffset = rowBytes, writer.spoolSize
 		if err := writer.appendToSpool(rows); err != nil {
 			return err
 		}
 	}
-	p.Segments, p.Size = writer.segments, writer.size
+	p.Segments, p.Size, p.SharedSpools = writer.segments, writer.size, writer.shared.listReferenced(writer.segments)
 	p.Spool, err = writer.finishSegments()
 	return err
 }

@@ -131,9 +131,9 @@ func (z *Derivation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Objects"
-	o = append(o, 0x88, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+	o = append(o, 0x89, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 	o = msgp.AppendBytes(o, z.Objects)
 	// string "Repeated"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74, 0x65, 0x64)
@@ -158,6 +158,16 @@ func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Spool")
 		return
 	}
+	// string "SharedSpools"
+	o = append(o, 0xac, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x53, 0x70, 0x6f, 0x6f, 0x6c, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SharedSpools)))
+	for za0002 := range z.SharedSpools {
+		o, err = z.SharedSpools[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "SharedSpools", za0002)
+			return
+		}
+	}
 	// string "RowBytes"
 	o = append(o, 0xa8, 0x52, 0x6f, 0x77, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt(o, z.RowBytes)
@@ -167,8 +177,8 @@ func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "PackKeys"
 	o = append(o, 0xa8, 0x50, 0x61, 0x63, 0x6b, 0x4b, 0x65, 0x79, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PackKeys)))
-	for za0002 := range z.PackKeys {
-		o = msgp.AppendBytes(o, (z.PackKeys[za0002])[:])
+	for za0003 := range z.PackKeys {
+		o = msgp.AppendBytes(o, (z.PackKeys[za0003])[:])
 	}
 	return
 }
@@ -234,6 +244,25 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Spool")
 				return
 			}
+		case "SharedSpools":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharedSpools")
+				return
+			}
+			if cap(z.SharedSpools) >= int(zb0003) {
+				z.SharedSpools = (z.SharedSpools)[:zb0003]
+			} else {
+				z.SharedSpools = make([]model.Blob, zb0003)
+			}
+			for za0002 := range z.SharedSpools {
+				bts, err = z.SharedSpools[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SharedSpools", za0002)
+					return
+				}
+			}
 		case "RowBytes":
 			z.RowBytes, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -247,21 +276,21 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "PackKeys":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PackKeys")
 				return
 			}
-			if cap(z.PackKeys) >= int(zb0003) {
-				z.PackKeys = (z.PackKeys)[:zb0003]
+			if cap(z.PackKeys) >= int(zb0004) {
+				z.PackKeys = (z.PackKeys)[:zb0004]
 			} else {
-				z.PackKeys = make([][16]byte, zb0003)
+				z.PackKeys = make([][16]byte, zb0004)
 			}
-			for za0002 := range z.PackKeys {
-				bts, err = msgp.ReadExactBytes(bts, (z.PackKeys[za0002])[:])
+			for za0003 := range z.PackKeys {
+				bts, err = msgp.ReadExactBytes(bts, (z.PackKeys[za0003])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "PackKeys", za0002)
+					err = msgp.WrapError(err, "PackKeys", za0003)
 					return
 				}
 			}
@@ -283,6 +312,10 @@ func (z *DerivedPack) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += 5 + msgp.Int64Size + 6 + z.Spool.Msgsize() + 9 + msgp.IntSize + 12 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize + (len(z.PackKeys) * (16 * (msgp.ByteSize)))
+	s += 5 + msgp.Int64Size + 6 + z.Spool.Msgsize() + 13 + msgp.ArrayHeaderSize
+	for za0002 := range z.SharedSpools {
+		s += z.SharedSpools[za0002].Msgsize()
+	}
+	s += 9 + msgp.IntSize + 12 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize + (len(z.PackKeys) * (16 * (msgp.ByteSize)))
 	return
 }

@@ -35,23 +35,21 @@ func appendEntryRow(row []byte, location odb.Location, entry *encodedEntry) []by
 // derivedEntries is a DerivedPack that one request uses.
 type derivedEntries struct {
 	*DerivedPack
-	environment Environment
-	objects     revwalk.Set
+	shared  *sharedSpools
+	objects revwalk.Set
 	// isCopiedWhole is set if the response starts with all of the entries.
 	isCopiedWhole bool
 
 	// segmentEnds has the offset among the entries at which each segment ends.
 	segmentEnds []int64
-	// spool is opened at its first use.
-	spool BlobReader
 	// rows is the table, after loadEntryRows. lastRow is the row that findEntry found last.
 	rows       []byte
 	rowsBuffer *spill.Buffer
 	lastRow    int
 }
 
-func newDerivedEntries(derived *DerivedPack, environment Environment, isCopiedWhole bool) (*derivedEntries, error) {
-	d := &derivedEntries{DerivedPack: derived, environment: environment, isCopiedWhole: isCopiedWhole}
+func newDerivedEntries(derived *DerivedPack, shared *sharedSpools, isCopiedWhole bool) (*derivedEntries, error) {
+	d := &derivedEntries{DerivedPack: derived, shared: shared, isCopiedWhole: isCopiedWhole}
 	var end int64
 	for index := range derived.Segments {
 		end += getSegmentLength(&derived.Segments[index])
@@ -64,27 +62,11 @@ func getSegmentLength(segment *model.Segment) int64 {
 	return segment.Length + int64(len(segment.Inline))
 }
 
-func (d *derivedEntries) release() {
-	d.rowsBuffer.Release()
-	if d.spool != nil {
-		_ = d.spool.Close() // The blob was only read.
-	}
-}
-
-// ReadAt reads the spool.
-func (d *derivedEntries) ReadAt(buffer []byte, offset int64) (int, error) {
-	if d.spool == nil {
-		spool, err := d.environment.OpenBlob(d.Spool)
-		if err != nil {
-			return 0, err
-		}
-		d.spool = spool
-	}
-	return d.spool.ReadAt(buffer, offset)
-}
+func (d *derivedEntries) release() { d.rowsBuffer.Release() }
 
 func (d *derivedEntries) readTable(buffer []byte, offset int64) error {
-	if _, err := io.ReadFull(io.NewSectionReader(d, d.TableOffset+offset, int64(len(buffer))), buffer); err != nil {
+	spool := d.shared.getSpool(d.shared.getSource(d.Spool))
+	if _, err := io.ReadFull(io.NewSectionReader(spool, d.TableOffset+offset, int64(len(buffer))), buffer); err != nil {
 		return fmt.Errorf("read the table of derived blob %s: %w", d.Spool.ID, err)
 	}
 	return nil
@@ -139,7 +121,7 @@ func (d *derivedEntries) findEntry(location odb.Location) (entry encodedEntry, f
 	d.lastRow = row
 	layout := d.getWord(row, 3)
 	entry = encodedEntry{
-		source: derivedEntriesSource, offset: int64(d.getWord(row, 0)), base: decodeLocation(d.getWord(row, 2)),
+		holder: d, offset: int64(d.getWord(row, 0)), base: decodeLocation(d.getWord(row, 2)),
 		length: int64(layout >> 16), headerLength: int(uint8(layout >> 8)), kind: pack.Kind(layout), dataSize: int64(d.getWord(row, 4)),
 	}
 	if entry.kind == pack.OffsetDelta {
@@ -175,7 +157,9 @@ func (d *derivedEntries) copyRange(writer *segmentWriter, start, end int64) (err
 		case part.Inline != nil:
 			_, err = writer.Write(part.Inline)
 		case part.BlobIndex == spoolSource:
-			err = writer.addRange(derivedSpoolSource, part.Offset, part.Length)
+			err = writer.addRange(d.shared.getSource(d.Spool), part.Offset, part.Length)
+		case part.BlobIndex <= firstSharedSource:
+			err = writer.addRange(d.shared.getSource(d.SharedSpools[firstSharedSource-part.BlobIndex]), part.Offset, part.Length)
 		default:
 			err = writer.addRange(part.BlobIndex, part.Offset, part.Length)
 		}

@@ -30,9 +30,8 @@ const (
 type objectEncoder struct {
 	store  *odb.Store
 	walker *revwalk.Walker
-	// cache, which may be nil, and neighbors hold earlier results.
-	cache     *odb.Cache
-	neighbors neighborList
+	// cache, which may be nil, holds earlier results.
+	cache *odb.Cache
 }
 
 func estimateLoadCost(store *odb.Store, location odb.Location) revwalk.Cost {
@@ -48,9 +47,6 @@ func estimateLoadCost(store *odb.Store, location odb.Location) revwalk.Cost {
 
 // estimateWholeCost returns the cost of writeWhole.
 func (e *objectEncoder) estimateWholeCost(location odb.Location) revwalk.Cost {
-	if holder, _ := e.neighbors.findWholeEntry(location); holder != nil {
-		return copyCost
-	}
 	return estimateLoadCost(e.store, location) + deflateByteCost*revwalk.Cost(e.store.GetEntry(location).Size)
 }
 
@@ -74,9 +70,6 @@ func (e *objectEncoder) getCached(location odb.Location, variant []byte, compute
 
 // writeWhole writes the zlib stream of the whole object at location.
 func (e *objectEncoder) writeWhole(output *segmentWriter, location odb.Location) error {
-	if holder, entry := e.neighbors.findWholeEntry(location); holder != nil {
-		return holder.copyStream(output, &entry)
-	}
 	if e.cache == nil || !e.cache.CanHold(e.store.GetEntry(location).Size) {
 		return e.deflateObject(output, location)
 	}

@@ -8,9 +8,11 @@ import (
 
 const entryCost revwalk.Cost = 60
 
-// encodedEntry describes the bytes of an entry in a source of a segmentWriter.
+// encodedEntry describes the bytes of an entry in a stored pack or in a derived one.
 type encodedEntry struct {
-	source         int
+	// offset is among the entries of holder or, if holder is nil, in the pack with packIndex.
+	holder         *derivedEntries
+	packIndex      int
 	offset, length int64
 	headerLength   int
 	kind           pack.Kind
@@ -30,6 +32,7 @@ type entryWriter struct {
 	encoder objectEncoder
 	// derived, unless nil, has entries that replace the stored ones.
 	derived            *derivedEntries
+	neighbors          neighborList
 	allowsOffsetDeltas bool
 	// isThinBase reports whether a delta may depend on an object outside the pack. It is nil
 	// for a self-contained pack.
@@ -104,7 +107,9 @@ func (w *entryWriter) tryAddEntry(ordinal int) (base deltaBase, err error) {
 	}
 	header := w.buildHeader(location, &base, dataSize)
 	var headerLength int
-	if isReused || !header.Kind.IsDelta() && !entry.kind.IsDelta() {
+	if shared, found := w.neighbors.findEntry(location, header, base.location); found {
+		headerLength, err = w.copyEntry(&shared, header)
+	} else if isReused || !header.Kind.IsDelta() && !entry.kind.IsDelta() {
 		headerLength, err = w.copyEntry(&entry, header)
 	} else {
 		headerLength, err = w.addNewEntry(location, header, newDelta)
@@ -146,7 +151,7 @@ func (w *entryWriter) findEntry(ordinal int) (entry encodedEntry, baseOrdinal in
 	index := w.packs[location.Pack].Index
 	stored := index.GetEntry(location.Position)
 	entry = encodedEntry{
-		source: location.Pack, offset: stored.Offset, length: stored.Length, headerLength: stored.HeaderLength,
+		packIndex: location.Pack, offset: stored.Offset, length: stored.Length, headerLength: stored.HeaderLength,
 		kind: stored.Kind, dataSize: stored.DataSize, base: noBase,
 	}
 	if !stored.Kind.IsDelta() {
@@ -169,19 +174,20 @@ func (w *entryWriter) findEntry(ordinal int) (entry encodedEntry, baseOrdinal in
 // copyEntry writes the zlib stream of entry behind header, as one range if entry has that header.
 func (w *entryWriter) copyEntry(entry *encodedEntry, header pack.EntryHeader) (headerLength int, err error) {
 	if header.Kind == entry.kind && (header.Kind != pack.OffsetDelta || header.BaseDistance == entry.baseDistance) {
-		return entry.headerLength, w.addSourceRange(entry.source, entry.offset, entry.length)
+		return entry.headerLength, w.addEntryRange(entry, 0)
 	}
 	if headerLength, err = w.writeHeader(header); err != nil {
 		return 0, err
 	}
-	return headerLength, w.addSourceRange(entry.source, entry.offset+int64(entry.headerLength), entry.length-int64(entry.headerLength))
+	return headerLength, w.addEntryRange(entry, int64(entry.headerLength))
 }
 
-func (w *entryWriter) addSourceRange(source int, offset, length int64) error {
-	if source == derivedEntriesSource {
-		return w.derived.copyRange(&w.segmentWriter, offset, offset+length)
+// addEntryRange adds the bytes of entry that follow its first skippedBytes.
+func (w *entryWriter) addEntryRange(entry *encodedEntry, skippedBytes int64) error {
+	if entry.holder != nil {
+		return entry.holder.copyRange(&w.segmentWriter, entry.offset+skippedBytes, entry.offset+entry.length)
 	}
-	return w.addRange(source, offset, length)
+	return w.addRange(entry.packIndex, entry.offset+skippedBytes, entry.length-skippedBytes)
 }
 
 // addNewEntry writes header and then delta or, if header is not that of a delta, the whole object.

@@ -34,6 +34,8 @@ func (e *exchange) fetch(omitsPack bool) error {
 	counterparts := &counterpartLog{store: e.Store}
 	defer counterparts.release()
 	e.selection.RecordCounterpart = counterparts.addPair
+	e.shared = sharedSpools{environment: e.environment}
+	defer e.shared.release()
 	derived, err := e.selectObjects()
 	if err != nil {
 		return err

@@ -5,21 +5,20 @@ import (
 	"gitfleet/internal/git/pack"
 )
 
-// neighbor is the DerivedPack of a nearby commit. A derivation copies from it the objects
-// that both have to rebuild, which gives the same bytes as rebuilding them.
+// neighbor is the DerivedPack of a nearby commit. A derivation refers to the neighbor's bytes for the
+// entries that both have, so a batch of commits stores most entries once. The entries stay the same.
 type neighbor struct {
 	*derivedEntries
 	// sharedPackCount is the number of leading packs that both stores have.
 	sharedPackCount int
-	window          pack.Window
 }
 
 type neighborList []*neighbor
 
 // openNeighbors returns a list that the caller releases, also after an error.
-func openNeighbors(packs []*DerivedPack, store *odb.Store, environment Environment) (neighbors neighborList, err error) {
+func openNeighbors(packs []*DerivedPack, store *odb.Store, shared *sharedSpools) (neighbors neighborList, err error) {
 	for _, derived := range packs {
-		entries, err := newDerivedEntries(derived, environment, false)
+		entries, err := newDerivedEntries(derived, shared, false)
 		if err != nil {
 			return neighbors, err
 		}
@@ -44,33 +43,27 @@ func (l neighborList) release() {
 	}
 }
 
-// findWholeEntry returns the rebuilt entry of a stored delta. holder is nil if no neighbor has one.
-func (l neighborList) findWholeEntry(location odb.Location) (holder *neighbor, entry encodedEntry) {
-	for _, candidate := range l {
-		if entry, found := candidate.findEntry(location); found && location.Pack < candidate.sharedPackCount && !entry.kind.IsDelta() {
-			return candidate, entry
+// findEntry returns a neighbor's entry that has the zlib stream which belongs behind header. base applies
+// to a delta. It prefers the neighbor of the previous result, whose entries continue the same range.
+func (l neighborList) findEntry(location odb.Location, header pack.EntryHeader, base odb.Location) (entry encodedEntry, found bool) {
+	isDelta := header.Kind.IsDelta()
+	for index, candidate := range l {
+		if location.Pack >= candidate.sharedPackCount || isDelta && base.Pack >= candidate.sharedPackCount {
+			continue
+		}
+		entry, found = candidate.findEntry(location)
+		if found && entry.kind.IsDelta() == isDelta && entry.dataSize == header.DataSize && (!isDelta || entry.base == base) {
+			l[0], l[index] = candidate, l[0]
+			return entry, true
 		}
 	}
-	return nil, entry
+	return encodedEntry{}, false
 }
 
-// copyStream writes the zlib stream of a result of findWholeEntry as literal bytes, so that
-// output does not depend on the neighbor's spool.
-func (n *neighbor) copyStream(output *segmentWriter, entry *encodedEntry) error {
-	write := func(data []byte) error {
-		_, err := output.Write(data)
-		return err
+// getMaxSize returns the size of the largest neighbor's entries.
+func (l neighborList) getMaxSize() (size int64) {
+	for _, candidate := range l {
+		size = max(size, candidate.Size)
 	}
-	for part := range n.iterateRange(entry.offset+int64(entry.headerLength), entry.offset+entry.length) {
-		var err error
-		if part.Inline != nil {
-			err = write(part.Inline)
-		} else { // Rebuilt bytes are in no stored pack.
-			err = n.window.CopyRange(write, n.derivedEntries, part.Offset, part.Offset+part.Length)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return size
 }

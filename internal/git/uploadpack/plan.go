@@ -1,6 +1,7 @@
 package uploadpack
 
 import (
+	"math"
 	"slices"
 
 	"gitfleet/internal/git/odb"
@@ -10,13 +11,13 @@ import (
 )
 
 // responseLimits bounds a plan that crosses the network once.
-var responseLimits = planLimits{inlineBytes: 1 << 20, segmentCount: 1024}
+var responseLimits = planLimits{inlineBytes: 1 << 20, segmentCount: 1024, sharedBytes: math.MaxInt64}
 
 // buildPlan writes each selected object once, with the entries of derived where possible.
 func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartLog) (*model.Plan, error) {
 	writer := &entryWriter{
 		segmentWriter: segmentWriter{
-			walker: e.walker, packs: e.Store.ListPacks(), derivedSpool: derived, limits: responseLimits, createSpool: e.environment.CreateBlob,
+			walker: e.walker, packs: e.Store.ListPacks(), shared: &e.shared, limits: responseLimits, createSpool: e.environment.CreateBlob,
 		},
 		store:              e.Store,
 		derived:            derived,
@@ -36,7 +37,7 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 	if err != nil {
 		return nil, err
 	}
-	return e.resolveSources(writer.segments, spool, derived), nil
+	return e.resolveSources(writer.segments, spool), nil
 }
 
 // allowsThinPack is false for a partial clone without offset deltas. Given a thin pack, such a client
@@ -54,15 +55,15 @@ func newThinBaseTest(selection *revwalk.Selection, allowsThin bool) func(odb.Loc
 }
 
 // resolveSources replaces the sources of segments with indexes into the plan's blobs.
-func (e *exchange) resolveSources(segments []model.Segment, spool model.Blob, derived *derivedEntries) *model.Plan {
+func (e *exchange) resolveSources(segments []model.Segment, spool model.Blob) *model.Plan {
 	plan := &model.Plan{Format: e.request.Format, ObjectCount: uint32(e.selection.Objects.Len()), Segments: segments}
 	for index := range segments {
 		segment, blob := &segments[index], spool
 		switch {
 		case segment.Inline != nil:
 			continue
-		case segment.BlobIndex == derivedSpoolSource:
-			blob = derived.Spool
+		case segment.BlobIndex <= firstSharedSource:
+			blob = e.shared.getSpool(segment.BlobIndex).blob
 		case segment.BlobIndex != spoolSource:
 			blob = e.environment.GetPackBlob(e.Store.ListPacks()[segment.BlobIndex])
 		}

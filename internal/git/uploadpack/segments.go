@@ -12,10 +12,9 @@ import (
 // Until a plan is complete, the BlobIndex of a segment is a source: the index of a pack
 // in the store, or one of these.
 const (
-	spoolSource        = -1
-	derivedSpoolSource = -2
-	// derivedEntriesSource is the concatenated segments of a derived pack. No segment has it.
-	derivedEntriesSource = -3
+	spoolSource = -1
+	// firstSharedSource, and each lower value, is one of the sharedSpools.
+	firstSharedSource = -2
 )
 
 const (
@@ -23,21 +22,27 @@ const (
 	minKeptRangeBytes              = 256 << 10
 	// maxKeptRangeCount raises the size of a kept range for very large repositories.
 	maxKeptRangeCount = 8192
+	// A range of a shared spool is kept from minSharedRangeBytes, while there are fewer than
+	// maxSharedSegmentCount segments. That leaves a response room for the segments of a fork's own objects.
+	minSharedRangeBytes   = 16 << 10
+	maxSharedSegmentCount = 768
 )
 
 // planLimits is the size at which a plan starts to use a spool.
 type planLimits struct {
 	inlineBytes, segmentCount int
+	// sharedBytes limits the total size of the shared spools that segments name.
+	sharedBytes int64
 }
 
 // segmentWriter turns ranges and literal bytes into a bounded number of segments. Beyond
 // its limits, literal bytes and short ranges go to a spool, while long ranges stay ranges.
 type segmentWriter struct {
-	walker       *revwalk.Walker
-	packs        []*odb.Pack
-	derivedSpool io.ReaderAt
-	limits       planLimits
-	createSpool  func() (BlobWriter, error)
+	walker      *revwalk.Walker
+	packs       []*odb.Pack
+	shared      *sharedSpools
+	limits      planLimits
+	createSpool func() (BlobWriter, error)
 
 	segments []model.Segment
 	// size is the number of bytes added so far.
@@ -45,6 +50,7 @@ type segmentWriter struct {
 	// pending is the last range, which the next one may extend.
 	pending     model.Segment
 	inlineBytes int
+	sharedBytes int64
 
 	spool          BlobWriter
 	spoolSize      int64
@@ -85,14 +91,18 @@ func (w *segmentWriter) flushRange() error {
 	if pending.Length == 0 {
 		return nil
 	}
-	source := w.derivedSpool
+	var source io.ReaderAt
+	var spool *sharedSpool
 	if pending.BlobIndex >= 0 {
 		source = w.packs[pending.BlobIndex].Data
+	} else {
+		spool = w.shared.getSpool(pending.BlobIndex)
+		source = spool
 	}
 	if inMemory, ok := source.(pack.Bytes); ok {
 		return w.addLiteral(inMemory[pending.Offset:][:pending.Length])
 	}
-	if len(w.segments) >= w.limits.segmentCount && pending.Length < w.getKeptRangeBytes() {
+	if !w.tryKeepRange(pending.Length, spool) {
 		if err := w.walker.Spend(copyCost); err != nil {
 			return err
 		}
@@ -100,6 +110,20 @@ func (w *segmentWriter) flushRange() error {
 	}
 	w.segments = append(w.segments, pending)
 	return nil
+}
+
+// tryKeepRange reports whether a range becomes a segment. spool is nil for a range of a stored pack.
+func (w *segmentWriter) tryKeepRange(length int64, spool *sharedSpool) bool {
+	isKept := len(w.segments) < w.limits.segmentCount || length >= w.getKeptRangeBytes() ||
+		spool != nil && length >= minSharedRangeBytes && len(w.segments) < maxSharedSegmentCount
+	if !isKept || spool == nil || spool.isReferenced {
+		return isKept
+	}
+	if spool.blob.Size > w.limits.sharedBytes-w.sharedBytes {
+		return false
+	}
+	spool.isReferenced, w.sharedBytes = true, w.sharedBytes+spool.blob.Size
+	return true
 }
 
 // getKeptRangeBytes returns the length from which a range is never copied.

@@ -107,6 +107,7 @@ type exchange struct {
 	// wantedTags and wantedObjects hold the wants, and targets of wanted tags, that are not commits.
 	wantedTags, wantedObjects revwalk.Set
 	selection                 revwalk.Selection
+	shared                    sharedSpools
 }
 
 const (
