@@ -21,6 +21,7 @@ func cutHistory(operations []*history.Operation, rollback *history.Operation) (k
 			known = append(known, operation)
 		case operation.Start < rollback.End && operation.IsWrite():
 			unanswered := *operation
+			unanswered.Defect = "" // The response belongs to the other branch, which checks it.
 			if unanswered.Outcome, unanswered.Updates = history.Unknown, slices.Clone(operation.Updates); isCreation(operation) {
 				unanswered.Repo, unanswered.ParentRepo = "", ""
 			}
