@@ -36,8 +36,6 @@ const (
 	overloadWait     = 25 * time.Millisecond
 	burstDuration    = time.Second
 	recoveryDuration = time.Second
-	// While busy repositories wait, a backlog may be what they left before they were detected.
-	throttledBurstDuration = 4 * time.Second
 	// Under overload, handshakes are refused while the scheduling delay exceeds maxHandshakeDelay, or
 	// more than one operation in admissionsPerRefusal is refused after its handshake.
 	admissionsPerRefusal = 8
@@ -158,11 +156,7 @@ func (l *loadController) advanceWindow() {
 	if refused > 0 && !wasIdle {
 		l.lastRefusal = now
 	}
-	allowedDuration := burstDuration
-	if l.throttle.HasWaiting() {
-		allowedDuration = throttledBurstDuration
-	}
-	isOverloaded := now-l.lastShortBacklog > allowedDuration || l.lastRefusal > 0 && now-l.lastRefusal < recoveryDuration
+	isOverloaded := now-l.lastShortBacklog > burstDuration || l.lastRefusal > 0 && now-l.lastRefusal < recoveryDuration
 	shedFraction := 0.0
 	if l.isHandshakeScreened.Load() && !wasIdle && (isOverloaded || l.shedFraction.Load() != 0) {
 		shedFraction = l.adaptShedFraction(admitted, refused, delay)

@@ -160,15 +160,10 @@ func (t *Throttle) advanceWindow(now time.Duration) {
 	t.queue.SetLimits(t.computeCapacity(window), quantum)
 }
 
-// HasWaiting reports whether any request waits.
-func (t *Throttle) HasWaiting() bool {
-	_, waitingCount := t.queue.GetUsage()
-	return waitingCount > 0
-}
-
 // HasBacklog reports whether the repository of key is busy and would find waiting requests.
 func (t *Throttle) HasBacklog(key Key) bool {
-	return t.usage.getLevel(key.Repository, t.usage.getTime()) > busyLevel && t.HasWaiting()
+	_, waitingCount := t.queue.GetUsage()
+	return waitingCount > 0 && t.usage.getLevel(key.Repository, t.usage.getTime()) > busyLevel
 }
 
 // Release ends the request. It is idempotent.
