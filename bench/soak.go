@@ -13,8 +13,8 @@ import (
 
 	"gitfleet/bench/scenario"
 	"gitfleet/bench/soak"
-	"gitfleet/internal/localcluster"
-	"gitfleet/internal/placement"
+	"gitfleet/internal/cluster/placement"
+	"gitfleet/internal/node/localcluster"
 )
 
 // minSoakNodeCount nodes keep a majority, and a copy of everything, when one of them fails.

@@ -39,7 +39,7 @@ The last two are within the noise of the totals, and were kept for their profile
 
 ## Writing: a journal after the last page
 
-Cells are CPU µs to add two pushes to a database of 30 (`go test -bench Write ./internal/repodb` has the
+Cells are CPU µs to add two pushes to a database of 30 (`go test -bench Write ./internal/worker/repodb` has the
 rows that remain). Disk figures include the kernel's work for each sync, which is large in this guest.
 
 | Option | On tmpfs | On disk | Outcome |

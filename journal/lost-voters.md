@@ -55,7 +55,7 @@ which costs little and keeps identifiers unique if that statement is wrong.
 
 ## Cost
 
-Virtual times are from `internal/simulation/demotion_test.go`, with 1 ms for a message and for a sync.
+Virtual times are from `internal/cluster/simulation/demotion_test.go`, with 1 ms for a message and for a sync.
 
 | Case | Cost |
 | --- | --- |

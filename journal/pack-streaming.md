@@ -34,7 +34,7 @@ Selecting Reno instead of BBR for the socket lowered the kept variant from 4.5 t
 (two runs). The choice is left to the operating system.
 
 A 3 KB inline plan takes 2.5-2.6 µs and two allocations. The first stream of an 8 MB remote
-blob takes 21-25 ms, including TLS handshakes. `go test -run '^$' -bench . ./internal/packstream`
+blob takes 21-25 ms, including TLS handshakes. `go test -run '^$' -bench . ./internal/gateway/packstream`
 times the inline plan and the kept variant.
 
 ## Hot packs in memory

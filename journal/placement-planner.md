@@ -22,7 +22,7 @@ blocks a repair. Nodes within 5% of the mean replica count cause no move.
 ## Results
 
 The planner ran to convergence with `--max-moves` 8, and every move completed at once. These are
-single runs on one core of a busy 32-vCPU guest. `go test -v ./internal/placement/plan` repeats the
+single runs on one core of a busy 32-vCPU guest. `go test -v ./internal/cluster/placement/plan` repeats the
 first three rows.
 
 | Event | Moves | Replicas a node | Leaders | Peers | Time, all rounds |

@@ -50,7 +50,7 @@ effects are appended to the damaged file, so nothing more is discarded.
 
 ## Activation
 
-| Repository | Time (`go test -bench Activation ./internal/actor`) |
+| Repository | Time (`go test -bench Activation ./internal/worker/actor`) |
 | --- | --- |
 | Untouched fork, parent's layer in memory | 4 µs |
 | 30 pushes, from the database | 246 to 274 µs, of which opening and closing SQLite was 45%; 48 to 57 µs without a connection |

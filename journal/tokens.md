@@ -8,7 +8,7 @@ A stored token would add a row to each fork and a lookup to each request.
 ## Decision
 
 A token is its claims and a 128-bit HMAC-SHA256. The gateway checks signature, expiry, scope and name in 264 to
-303 ns with one allocation (`go test ./internal/auth -bench .`, three runs on a loaded machine). The repository's
+303 ns with one allocation (`go test ./internal/gateway/auth -bench .`, three runs on a loaded machine). The repository's
 owner checks revocation and the repository id in the step that serves the request, so revocation needs no cache
 invalidation and no extra round trip.
 

@@ -23,7 +23,7 @@ Only the yield below was measured by itself.
 
 ## Measurements
 
-`go test -run '^$' -bench Call -cpu 1 ./internal/transport`: 128-byte echo over TLS on
+`go test -run '^$' -bench Call -cpu 1 ./internal/cluster/transport`: 128-byte echo over TLS on
 loopback, both ends in one process, on a shared 32-vCPU KVM guest (AMD EPYC). With one
 thread, the time per call is the CPU of both ends. Ranges of three alternating runs, in µs:
 

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/worker/actorapi"
 	"gitfleet/test/testcluster"
 )
 

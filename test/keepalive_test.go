@@ -18,10 +18,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/failpoint"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/testcluster"
 )
 

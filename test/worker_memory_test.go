@@ -11,9 +11,9 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/bench/gitclient"
-	"gitfleet/internal/cgroup"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/worker/cgroup"
 	"gitfleet/test/testcluster"
 )
 

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"gitfleet/bench/gitclient"
-	"gitfleet/internal/durable"
+	"gitfleet/internal/storage/durable"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 // countAvailableSockets leaves a few descriptors for other uses, and stays within the default range of local ports.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 // slowChunkBytes is the unit in which a slow link moves data.

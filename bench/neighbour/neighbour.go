@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"gitfleet/bench/gitclient"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 // retryDelay is the pause of a client after an unsuccessful request, as Retry-After asks.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"gitfleet/bench/workload"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 // The tenants of this file use a connection as no Git client does.

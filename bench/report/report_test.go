@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 func TestHistogram_GetQuantile_boundsTheExactValue(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 // Fleet is Cold with a window of its own length for the open loop, and a last one in which a node is killed.

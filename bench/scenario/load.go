@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/bench/report"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 const (

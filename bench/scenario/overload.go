@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 const healthCheckInterval = 100 * time.Millisecond

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/localcluster"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/node/localcluster"
+	"gitfleet/internal/support/wait"
 )
 
 const (

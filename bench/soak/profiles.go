@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"gitfleet/bench/deployment"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 )
 
 // The quantities that are sampled. Each is a panel of the plot.

@@ -20,7 +20,7 @@ import (
 	"gitfleet/bench/gitclient"
 	"gitfleet/bench/report"
 	"gitfleet/bench/scenario"
-	"gitfleet/internal/localcluster"
+	"gitfleet/internal/node/localcluster"
 )
 
 const (

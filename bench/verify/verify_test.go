@@ -12,7 +12,7 @@ import (
 	"gitfleet/bench/workload"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 var baseline = workload.NewBaseline(1, workload.Shape{FileCount: 48, CommitCount: 3})

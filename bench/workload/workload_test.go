@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/bench/stockgit"
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 var smallShape = Shape{FileCount: 100, CommitCount: 10}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/node"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"gitfleet/internal/localcluster"
-	"gitfleet/internal/placement"
+	"gitfleet/internal/cluster/placement"
+	"gitfleet/internal/node/localcluster"
 )
 
 const clusterStartTimeout = 5 * time.Minute

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gitfleet/internal/cluster/placement"
 	"gitfleet/internal/node"
-	"gitfleet/internal/placement"
 )
 
 const shardCountHelp = "data shards of a new cluster, fixed for its lifetime; use 16 for each planned node (default 16 a node, at least 48)"

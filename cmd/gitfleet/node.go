@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"gitfleet/internal/multiraft"
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/node"
 )
 

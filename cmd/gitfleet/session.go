@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"gitfleet/client"
-	"gitfleet/internal/localcluster"
+	"gitfleet/internal/node/localcluster"
 )
 
 // session is the state of one client-side subcommand.

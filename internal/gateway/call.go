@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/admission"
-	"gitfleet/internal/auth"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/status"
 )
 
 const jsonType = "application/json"
@@ -157,7 +158,7 @@ func (c *call) getTarget() shardapi.Target { return c.claims.NewTarget(c.subject
 // getIdempotency returns nil if the request has no Idempotency-Key. The key is private to the
 // caller's token, so nobody obtains another caller's result by guessing a key. The fingerprint
 // covers the decoded body, so field order and white space do not matter.
-func (c *call) getIdempotency() *shardapi.Idempotency {
+func (c *call) getIdempotency() *model.Idempotency {
 	header := c.request.Header.Get(api.IdempotencyKeyHeader)
 	if header == "" {
 		return nil
@@ -165,7 +166,7 @@ func (c *call) getIdempotency() *shardapi.Idempotency {
 	key := sha256.Sum256(slices.Concat(c.claims.ID[:], []byte(header)))
 	canonical, _ := json.Marshal([]any{c.request.Pattern, c.subject, c.input}) // input was decoded from JSON.
 	fingerprint := sha256.Sum256(canonical)
-	return &shardapi.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:])}
+	return &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:])}
 }
 
 func (c *call) beginResponse(statusCode int, contentType string) {

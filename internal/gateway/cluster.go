@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 func (s *Server) getCluster(c *call) error {

@@ -13,8 +13,8 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 // createCommit has the actor build a pack, which changes nothing, and pushes that pack like a

@@ -8,7 +8,7 @@ import (
 	"path"
 	"strconv"
 
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // binaryProbeBytes is how much of a file Git searches for a NUL byte to call it binary.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // Limits on REST request bodies.

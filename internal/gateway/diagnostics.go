@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"gitfleet/internal/gateway/httpserver"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 func (s *Server) newMonitorMux() *http.ServeMux {

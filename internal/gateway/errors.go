@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"gitfleet/api"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // methodNotAllowed is a public code that only the gateway produces.

@@ -14,8 +14,8 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 // streamEvents serves the ref feed as server-sent events. Events are read from the repository's

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/admission"
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/smarthttp"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/status"
 )
 
 const plainTextType = "text/plain; charset=utf-8"

@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"gitfleet/api"
-	"gitfleet/internal/bulk"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
-	"gitfleet/internal/socket"
+	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/support/socket"
 )
 
 // adaptGitRequest passes a Git request to package smarthttp.
@@ -31,7 +31,7 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		IsAdmitted:       httpserver.WasAdmitted(writer),
 		ContentLength:    request.ContentLength,
 		Body:             openBody(writer, request),
-	}, &gitResponse{ResponseWriter: writer, slot: bulk.FindSlot(writer)})
+	}, &gitResponse{ResponseWriter: writer, slot: pacing.FindSlot(writer)})
 }
 
 // isForwarded reports whether a proxy has added a field to header.
@@ -44,10 +44,10 @@ func isForwarded(header http.Header) bool {
 	return false
 }
 
-// gitResponse implements smarthttp.ResponseWriter, bulk.Writer and socket.FileSender.
+// gitResponse implements smarthttp.ResponseWriter, pacing.Writer and socket.FileSender.
 type gitResponse struct {
 	http.ResponseWriter
-	slot     *bulk.Slot
+	slot     *pacing.Slot
 	hasBegun bool
 }
 
@@ -75,4 +75,4 @@ func (r *gitResponse) SendFile(file *os.File, offset int64, length int) error {
 	return r.ResponseWriter.(socket.FileSender).SendFile(file, offset, length)
 }
 
-func (r *gitResponse) GetBulkSlot() *bulk.Slot { return r.slot }
+func (r *gitResponse) GetBulkSlot() *pacing.Slot { return r.slot }

@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
-	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 const bulkDeleteConcurrency = 64

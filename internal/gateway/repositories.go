@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 // MaxTTLSeconds is the longest time to live of a repository: ten years.
@@ -106,7 +106,7 @@ func (s *Server) updateRepository(c *call) error {
 	if input == (api.UpdateRequest{}) {
 		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only or deny_force_push")
 	}
-	record, err := s.backend.Update(c.ctx, c.getTarget(), shardapi.Settings(input), c.getIdempotency())
+	record, err := s.backend.Update(c.ctx, c.getTarget(), model.RepoSettings(input), c.getIdempotency())
 	if err != nil {
 		return err
 	}

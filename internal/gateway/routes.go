@@ -6,10 +6,10 @@ import (
 	"strings"
 
 	"gitfleet/api"
-	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/statuspage"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
 )
 
 const repositoryPath = "/v1/repos/{namespace}/{name}"

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"gitfleet/internal/admission"
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/smarthttp"
 )
 

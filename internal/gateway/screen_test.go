@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/admission"
+	"gitfleet/internal/gateway/admission"
 )
 
 func TestScreener_ScreenRequest_decidesOnlyACompleteFirstGitRequest(t *testing.T) {

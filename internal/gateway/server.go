@@ -1,5 +1,8 @@
 // Package gateway is the HTTP server of a node: Git smart HTTP, the REST API, metrics and
 // the status page. It keeps no repository state, so any node serves any request.
+//
+// The subpackages hold the other work that faces a client: the HTTP server, smart HTTP, tokens,
+// admission control and the streaming of packs.
 package gateway
 
 import (
@@ -12,16 +15,16 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/admission"
-	"gitfleet/internal/auth"
-	"gitfleet/internal/blobstore"
-	"gitfleet/internal/connlimit"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/httpserver"
+	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
-	"gitfleet/internal/packstream"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/connlimit"
 )
 
 const (
@@ -43,7 +46,7 @@ type Cluster interface {
 type Config struct {
 	Backend   shardapi.Backend
 	Secret    []byte
-	Blobs     *blobstore.Store
+	Blobs     *filestore.Store
 	Streamer  *packstream.Streamer
 	Network   *transport.Network
 	Directory model.Directory

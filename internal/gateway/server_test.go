@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/auth"
+	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport/transporttest"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 var adminToken = auth.DeriveAdminToken(nil)

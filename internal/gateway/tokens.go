@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // maxClockSkew keeps a revocation beyond the token's expiry, for nodes whose clock is behind.

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

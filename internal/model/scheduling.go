@@ -3,7 +3,7 @@ package model
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"gitfleet/internal/scheduler"
+	"gitfleet/internal/support/scheduler"
 )
 
 // GetActorState returns State for a call to a worker.

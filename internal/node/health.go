@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/health"
+	"gitfleet/internal/cluster/health"
 )
 
 // abortDelay lets the requests that do not depend on a fault finish, or fail with an error.

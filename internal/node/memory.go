@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"runtime"
 
-	"gitfleet/internal/cgroup"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/cgroup"
 )
 
 const (

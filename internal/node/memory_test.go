@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 func TestComputeMemoryPlan_staysWithinLimit(t *testing.T) {

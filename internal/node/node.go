@@ -1,5 +1,7 @@
 // Package node assembles one gitfleet node from its components, and starts and stops them in
 // dependency order.
+//
+// It holds wiring only. Package localcluster starts several nodes on one machine.
 package node
 
 import (
@@ -12,22 +14,22 @@ import (
 	"slices"
 	"time"
 
-	"gitfleet/internal/blobstore"
-	"gitfleet/internal/cgroup"
-	"gitfleet/internal/chunkcache"
-	"gitfleet/internal/durable"
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/placement"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/cluster/versiongate"
 	"gitfleet/internal/gateway"
 	"gitfleet/internal/gateway/httpserver"
+	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/packstream"
-	"gitfleet/internal/placement"
-	"gitfleet/internal/placement/plan"
-	"gitfleet/internal/router"
 	"gitfleet/internal/shard"
-	"gitfleet/internal/transport"
-	"gitfleet/internal/versiongate"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/cgroup"
 )
 
 const (
@@ -50,7 +52,7 @@ type node struct {
 	versionGate *versiongate.Gate
 	directory   *placement.Directory
 	network     *transport.Network
-	blobs       *blobstore.Store
+	blobs       *filestore.Store
 	cache       *chunkcache.Cache
 	workerMux   *transport.Mux
 	workers     *worker.Pool
@@ -140,7 +142,7 @@ func (n *node) openNetwork() (err error) {
 }
 
 func (n *node) openStorage() (err error) {
-	if n.blobs, err = blobstore.Open(filepath.Join(n.config.DataDirectory, "blobs"), n.network, n.directory); err != nil {
+	if n.blobs, err = filestore.Open(filepath.Join(n.config.DataDirectory, "blobs"), n.network, n.directory); err != nil {
 		return err
 	}
 	n.addCloser(n.blobs.Close)

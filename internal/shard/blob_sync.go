@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/wait"
 )
 
 // The catalog's events keep a replica's files equal to the published and staged blobs. A scan

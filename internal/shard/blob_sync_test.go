@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/blobstore"
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
-	"gitfleet/internal/transport/transporttest"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/filestore"
 )
 
 // countingStore counts the rows that scans read.
@@ -40,7 +40,7 @@ type blobFixture struct {
 
 func newBlobFixture(t *testing.T) *blobFixture {
 	cluster, directory := new(transporttest.Cluster), t.TempDir()
-	blobs, err := blobstore.Open(directory, cluster.StartNetwork(t, 1), cluster)
+	blobs, err := filestore.Open(directory, cluster.StartNetwork(t, 1), cluster)
 	require.NoError(t, err)
 	t.Cleanup(blobs.Close)
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "1"), 0o700))

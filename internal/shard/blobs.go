@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"net/http"
 
-	"gitfleet/internal/shardapi"
+	"gitfleet/internal/shard/shardapi"
 )
 
 func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) error {

@@ -8,13 +8,13 @@ import (
 	"log/slog"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/durable"
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/repodb"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
 )
 
 const (

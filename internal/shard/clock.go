@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // compactionKind separates the compactions of one repository that may run concurrently.

@@ -12,14 +12,14 @@ import (
 	"path/filepath"
 	"sync"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/durable"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/repodb"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
 )
 
 const databasePath = "/database"

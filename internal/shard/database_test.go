@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/status"
 )
 
 // A replica that gets status.Corrupt from all of its peers stops trying to copy the database.

@@ -9,12 +9,12 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/health"
+	"gitfleet/internal/cluster/health"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

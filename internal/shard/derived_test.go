@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/actorapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func TestFindNeighbors_choosesNearestOnEachSideInOneHistory(t *testing.T) {

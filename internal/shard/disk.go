@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/failpoint"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/status"
 )
 
 // Below a watermark the work is refused, which leaves room for the next more important

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const eventWaitTimeout = 5 * time.Second

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/shard/catalog"
 )
 
 // runExpiry deletes repositories and rows whose time has passed, and continues the collection of

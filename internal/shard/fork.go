@@ -4,12 +4,12 @@ import (
 	"context"
 	"slices"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
-	"gitfleet/internal/router"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/singleflight"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
 )
 
 func newTestSnapshot(seq uint64) model.Snapshot { return model.Snapshot{Seq: seq, EffectID: seq} }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/health"
-	"gitfleet/internal/layer"
+	"gitfleet/internal/cluster/health"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
 )
 
 // An inherited layer travels from a replica's log to Service.exports, to Service.layers of the

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 // leader is a replica that believes it leads in term. The term fences its proposals, and
@@ -59,8 +59,8 @@ func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
 }
 
 // proposeAttempt commits command as the given attempt of a client's write.
-func (l leader) proposeAttempt(command *catalog.Command, attempt shardapi.Attempt, idempotency *shardapi.Idempotency) (*shardapi.WriteResponse, error) {
-	command.Attempts, command.Idempotency = []shardapi.Attempt{attempt}, idempotency
+func (l leader) proposeAttempt(command *catalog.Command, attempt model.Attempt, idempotency *model.Idempotency) (*shardapi.WriteResponse, error) {
+	command.Attempts, command.Idempotency = []model.Attempt{attempt}, idempotency
 	outcome, err := l.propose(command)
 	if err != nil {
 		return nil, err

@@ -3,10 +3,10 @@ package shard
 import (
 	"context"
 
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/shardapi"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
 )
 
 // listRepositories fails unless this node leads every shard of call.

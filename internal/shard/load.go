@@ -3,10 +3,10 @@ package shard
 import (
 	"context"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/admission"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // serveAdvertise is the first call of a Git command, and so the only one that load refuses.

@@ -5,8 +5,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/status"
 )
 
 // markLostBlobs records the published blobs that no survivor of a forced recovery holds. Otherwise

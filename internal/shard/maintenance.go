@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
-	"gitfleet/internal/router"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/wait"
 )
 
 const (

@@ -11,16 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/blobstore"
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
-	"gitfleet/internal/transport/transporttest"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func TestMain(m *testing.M) {
@@ -39,7 +39,7 @@ func startLeader(t *testing.T, handleUnpin func(context.Context, *pinCall) (*act
 	network := cluster.StartNetwork(t, 1)
 	unpinMethod.Handle(network.Mux(), handleUnpin)
 	clockMethod.Handle(network.Mux(), readWallClock)
-	blobs, err := blobstore.Open(filepath.Join(directory, "blobs"), network, cluster)
+	blobs, err := filestore.Open(filepath.Join(directory, "blobs"), network, cluster)
 	require.NoError(t, err)
 	t.Cleanup(blobs.Close)
 	workers, err := worker.NewPool(worker.Config{DataDirectory: directory, Mux: transport.NewMux(), Counts: worker.ComputeCounts(8<<30, 2, 1, 0)})

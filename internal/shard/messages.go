@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/worker/actorapi"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 var (

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {

@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/status"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/shard/catalog"
 )
 
 func TestPinBatcher_submitPin_batchesWaitingPins(t *testing.T) {

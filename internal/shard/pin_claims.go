@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
-	"gitfleet/internal/router"
+	"gitfleet/internal/shard/catalog"
 )
 
 // claimPageSize bounds the records that one call reads, and the claims in one log entry.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/bulk"
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
@@ -43,7 +43,7 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		return l.publishUpload(repository.State.ID, write)
 	}
 	if len(request.Pack) <= model.MaxInlinePackBytes {
-		defer bulk.Writes.RecordLatency(time.Now())
+		defer pacing.Writes.RecordLatency(time.Now())
 		return l.writes.submit(repository.State.ID, write, l.runBatch)
 	}
 	permit, err := l.rowBytes.Acquire(ctx, scheduler.Request{Key: new(repository.GetActorState()).GetKey(), Size: int64(len(request.Pack))})
@@ -51,7 +51,7 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		return nil, err
 	}
 	start, release := time.Now(), permit.ReleaseWithin(rowBytesQuantum)
-	defer func() { time.AfterFunc(bulk.Writes.RecordWrite(start), release) }()
+	defer func() { time.AfterFunc(pacing.Writes.RecordWrite(start), release) }()
 	return l.writes.submit(repository.State.ID, write, l.runBatch)
 }
 

@@ -5,11 +5,11 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
-	"gitfleet/internal/shardapi"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // cachedRefs is the ref list of a repository at seq or later.

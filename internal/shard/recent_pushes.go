@@ -9,11 +9,11 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // See journal/worker-cpu.md.

@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // addRecentPush advances state by one effect that updates ref with a pack of packBytes.

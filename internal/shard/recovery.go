@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/auth"
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/model"
-	"gitfleet/internal/router"
-	"gitfleet/internal/status"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 // After a forced recovery the leader restores what other shards rely on, in the phases of

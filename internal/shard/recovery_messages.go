@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/shard/catalog"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported

@@ -3,8 +3,8 @@
 package shard
 
 import (
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 
 	"github.com/tinylib/msgp/msgp"
 )

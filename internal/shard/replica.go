@@ -12,13 +12,13 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"gitfleet/internal/bulk"
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/catalogdb"
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/repodb"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/catalogdb"
+	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/repodb"
 )
 
 // replica is this node's copy of one data shard, and its multiraft.StateMachine.
@@ -158,7 +158,7 @@ func (r *replica) Apply(index uint64, data []byte) any {
 			}
 		}
 		if command.Commit != nil && len(command.Commit.Stages)+len(command.Commit.Effect.Rows) == 0 {
-			bulk.Writes.RecordSmallPush()
+			pacing.Writes.RecordSmallPush()
 		}
 	}
 	r.mutex.Lock()

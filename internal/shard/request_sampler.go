@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/shardapi"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

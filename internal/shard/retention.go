@@ -4,11 +4,11 @@ import (
 	"context"
 	"log/slog"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/repodb"
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
 )
 
 const pinPageSize = 1024

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func TestWaitForChange_keepsWatcherOnlyWhileRequestsWait(t *testing.T) {

@@ -3,11 +3,11 @@ package shard
 import (
 	"context"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/chunkcache"
 	"gitfleet/internal/model"
-	"gitfleet/internal/repodb"
-	"gitfleet/internal/status"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
 )
 
 // readRows serves a part of a row blob from the log or, after a checkpoint, from the database.

@@ -4,10 +4,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
 	"gitfleet/internal/model"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // scrubInterval is the mean time between two database checks of one replica.

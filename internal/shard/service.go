@@ -4,6 +4,9 @@
 // repositories' databases and holds the published blobs. The leader also owns the shard's
 // actors: it answers reads, sequences each repository's writes, drives forks and
 // collects garbage.
+//
+// The subpackages hold the state machine (catalog), its checkpoints (catalogdb) and the calls
+// that a gateway sends to an owner (shardapi).
 package shard
 
 import (
@@ -18,21 +21,21 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/admission"
-	"gitfleet/internal/blobstore"
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/catalogdb"
-	"gitfleet/internal/chunkcache"
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/repodb"
-	"gitfleet/internal/router"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/catalogdb"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
 )
 
 const (
@@ -54,7 +57,7 @@ type Config struct {
 	Workers       *worker.Pool
 	// WorkerMux serves the calls that workers make to their node.
 	WorkerMux *transport.Mux
-	Blobs     *blobstore.Store
+	Blobs     *filestore.Store
 	Cache     *chunkcache.Cache
 }
 

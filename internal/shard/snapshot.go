@@ -11,13 +11,13 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/catalogdb"
-	"gitfleet/internal/durable"
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/repodb"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/catalogdb"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/repodb"
 )
 
 const (

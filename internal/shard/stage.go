@@ -8,12 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/catalog"
-	"gitfleet/internal/failpoint"
+	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
-	"gitfleet/internal/multiraft"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // minBlobCopyCount members store a blob before it is published.

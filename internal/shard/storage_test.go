@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/blobstore"
-	"gitfleet/internal/catalog"
+	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
-	"gitfleet/internal/transport/transporttest"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/filestore"
 )
 
 func TestOpen_removesUnfinishedDatabaseCopies(t *testing.T) {
@@ -27,7 +27,7 @@ func TestOpen_removesUnfinishedDatabaseCopies(t *testing.T) {
 
 func TestIsComplete_isFalseOnceBlobIsFoundDamaged(t *testing.T) {
 	cluster, directory := new(transporttest.Cluster), t.TempDir()
-	blobs, err := blobstore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
+	blobs, err := filestore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
 	require.NoError(t, err)
 	defer blobs.Close()
 	blob, damagedPath := model.Blob{ID: model.Stage{Shard: 1, Index: 1}.NewBlobID(0)}, filepath.Join(directory, "damaged")

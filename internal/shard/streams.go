@@ -6,7 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"gitfleet/internal/transport"
+	"gitfleet/internal/cluster/transport"
 )
 
 // streamHandler serves a bulk request of another node. It returns an error only before

@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/failpoint"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // uploadClaimTimeout is how long a finished upload waits for the push that publishes it.

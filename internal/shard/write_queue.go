@@ -3,11 +3,11 @@ package shard
 import (
 	"sync"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

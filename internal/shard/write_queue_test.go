@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 func TestWriteQueues_batchWaitingWritesAndRefuseOverflow(t *testing.T) {

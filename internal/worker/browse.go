@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/support/status"
 )
 
 // exitDetectionTimeout is how long after a failed HTTP request the worker's call

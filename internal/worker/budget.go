@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
 )
 
 // budget divides a worker's memory. What the Go runtime does not use is left for SQLite,

@@ -3,11 +3,11 @@ package worker
 import (
 	"context"
 
-	"gitfleet/internal/actorapi"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

@@ -1,9 +1,9 @@
 package worker
 
 import (
-	"gitfleet/internal/actorapi"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/worker/actorapi"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/scheduler"
+	"gitfleet/internal/support/scheduler"
 )
 
 // dedicatedWorkers gives each active actor a worker, and so a cgroup, of its own. A new

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/bulk"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (
@@ -71,9 +71,9 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	start, delay, preempted := time.Now(), lowPriorityDelay, acquired.preempted
 	isPaced := !chosen.isMaintenance && hasBacklog(chosen.queue)
 	if isPaced {
-		bulk.Writes.BeginLongCall()
+		pacing.Writes.BeginLongCall()
 	}
-	if hasBacklog(chosen.queue) || bulk.Writes.IsBusy() {
+	if hasBacklog(chosen.queue) || pacing.Writes.IsBusy() {
 		delay = 0 // A stream of short calls takes as much CPU time as a long one.
 	}
 	keepPriority := time.AfterFunc(delay, borrowed.lowerPriority).Stop
@@ -82,7 +82,7 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 			borrowed.lowerPriority() // The timer's call may not have begun.
 		}
 		// An abandoned call would share the memory with the next one.
-		if !isFinished || borrowed.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !bulk.Writes.IsBusy() && !chosen.affinity.isMoved {
+		if !isFinished || borrowed.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !pacing.Writes.IsBusy() && !chosen.affinity.isMoved {
 			borrowed.stop()
 		}
 		e.returnProcess(borrowed, chosen.affinity)
@@ -93,7 +93,7 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 		// The results of a call cost the node CPU time too, which no priority limits.
 		go func() {
 			defer permit.Release()
-			wait.Sleep(preempted, bulk.Writes.ComputePause(start, maxCallPause))
+			wait.Sleep(preempted, pacing.Writes.ComputePause(start, maxCallPause))
 		}()
 	}
 	return acquired, nil
@@ -197,7 +197,7 @@ func (e *exclusiveWorkers) trimIdle(w *idleWorker) {
 			defer e.mutex.Unlock()
 			e.stopIdle(w)
 		})
-	} else if e.countUnreserved() > maxUnreservedCount || w.process.hasLowPriority.Load() && !bulk.Writes.IsBusy() {
+	} else if e.countUnreserved() > maxUnreservedCount || w.process.hasLowPriority.Load() && !pacing.Writes.IsBusy() {
 		e.stopIdle(w)
 		return
 	}

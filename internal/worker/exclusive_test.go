@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func TestExclusiveWorkers_reserveWorkersWithinMaxCount(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/actorapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func TestUseExtraThread_addsOneThreadForOverlappingCalls(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/procfs"
 
-	"gitfleet/internal/actorapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // scrapeTimeout bounds the wait for a busy or paused worker's statistics.

@@ -6,7 +6,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 const (

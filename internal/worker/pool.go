@@ -4,6 +4,9 @@
 // worker that its id hashes to. A call that does not fit there (see package quota) is repeated
 // in a worker that runs nothing else, and an actor that does not fit moves to one. Workers only
 // cache and compute, so any call can be repeated after a worker has died.
+//
+// The subpackages hold what runs in a worker (actor, content, layer, repodb), the calls between a
+// node and its workers (actorapi) and the memory limit (cgroup). Work on Git objects belongs there.
 package worker
 
 import (
@@ -15,9 +18,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/cgroup"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/worker/cgroup"
 )
 
 // Config configures a Pool.

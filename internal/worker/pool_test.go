@@ -17,15 +17,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/cgroup"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/layer"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/cgroup"
+	"gitfleet/internal/worker/layer"
 )
 
 func TestMain(m *testing.M) {

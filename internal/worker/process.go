@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"gitfleet/internal/cgroup"
-	"gitfleet/internal/quota"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/cgroup"
 )
 
 // startTimeout bounds the wait for a new worker to become ready.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

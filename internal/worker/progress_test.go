@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/actorapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func stopAllWorkers(pool *Pool) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/scheduler"
+	"gitfleet/internal/support/scheduler"
 )
 
 const (

@@ -1,9 +1,9 @@
 package worker
 
 import (
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // The memory that follows from a request alone. The node reserves it, so that a call waits

@@ -9,10 +9,10 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"gitfleet/internal/actor"
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/quota"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actor"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // RunIfRequested runs a worker and exits if a Pool started this process. A test binary

@@ -11,10 +11,10 @@ import (
 	_ "net/http/pprof" // It registers the handlers that Pool.ServeProfile reaches.
 	"os"
 
-	"gitfleet/internal/actor"
-	"gitfleet/internal/browse"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/worker/actor"
+	"gitfleet/internal/worker/content"
 )
 
 // serveHTTP answers the requests of Pool.Browse and Pool.ServeProfile. It ends the
@@ -65,5 +65,5 @@ func serveContent(w http.ResponseWriter, r *http.Request, host *actor.Host) erro
 		return err
 	}
 	defer view.Release()
-	return browse.Serve(w, r, view)
+	return content.Serve(w, r, view)
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/quota"
-	"gitfleet/internal/scheduler"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
 )
 
 const (

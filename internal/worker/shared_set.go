@@ -9,11 +9,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/actorapi"
 	"gitfleet/internal/model"
-	"gitfleet/internal/quota"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 func TestComputeJumpHash_movesKeyOnlyToNewIndex(t *testing.T) {

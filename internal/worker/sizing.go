@@ -3,7 +3,7 @@ package worker
 import (
 	"cmp"
 
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
 )
 
 const (

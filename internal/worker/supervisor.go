@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"gitfleet/internal/cgroup"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/cgroup"
 )
 
 // restartDelay separates unrequested restarts of a worker that keeps dying.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/failpoint"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/testcluster"
 )
 

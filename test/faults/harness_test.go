@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/failpoint"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/faults/checker"
 	"gitfleet/test/faults/history"
 	"gitfleet/test/faults/workload"

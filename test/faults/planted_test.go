@@ -75,7 +75,7 @@ func TestPlantedBugsAreCaughtBySimulation(t *testing.T) {
 	require.NoError(t, err)
 	for _, patchPath := range patchPaths {
 		t.Run(filepath.Base(patchPath), func(t *testing.T) {
-			executable := buildWithPatch(t, patchPath, "gitfleet/internal/simulation", "test", "-c")
+			executable := buildWithPatch(t, patchPath, "gitfleet/internal/cluster/simulation", "test", "-c")
 			output, err := exec.Command(executable, "-test.skip=TestRun_", "-test.failfast").CombinedOutput()
 			for seed := 1; err == nil && seed <= maxPlantedHistoryCount; seed += plantedHistoryBatchSize {
 				output, err = exec.Command(executable, "-test.run=keepsPromises", fmt.Sprint("-seed=", seed), fmt.Sprint("-histories=", plantedHistoryBatchSize)).CombinedOutput()

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/blobstore/blobtest"
+	"gitfleet/internal/storage/filetest"
 	"gitfleet/test/testcluster"
 )
 
@@ -21,7 +21,7 @@ func damageBlob(t *testing.T, node *testcluster.Node, signature string) (checkRe
 		if err != nil || !bytes.HasPrefix(expected, []byte(signature)) {
 			continue
 		}
-		blobtest.FlipBit(t, path, int64(len(expected)/2))
+		filetest.FlipBit(t, path, int64(len(expected)/2))
 		return func() error {
 			if actual, _ := os.ReadFile(path); !bytes.Equal(expected, actual) {
 				return fmt.Errorf("%s is still damaged", path)

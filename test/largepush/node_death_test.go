@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/failpoint"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/testcluster"
 )
 

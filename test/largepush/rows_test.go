@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/blobstore/blobtest"
 	"gitfleet/internal/model"
-	"gitfleet/internal/repodb"
+	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/worker/repodb"
 	"gitfleet/test/testcluster"
 )
 
@@ -78,7 +78,7 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
 		for offset := info.Size() / 2; offset < info.Size()-50_000; offset += 50_000 {
-			blobtest.FlipBit(t, path, offset)
+			filetest.FlipBit(t, path, offset)
 		}
 	}
 	cluster.StartAll()

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/localcluster"
+	"gitfleet/internal/node/localcluster"
 	"gitfleet/test/testcluster"
 )
 

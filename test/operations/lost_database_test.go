@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/repodb"
+	"gitfleet/internal/worker/repodb"
 	"gitfleet/test/testcluster"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
-	"gitfleet/internal/repodb"
+	"gitfleet/internal/worker/repodb"
 	"gitfleet/test/testcluster"
 )
 

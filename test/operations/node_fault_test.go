@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/failpoint"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/testcluster"
 )
 

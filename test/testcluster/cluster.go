@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/localcluster"
-	"gitfleet/internal/panics"
+	"gitfleet/internal/node/localcluster"
+	"gitfleet/internal/support/panics"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/localcluster"
+	"gitfleet/internal/node/localcluster"
 )
 
 // Node is one node process and an admin client of it. Signals reach its workers too.

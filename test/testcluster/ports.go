@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"gitfleet/internal/localcluster"
+	"gitfleet/internal/node/localcluster"
 )
 
 // Ports are taken in blocks from below the ephemeral range, so that no outgoing connection

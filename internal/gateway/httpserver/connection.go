@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/connlimit"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/socket"
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/socket"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"gitfleet/internal/bulk"
+	"gitfleet/internal/support/pacing"
 )
 
 // maxBufferedBytes is the largest body that gets its Content-Length from the server, and that
@@ -188,8 +188,8 @@ func (r *response) SetReadDeadline(deadline time.Time) error {
 	return r.state.conn.setReadDeadline(deadline)
 }
 
-// GetBulkSlot implements bulk.Writer.
-func (r *response) GetBulkSlot() *bulk.Slot { return r.state.conn.socket.GetBulkSlot() }
+// GetBulkSlot implements pacing.Writer.
+func (r *response) GetBulkSlot() *pacing.Slot { return r.state.conn.socket.GetBulkSlot() }
 
 // StartsConnection reports whether writer answers the first request of a connection of a Server.
 func StartsConnection(writer http.ResponseWriter) bool {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/connlimit"
+	"gitfleet/internal/support/connlimit"
 )
 
 // pathScreener refuses the path /refused, and handshakes while refusesHandshakes is set.

@@ -23,9 +23,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"gitfleet/internal/connlimit"
-	"gitfleet/internal/idlepool"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/idlepool"
+	"gitfleet/internal/support/wait"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"gitfleet/internal/git/protocol"
-	"gitfleet/internal/shardapi"
+	"gitfleet/internal/shard/shardapi"
 )
 
 // maxDowngradeRefs is the largest ref set that is advertised in v0 to git when it asks for

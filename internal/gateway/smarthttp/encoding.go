@@ -7,7 +7,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // inflater holds the buffers of a gzip stream. Git compresses every fetch request above 1 KB.

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/actorapi"
+	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
-	"gitfleet/internal/packstream"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // negotiationDelay leaves the negotiation a second before the first keepalive is due.

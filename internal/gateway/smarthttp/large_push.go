@@ -7,14 +7,14 @@ import (
 	"io"
 	"time"
 
-	"gitfleet/internal/admission"
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/status"
 )
 
 const keepaliveInterval = 5 * time.Second

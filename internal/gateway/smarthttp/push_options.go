@@ -3,9 +3,9 @@ package smarthttp
 import (
 	"time"
 
-	"gitfleet/internal/auth"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/protocol"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // checkPushOptions fails if an option is malformed or the token may not use it.

@@ -10,8 +10,8 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
 const pushResultType = "application/x-git-receive-pack-result"

@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // When a reused connection closes before any byte of the response, libcurl silently sends the POST

@@ -14,9 +14,9 @@ import (
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/propertytest"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/propertytest"
+	"gitfleet/internal/support/status"
 )
 
 type fixedBackend struct {

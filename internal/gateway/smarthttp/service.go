@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/admission"
-	"gitfleet/internal/auth"
-	"gitfleet/internal/blobstore"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/packstream"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/status"
 )
 
 // Operation is one of the protocol's endpoints.
@@ -39,7 +39,7 @@ type Service struct {
 	Directory model.Directory
 	Authority *auth.Authority
 	Admission *admission.Controller
-	Blobs     *blobstore.Store
+	Blobs     *filestore.Store
 	Streamer  *packstream.Streamer
 }
 

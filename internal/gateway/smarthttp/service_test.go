@@ -12,16 +12,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/admission"
-	"gitfleet/internal/auth"
-	"gitfleet/internal/chunkcache"
+	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/packstream"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
-	"gitfleet/internal/transport/transporttest"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/support/status"
 )
 
 // slowBackend answers a push after delay, in the virtual time of synctest.

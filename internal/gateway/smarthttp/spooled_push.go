@@ -6,10 +6,10 @@ import (
 	"io"
 	"time"
 
-	"gitfleet/internal/admission"
-	"gitfleet/internal/blobstore"
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/status"
+	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/status"
 )
 
 const (
@@ -35,7 +35,7 @@ type spooledPush struct {
 	*exchange
 	// head holds the commands.
 	head  *admission.Buffer
-	spool *blobstore.Spool
+	spool *filestore.Spool
 	size  int64
 	// lag is how long the client is behind minOverlapRate. isSlow is final.
 	lag    time.Duration

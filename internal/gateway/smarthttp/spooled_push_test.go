@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/admission"
-	"gitfleet/internal/auth"
-	"gitfleet/internal/blobstore"
+	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/transport/transporttest"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/filestore"
 )
 
 // uploadBackend stands for an owner, which holds a worker from the start of Push until the upload ends.
@@ -49,7 +49,7 @@ type uploadPhase struct {
 }
 
 func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
-	blobs, err := blobstore.Open(t.TempDir(), new(transporttest.Cluster).StartNetwork(t, 1), nil)
+	blobs, err := filestore.Open(t.TempDir(), new(transporttest.Cluster).StartNetwork(t, 1), nil)
 	require.NoError(t, err)
 	defer blobs.Close()
 	fast := uploadPhase{chunkCount: 3, chunkBytes: 1 << 20, pause: 10 * time.Millisecond, expectedRunningCount: 1}

@@ -6,15 +6,15 @@ import (
 	"io"
 	"time"
 
-	"gitfleet/internal/actorapi"
-	"gitfleet/internal/bulk"
+	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
-	"gitfleet/internal/packstream"
-	"gitfleet/internal/scheduler"
-	"gitfleet/internal/shardapi"
-	"gitfleet/internal/status"
-	"gitfleet/internal/wait"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (
@@ -46,7 +46,7 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 	if stream != nil {
 		defer stream.Close()
 		if header.ContentLength = measureFetchResult(result, stream); header.ContentLength > maxPooledBytes {
-			bulk.FindSlot(e.response).BeginTransfer(scheduler.NewKey(e.target.Name))
+			pacing.FindSlot(e.response).BeginTransfer(scheduler.NewKey(e.target.Name))
 			err = e.ticket.BeginTransfer(ctx, int64(len(call.Body)+result.Msgsize()))
 		}
 	}

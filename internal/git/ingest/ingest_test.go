@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
 )
 
 func newStore(t testing.TB, format object.Format) *odb.Store {

@@ -14,7 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
 )
 
 func encodeCommit(tree object.ID, parents ...object.ID) []byte {

@@ -7,7 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/git/pack"
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 func TestCache_evictsLeastRecentlyUsedBytes(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/spill"
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
 )
 
 // ErrNotFound reports an object that is absent or hidden.

@@ -11,7 +11,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 // findByScan is the specification of Store.Find.

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/git/spill"
-	"gitfleet/internal/panics"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/status"
 )
 
 // hashWhileWritingBytes is the result size above which a second pass over the result,

@@ -11,7 +11,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 var (

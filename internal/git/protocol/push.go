@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // Limits on the part of a push that precedes the pack.

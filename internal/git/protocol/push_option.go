@@ -3,7 +3,7 @@ package protocol
 import (
 	"bytes"
 
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // AdmitObjectsOption is the push option whose value lists, separated by commas, the ids of

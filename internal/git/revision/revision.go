@@ -18,7 +18,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
-	"gitfleet/internal/status"
+	"gitfleet/internal/support/status"
 )
 
 // refPatterns expand a name to full ref names, in Git's order of precedence.

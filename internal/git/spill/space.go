@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/quota"
+	"gitfleet/internal/support/quota"
 )
 
 // ErrExhausted reports that a buffer fits neither the memory nor the disk budget.

@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
-	"gitfleet/internal/propertytest"
+	"gitfleet/internal/support/propertytest"
 )
 
 // newPushedServer returns a server with a baseline and the returned pushes of one commit each.

@@ -3,7 +3,7 @@ package workload
 import (
 	"time"
 
-	"gitfleet/internal/wait"
+	"gitfleet/internal/support/wait"
 	"gitfleet/test/faults/history"
 )
 

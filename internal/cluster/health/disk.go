@@ -1,0 +1,45 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/failpoint"
+)
+
+const (
+	probeFileName     = "probe"
+	probeBytes        = 4096
+	diskProbeInterval = 500 * time.Millisecond
+)
+
+// StartDiskProbe measures the stall of the file system that holds directory. It writes, syncs and
+// reads a file there, repeatedly until ctx ends.
+func StartDiskProbe(ctx context.Context, directory string) *Probe {
+	return startProbe(ctx, diskProbeInterval, func() {
+		// An error is progress: a full disk can still be read, and the log handles a failed one.
+		if err := rewriteFile(filepath.Join(directory, probeFileName)); err != nil {
+			slog.Debug("disk probe failed", "error", err)
+		}
+	})
+}
+
+// rewriteFile reaches the device with a write and with a read.
+func rewriteFile(path string) error {
+	failpoint.WaitIfHeld(failpoint.DiskProbe)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_DSYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	block := make([]byte, probeBytes)
+	_, writeErr := file.WriteAt(block, 0)
+	adviceErr := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	_, readErr := file.ReadAt(block, 0)
+	return errors.Join(writeErr, adviceErr, readErr, file.Close())
+}

@@ -1,0 +1,172 @@
+package multiraft
+
+import (
+	"context"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"gitfleet/internal/cluster/multiraft/core"
+	"gitfleet/internal/cluster/wal"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/wait"
+)
+
+// application implements core.Application: it runs one StateMachine on its own goroutine.
+type application struct {
+	host         *Host
+	stateMachine StateMachine
+	replica      *core.Replica
+
+	leader, servingTerm, applied atomic.Uint64
+
+	mutex sync.Mutex
+	// tasks is bounded by the core's limit on unapplied bytes. A nil task ends runTasks.
+	tasks      []func()
+	taskSignal wait.Signal
+	// locations holds the applied entries from firstIndex on.
+	firstIndex uint64
+	locations  []wal.Location
+
+	// install belongs to the last fetched snapshot.
+	install func() error
+	// cancelCheckpoint ends the last checkpoint and waits until it has been reported.
+	cancelCheckpoint func()
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+func newApplication(host *Host, stateMachine StateMachine, applied uint64) *application {
+	a := &application{host: host, stateMachine: stateMachine, firstIndex: applied + 1,
+		taskSignal: wait.NewSignal(), cancelCheckpoint: func() {}}
+	a.applied.Store(applied)
+	a.ctx, a.cancel = context.WithCancel(host.ctx)
+	return a
+}
+
+func (a *application) addTask(task func()) {
+	a.mutex.Lock()
+	a.tasks = append(a.tasks, task)
+	a.mutex.Unlock()
+	a.taskSignal.Notify()
+}
+
+func (a *application) runTasks() {
+	var batch []func()
+	for range a.taskSignal {
+		a.mutex.Lock()
+		batch, a.tasks = a.tasks, batch[:0]
+		a.mutex.Unlock()
+		for _, task := range batch {
+			if task == nil {
+				return
+			}
+			task()
+		}
+		clear(batch)
+	}
+}
+
+// stop waits for the remaining tasks of a closed replica.
+func (a *application) stop() {
+	a.cancel()
+	a.addTask(nil)
+	a.goroutines.Wait()
+}
+
+func (a *application) SetLeader(leader model.NodeID, servingTerm uint64) {
+	a.leader.Store(uint64(leader))
+	if a.servingTerm.Swap(servingTerm) < servingTerm {
+		electionsWonTotal.Inc()
+	}
+}
+
+func (a *application) StartApply(entries []core.CommittedEntry) {
+	a.addTask(func() {
+		a.mutex.Lock()
+		for _, entry := range entries {
+			a.locations = append(a.locations, entry.Location)
+		}
+		a.mutex.Unlock()
+		for _, entry := range entries {
+			result := a.stateMachine.Apply(entry.Index, entry.Data)
+			if a.applied.Store(entry.Index); entry.Proposal != nil {
+				entry.Proposal.Complete(result, nil)
+			}
+		}
+		a.host.executor.submit(func() { a.replica.ReportApplied(entries[len(entries)-1].Index) })
+	})
+}
+
+func (a *application) StartCheckpoint(position Position) {
+	a.addTask(func() {
+		save := a.stateMachine.BeginCheckpoint(position)
+		ctx, cancel := context.WithCancel(a.ctx)
+		done := make(chan struct{})
+		a.cancelCheckpoint = func() {
+			cancel()
+			<-done
+		}
+		a.goroutines.Go(func() {
+			defer close(done)
+			defer cancel()
+			startTime := time.Now()
+			err := save(ctx)
+			checkpointSeconds.Observe(time.Since(startTime).Seconds())
+			a.forgetTruncatedLocations()
+			a.host.executor.submit(func() { a.replica.ReportCheckpoint(err) })
+		})
+	})
+}
+
+func (a *application) StartFetch(from model.NodeID) {
+	a.addTask(func() {
+		a.goroutines.Go(func() {
+			position, install, err := a.stateMachine.FetchSnapshot(a.ctx, from)
+			a.install = func() error {
+				a.resetLocations(position.Index)
+				return install()
+			}
+			a.host.executor.submit(func() { a.replica.ReportFetch(position, err) })
+		})
+	})
+}
+
+func (a *application) StartInstall() {
+	a.addTask(func() {
+		a.cancelCheckpoint()
+		err := a.install()
+		if a.install = nil; err == nil {
+			a.applied.Store(a.firstIndex - 1)
+			snapshotsTotal.Inc()
+		}
+		a.host.executor.submit(func() { a.replica.ReportInstall(err) })
+	})
+}
+
+func (a *application) findLocation(index uint64) (wal.Location, bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if index < a.firstIndex || index-a.firstIndex >= uint64(len(a.locations)) {
+		return wal.Location{}, false
+	}
+	return a.locations[index-a.firstIndex], true
+}
+
+func (a *application) resetLocations(applied uint64) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.firstIndex, a.locations = applied+1, nil
+}
+
+func (a *application) forgetTruncatedLocations() {
+	start, _ := a.host.log.GetRange()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	count := sort.Search(len(a.locations), func(i int) bool { return a.locations[i].Offset >= start })
+	a.firstIndex += uint64(count)
+	a.locations = append([]wal.Location(nil), a.locations[count:]...)
+}

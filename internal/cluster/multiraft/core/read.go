@@ -1,0 +1,150 @@
+package core
+
+import (
+	"math"
+	"slices"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// This file implements ReadIndex (section 6.4 of the Raft dissertation) outside the library,
+// whose rounds go to every follower and can trigger appends.
+
+// maxReadLag is how many more unanswered batches than another voter make reads avoid a peer.
+// If that peer has failed, the reads in those batches wait for the next tick.
+const maxReadLag = 3
+
+// Read receives the outcome of ConfirmLeadership, exactly once.
+type Read interface {
+	Complete(term uint64, err error)
+}
+
+// pendingRead completes once a quorum has answered round or a later one and index is applied.
+type pendingRead struct {
+	round, index uint64
+	read         Read
+}
+
+// ConfirmLeadership completes read once a quorum has confirmed, after this call, that the replica
+// leads, and every entry committed before this call is applied.
+func (r *Replica) ConfirmLeadership(read Read) {
+	r.processReady()
+	switch l := r.leadership; {
+	case l == nil:
+		read.Complete(0, NewNotLeaderError(r.shard, r.leader))
+	case len(l.reads) >= maxPendingReads:
+		read.Complete(0, status.Errorf(status.Overloaded, "shard %d has %d unconfirmed reads", r.shard, len(l.reads)))
+	default:
+		l.reads = append(l.reads, pendingRead{l.readRound + 1, max(r.log.commit, l.firstIndex), read})
+		r.markChanged()
+	}
+}
+
+// GetWitness returns what the replica would answer to a read round now. Unlike the other
+// methods, it is safe for concurrent use.
+func (r *Replica) GetWitness() model.Witness {
+	return model.Witness{Node: r.node.config.Self, Term: r.witnessTerm.Load()}
+}
+
+// ConfirmWithWitness is ConfirmLeadership for a read that began before witness was taken.
+// It needs no round if the witness and this replica are a quorum.
+func (r *Replica) ConfirmWithWitness(witness model.Witness, read Read) {
+	r.processReady()
+	term := r.getServingTerm()
+	if term != 0 && term == witness.Term && r.hasQuorum(func(f *follower) bool { return f.peer.id == witness.Node }) && r.applied >= r.log.commit {
+		read.Complete(term, nil)
+	} else {
+		r.ConfirmLeadership(read)
+	}
+}
+
+// startReadRound asks just enough voters to confirm the reads that arrived since the last round.
+func (r *Replica) startReadRound() {
+	l := r.leadership
+	if l == nil || len(l.reads) == 0 || l.reads[len(l.reads)-1].round <= l.readRound {
+		return
+	}
+	l.readRound++
+	for range len(r.dispatched.Voters) / 2 {
+		f := r.chooseReadFollower()
+		if f == nil {
+			r.repeatReadRound()
+			break
+		}
+		r.sendReadRequest(f)
+	}
+	r.completeReads()
+}
+
+// chooseReadFollower returns a responsive voter that has not been asked in this round, or nil.
+// It prefers one whose node gets a batch anyway, and then the next node id in cyclic order, so
+// that the rounds of different groups share batches.
+func (r *Replica) chooseReadFollower() (chosen *follower) {
+	self, minUnansweredCount := r.node.config.Self, math.MaxInt
+	for _, f := range r.leadership.followers {
+		if r.canConfirmRound(f) {
+			minUnansweredCount = min(minUnansweredCount, f.peer.unansweredReadCount)
+		}
+	}
+	for _, f := range r.leadership.followers {
+		switch {
+		case !r.canConfirmRound(f) || f.peer.unansweredReadCount-minUnansweredCount >= maxReadLag:
+		case len(f.peer.batch) > 0:
+			return f
+		case chosen == nil || f.peer.id-self < chosen.peer.id-self:
+			chosen = f
+		}
+	}
+	return chosen
+}
+
+func (r *Replica) canConfirmRound(f *follower) bool {
+	return f.isVoter && f.requestedRound != r.leadership.readRound && r.isResponsive(f)
+}
+
+// repeatReadRound sends the current round to every voter that has not answered it.
+func (r *Replica) repeatReadRound() {
+	if l := r.leadership; len(l.reads) > 0 {
+		for _, f := range l.followers {
+			if f.isVoter && f.confirmedRound < l.readRound {
+				r.sendReadRequest(f)
+			}
+		}
+	}
+}
+
+func (r *Replica) sendReadRequest(f *follower) {
+	f.requestedRound = r.leadership.readRound
+	p := r.node.addMessage(f.peer.id, messageReadRequest, r.shard, r.leadership.term, f.requestedRound)
+	if p.lastReadSequence != p.sentSequence {
+		p.lastReadSequence = p.sentSequence
+		p.unansweredReadCount++
+	}
+}
+
+// handleReadRequest confirms that this replica has not voted in a term after term.
+func (r *Replica) handleReadRequest(from model.NodeID, term, round uint64) {
+	if term >= r.log.term {
+		r.node.addMessage(from, messageReadResponse, r.shard, term, round)
+	}
+}
+
+func (r *Replica) handleReadResponse(from model.NodeID, term, round uint64) {
+	if f := r.markFollowerHeard(from, term); f != nil {
+		f.confirmedRound = max(f.confirmedRound, round)
+		r.completeReads()
+	}
+}
+
+func (r *Replica) completeReads() {
+	l, count := r.leadership, 0
+	for _, pending := range l.reads {
+		if pending.index > r.applied || !r.hasQuorum(func(f *follower) bool { return f.confirmedRound >= pending.round }) {
+			break
+		}
+		pending.read.Complete(l.term, nil)
+		count++
+	}
+	l.reads = slices.Delete(l.reads, 0, count)
+}

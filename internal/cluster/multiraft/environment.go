@@ -1,0 +1,57 @@
+package multiraft
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/wait"
+)
+
+// environment implements core.Environment.
+type environment struct {
+	config Config
+
+	mutex sync.Mutex
+	// livenessChanges holds the latest undelivered change of each node.
+	livenessChanges map[model.NodeID]bool
+	livenessSignal  wait.Signal
+}
+
+func newEnvironment(config Config) *environment {
+	return &environment{config: config, livenessChanges: map[model.NodeID]bool{}, livenessSignal: wait.NewSignal()}
+}
+
+func (e *environment) Send(to model.NodeID, batch []byte) { e.config.Network.Send(to, batch) }
+
+func (e *environment) GetReplicas(shard model.ShardID) []model.NodeID {
+	return e.config.GetReplicas(shard)
+}
+
+func (e *environment) GetClusterVersion() model.ClusterVersion { return e.config.GetClusterVersion() }
+
+func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.livenessChanges[node] = isLive
+	e.livenessSignal.Notify()
+}
+
+func (e *environment) ReportDemotion(shard model.ShardID, node model.NodeID) {
+	demotionsTotal.Inc()
+	slog.Info("demoted a lost voter", "shard", shard, "peer_id", node)
+}
+
+// deliverLiveness calls Config.OnLiveness outside the executor until ctx ends.
+func (e *environment) deliverLiveness(ctx context.Context) {
+	for e.config.OnLiveness != nil && e.livenessSignal.Wait(ctx) {
+		e.mutex.Lock()
+		changes := e.livenessChanges
+		e.livenessChanges = map[model.NodeID]bool{}
+		e.mutex.Unlock()
+		for node, isLive := range changes {
+			e.config.OnLiveness(node, isLive)
+		}
+	}
+}

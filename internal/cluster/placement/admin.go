@@ -1,0 +1,141 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+)
+
+// An administrative request waits up to electionTimeout for a leader.
+const electionTimeout = 10 * time.Second
+
+// DrainNode starts moving every replica off the named node.
+func (s *Service) DrainNode(ctx context.Context, name string) error {
+	return retryDuringElection(ctx, func(ctx context.Context) error {
+		_, err := callLeader(ctx, s, model.SystemShard, drainNodeMethod, &nodeRequest{name})
+		return err
+	})
+}
+
+func retryDuringElection(ctx context.Context, operation func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	return retryTransientErrors(ctx, operation)
+}
+
+// retryTransientErrors repeats an idempotent operation while it gets no answer or no leader.
+// When ctx ends it returns status.OutcomeUnknown if any attempt may have been applied.
+func retryTransientErrors(ctx context.Context, operation func(context.Context) error) error {
+	code := status.Unavailable
+	for {
+		err := operation(ctx)
+		switch status.GetCode(err) {
+		case status.OutcomeUnknown:
+			code = status.OutcomeUnknown
+		case status.Unavailable, status.NotLeader:
+		default:
+			return err
+		}
+		if !wait.Sleep(ctx, minActiveInterval) {
+			return status.Errorf(code, "stopped retrying: %v", err)
+		}
+	}
+}
+
+func (s *Service) handleDrainNode(_ context.Context, request *nodeRequest) (*empty, error) {
+	return s.updateNode(request.Name, func(current *plan.Map, node *plan.Node) error {
+		remainingCount := 0
+		for _, other := range current.Nodes {
+			if other.ID != node.ID && !other.IsEvacuating() {
+				remainingCount++
+			}
+		}
+		if !node.Draining && remainingCount < plan.ReplicationFactor {
+			return status.Errorf(status.Conflict, "draining node %s would leave %d nodes for %d replicas; add a node first",
+				node.Name, remainingCount, plan.ReplicationFactor)
+		}
+		node.Draining = true
+		return nil
+	})
+}
+
+// updateNode commits the record of the named node after change has modified a copy of it.
+func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) error) (*empty, error) {
+	defer s.leaderSignal.Notify()
+	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
+		stored := current.GetNode(model.NewNodeID(name))
+		if stored == nil {
+			return nil, status.Errorf(status.NotFound, "the cluster has no node named %q", name)
+		}
+		node := *stored
+		if err := change(current, &node); err != nil {
+			return nil, err
+		}
+		slog.Info("operator changed a node", "peer", name, "draining", node.Draining, "removed", node.Removed)
+		return current.NewUpdate([]plan.Node{node}, nil), nil
+	})
+}
+
+// ForceRecover makes the reachable replicas of a leaderless shard continue without the others,
+// and returns once they have a leader. Writes that only the unreachable replicas had are lost.
+// It refuses a shard that has a leader, or that will elect one because every replica answers.
+func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
+	ctx = context.WithoutCancel(ctx)
+	view := s.getMap()
+	if int(shard) >= len(view.Shards) {
+		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, len(view.Shards)-1)
+	}
+	holders := view.Shards[shard].ListHolders()
+	survivors := s.observeNodes(ctx, view.Map, holders).replicas[shard]
+	switch leader := findLeader(survivors); {
+	case leader != nil:
+		return status.Errorf(status.Conflict, "shard %d has the leader %s and needs no recovery", shard, s.Directory.GetNodeName(leader.Node))
+	case len(survivors) == len(holders):
+		return status.Errorf(status.Conflict, "all %d replicas of shard %d are reachable and will elect a leader", len(holders), shard)
+	case !slices.ContainsFunc(survivors, func(replica replicaState) bool { return replica.HasData }):
+		return status.Errorf(status.Conflict, "no reachable replica of shard %d has data; recreate-shard makes it usable again, empty", shard)
+	}
+	for _, survivor := range survivors {
+		if _, err := forceRecoverMethod.Call(ctx, s.Network.Peer(survivor.Node), s.newReplicaRequest(shard)); err != nil {
+			return err
+		}
+	}
+	return s.waitForRecovery(ctx, view, shard)
+}
+
+// waitForRecovery returns once shard has a leader again.
+func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard model.ShardID) error {
+	return retryDuringElection(ctx, func(ctx context.Context) (err error) {
+		if findLeader(s.observeNodes(ctx, view.Map, view.Shards[shard].ListHolders()).replicas[shard]) == nil {
+			return status.Errorf(status.OutcomeUnknown, "the recovery of shard %d is still running", shard)
+		}
+		if shard == model.SystemShard {
+			_, err = callLeader(ctx, s, shard, beginEpochMethod, &empty{})
+		}
+		return err
+	})
+}
+
+func (s *Service) handleForceRecover(ctx context.Context, request *replicaRequest) (*empty, error) {
+	// A replica ignores the order until it has itself noticed that its leader or quorum is lost.
+	if err := retryDuringElection(ctx, func(context.Context) error {
+		if group := s.host.GetGroup(request.Shard); group != nil && group.GetStatus().Leader != 0 {
+			return status.Errorf(status.OutcomeUnknown, "node %s still has a leader of shard %d", s.Identity.Name, request.Shard)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	slog.Warn("forcing recovery without the unreachable voters", "shard", request.Shard)
+	return &empty{}, s.host.ForceRecover(request.Shard)
+}
+
+func (s *Service) handleBeginEpoch(context.Context, *empty) (*empty, error) {
+	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) { return current.NewEpoch(), nil })
+}

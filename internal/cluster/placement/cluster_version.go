@@ -1,0 +1,36 @@
+package placement
+
+import (
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// computeClusterVersion returns the highest version that every member of current has reported it
+// supports. A member without a report may run any release, so it prevents a rise until it reports
+// or is removed. A rise that a reporter has stored stands even if a forced recovery dropped it.
+func computeClusterVersion(current *plan.Map, reports map[model.NodeID]*report) model.ClusterVersion {
+	stored, supported := current.ClusterVersion.Normalize(), model.SupportedClusterVersion
+	for _, node := range current.Nodes {
+		if !node.Removed && reports[node.ID] == nil {
+			supported = model.ClusterVersion1
+		}
+	}
+	for id, received := range reports {
+		stored = max(stored, received.Greeting.ClusterVersion)
+		if node := current.GetNode(id); node == nil || !node.Removed || node.Identity != received.Greeting.Identity {
+			supported = min(supported, received.Greeting.SupportedVersion)
+		}
+	}
+	return max(stored, supported)
+}
+
+// checkVersions refuses a caller that cannot read what this node may already have written.
+// status.NameExists is the code on which a node of any release stops.
+func (s *Service) checkVersions(caller *greeting) error {
+	if version, supported := s.Directory.GetClusterVersion(), caller.SupportedVersion.Normalize(); supported < version {
+		return status.Errorf(status.NameExists, "the cluster is at version %d, but the release on node %s supports only version %d; upgrade that node",
+			version, caller.Identity.Name, supported)
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package placement
+
+import (
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/versiongate"
+	"gitfleet/internal/model"
+)
+
+// Directory is a node's cached copy of the placement map. It is persisted, so that a restarted
+// node finds its peers and routes requests while the system shard has no leader.
+// No safety property depends on its age.
+type Directory struct {
+	*versiongate.Gate
+	// rootDirectory holds the cached map and the system shard's checkpoint.
+	rootDirectory string
+	self          model.NodeID
+	view          atomic.Pointer[mapView]
+
+	// mutex serializes changes of view and guards announced.
+	mutex sync.Mutex
+	// announced overrides the addresses in the map. Recording an address needs a quorum of
+	// the system shard, whose own replicas may be the nodes that moved.
+	announced map[model.NodeID]plan.Identity
+
+	saveMutex    sync.Mutex
+	savedVersion uint64
+}
+
+var _ model.Directory = (*Directory)(nil)
+
+// mapView is a map with the lists derived from it.
+type mapView struct {
+	*plan.Map
+	liveNodes   []model.NodeID
+	localShards []model.ShardID
+}
+
+// OpenDirectory loads the map that node self cached in dataDirectory, if any.
+func OpenDirectory(dataDirectory string, self model.NodeID, gate *versiongate.Gate) (*Directory, error) {
+	d := &Directory{
+		Gate:          gate,
+		rootDirectory: filepath.Join(dataDirectory, "placement"),
+		self:          self,
+		announced:     map[model.NodeID]plan.Identity{},
+	}
+	if err := os.MkdirAll(d.rootDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	stored, err := readMapFile(d.getCachePath())
+	if err != nil {
+		return nil, err
+	}
+	d.savedVersion = stored.Map.Version
+	d.setMap(&stored.Map)
+	return d, nil
+}
+
+// GetShardCount implements model.Directory.
+func (d *Directory) GetShardCount() int { return max(len(d.view.Load().Shards)-1, 0) }
+
+// GetReplicas implements model.Directory.
+func (d *Directory) GetReplicas(shard model.ShardID) []model.NodeID {
+	if shards := d.view.Load().Shards; int(shard) < len(shards) {
+		return shards[shard].ListHolders()
+	}
+	return nil
+}
+
+// GetNodeName implements model.Directory. It returns the decimal id of an unknown node.
+func (d *Directory) GetNodeName(id model.NodeID) string {
+	if identity, found := d.getIdentity(id); found {
+		return identity.Name
+	}
+	return strconv.FormatUint(uint64(id), 10)
+}
+
+// ListLiveNodes implements model.Directory. It omits draining nodes, which will stop soon.
+func (d *Directory) ListLiveNodes() []model.NodeID { return d.view.Load().liveNodes }
+
+// ResolveAddress returns the peer address of a node.
+func (d *Directory) ResolveAddress(id model.NodeID) (address string, found bool) {
+	identity, found := d.getIdentity(id)
+	return identity.Address, found
+}
+
+func (d *Directory) getIdentity(id model.NodeID) (identity plan.Identity, found bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if identity, found := d.announced[id]; found {
+		return identity, true
+	}
+	if node := d.view.Load().GetNode(id); node != nil {
+		return node.Identity, true
+	}
+	return plan.Identity{}, false
+}
+
+// recordAnnouncement stores identity unless a later process of that name is known.
+func (d *Directory) recordAnnouncement(identity plan.Identity) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if id := model.NewNodeID(identity.Name); identity.StartedAt > d.announced[id].StartedAt {
+		d.announced[id] = identity
+		d.pruneAnnouncement(id)
+	}
+}
+
+func (d *Directory) pruneAnnouncement(id model.NodeID) {
+	identity := d.announced[id]
+	if node := d.view.Load().GetNode(id); node != nil && (node.Address == identity.Address || node.StartedAt >= identity.StartedAt) {
+		delete(d.announced, id)
+	}
+}
+
+func (d *Directory) listAnnouncements() []plan.Identity {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Values(d.announced))
+}
+
+// applyUpdate applies a committed update, which may be nil or outdated, and reports whether
+// it changed a shard that this node held before or holds now.
+func (d *Directory) applyUpdate(update *plan.Update) (affectsSelf bool) {
+	if update == nil {
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	previous := d.view.Load()
+	next := previous.Apply(update)
+	if next == previous.Map {
+		return false
+	}
+	d.setMap(next)
+	return slices.ContainsFunc(slices.Concat(previous.localShards, d.view.Load().localShards), func(shard model.ShardID) bool {
+		return next.Shards[shard].Version > previous.Version
+	})
+}
+
+func (d *Directory) setMap(m *plan.Map) {
+	// The version rises before m routes a request. After a failure, saveMap repeats the attempt.
+	if err := d.RaiseClusterVersion(m.ClusterVersion); err != nil {
+		slog.Error("cannot raise the cluster version", "error", err)
+	}
+	view := &mapView{Map: m}
+	for i := range m.Nodes {
+		if m.Nodes[i].IsEligible() {
+			view.liveNodes = append(view.liveNodes, m.Nodes[i].ID)
+		}
+	}
+	for i := range m.Shards {
+		if m.Shards[i].HasHolder(d.self) {
+			view.localShards = append(view.localShards, m.Shards[i].ID)
+		}
+	}
+	d.view.Store(view)
+	recordMapMetrics(m)
+	for id := range d.announced {
+		d.pruneAnnouncement(id)
+	}
+}
+
+// saveMap persists the map if it has changed.
+func (d *Directory) saveMap() error {
+	d.saveMutex.Lock()
+	defer d.saveMutex.Unlock()
+	view := d.view.Load()
+	if err := d.RaiseClusterVersion(view.ClusterVersion); err != nil {
+		return err
+	}
+	if view.Version == d.savedVersion {
+		return nil
+	}
+	if err := writeMapFile(d.getCachePath(), &storedMap{Map: *view.Map}); err != nil {
+		return err
+	}
+	d.savedVersion = view.Version
+	return nil
+}
+
+func (d *Directory) getCachePath() string { return filepath.Join(d.rootDirectory, "cached-map") }
+
+func (d *Directory) getCheckpointPath() string { return filepath.Join(d.rootDirectory, "checkpoint") }

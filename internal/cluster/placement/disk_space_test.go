@@ -1,0 +1,67 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+func setFreeBytes(s *Service, freeBytes int64) {
+	s.Shards.(*noDataShards).usedBytes.Store(testDiskBytes - freeBytes)
+	s.nodeSignal.Notify()
+}
+
+func waitUntilLeader(t *testing.T, s *Service) {
+	t.Helper()
+	require.Eventually(t, func() bool { return isServingLeader(s.host.GetGroup(model.SystemShard)) }, 2*time.Minute, 5*time.Millisecond)
+}
+
+func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
+	services := startSystemShard(t)
+	preference := services[0].getMap().Shards[model.SystemShard].Replicas
+	slices.SortFunc(services, func(a, b *Service) int { return slices.Index(preference, a.self) - slices.Index(preference, b.self) })
+	preferred, second, last := services[0], services[1], services[2]
+	waitUntilLeader(t, preferred)
+
+	setFreeBytes(second, minLeaderFreeBytes-1)
+	setFreeBytes(preferred, minLeaderFreeBytes-1)
+	waitUntilLeader(t, last)
+
+	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis-1)
+	requiredBytes := last.getRequiredFreeBytes(&last.getMap().Shards[model.SystemShard])
+	require.Error(t, last.transferLeadership(t.Context(), model.SystemShard, last.host.GetGroup(model.SystemShard), preferred.self, requiredBytes))
+
+	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis)
+	waitUntilLeader(t, preferred)
+}
+
+func TestSpaceClassifier_limitsADiskLongerEachTimeItFills(t *testing.T) {
+	const ampleBytes = minLeaderFreeBytes + freeBytesHysteresis
+	var classifier spaceClassifier
+	now := time.Now()
+	require.Equal(t, plan.Ample, classifier.classify(minLeaderFreeBytes, now, time.Minute))
+	for _, limitedDuration := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
+		require.Equal(t, plan.Full, classifier.classify(minLeaderFreeBytes-1, now, time.Minute))
+		require.Equal(t, plan.Full, classifier.classify(ampleBytes-1, now, time.Minute))
+		now = now.Add(limitedDuration)
+		require.Equal(t, plan.Limited, classifier.classify(ampleBytes, now.Add(-time.Second), time.Minute))
+		require.Equal(t, plan.Ample, classifier.classify(ampleBytes, now, time.Minute))
+	}
+}
+
+func TestService_IsReady_isFalseOnlyForAMinorityWithoutSpace(t *testing.T) {
+	services := startSystemShard(t)
+	waitForReadiness := func(expected bool) {
+		t.Helper()
+		require.Eventually(t, func() bool { return services[0].IsReady() == expected }, 2*time.Minute, 5*time.Millisecond)
+	}
+	setFreeBytes(services[0], minReadyFreeBytes-1)
+	waitForReadiness(false)
+	setFreeBytes(services[1], minReadyFreeBytes-1)
+	waitForReadiness(true)
+}

@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"time"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+// missedReportLimit is the number of idle intervals after which a report expires.
+const missedReportLimit = 4
+
+func getReportTimeout(m *plan.Map) time.Duration {
+	return missedReportLimit * getIdleInterval(len(m.Nodes))
+}
+
+// failureDetector derives node records from reports during one leader term. Its times are
+// monotonic and local, so a new leader restarts every grace period.
+type failureDetector struct {
+	term        uint64
+	startedAt   time.Time
+	gracePeriod time.Duration
+	downSince   map[model.NodeID]time.Time
+}
+
+func newFailureDetector(term uint64, now time.Time, gracePeriod time.Duration) *failureDetector {
+	return &failureDetector{term, now, gracePeriod, map[model.NodeID]time.Time{}}
+}
+
+// listChangedNodes returns the records that differ from current, given the unexpired reports.
+// The majority of a node's replica peers decides its liveness. Without a majority, it is live
+// if it reports itself, and down once it has had reportTimeout to do so. A node that reports
+// a fault is down in any case, because no peer has a verdict on it once its replicas have left.
+func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.NodeID]*report, now time.Time, reportTimeout time.Duration) []plan.Node {
+	var changed []plan.Node
+	votes := map[model.NodeID]int{}
+	for id, received := range reports {
+		if current.GetNode(id) == nil {
+			changed = append(changed, plan.NewNode(received.Greeting.Identity))
+		}
+		for _, peer := range received.Reachable {
+			votes[peer]++
+		}
+		for _, peer := range received.Unreachable {
+			votes[peer]--
+		}
+	}
+	for _, previous := range current.Nodes {
+		node := previous
+		received, hasReported := reports[node.ID]
+		if hasReported && received.Greeting.Identity != node.Identity {
+			node.Identity = received.Greeting.Identity
+			if node.Removed {
+				// A process started after the removal joins as a new member.
+				node = plan.NewNode(node.Identity)
+			}
+		}
+		if hasReported && current.ClusterVersion >= model.ClusterVersion2 {
+			node.Space = received.Space
+		}
+		vote := votes[node.ID]
+		if hasReported && received.IsFaulty {
+			vote = -1
+		}
+		switch {
+		case vote > 0 || vote == 0 && hasReported:
+			node.Liveness = plan.Live
+			delete(d.downSince, node.ID)
+		case node.Liveness != plan.Dead && (vote < 0 || now.Sub(d.startedAt) >= reportTimeout):
+			node.Liveness = d.recordFailure(node.ID, now)
+		}
+		if node != previous {
+			changed = append(changed, node)
+		}
+	}
+	return changed
+}
+
+func (d *failureDetector) recordFailure(node model.NodeID, now time.Time) plan.Liveness {
+	if _, found := d.downSince[node]; !found {
+		d.downSince[node] = now
+	}
+	if now.Sub(d.downSince[node]) >= d.gracePeriod {
+		return plan.Dead
+	}
+	return plan.Down
+}

@@ -1,0 +1,139 @@
+package placement
+
+import (
+	"gitfleet/internal/cluster/multiraft/core"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:replace model.NodeID with:uint64
+//msgp:replace model.ShardID with:uint32
+//msgp:replace plan.Space with:uint8
+//msgp:replace model.ClusterVersion with:uint8
+
+// Methods that any node serves.
+var (
+	describeMethod        = transport.NewMethod[empty, description](20)
+	discoverMethod        = transport.NewMethod[greeting, discoverResponse](21)
+	stageMapMethod        = transport.NewMethod[plan.Map, empty](22)
+	activateMapMethod     = transport.NewMethod[activateRequest, empty](23)
+	prepareReplicaMethod  = transport.NewMethod[replicaRequest, empty](24)
+	forceRecoverMethod    = transport.NewMethod[replicaRequest, empty](25)
+	getCheckpointMethod   = transport.NewMethod[empty, storedMap](31)
+	excuseVoterMethod     = transport.NewMethod[nodeRequest, empty](33)
+	recreateReplicaMethod = transport.NewMethod[recreateRequest, empty](34)
+)
+
+// confirmRemovalMethod is served by the leader of the request's shard.
+var confirmRemovalMethod = transport.NewMethod[replicaRequest, empty](26)
+
+// Methods that the placement leader serves.
+var (
+	reportMethod     = transport.NewMethod[report, reportResponse](27)
+	getStatusMethod  = transport.NewMethod[empty, statusResponse](28)
+	drainNodeMethod  = transport.NewMethod[nodeRequest, empty](29)
+	removeNodeMethod = transport.NewMethod[nodeRequest, empty](30)
+	beginEpochMethod = transport.NewMethod[empty, empty](32)
+)
+
+type empty struct{}
+
+// greeting identifies a caller and the map that it has cached.
+type greeting struct {
+	Identity   plan.Identity `msg:"i"`
+	ClusterID  string        `msg:"c"`
+	MapVersion uint64        `msg:"v"`
+	// ClusterVersion is the version that the caller has stored, and SupportedVersion the highest one
+	// that its release reads. A release that supports only version 1 omits both.
+	ClusterVersion   model.ClusterVersion `msg:"cv"`
+	SupportedVersion model.ClusterVersion `msg:"sv"`
+}
+
+type discoverResponse struct {
+	Update *plan.Update `msg:"u"`
+	// Announced lists the nodes whose current address is not in the map yet.
+	Announced []plan.Identity `msg:"a"`
+}
+
+// report is a node's whole input to the placement leader. Each replaces the previous one, so
+// a new leader needs no state from the old one.
+type report struct {
+	Greeting    greeting       `msg:"g"`
+	Reachable   []model.NodeID `msg:"r"`
+	Unreachable []model.NodeID `msg:"u"`
+	// CompletedMoves lists the moving shards that the node, as their leader, has found to match their record.
+	CompletedMoves []shardVersion `msg:"m"`
+	// WaitingShards lists the shards whose move cannot progress; see isMoveWaiting.
+	WaitingShards []model.ShardID `msg:"l,omitempty"`
+	Space         plan.Space      `msg:"p,omitempty"`
+	// IsFaulty is true while the node refuses calls or cannot write its log.
+	IsFaulty bool `msg:"f,omitempty"`
+}
+
+type shardVersion struct {
+	Shard   model.ShardID `msg:"s"`
+	Version uint64        `msg:"v"`
+}
+
+type reportResponse struct {
+	Update *plan.Update `msg:"u"`
+}
+
+type activateRequest struct {
+	ClusterID string `msg:"c"`
+}
+
+type replicaRequest struct {
+	Shard model.ShardID `msg:"s"`
+	// Caller has cached the map at MapVersion.
+	Caller     model.NodeID `msg:"c"`
+	MapVersion uint64       `msg:"v"`
+	// WillLead is set before a leadership transfer, which requires MinFreeBytes of disk space.
+	WillLead     bool  `msg:"l"`
+	MinFreeBytes int64 `msg:"f"`
+}
+
+type recreateRequest struct {
+	Shard model.ShardID `msg:"s"`
+	// Voters is set for the one node that creates the group.
+	Voters []model.NodeID `msg:"v"`
+}
+
+type nodeRequest struct {
+	Name string `msg:"n"`
+}
+
+// statusResponse holds an api.Cluster.
+type statusResponse struct {
+	JSON []byte `msg:"j"`
+}
+
+// description is the current state of one node.
+type description struct {
+	Greeting greeting       `msg:"g"`
+	Replicas []replicaState `msg:"r"`
+	IsReady  bool           `msg:"y"`
+	// ShardCount includes the system shard.
+	ShardCount int `msg:"n"`
+}
+
+type replicaState struct {
+	Shard        model.ShardID `msg:"s"`
+	Node         model.NodeID  `msg:"n"`
+	Term         uint64        `msg:"t"`
+	IsRecovering bool          `msg:"r,omitempty"`
+	HasData      bool          `msg:"d,omitempty"`
+	HasAllBlobs  bool          `msg:"b,omitempty"`
+	IsLeader     bool          `msg:"l,omitempty"`
+	// Only a leader reports Voters and CaughtUp.
+	Voters   []model.NodeID `msg:"v,omitempty"`
+	CaughtUp []model.NodeID `msg:"c,omitempty"`
+}
+
+// storedMap is the content of a map file. Position is zero for the cached map.
+type storedMap struct {
+	Position core.Position `msg:"p"`
+	Map      plan.Map      `msg:"m"`
+}

@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"gitfleet/api"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+var (
+	mapVersionGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_map_version", Help: "Version of the cached placement map.",
+	})
+	nodesGauge = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_nodes", Help: "Nodes in the cached placement map, by state.",
+	}, []string{"state"})
+	movingShardsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_moving_shards", Help: "Shards with a replica being added or removed.",
+	})
+	degradedShardsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_degraded_shards", Help: "Shards with a replica on a down or dead node.",
+	})
+	leaderlessReplicasGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_leaderless_replicas", Help: "Local replicas that follow no leader, excluding those being added or removed.",
+	})
+	lastReportGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "gitfleet_placement_last_report_timestamp_seconds", Help: "When the placement leader last answered this node.",
+	})
+	reportCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "gitfleet_placement_reports_total", Help: "Reports received as placement leader.",
+	})
+	stepCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "gitfleet_placement_steps_total", Help: "Completed changes of local groups, by action.",
+	}, []string{"action"})
+)
+
+func recordMapMetrics(m *plan.Map) {
+	mapVersionGauge.Set(float64(m.Version))
+	movingShardsGauge.Set(float64(m.CountMovingShards()))
+	counts := map[string]float64{api.NodeLive: 0, api.NodeDraining: 0, api.NodeDown: 0, api.NodeDead: 0}
+	isFailed := map[model.NodeID]bool{}
+	for i := range m.Nodes {
+		node := &m.Nodes[i]
+		if node.Liveness != plan.Live {
+			isFailed[node.ID] = true
+		}
+		if !node.Removed {
+			counts[getNodeState(node, true)]++
+		}
+	}
+	for state, count := range counts {
+		nodesGauge.WithLabelValues(state).Set(count)
+	}
+	degradedCount := 0
+	for i := range m.Shards {
+		if slices.ContainsFunc(m.Shards[i].ListHolders(), func(node model.NodeID) bool { return isFailed[node] }) {
+			degradedCount++
+		}
+	}
+	degradedShardsGauge.Set(float64(degradedCount))
+}
+
+func (s *Service) recordReplicaMetrics(view *mapView) {
+	leaderlessCount := 0
+	for _, shard := range view.localShards {
+		if hasLeader, _ := s.getRole(shard); !hasLeader && !s.isReplicaMoving(&view.Shards[shard]) {
+			leaderlessCount++
+		}
+	}
+	leaderlessReplicasGauge.Set(float64(leaderlessCount))
+}

@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"slices"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+// IsReady reports whether the node should receive client requests. It becomes true when the
+// node is a member and its replicas have rejoined their groups, and stays true until the node
+// stops, is removed or cannot write: a failure elsewhere must not take every gateway out of service.
+func (s *Service) IsReady() bool {
+	view := s.getMap()
+	node := view.GetNode(s.self)
+	if node == nil || node.Removed || s.isStopping.Load() || !s.hasSynced.Load() || s.hasUnwritableDisk(view) {
+		return false
+	}
+	if !s.isReady.Load() && s.haveReplicasRejoined(view) {
+		s.isReady.Store(true)
+	}
+	return s.isReady.Load()
+}
+
+// hasUnwritableDisk reports whether this node cannot spool a push, while most nodes have space.
+// Otherwise it has to stay in service for the deletions that free space.
+func (s *Service) hasUnwritableDisk(view *mapView) bool {
+	if !s.isOutOfSpace.Load() && !s.host.IsLogFailing() {
+		return false
+	}
+	usableCount := 0
+	for _, id := range view.liveNodes {
+		if id != s.self && view.GetNode(id).Space != plan.Full {
+			usableCount++
+		}
+	}
+	return usableCount > len(view.liveNodes)/2
+}
+
+// haveReplicasRejoined reports whether every local replica follows a leader and votes again, so that
+// another node may stop. Shards with an unreachable peer are excepted, unless none has a leader.
+func (s *Service) haveReplicasRejoined(view *mapView) bool {
+	isUnreachable := func(peer model.NodeID) bool {
+		isLive, _ := s.peerLiveness.Load(peer)
+		return isLive == false
+	}
+	rejoinedCount, blockedCount := 0, 0
+	for _, id := range view.localShards {
+		shard := &view.Shards[id]
+		hasLeader, isVoter := s.getRole(id)
+		switch hasUnreachablePeer := slices.ContainsFunc(shard.ListHolders(), isUnreachable); {
+		case s.isReplicaMoving(shard):
+		case hasLeader && (isVoter || hasUnreachablePeer):
+			rejoinedCount++
+		case hasUnreachablePeer:
+			blockedCount++
+		default:
+			return false
+		}
+	}
+	return rejoinedCount > 0 || blockedCount == 0
+}
+
+func (s *Service) getRole(shard model.ShardID) (hasLeader, isVoter bool) {
+	group := s.host.GetGroup(shard)
+	if group == nil {
+		return false, false
+	}
+	state := group.GetStatus()
+	return !state.Recovering && state.Leader != 0, state.IsVoter
+}
+
+// isReplicaMoving reports whether the local replica of shard is being added or removed.
+func (s *Service) isReplicaMoving(shard *plan.Shard) bool {
+	return slices.Contains(shard.Joining, s.self) || slices.Contains(shard.Leaving, s.self)
+}

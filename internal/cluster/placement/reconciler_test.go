@@ -1,0 +1,100 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// startService runs a node that can hold only the system shard.
+func startService(t *testing.T, name string) *Service {
+	self, dataDirectory := model.NewNodeID(name), t.TempDir()
+	directory := openTestDirectory(t, dataDirectory, self)
+	network, err := transport.NewNetwork(transport.Config{
+		Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: directory.ResolveAddress,
+	})
+	require.NoError(t, err)
+	s := NewService(Config{Shards: new(noDataShards),
+		Identity:  plan.Identity{Name: name, Address: network.Address(), StartedAt: time.Now().UnixNano()},
+		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1,
+	})
+	host, err := multiraft.Open(multiraft.Config{
+		Directory: filepath.Join(dataDirectory, "log"), Network: network, CheckpointBytes: 16 << 20,
+		OpenStateMachine: func(model.ShardID) (multiraft.StateMachine, error) { return s.OpenStateMachine() },
+		GetReplicas:      directory.GetReplicas, OnLiveness: s.RecordLiveness, GetClusterVersion: directory.GetClusterVersion,
+	})
+	require.NoError(t, err)
+	require.NoError(t, host.Start())
+	s.Start(host)
+	network.Serve()
+	t.Cleanup(func() {
+		require.NoError(t, s.Close())
+		require.NoError(t, host.Close())
+		network.Close()
+	})
+	return s
+}
+
+func startSystemShard(t *testing.T) []*Service {
+	var services []*Service
+	var nodes []plan.Node
+	var addresses []string
+	for index := range plan.ReplicationFactor {
+		s := startService(t, fmt.Sprintf("n%d", index))
+		services, nodes, addresses = append(services, s), append(nodes, plan.NewNode(s.Identity)), append(addresses, s.Identity.Address)
+	}
+	client, err := NewClient([]byte(t.Name()), addresses)
+	require.NoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, callAll(ctx, client, stageMapMethod, plan.NewMap("test", nodes, 0)))
+	require.NoError(t, callAll(ctx, client, activateMapMethod, &activateRequest{"test"}))
+	require.NoError(t, client.WaitUntilServing(ctx))
+	return services
+}
+
+// A node whose cached map wrongly omits one of its replicas calls destroyReplica.
+func TestService_DestroyReplica_keepsCommittedMember(t *testing.T) {
+	services := startSystemShard(t)
+	for _, s := range services {
+		err := retryDuringElection(t.Context(), func(ctx context.Context) error { return s.destroyReplica(ctx, model.SystemShard) })
+		require.Equal(t, status.Conflict, status.GetCode(err), "error: %v", err)
+	}
+	for _, s := range services {
+		s.Network.Close()
+		require.Error(t, s.destroyReplica(t.Context(), model.SystemShard), "without a quorum")
+		require.NotNil(t, s.host.GetGroup(model.SystemShard))
+	}
+}
+
+func TestService_AdmitNode_refusesAnotherCluster(t *testing.T) {
+	s := startSystemShard(t)[0]
+	caller := &greeting{Identity: plan.Identity{Name: "other", Address: "other:1", StartedAt: 1}, ClusterID: "other"}
+	require.Equal(t, status.Conflict, status.GetCode(s.admitNode(t.Context(), caller)))
+	_, isKnown := s.Directory.ResolveAddress(model.NewNodeID("other"))
+	require.False(t, isKnown)
+}
+
+// noDataShards serves a cluster that has only the system shard.
+type noDataShards struct {
+	DataShards
+	usedBytes atomic.Int64
+}
+
+const testDiskBytes = 10 << 30
+
+func (*noDataShards) ListStoredShards() []model.ShardID { return nil }
+
+func (s *noDataShards) GetFreeBytes() int64 { return testDiskBytes - s.usedBytes.Load() }

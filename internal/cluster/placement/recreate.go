@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// RecreateShard starts an empty history for a shard of which no reachable replica has data, and
+// returns once it has a leader. The system shard is refilled from that leader's cached map.
+func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stepTimeout)
+	defer cancel()
+	view := s.getMap()
+	if int(shard) >= len(view.Shards) {
+		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, len(view.Shards)-1)
+	}
+	if version := s.Directory.GetClusterVersion(); version < model.ClusterVersion2 {
+		return status.Errorf(status.Conflict, "recreating a shard needs cluster version %d, but the cluster is at version %d; upgrade or remove every node",
+			model.ClusterVersion2, version)
+	}
+	holders := view.Shards[shard].ListHolders()
+	observed := s.observeNodes(ctx, view.Map, holders)
+	for _, replica := range observed.replicas[shard] {
+		if replica.HasData {
+			return s.newHasDataError(replica.Node, shard)
+		}
+	}
+	voters := slices.DeleteFunc(slices.Clone(view.Shards[shard].Replicas), func(node model.NodeID) bool { return !observed.responded[node] })
+	if len(voters) == 0 {
+		return status.Errorf(status.Conflict, "no node of shard %d is reachable; remove its nodes, or start them on empty disks", shard)
+	}
+	// The first voter creates the group, after the others have dropped what a snapshot or a damaged
+	// log left behind. They then catch up like any empty disk.
+	for index, node := range slices.Backward(voters) {
+		request := &recreateRequest{Shard: shard}
+		if index == 0 {
+			request.Voters = voters
+		}
+		if err := retryDuringElection(ctx, func(ctx context.Context) error {
+			_, err := recreateReplicaMethod.Call(ctx, s.Network.Peer(node), request)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return s.waitForRecovery(ctx, view, shard)
+}
+
+func (s *Service) newHasDataError(node model.NodeID, shard model.ShardID) error {
+	return status.Errorf(status.Conflict, "node %s has data of shard %d; if the shard has no leader, use force-recover", s.Directory.GetNodeName(node), shard)
+}
+
+func (s *Service) handleRecreateReplica(_ context.Context, request *recreateRequest) (*empty, error) {
+	unlock, err := s.lockShard(request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if group := s.host.GetGroup(request.Shard); group != nil && group.GetStatus().Applied > 0 {
+		return nil, s.newHasDataError(s.self, request.Shard)
+	}
+	slog.Warn("recreating a lost shard without its data", "shard", request.Shard)
+	return &empty{}, s.host.Recreate(request.Shard, request.Voters)
+}

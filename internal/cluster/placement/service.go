@@ -1,0 +1,147 @@
+// Package placement decides which nodes hold each shard and makes the Raft groups follow.
+//
+// The map (package plan) is the state machine of the system shard. Every node caches it in a
+// Directory and sends a periodic report to the system shard's leader, whose response carries
+// the changed records. From those reports the leader registers nodes, decides liveness and
+// plans moves. Each node joins and removes its own replicas, and changes the membership of
+// the groups that it leads. No client request waits for the system shard.
+package placement
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/wait"
+)
+
+// DataShards is the part of the shard service that membership changes depend on.
+type DataShards interface {
+	// GuardMembership runs change if a majority of resultingVoters has every published blob, and
+	// no other one is still copying them.
+	GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
+	// IsComplete reports whether the local replica has every published blob.
+	IsComplete(shard model.ShardID) bool
+	// ListStoredShards returns the shards that occupy disk space, with or without a replica.
+	ListStoredShards() []model.ShardID
+	// GetFreeBytes returns the free space of the data directory.
+	GetFreeBytes() int64
+}
+
+// Config holds the dependencies and settings of a Service.
+type Config struct {
+	Identity plan.Identity
+	// Seeds lists peer addresses to ask for the map when the placement leader is unknown.
+	Seeds     []string
+	Directory *Directory
+	Network   *transport.Network
+	Shards    DataShards
+	// GracePeriod is how long a node is down before its replicas are replaced.
+	GracePeriod time.Duration
+	// MaxMovesPerNode bounds the moving shards that one node holds or receives.
+	MaxMovesPerNode int
+	// OnRejected is called if another running node has Identity.Name, or the cluster version is
+	// above the supported one. The node must then stop.
+	OnRejected func(error)
+}
+
+// Service runs placement on one node.
+type Service struct {
+	Config
+	self    model.NodeID
+	host    *multiraft.Host
+	machine atomic.Pointer[stateMachine]
+
+	leader      leaderState
+	statusCache statusCache
+	staged      stagedMap
+	// peerLiveness maps a model.NodeID to the last bool that multiraft reported.
+	peerLiveness sync.Map
+	// lockedShards holds the model.ShardID of each running join, removal or membership step.
+	lockedShards sync.Map
+	// completedMoves maps a model.ShardID to the version of the last move that this node completed.
+	completedMoves sync.Map
+	// space and orphanCheckTime belong to the node loop.
+	space           spaceClassifier
+	orphanCheckTime time.Time
+
+	nodeSignal, leaderSignal       wait.Signal
+	hasSynced, isReady, isStopping atomic.Bool
+	isOutOfSpace                   atomic.Bool
+	cancel                         context.CancelFunc
+	tasks                          sync.WaitGroup
+}
+
+// NewService returns a service that does nothing until Start.
+func NewService(config Config) *Service {
+	return &Service{Config: config, self: config.Network.Self(), nodeSignal: wait.NewSignal(), leaderSignal: wait.NewSignal()}
+}
+
+// Start registers the RPC handlers and starts the background loops. It is called after
+// host.Start and before Network.Serve.
+func (s *Service) Start(host *multiraft.Host) {
+	s.host = host
+	mux := s.Network.Mux()
+	describeMethod.Handle(mux, s.handleDescribe)
+	discoverMethod.Handle(mux, s.handleDiscover)
+	stageMapMethod.Handle(mux, s.handleStageMap)
+	activateMapMethod.Handle(mux, s.handleActivateMap)
+	prepareReplicaMethod.Handle(mux, s.handlePrepareReplica)
+	forceRecoverMethod.Handle(mux, s.handleForceRecover)
+	excuseVoterMethod.Handle(mux, s.handleExcuseVoter)
+	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)
+	getCheckpointMethod.Handle(mux, s.handleGetCheckpoint)
+	confirmRemovalMethod.Handle(mux, s.handleConfirmRemoval)
+	reportMethod.Handle(mux, s.handleReport)
+	getStatusMethod.Handle(mux, s.handleGetStatus)
+	drainNodeMethod.Handle(mux, s.handleDrainNode)
+	removeNodeMethod.Handle(mux, s.handleRemoveNode)
+	beginEpochMethod.Handle(mux, s.handleBeginEpoch)
+
+	s.Directory.recordAnnouncement(s.Identity)
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancel = cancel
+	s.tasks.Go(func() { s.runLoop(ctx, s.nodeSignal, s.runNodeRound) })
+	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
+}
+
+// RecordLiveness receives multiraft's verdict on a replica peer.
+func (s *Service) RecordLiveness(node model.NodeID, isLive bool) {
+	s.peerLiveness.Store(node, isLive)
+	s.nodeSignal.Notify()
+}
+
+// BeginShutdown makes the node unready and stops it from accepting replicas and leadership.
+func (s *Service) BeginShutdown() { s.isStopping.Store(true) }
+
+// Close stops the background loops and waits for running steps.
+func (s *Service) Close() error {
+	s.cancel()
+	s.tasks.Wait()
+	return s.Directory.saveMap()
+}
+
+func (s *Service) getMap() *mapView { return s.Directory.view.Load() }
+
+func (s *Service) getGreeting() greeting {
+	view := s.getMap()
+	return greeting{
+		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version,
+		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion,
+	}
+}
+
+func (s *Service) applyUpdate(update *plan.Update) {
+	if s.Directory.applyUpdate(update) {
+		s.nodeSignal.Notify()
+	}
+}
+
+func (s *Service) hasAllBlobs(shard model.ShardID) bool {
+	return shard == model.SystemShard || s.Shards.IsComplete(shard)
+}

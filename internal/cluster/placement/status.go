@@ -1,0 +1,166 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"gitfleet/api"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+const maxListedShards = 100
+
+// statusCache lets concurrent requests share one observation of all nodes.
+type statusCache struct {
+	mutex     sync.Mutex
+	startedAt time.Time
+	cluster   *api.Cluster
+}
+
+// GetStatus returns the state of the cluster as its nodes report it after the call began.
+// The placement leader, which has a connection to every node, collects it. Without a leader
+// this node does.
+func (s *Service) GetStatus(ctx context.Context) (*api.Cluster, error) {
+	if s.getMap().Version == 0 {
+		return nil, status.Errorf(status.Unavailable, "node %s has not joined a cluster; check its seeds or run gitfleet init", s.Identity.Name)
+	}
+	response, err := callLeader(ctx, s, model.SystemShard, getStatusMethod, &empty{})
+	if err != nil {
+		return s.collectStatus(ctx), nil
+	}
+	// A leader that supports only version 1 omits the field.
+	cluster := &api.Cluster{ClusterVersion: int(model.ClusterVersion1)}
+	return cluster, json.Unmarshal(response.JSON, cluster)
+}
+
+func (s *Service) handleGetStatus(ctx context.Context, _ *empty) (*statusResponse, error) {
+	if _, _, err := s.getLedGroup(model.SystemShard); err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(s.collectStatus(ctx))
+	return &statusResponse{encoded}, err
+}
+
+// collectStatus observes all nodes, at most once per active interval. The caller must not
+// modify the result.
+func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
+	arrivedAt, cache := time.Now(), &s.statusCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.startedAt.After(arrivedAt) {
+		return cache.cluster
+	}
+	time.Sleep(getActiveInterval(len(s.getMap().liveNodes)) - time.Since(cache.startedAt))
+	cache.startedAt = time.Now()
+	view := s.getMap()
+	replicaCounts := view.CountReplicas()
+	var members []model.NodeID
+	for _, node := range view.Nodes {
+		if !node.Removed || replicaCounts[node.ID] > 0 {
+			members = append(members, node.ID)
+		}
+	}
+	observed := s.observeNodes(ctx, view.Map, members)
+	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeNodes(ctx, view.Map, nodes) })
+	cache.cluster = summarizeCluster(view.Map, members, observed)
+	cache.cluster.Recovery.Balanced = cache.cluster.Recovery.Balanced && s.leader.balancedVersion.Load() == view.Version
+	return cache.cluster
+}
+
+func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation) *api.Cluster {
+	cluster := &api.Cluster{
+		ID: m.ClusterID, MapVersion: m.Version, ClusterVersion: int(m.ClusterVersion.Normalize()), ShardCount: len(m.Shards) - 1,
+		ReplicationFactor: min(plan.ReplicationFactor, len(members)),
+		Recovery:          api.Recovery{MovingShards: m.CountMovingShards(), Balanced: true},
+	}
+	cluster.Recovery.ExpectedReplicas = cluster.ReplicationFactor * len(m.Shards)
+	leaderless, underReplicated := []api.UnhealthyShard{}, []api.UnhealthyShard{}
+	leaderCounts := map[string]int{}
+	for i := range m.Shards {
+		shard := summarizeShard(m, &m.Shards[i], observed.replicas[i])
+		leaderCounts[shard.Leader]++
+		cluster.Recovery.FullReplicas += min(len(shard.FullReplicas), cluster.ReplicationFactor)
+		if m.Shards[i].ID == model.SystemShard {
+			cluster.PlacementLeader = shard.Leader
+		}
+		if preferred := shard.Replicas[0]; shard.Leader != preferred && slices.Contains(shard.FullReplicas, preferred) {
+			cluster.Recovery.Balanced = false
+		}
+		if shard.Leader == "" {
+			leaderless = append(leaderless, shard)
+		} else if len(shard.FullReplicas) < cluster.ReplicationFactor {
+			underReplicated = append(underReplicated, shard)
+		}
+	}
+	cluster.LeaderlessShards = len(leaderless)
+	cluster.UnderReplicatedShards = len(leaderless) + len(underReplicated)
+	cluster.UnhealthyShards = append(leaderless, underReplicated...)[:min(cluster.UnderReplicatedShards, maxListedShards)]
+	cluster.Nodes = summarizeNodes(m, members, observed, leaderCounts)
+	return cluster
+}
+
+// summarizeShard lists no full replica for a leaderless shard, since none is known to be current.
+func summarizeShard(m *plan.Map, shard *plan.Shard, replicas []replicaState) api.UnhealthyShard {
+	summary := api.UnhealthyShard{Shard: uint32(shard.ID), FullReplicas: []string{}}
+	for _, node := range shard.ListHolders() {
+		summary.Replicas = append(summary.Replicas, m.GetNode(node).Name)
+	}
+	if leader := findLeader(replicas); leader != nil {
+		summary.Leader = m.GetNode(leader.Node).Name
+		for _, replica := range replicas {
+			if replica.isFullCopy(leader) {
+				summary.FullReplicas = append(summary.FullReplicas, m.GetNode(replica.Node).Name)
+			}
+		}
+		for _, voter := range leader.Voters {
+			if node := m.GetNode(voter); node != nil {
+				summary.Voters = append(summary.Voters, node.Name)
+			}
+		}
+		slices.Sort(summary.FullReplicas)
+		slices.Sort(summary.Voters)
+	}
+	return summary
+}
+
+func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, leaderCounts map[string]int) []api.Node {
+	replicaCounts := m.CountReplicas()
+	nodes := make([]api.Node, len(members))
+	for i, id := range members {
+		node := *m.GetNode(id)
+		if node.Liveness == plan.Live && !observed.responded[id] {
+			node.Liveness = plan.Down
+		}
+		nodes[i] = api.Node{
+			ID: node.Name, URL: node.URL, Address: node.Address, Zone: node.Zone,
+			State:       getNodeState(&node, replicaCounts[id] > 0),
+			LeaderCount: leaderCounts[node.Name], ReplicaCount: replicaCounts[id],
+			SupportedVersion: int(observed.supportedVersions[id]), Fault: observed.faults[id],
+		}
+	}
+	// Ordering by length first puts n2 before n10.
+	slices.SortFunc(nodes, func(a, b api.Node) int { return cmp.Or(len(a.ID)-len(b.ID), strings.Compare(a.ID, b.ID)) })
+	return nodes
+}
+
+func getNodeState(node *plan.Node, hasReplicas bool) string {
+	switch {
+	case node.Liveness == plan.Dead || node.Liveness == plan.Down && node.Removed:
+		return api.NodeDead
+	case node.Liveness == plan.Down:
+		return api.NodeDown
+	case !node.IsEvacuating():
+		return api.NodeLive
+	case hasReplicas:
+		return api.NodeDraining
+	default:
+		return api.NodeDrained
+	}
+}

@@ -1,0 +1,72 @@
+package router
+
+import (
+	"context"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// Advertise implements shardapi.Backend.
+func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
+	response, err := readWithWitness(r, &target, func(witness model.Witness) (*shardapi.AdvertiseResponse, error) {
+		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, Witness: witness})
+	})
+	if err != nil {
+		r.overloaded.recordFailure(target.Name, err)
+		return nil, err
+	}
+	if forPush {
+		r.getRoute(target.FindShard(r.directory.GetShardCount())).committedIndex.Store(response.Index)
+	}
+	return &response.Advertisement, nil
+}
+
+// Fetch implements shardapi.Backend.
+func (r *Router) Fetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, error) {
+	return readWithWitness(r, &call.Target, func(witness model.Witness) (*actorapi.FetchResponse, error) {
+		call.Witness = witness
+		return Call(ctx, r, shardapi.Fetch, &call)
+	})
+}
+
+// Push implements shardapi.Backend. A spooled pack is uploaded before the attempt that
+// publishes it, and again if the leader has lost the upload.
+func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
+	var upload uint64
+	return decodeResult[model.PushResult](r.sendWrite(ctx, &request.Target,
+		func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
+			if request.Spool != nil && upload == 0 {
+				uploaded, err := uploadPack(ctx, leader, request)
+				if err != nil {
+					return nil, err
+				}
+				if uploaded.UnpackError != "" {
+					result, err := (&model.PushResult{UnpackError: uploaded.UnpackError}).MarshalMsg(nil)
+					return &shardapi.WriteResponse{Result: result, Index: attempt.BaseIndex}, err
+				}
+				upload = uploaded.Upload
+			}
+			response, err := shardapi.Push.Call(ctx, leader, &shardapi.PushCall{Attempt: attempt, Request: *request, Upload: upload})
+			if status.GetCode(err) != status.AttemptExpired {
+				upload = 0
+			}
+			return response, err
+		}))
+}
+
+func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardapi.PushRequest) (*shardapi.UploadResponse, error) {
+	response, err := shardapi.Upload.Call(ctx, leader, &shardapi.PushCall{Request: shardapi.PushRequest{Target: request.Target, Spool: request.Spool, AdmittedObjects: request.AdmittedObjects}})
+	if status.GetCode(err) == status.OutcomeUnknown {
+		return nil, status.Errorf(status.Unavailable, "upload the pack: %v", err) // An upload publishes nothing.
+	}
+	return response, err
+}
+
+// ReadEvents implements shardapi.Backend.
+func (r *Router) ReadEvents(ctx context.Context, target shardapi.Target, afterSeq uint64) (*actorapi.EventsResponse, error) {
+	return Call(ctx, r, shardapi.ReadEvents, &shardapi.EventsCall{Target: target, AfterSeq: afterSeq})
+}

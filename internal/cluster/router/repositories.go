@@ -1,0 +1,105 @@
+package router
+
+import (
+	"context"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+var _ shardapi.Backend = (*Router)(nil)
+
+// Create implements shardapi.Backend.
+func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*model.Repository, error) {
+	bound := *request
+	if request.Parent != nil {
+		parent, err := r.Get(ctx, *request.Parent)
+		if err != nil {
+			return r.findEarlierFork(ctx, request, err)
+		}
+		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
+	}
+	return decodeResult[model.Repository](r.sendWrite(ctx, &bound.Target,
+		func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
+			return shardapi.Create.Call(ctx, leader, &shardapi.CreateCall{Attempt: attempt, Request: bound})
+		}))
+}
+
+// findEarlierFork answers a repeated fork request whose parent has since been deleted.
+func (r *Router) findEarlierFork(ctx context.Context, request *shardapi.CreateRequest, parentError error) (*model.Repository, error) {
+	code := status.GetCode(parentError)
+	if request.Idempotency == nil || code != status.NotFound && code != status.Forbidden {
+		return nil, parentError
+	}
+	receipt, err := r.GetReceipt(ctx, request.Target.Name, *request.Idempotency)
+	if err == nil && receipt == nil {
+		return nil, parentError
+	}
+	return decodeResult[model.Repository](receipt, err)
+}
+
+// Get implements shardapi.Backend.
+func (r *Router) Get(ctx context.Context, target shardapi.Target) (*model.Repository, error) {
+	return Call(ctx, r, shardapi.Get, &target)
+}
+
+// GetPlacement implements shardapi.Backend.
+func (r *Router) GetPlacement(ctx context.Context, target shardapi.Target) (*shardapi.Placement, error) {
+	return Call(ctx, r, shardapi.GetPlacement, &target)
+}
+
+// Update implements shardapi.Backend.
+func (r *Router) Update(ctx context.Context, target shardapi.Target, settings model.RepoSettings, idempotency *model.Idempotency) (*model.Repository, error) {
+	return decodeResult[model.Repository](r.changeRepository(ctx, shardapi.Update, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Settings: settings}))
+}
+
+// Delete implements shardapi.Backend.
+func (r *Router) Delete(ctx context.Context, target shardapi.Target, idempotency *model.Idempotency) error {
+	_, err := r.changeRepository(ctx, shardapi.Delete, shardapi.ChangeCall{Target: target, Idempotency: idempotency})
+	return err
+}
+
+func (r *Router) changeRepository(ctx context.Context, method transport.Method[shardapi.ChangeCall, shardapi.WriteResponse], template shardapi.ChangeCall) ([]byte, error) {
+	return r.sendWrite(ctx, &template.Target, func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
+		call := template
+		call.Attempt = attempt
+		return method.Call(ctx, leader, &call)
+	})
+}
+
+// GetReceipt implements shardapi.Backend.
+func (r *Router) GetReceipt(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error) {
+	return r.exchangeReceipt(ctx, &shardapi.ReceiptCall{Name: name, Idempotency: idempotency})
+}
+
+// PutReceipt implements shardapi.Backend.
+func (r *Router) PutReceipt(ctx context.Context, name string, idempotency model.Idempotency, receipt []byte) ([]byte, error) {
+	return r.exchangeReceipt(ctx, &shardapi.ReceiptCall{Name: name, Idempotency: idempotency, Put: true, Receipt: receipt})
+}
+
+func (r *Router) exchangeReceipt(ctx context.Context, call *shardapi.ReceiptCall) ([]byte, error) {
+	response, err := Call(ctx, r, shardapi.Receipt, call)
+	if err != nil || !response.Found {
+		return nil, err
+	}
+	return append([]byte{}, response.Receipt...), nil
+}
+
+// decodeResult converts the result of a write. An empty result is the zero value.
+func decodeResult[T any, P interface {
+	*T
+	msgp.Unmarshaler
+}](result []byte, err error) (*T, error) {
+	value := P(new(T))
+	if err == nil && len(result) > 0 {
+		_, err = value.UnmarshalMsg(result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return value, nil
+}

@@ -1,0 +1,192 @@
+// Package router sends requests to the leader of their shard and hides failovers:
+// it follows leader hints, repeats reads, and resolves unanswered writes.
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+)
+
+const (
+	// failoverTimeout is how long a request is held after its first failure.
+	failoverTimeout     = 10 * time.Second
+	immediateRetryCount = 2
+	retryDelayStep      = 5 * time.Millisecond
+	maxRetryDelay       = 80 * time.Millisecond
+
+	// A try that fails after longTryDuration, such as an upload, restarts the failover timeout.
+	longTryDuration = failoverTimeout / 2
+	maxLongTryCount = 3
+)
+
+var retryCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "gitfleet_router_retries_total",
+	Help: "Requests sent to a shard again, by the error code of the previous try.",
+}, []string{"code"})
+
+// Router implements shardapi.Backend.
+type Router struct {
+	network    *transport.Network
+	directory  model.Directory
+	routes     sync.Map // model.ShardID -> *route
+	overloaded overloadedNodes
+}
+
+// route is what this node last learned about a shard.
+type route struct {
+	leader         atomic.Uint64
+	committedIndex atomic.Uint64
+	// witness is the last answer of a follower, or nil.
+	witness            atomic.Pointer[model.Witness]
+	isSearchingWitness atomic.Bool
+}
+
+// New returns a router that finds replicas in directory.
+func New(network *transport.Network, directory model.Directory) *Router {
+	return &Router{network: network, directory: directory}
+}
+
+func (r *Router) getRoute(shard model.ShardID) *route {
+	value, found := r.routes.Load(shard)
+	if !found {
+		value, _ = r.routes.LoadOrStore(shard, new(route))
+	}
+	return value.(*route)
+}
+
+func (r *Router) getPresumedLeader(shard model.ShardID, route *route) model.NodeID {
+	if node := model.NodeID(route.leader.Load()); node != 0 {
+		return node
+	}
+	return r.getNextReplica(shard, 0)
+}
+
+// Call sends a request that is safe to repeat to the leader of its shard.
+func Call[Q, R any, P shardapi.Routable[Q]](ctx context.Context, r *Router, method transport.Method[Q, R], request P) (response *R, err error) {
+	err = r.tryLeader(ctx, request.FindShard, func(_ model.ShardID, node model.NodeID) (err error) {
+		response, err = method.Call(ctx, r.network.Peer(node), request)
+		return err
+	})
+	return response, err
+}
+
+// tryLeader calls try with the presumed leader of a shard until it succeeds, fails with a
+// final error, or has failed for failoverTimeout.
+func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardID, try func(model.ShardID, model.NodeID) error) error {
+	shardCount := r.directory.GetShardCount()
+	if shardCount == 0 {
+		return errNoPlacementMap
+	}
+	shard := findShard(shardCount)
+	route := r.getRoute(shard)
+	node := r.getPresumedLeader(shard, route)
+	var firstFailure time.Time
+	var cause error
+	longTryCount := 0
+	for retryCount := 0; ; retryCount++ {
+		start := time.Now()
+		err := try(shard, node)
+		failure := getRetryableFailure(err)
+		if failure == nil {
+			route.leader.Store(uint64(node))
+			return err
+		}
+		if retryCount == 0 {
+			firstFailure = time.Now()
+		} else if time.Since(start) > longTryDuration && longTryCount < maxLongTryCount {
+			firstFailure = time.Now()
+			longTryCount++
+		}
+		if cause == nil || failure.Code != status.NotLeader { // A follower's redirect would hide the leader's reason.
+			cause = err
+		}
+		if time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, retryCount) {
+			return status.Errorf(status.Unavailable, "shard %d is unavailable: %v", shard, cause)
+		}
+		retryCounter.WithLabelValues(string(failure.Code)).Inc()
+		switch {
+		case failure.Code == status.AttemptExpired:
+			route.committedIndex.Store(failure.Index)
+		case failure.Leader != 0:
+			node = model.NodeID(failure.Leader)
+		default:
+			node = r.getNextReplica(shard, node)
+		}
+	}
+}
+
+var errNoPlacementMap = status.Errorf(status.Unavailable, "this node has not joined a cluster yet")
+
+func getRetryableFailure(err error) *status.Error {
+	switch status.GetCode(err) {
+	case status.NotLeader, status.Unavailable, status.OutcomeUnknown, status.AttemptExpired:
+		return status.Convert(err)
+	}
+	return nil
+}
+
+// getNextReplica returns the preferred leader if failed is 0, otherwise a random other replica.
+func (r *Router) getNextReplica(shard model.ShardID, failed model.NodeID) model.NodeID {
+	replicas := r.directory.GetReplicas(shard)
+	others := slices.DeleteFunc(slices.Clone(replicas), func(node model.NodeID) bool { return node == failed })
+	switch {
+	case len(others) == 0:
+		return failed
+	case failed == 0:
+		return others[0]
+	}
+	return others[rand.N(len(others))]
+}
+
+func waitBeforeRetry(ctx context.Context, retryCount int) bool {
+	if retryCount >= immediateRetryCount {
+		wait.Sleep(ctx, min(time.Duration(retryCount)*retryDelayStep, maxRetryDelay))
+	}
+	return ctx.Err() == nil
+}
+
+// sendAttempt transmits one attempt of a write to the presumed leader.
+type sendAttempt func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error)
+
+// sendWrite applies a write at most once and returns its encoded result. An unanswered attempt
+// is resolved before the next one is sent.
+func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send sendAttempt) ([]byte, error) {
+	var result []byte
+	var unresolved error
+	err := r.tryLeader(ctx, target.FindShard, func(shard model.ShardID, node model.NodeID) error {
+		route := r.getRoute(shard)
+		attempt := model.Attempt{Nonce: rand.Uint64(), BaseIndex: route.committedIndex.Load()}
+		response, err := send(r.network.Peer(node), attempt)
+		if status.GetCode(err) == status.OutcomeUnknown {
+			response, unresolved = Call(ctx, r, shardapi.Resolve, &shardapi.ResolveCall{Shard: shard, Attempt: attempt})
+			if unresolved != nil {
+				return nil
+			}
+			if response.Aborted {
+				return &status.Error{Code: status.Unavailable, Message: err.Error(), Leader: route.leader.Load()}
+			}
+		} else if err != nil {
+			return err
+		}
+		route.committedIndex.Store(response.Index)
+		result = response.Result
+		return nil
+	})
+	if unresolved != nil {
+		return nil, status.Errorf(status.OutcomeUnknown, "the owner of %s was lost during the write, which may or may not be applied: %v", target.Name, unresolved)
+	}
+	return result, err
+}

@@ -1,0 +1,295 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/socket"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	connectTimeout    = 1500 * time.Millisecond
+	keepAliveInterval = 30 * time.Second
+	// retransmitTimeout closes a frame connection whose bytes stay unacknowledged.
+	// Otherwise TCP's exponential backoff would delay messages long after a partition ends.
+	retransmitTimeout   = 3 * time.Second
+	acceptRetryInterval = 50 * time.Millisecond
+)
+
+// Config configures a Network.
+type Config struct {
+	Self model.NodeID
+	// Secret is the cluster secret, from which the certificate authority is derived.
+	Secret        []byte
+	ListenAddress string
+	// Resolve returns a node's current address. It is called for every dial.
+	Resolve func(model.NodeID) (address string, ok bool)
+	// GetClusterVersion, if not nil, returns the version that the release of a peer must support.
+	GetClusterVersion func() model.ClusterVersion
+}
+
+// Network connects a node to the others through one port with mutual TLS.
+type Network struct {
+	config     Config
+	tlsConfig  *tls.Config
+	listener   net.Listener
+	mux        *Mux
+	executor   *executor
+	streams    *streamService
+	relayDials *rate.Limiter
+	onMessage  atomic.Pointer[func(model.NodeID, []byte)]
+	// peers maps a model.NodeID, or the address of a seed, to its *peer.
+	peers       sync.Map
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	mutex sync.Mutex
+	conns map[*Conn]struct{} // nil after Close
+}
+
+// NewNetwork binds config.ListenAddress. Connections are accepted after Serve.
+func NewNetwork(config Config) (*Network, error) {
+	if config.Self == 0 || len(config.Secret) == 0 {
+		return nil, status.Errorf(status.Invalid, "network requires a node id and a secret: Self is %d, Secret has %d bytes",
+			config.Self, len(config.Secret))
+	}
+	tlsConfig, err := newTLSConfig(config.Secret, config.Self)
+	if err != nil {
+		return nil, err
+	}
+	listenConfig := net.ListenConfig{KeepAlive: keepAliveInterval}
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("bind peer address: %w", err)
+	}
+	n := &Network{
+		config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{},
+		relayDials: rate.NewLimiter(relayDialsPerSecond, relayDialsPerSecond),
+	}
+	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
+	n.streams = newStreamService(n)
+	return n, nil
+}
+
+// Self returns this node's id.
+func (n *Network) Self() model.NodeID { return n.config.Self }
+
+// Mux returns the methods that this node serves to its peers and to itself.
+func (n *Network) Mux() *Mux { return n.mux }
+
+// Address returns the bound listen address.
+func (n *Network) Address() string { return n.listener.Addr().String() }
+
+// Serve starts accepting connections and returns immediately.
+func (n *Network) Serve() { go n.acceptConnections() }
+
+// Close closes the listener and all connections. It does not wait for running handlers.
+func (n *Network) Close() {
+	n.endLifetime()
+	n.listener.Close()
+	n.mutex.Lock()
+	conns := n.conns
+	n.conns = nil
+	n.mutex.Unlock()
+	for conn := range conns {
+		conn.Close()
+	}
+	n.streams.close()
+	n.executor.Close()
+}
+
+// Peer returns the endpoint of a node, which connects on first use.
+func (n *Network) Peer(node model.NodeID) Endpoint {
+	if node == n.config.Self {
+		return n.mux
+	}
+	return n.getPeer(node)
+}
+
+// Seed returns the endpoint of whichever cluster member listens on address.
+func (n *Network) Seed(address string) Endpoint {
+	found, _ := n.peers.LoadOrStore(address, &peer{network: n, seedAddress: address})
+	return found.(*peer)
+}
+
+func (n *Network) getPeer(node model.NodeID) *peer {
+	found, ok := n.peers.Load(node)
+	if !ok {
+		found, _ = n.peers.LoadOrStore(node, &peer{network: n, id: node})
+	}
+	return found.(*peer)
+}
+
+// Send queues a copy of payload for another node without blocking. Messages may be lost.
+// They arrive in order, except that those of a failed connection may arrive late.
+func (n *Network) Send(to model.NodeID, payload []byte) {
+	if !n.getPeer(to).getLink().conn.enqueueMessage(payload) {
+		droppedMessages.Inc()
+	}
+}
+
+// OnMessage sets the receiver of one-way messages, which owns payload. It runs on the
+// connection's reader goroutine, so it must not block.
+func (n *Network) OnMessage(receive func(from model.NodeID, payload []byte)) {
+	n.onMessage.Store(&receive)
+}
+
+// newConn returns an unstarted connection that closes with the network.
+func (n *Network) newConn() *Conn {
+	conn := newUnstartedConn(n.mux, n.executor)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.conns == nil {
+		conn.Close()
+		return conn
+	}
+	n.conns[conn] = struct{}{}
+	context.AfterFunc(conn.lifetime, func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.conns, conn)
+	})
+	return conn
+}
+
+func (n *Network) startConn(conn *Conn, stream *socket.SecureConn, remote model.NodeID) {
+	// The option only shortens recovery, so a failure to set it is ignored.
+	_ = stream.GetSocket().Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmitTimeout.Milliseconds()))
+	})
+	openConnections.Inc()
+	context.AfterFunc(conn.lifetime, openConnections.Dec)
+	conn.startWatched(stream, func(payload []byte) {
+		if receive := n.onMessage.Load(); receive != nil {
+			(*receive)(remote, payload)
+		}
+	})
+}
+
+// destination is the node that listens on seedAddress if that is set, and otherwise node.
+type destination struct {
+	node        model.NodeID
+	seedAddress string
+	// relay is 0 for a direct connection.
+	relay model.NodeID
+}
+
+// dial returns an authenticated connection. It verifies the id of any node but a seed.
+func (n *Network) dial(ctx context.Context, to destination, protocol string) (*socket.SecureConn, error) {
+	config := n.tlsConfig.Clone()
+	config.NextProtos, config.ServerName, config.VerifyConnection = []string{protocol}, clusterHostName, n.verifyPeerVersion
+	if to.seedAddress == "" {
+		config.ServerName = formatHostName(to.node)
+	}
+	if protocol == protocolRelayedFrames {
+		config.NextProtos = append(config.NextProtos, protocolFrames) // A node of cluster version 1 knows only this one.
+	}
+	conn, err := n.openSocket(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	stream, _, err := performHandshake(ctx, conn, config, tls.Client)
+	return stream, err
+}
+
+func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, error) {
+	if to.relay != 0 {
+		return n.openTunnel(ctx, to.relay, to.node)
+	}
+	address := to.seedAddress
+	if address == "" {
+		var ok bool
+		if address, ok = n.config.Resolve(to.node); !ok {
+			return nil, errors.New("address is unknown")
+		}
+	}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// verifyPeerVersion keeps a release that cannot read the cluster's formats from voting, copying
+// data or routing requests, whatever its data directory holds.
+func (n *Network) verifyPeerVersion(state tls.ConnectionState) error {
+	if n.config.GetClusterVersion == nil {
+		return nil
+	}
+	if supported, version := state.PeerCertificates[0].SerialNumber.Int64(), n.config.GetClusterVersion(); supported < int64(version) {
+		return fmt.Errorf("the peer supports cluster version %d, but the cluster is at version %d", supported, version)
+	}
+	return nil
+}
+
+func (n *Network) acceptConnections() {
+	handshakes := connlimit.NewLimiter("peer", connlimit.GetHandshakeLimit())
+	for {
+		conn, err := n.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			slog.Warn("accept peer connection", "error", err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		handshake := handshakes.Add(func() { go conn.Close() })
+		go func() {
+			defer handshake.Remove()
+			if err := n.admitConnection(conn); err != nil {
+				conn.Close()
+				slog.Debug("reject peer connection", "error", err)
+			}
+		}()
+	}
+}
+
+func (n *Network) admitConnection(accepted net.Conn) error {
+	stream, state, err := performHandshake(n.lifetime, accepted, n.tlsConfig, tls.Server)
+	if err != nil {
+		return err
+	}
+	// A caller that dials a seed is admitted, so that placement can tell it why it must stop.
+	if err := n.verifyPeerVersion(state); err != nil && state.ServerName != clusterHostName {
+		return err
+	}
+	switch state.NegotiatedProtocol {
+	case protocolHTTP:
+		return n.streams.serveConnection(stream)
+	case protocolRelay:
+		go n.serveRelay(stream)
+		return nil
+	}
+	remote, err := parseHostName(state.PeerCertificates[0].Subject.CommonName)
+	if err != nil {
+		return err
+	}
+	conn := n.newConn()
+	// A node that dials a seed is not a member yet, and does not know the seed's id.
+	if state.ServerName == clusterHostName {
+		n.startConn(conn, stream, remote)
+		return nil
+	}
+	// The lock makes a reply to the first message find this connection.
+	source := n.getPeer(remote)
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	n.startConn(conn, stream, remote)
+	source.newest.Store(conn)
+	if source.relayInterval = 0; state.NegotiatedProtocol != protocolRelayedFrames {
+		source.accepted = conn
+	}
+	return nil
+}

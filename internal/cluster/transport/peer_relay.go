@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/socket"
+	"gitfleet/internal/support/wait"
+)
+
+const (
+	// relayDelay is how long a direct dial runs alone if nothing suggests that the link is down.
+	relayDelay = dialWait / 2
+	// The interval between two relay dials to one node, and between two tests of the direct link,
+	// doubles with each failure. A dead node thus costs each caller one handshake every few seconds.
+	minRelayInterval = 250 * time.Millisecond
+	maxRelayInterval = 8 * time.Second
+	// relayDialsPerSecond bounds the handshakes that relays add when every dial of a node is slow.
+	relayDialsPerSecond = 32
+	// drainInterval separates the checks of whether a replaced connection is still in use.
+	drainInterval = time.Second
+)
+
+// relayDial is an attempt to reach a peer through a third node.
+type relayDial struct {
+	start time.Time
+	ended chan struct{}
+}
+
+func doubleRelayInterval(interval time.Duration) time.Duration {
+	return min(max(2*interval, minRelayInterval), maxRelayInterval)
+}
+
+func (p *peer) startRelayDial() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.startRelayDialLocked()
+}
+
+// startRelayDialLocked does nothing if the peer is connected, or attempts are too frequent.
+func (p *peer) startRelayDialLocked() {
+	last := p.relayDial.Load()
+	if p.id == 0 || p.current.Load().isUsable() || last != nil && time.Since(last.start) < max(p.relayInterval, minRelayInterval) {
+		return
+	}
+	if !p.network.relayDials.Allow() {
+		return
+	}
+	next := &relayDial{start: time.Now(), ended: make(chan struct{})}
+	p.relayInterval = doubleRelayInterval(p.relayInterval)
+	p.relayDial.Store(next)
+	go func() {
+		defer close(next.ended)
+		stream, relay, err := p.network.dialAnyRelay(p.network.lifetime, p.id, protocolRelayedFrames)
+		if err != nil {
+			return
+		}
+		relayed := p.startLink(stream, relay)
+		if p.replaceLink(relayed, func(current *link) bool { return !current.isUsable() }) {
+			go p.returnToDirectLink(relayed)
+		}
+	}()
+}
+
+// waitForRelay gives a relay dial that has just started the time that a healthy relay needs.
+func (p *peer) waitForRelay(ctx context.Context) {
+	if dial := p.relayDial.Load(); dial != nil {
+		waitForDial(ctx, dial.ended, dial.start.Add(probeWait))
+	}
+}
+
+func (p *peer) startLink(stream *socket.SecureConn, relay model.NodeID) *link {
+	conn := p.network.newConn()
+	p.startConn(conn, stream)
+	return newEstablishedLink(conn, relay)
+}
+
+// replaceLink makes next the current link if isReplaceable accepts the present one, and closes next
+// otherwise. The calls and streams of the present link may finish.
+func (p *peer) replaceLink(next *link, isReplaceable func(current *link) bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	previous := p.current.Load()
+	if !isReplaceable(previous) {
+		next.conn.Close()
+		return false
+	}
+	p.current.Store(next)
+	if previous.isUsable() {
+		go previous.conn.closeWhenUnused()
+	} else {
+		previous.conn.Close()
+	}
+	return true
+}
+
+// returnToDirectLink dials the peer until that succeeds or relayed closes.
+func (p *peer) returnToDirectLink(relayed *link) {
+	relayedPeers.Inc()
+	defer relayedPeers.Dec()
+	slog.Warn("peer is reachable only through a relay", "peer_id", p.id, "relay_id", relayed.relay)
+	lifetime := relayed.conn.lifetime
+	for interval := drainInterval; wait.Sleep(lifetime, interval); interval = doubleRelayInterval(interval) {
+		if stream, err := p.network.dial(lifetime, destination{node: p.id}, protocolFrames); err == nil {
+			p.replaceLink(p.startLink(stream, 0), func(current *link) bool { return current == relayed })
+			slog.Info("peer is reachable directly again", "peer_id", p.id)
+			return
+		}
+	}
+}
+
+func (c *Conn) closeWhenUnused() {
+	for wait.Sleep(c.lifetime, drainInterval) {
+		c.mutex.Lock()
+		useCount := len(c.outgoing) + len(c.incoming) + c.watchdog.streamCount
+		c.mutex.Unlock()
+		if useCount == 0 {
+			c.Close()
+		}
+	}
+}

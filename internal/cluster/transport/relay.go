@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/socket"
+)
+
+// A relay is a third node that joins two TCP connections. The caller authenticates itself to the
+// relay and sends the target's id; the relay dials the target and answers with one byte. Both then
+// abandon that TLS session, and the caller starts the usual handshake with the target on the same
+// socket. So a relayed connection is as ordered and as authenticated as a direct one.
+// See journal/link-failures.md.
+
+const (
+	// relayCandidateCount relays are dialed at once, because one may have failed too.
+	relayCandidateCount = 2
+	relayTimeout        = 2 * time.Second
+)
+
+var errNoRelay = errors.New("no other node is connected")
+
+// chooseRelays returns random nodes other than target that have a direct connection to this one.
+func (n *Network) chooseRelays(target model.NodeID) (relays []model.NodeID) {
+	for _, value := range n.peers.Range {
+		if p := value.(*peer); p.id != 0 && p.id != target {
+			if current := p.current.Load(); current.isUsable() && current.relay == 0 {
+				relays = append(relays, p.id)
+			}
+		}
+	}
+	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+	return relays[:min(len(relays), relayCandidateCount)]
+}
+
+// dialAnyRelay returns the first connection to target that a relay provides.
+func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protocol string) (*socket.SecureConn, model.NodeID, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	type result struct {
+		stream *socket.SecureConn
+		relay  model.NodeID
+		err    error
+	}
+	relays, results := n.chooseRelays(target), make(chan result)
+	for _, relay := range relays {
+		go func() {
+			stream, err := n.dial(ctx, destination{node: target, relay: relay}, protocol)
+			select {
+			case results <- result{stream, relay, err}:
+			case <-ctx.Done():
+				if err == nil {
+					stream.Close()
+				}
+			}
+		}()
+	}
+	last := result{err: errNoRelay}
+	for range relays {
+		select {
+		case last = <-results:
+		case <-ctx.Done():
+			return nil, 0, ctx.Err()
+		}
+		if last.err == nil {
+			break
+		}
+	}
+	return last.stream, last.relay, last.err
+}
+
+// DialSelf opens and closes a connection to this node through a relay. That needs one dial by this
+// node and one by the relay. isConclusive is false if too few nodes are connected to tell a fault
+// of this node from one of a link.
+func (n *Network) DialSelf(ctx context.Context) (isConclusive bool, err error) {
+	isConclusive = len(n.chooseRelays(n.config.Self)) == relayCandidateCount
+	stream, _, err := n.dialAnyRelay(ctx, n.config.Self, protocolHTTP)
+	if err == nil {
+		stream.Close()
+	}
+	return isConclusive, err
+}
+
+// openTunnel returns a TCP connection whose bytes relay exchanges with the peer port of target.
+func (n *Network) openTunnel(ctx context.Context, relay, target model.NodeID) (net.Conn, error) {
+	stream, err := n.dial(ctx, destination{node: relay}, protocolRelay)
+	if err != nil {
+		return nil, fmt.Errorf("connect to relay %d: %w", relay, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	if _, err = stream.Write(binary.BigEndian.AppendUint64(nil, uint64(target))); err == nil {
+		_, err = io.ReadFull(stream, make([]byte, 1))
+	}
+	if err != nil {
+		stream.Close()
+		return nil, fmt.Errorf("relay %d did not reach the node: %w", relay, err)
+	}
+	return stream.GetSocket().Conn, nil
+}
+
+// serveRelay is the other side of openTunnel. It returns when either connection ends.
+func (n *Network) serveRelay(stream *socket.SecureConn) {
+	defer stream.Close()
+	defer context.AfterFunc(n.lifetime, func() { stream.Close() })()
+	expiry := time.AfterFunc(relayTimeout, func() { stream.Close() })
+	var target [8]byte
+	if _, err := io.ReadFull(stream, target[:]); err != nil {
+		return
+	}
+	outgoing, err := n.openSocket(n.lifetime, destination{node: model.NodeID(binary.BigEndian.Uint64(target[:]))})
+	if err != nil {
+		return
+	}
+	defer outgoing.Close()
+	if _, err := stream.Write([]byte{0}); err != nil || !expiry.Stop() {
+		return
+	}
+	openTunnels.Inc()
+	defer openTunnels.Dec()
+	// The ends of the tunnel detect and report every failure.
+	incoming := stream.GetSocket().Conn
+	go func() {
+		defer incoming.Close()
+		_, _ = io.Copy(incoming, outgoing)
+	}()
+	_, _ = io.Copy(outgoing, incoming)
+}

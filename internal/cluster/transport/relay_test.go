@@ -1,0 +1,204 @@
+package transport_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// triangle is three nodes. Node 1 finds node 2 at directAddress, and every other pair is connected.
+type triangle struct {
+	caller, target, relay *transport.Network
+	directAddress         atomic.Pointer[string]
+	// relayedAddress, if not nil, is where the relay finds node 2.
+	relayedAddress atomic.Pointer[string]
+	// relayDialCount counts the relay's lookups of node 2.
+	relayDialCount atomic.Int32
+}
+
+func startTriangle(t *testing.T) *triangle {
+	nodes, networks := &triangle{}, map[model.NodeID]*transport.Network{}
+	for self := model.NodeID(1); self <= 3; self++ {
+		resolve := func(node model.NodeID) (string, bool) {
+			if node == 2 && self == 1 {
+				return *nodes.directAddress.Load(), true
+			} else if node == 2 {
+				nodes.relayDialCount.Add(1)
+				if address := nodes.relayedAddress.Load(); address != nil {
+					return *address, true
+				}
+			}
+			return networks[node].Address(), true
+		}
+		network, err := transport.NewNetwork(transport.Config{Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: resolve})
+		require.NoError(t, err)
+		t.Cleanup(network.Close)
+		echoMethod.Handle(network.Mux(), echoSegment)
+		network.HandleHTTP("POST /echo", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
+		networks[self] = network
+	}
+	for _, network := range networks {
+		network.Serve()
+	}
+	nodes.caller, nodes.target, nodes.relay = networks[1], networks[2], networks[3]
+	nodes.directAddress.Store(new(nodes.target.Address()))
+	waitUntilReachable(t, nodes.caller.Peer(3))
+	return nodes
+}
+
+func (n *triangle) requireStream(t *testing.T) {
+	response, err := postBody(t, n.caller, 2, "/echo", "body")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "body", string(body))
+}
+
+// startResettingListener returns an address at which every connection closes at once.
+func startResettingListener(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			conn.Close()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestNetwork_relaysAroundSilentLink(t *testing.T) {
+	t.Parallel()
+	nodes := startTriangle(t)
+	address, pause := startProxy(t, nodes.target.Address())
+	nodes.directAddress.Store(&address)
+	waitUntilReachable(t, nodes.caller.Peer(2))
+	nodes.requireStream(t) // This leaves an idle connection on the link.
+	var sender atomic.Uint64
+	nodes.target.OnMessage(func(from model.NodeID, _ []byte) { sender.Store(uint64(from)) })
+
+	pause.Lock()
+	defer pause.Unlock()
+	// Messages alone, without a call, detect the failure.
+	require.Eventually(t, func() bool {
+		nodes.caller.Send(2, []byte{0})
+		return sender.Load() == 1
+	}, time.Minute, 10*time.Millisecond)
+	require.NoError(t, callEcho(t, nodes.caller.Peer(2)))
+	nodes.requireStream(t)
+}
+
+func TestNetwork_returnsToDirectLinkWithoutFailingCalls(t *testing.T) {
+	t.Parallel()
+	nodes := startTriangle(t)
+	nodes.directAddress.Store(new(startResettingListener(t)))
+	waitUntilReachable(t, nodes.caller.Peer(2))
+	started, finish, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	blockMethod.Handle(nodes.target.Mux(), func(context.Context, *model.Segment) (*model.Segment, error) {
+		close(started)
+		<-finish
+		return nil, nil
+	})
+	go func() {
+		_, err := blockMethod.Call(t.Context(), nodes.caller.Peer(2), &model.Segment{})
+		result <- err
+	}()
+	<-started
+
+	// A call that waits while the proxy is paused has taken the direct link.
+	address, pause := startProxy(t, nodes.target.Address())
+	nodes.directAddress.Store(&address)
+	require.Eventually(t, func() bool {
+		pause.Lock()
+		defer pause.Unlock()
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		_, err := echoMethod.Call(ctx, nodes.caller.Peer(2), &model.Segment{})
+		return err != nil
+	}, time.Minute, 100*time.Millisecond)
+	close(finish)
+	require.NoError(t, <-result)
+}
+
+func TestNetwork_dialsRelaysRarelyForDeadNode(t *testing.T) {
+	t.Parallel()
+	nodes := startTriangle(t)
+	nodes.target.Close()
+	start := time.Now()
+	var callers sync.WaitGroup
+	for range 4 {
+		callers.Go(func() {
+			for range 200 {
+				require.Equal(t, status.Unavailable, status.GetCode(callEcho(t, nodes.caller.Peer(2))))
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	callers.Wait()
+	require.Positive(t, nodes.relayDialCount.Load())
+	require.LessOrEqual(t, float64(nodes.relayDialCount.Load()), 3+time.Since(start).Seconds())
+}
+
+func TestNetwork_SetFault_failsRunningCallsAndRefusesNewOnes(t *testing.T) {
+	nodes := startTriangle(t)
+	waitUntilReachable(t, nodes.caller.Peer(2))
+	var hasMessage atomic.Bool
+	nodes.target.OnMessage(func(model.NodeID, []byte) { hasMessage.Store(true) })
+	result, _ := startBlockedCall(t.Context(), nodes.caller, nodes.target)
+
+	nodes.target.SetFault("disk hangs")
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(<-result))
+	require.Eventually(t, func() bool {
+		nodes.caller.Send(2, []byte{0})
+		return hasMessage.Load()
+	}, time.Minute, time.Millisecond)
+	expected := &status.Error{Code: status.Unavailable, Message: "disk hangs", IsNodeFault: true}
+	for _, from := range []*transport.Network{nodes.caller, nodes.target} {
+		require.Equal(t, expected, callEcho(t, from.Peer(2)))
+		_, err := postBody(t, from, 2, "/echo", "")
+		require.Equal(t, expected, err)
+	}
+	nodes.target.SetFault("")
+	require.NoError(t, callEcho(t, nodes.caller.Peer(2)))
+}
+
+func TestMethod_WithTimeout_endsUnansweredCall(t *testing.T) {
+	t.Parallel()
+	_, client, server := startPair(t)
+	waitUntilReachable(t, client.Peer(2))
+	blockMethod.Handle(server.Mux(), func(ctx context.Context, _ *model.Segment) (*model.Segment, error) {
+		<-ctx.Done()
+		return nil, nil
+	})
+	_, err := blockMethod.WithTimeout(time.Millisecond).Call(t.Context(), client.Peer(2), &model.Segment{})
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
+	require.NoError(t, callEcho(t, client.Peer(2)))
+}
+
+func TestNetwork_DialSelf_failsOnlyIfNoRelayCanDial(t *testing.T) {
+	nodes := startTriangle(t)
+	nodes.directAddress.Store(new(startResettingListener(t)))
+	waitUntilReachable(t, nodes.target.Peer(1))
+	requireResult := func(isExpectedConclusive, isExpectedFailure bool) {
+		isConclusive, err := nodes.target.DialSelf(t.Context())
+		require.Equal(t, isExpectedConclusive, isConclusive)
+		require.Equal(t, isExpectedFailure, err != nil, "error %v", err)
+	}
+	requireResult(false, true)
+	waitUntilReachable(t, nodes.target.Peer(3))
+	requireResult(true, false)
+	nodes.relayedAddress.Store(nodes.directAddress.Load())
+	requireResult(true, true)
+}

@@ -1,0 +1,92 @@
+// Package versiongate holds a node's copy of the cluster version, and stores it as the format
+// version of the data directory. A release refuses a directory of a later version, so it never
+// opens data that was written after a rise that it does not support.
+package versiongate
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/durable"
+)
+
+// dataFormat is the content of format.json in the data directory.
+type dataFormat struct {
+	Version  int    `json:"version"`
+	NodeName string `json:"node_name"`
+}
+
+// Gate is the highest cluster version that a node has stored. It never decreases.
+type Gate struct {
+	path, nodeName string
+	// mutex serializes writes of the file.
+	mutex   sync.Mutex
+	version atomic.Uint32
+}
+
+// Open records version 1 and nodeName in a new data directory, and verifies the version and name in
+// an existing one. Another node's directory would bring that node's Raft votes with it.
+func Open(dataDirectory, nodeName string) (*Gate, error) {
+	gate := &Gate{path: filepath.Join(dataDirectory, "format.json"), nodeName: nodeName}
+	data, err := os.ReadFile(gate.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return gate, gate.storeVersion(model.ClusterVersion1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var format dataFormat
+	switch err := json.Unmarshal(data, &format); {
+	case err != nil:
+		return nil, fmt.Errorf("decode %s: %w", gate.path, err)
+	case format.Version < int(model.ClusterVersion1) || format.Version > int(model.SupportedClusterVersion):
+		return nil, fmt.Errorf("%s has format version %d, but this release reads versions 1 to %d", gate.path, format.Version, model.SupportedClusterVersion)
+	case format.NodeName != nodeName:
+		return nil, fmt.Errorf("data directory %s belongs to node %q, but --name is %q", dataDirectory, format.NodeName, nodeName)
+	}
+	gate.version.Store(uint32(format.Version))
+	return gate, nil
+}
+
+// GetClusterVersion implements model.Directory.
+func (g *Gate) GetClusterVersion() model.ClusterVersion {
+	return model.ClusterVersion(g.version.Load())
+}
+
+// RaiseClusterVersion implements model.Directory.
+func (g *Gate) RaiseClusterVersion(version model.ClusterVersion) error {
+	if version <= g.GetClusterVersion() {
+		return nil
+	}
+	if version > model.SupportedClusterVersion {
+		return fmt.Errorf("the cluster is at version %d, but this release supports version %d", version, model.SupportedClusterVersion)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if version <= g.GetClusterVersion() {
+		return nil
+	}
+	slog.Info("raising the cluster version", "cluster_version", version)
+	return g.storeVersion(version)
+}
+
+// storeVersion publishes version once it is durable.
+func (g *Gate) storeVersion(version model.ClusterVersion) error {
+	data, err := json.Marshal(dataFormat{int(version), g.nodeName})
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(g.path, data); err != nil {
+		return fmt.Errorf("store cluster version %d: %w", version, err)
+	}
+	g.version.Store(uint32(version))
+	return nil
+}

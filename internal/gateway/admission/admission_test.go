@@ -1,0 +1,189 @@
+package admission
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/storage/filetest"
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/propertytest"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+)
+
+// enqueueWaiter returns once a new goroutine waits for a slot. That goroutine sends name when it is admitted.
+func enqueueWaiter(ctx context.Context, class *scheduler.Queue, name string, admitted chan<- string) {
+	go func() {
+		if _, err := class.Acquire(ctx, scheduler.Request{Key: scheduler.NewKey(name)}); err == nil {
+			admitted <- name
+		}
+	}()
+	synctest.Wait()
+}
+
+func newControllerWithSlots(slots int) *Controller {
+	controller := NewController("")
+	controller.Initial = scheduler.NewQueue(scheduler.Config{Capacity: int64(slots), MaxWaiting: 100, Timeout: time.Second})
+	controller.load = newLoadController(controller.Initial, controller.Content, controller.load.throttle, int64(slots), int64(slots))
+	controller.load.isOverloaded.Store(true)
+	return controller
+}
+
+func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newControllerWithSlots(1)
+		first, second := controller.NewTicket(t.Context(), "a"), controller.NewTicket(t.Context(), "b")
+		require.NoError(t, first.Enter(t.Context(), controller.Initial))
+		admitted := make(chan string)
+		enqueueWaiter(t.Context(), controller.Initial, "c", admitted)
+		require.NoError(t, second.Enter(t.Context(), controller.Continuation))
+		first.Release()
+		require.Equal(t, status.Overloaded, status.GetCode(controller.CheckCapacity("d")))
+		second.Release()
+		require.Equal(t, "c", <-admitted)
+		require.NoError(t, controller.CheckCapacity("d"))
+	})
+}
+
+func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slots = 8
+		controller := newControllerWithSlots(slots)
+		class := controller.Initial
+		class.ForceAcquire(scheduler.Request{Size: slots})
+		for _, key := range []string{"hot1", "hot2", "hot3"} {
+			for controller.CheckCapacity(key) == nil {
+				controller.load.addArriving(scheduler.NewKey(key), -1)
+				enqueueWaiter(t.Context(), class, key, nil)
+			}
+		}
+		// The later requests of started operations are queued although a new operation is refused.
+		_, initialCount := class.GetUsage()
+		for range 30 {
+			enqueueWaiter(t.Context(), class, "hot1", nil)
+		}
+		_, waitingCount := class.GetUsage()
+		require.Equal(t, initialCount+30, waitingCount)
+
+		for _, key := range []string{"a", "b", "c", "d", "e"} {
+			require.NoError(t, controller.CheckCapacity(key))
+			enqueueWaiter(t.Context(), class, key, nil)
+		}
+		require.Equal(t, ErrOverloaded, controller.CheckCapacity("f"))
+	})
+}
+
+func TestTicket_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := NewController("")
+		first, second := controller.NewTicket(t.Context(), "a"), controller.NewTicket(t.Context(), "b")
+		require.NoError(t, first.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
+		require.Equal(t, status.Overloaded, status.GetCode(second.reserveBytes(t.Context(), smallBodyBytes+1)))
+		require.NoError(t, second.reserveBytes(t.Context(), smallBodyBytes))
+		first.Release()
+		require.NoError(t, second.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
+	})
+}
+
+func getHeldUnits(queues ...*scheduler.Queue) (total int64) {
+	for _, queue := range queues {
+		heldUnits, _ := queue.GetUsage()
+		total += heldUnits
+	}
+	return total
+}
+
+func requireIdle(t require.TestingT, c *Controller) {
+	require.Zero(t, getHeldUnits(c.Initial, c.Continuation, c.Content, c.bodyBytes, c.transfers, c.buffers.memory, c.buffers.fileBytes))
+}
+
+func TestTicket_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
+	source, directory := bytes.Repeat([]byte("0123456789abcdefg"), 1<<16), t.TempDir()
+	propertytest.Check(t, func(t *rapid.T) {
+		body := source[:rapid.IntRange(0, len(source)).Draw(t, "size")]
+		limit := rapid.IntRange(0, len(source)).Draw(t, "limit")
+		sizeHint := rapid.SampledFrom([]int{-1, 0, len(body), len(source)}).Draw(t, "size hint")
+		controller := NewController(directory)
+		ticket := controller.NewTicket(t.Context(), "a")
+		buffered, err := ticket.ReadBody(t.Context(), iotest.HalfReader(bytes.NewReader(body)), int64(sizeHint), int64(limit))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(body[:min(len(body), limit+1)], buffered))
+		require.LessOrEqual(t, int64(cap(buffered)), max(getHeldUnits(controller.bodyBytes), unreservedBytes+1))
+		ticket.Release()
+		requireIdle(t, controller)
+	})
+}
+
+func TestTicket_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, size, memoryBytes = 20, 250 << 10, 16 * blockBytes
+		controller := NewController("")
+		controller.buffers = newBufferPool(t.TempDir(), memoryBytes, maxBufferFileBytes)
+		expected := filetest.GenerateContent(size)
+		var clients []*io.PipeWriter
+		var requests sync.WaitGroup
+		for index := range clientCount {
+			body, client := io.Pipe()
+			clients = append(clients, client)
+			requests.Go(func() {
+				ticket := controller.NewTicket(t.Context(), fmt.Sprint("a/", index))
+				defer ticket.Release()
+				assert.NoError(t, ticket.Enter(t.Context(), controller.Content))
+				received, err := ticket.ReadBody(t.Context(), body, size, size)
+				assert.NoError(t, err)
+				assert.True(t, bytes.Equal(expected, received))
+				assert.True(t, ticket.slot.IsHeld())
+			})
+			_, _ = client.Write(expected[:size-1])
+		}
+		time.Sleep(time.Hour)
+		require.Zero(t, getHeldUnits(controller.Content, controller.bodyBytes))
+		require.EqualValues(t, memoryBytes, getHeldUnits(controller.buffers.memory))
+		for _, client := range clients {
+			_, _ = client.Write(expected[size-1:])
+			client.Close()
+		}
+		requests.Wait()
+		requireIdle(t, controller)
+	})
+}
+
+func TestTicket_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxTransferUnits = int(quota.Transfers / transferUnitBytes)
+		controller, limiter := NewController(""), connlimit.NewLimiter("test", 2*maxTransferUnits)
+		var closedCount atomic.Int32
+		capacity := min(connlimit.GetClientLimit()/2, maxTransferUnits)
+		for range capacity {
+			conn := newWorkerResponse()
+			ticket := controller.NewTicket(connlimit.NewContext(t.Context(), limiter.Add(func() { conn.Close() })), "a/hot")
+			require.NoError(t, ticket.BeginTransfer(t.Context(), 0))
+			go func() {
+				defer ticket.Release()
+				select {
+				case <-conn.closed:
+					closedCount.Add(1)
+				case <-t.Context().Done():
+				}
+			}()
+		}
+		hot, other := controller.NewTicket(t.Context(), "a/hot"), controller.NewTicket(t.Context(), "a/other")
+		require.Equal(t, status.Overloaded, status.GetCode(hot.BeginTransfer(t.Context(), 0)))
+		require.Zero(t, closedCount.Load())
+		require.NoError(t, other.BeginTransfer(t.Context(), 0))
+		require.EqualValues(t, 1, closedCount.Load())
+	})
+}

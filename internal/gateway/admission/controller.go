@@ -1,0 +1,120 @@
+// Package admission bounds the concurrency and the buffered bytes of a gateway, and the
+// backlog of an owner.
+//
+// A request holds a slot and memory only while the cluster works on it. While it waits for its
+// client, it holds at most a transfer permit and a Buffer, for which no small request waits.
+// A request is admitted before it reaches the backend, so a refusal always means that nothing was applied.
+package admission
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+)
+
+const (
+	// Bodies of more than smallBodyBytes share two thirds of quota.RequestBodies.
+	smallBodyBytes = 512 << 10
+
+	// A transfer takes one unit for the buffer of a pack, and another for each transferUnitBytes that it keeps in memory.
+	transferUnitBytes = 256 << 10
+
+	// Beyond maxRejectionRate a second, a request that fails before admission is answered after rejectionDelay.
+	maxRejectionRate = 200
+	rejectionDelay   = 500 * time.Millisecond
+)
+
+// Controller holds the queues of one gateway.
+type Controller struct {
+	// Initial admits the first request of an operation: an advertisement or a REST call.
+	Initial *scheduler.Queue
+	// Continuation admits the POSTs of Git operations that have started. They also occupy
+	// slots of Initial, without waiting for them, so started operations finish before new ones start.
+	Continuation *scheduler.Queue
+	// Content admits REST calls that read or write Git objects.
+	Content *scheduler.Queue
+
+	load *loadController
+	// rejections counts the requests that fail before admission.
+	rejections *rate.Limiter
+	// uploads admits large pushes to their owners.
+	uploads *scheduler.Queue
+	// loggedBytes admits those large pushes that are sent to their owners in one call.
+	loggedBytes *scheduler.Queue
+	// bodyBytes admits complete request bodies to memory.
+	bodyBytes *scheduler.Queue
+	// transfers admits the requests whose pace the client sets. They leave half of the connections to others.
+	transfers *scheduler.Queue
+	buffers   *bufferPool
+}
+
+// NewController returns a controller sized for this process. Its temporary files are in directory.
+func NewController(directory string) *Controller {
+	return newController(directory, int64(runtime.GOMAXPROCS(0)))
+}
+
+func newController(directory string, processorCount int64) *Controller {
+	slots := min(maxSlotsPerProcessor*processorCount, maxSlots)
+	initial := newSlotQueue(scheduler.Config{Name: "initial", Capacity: slots, Share: 128, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
+	bodyBytes := quota.RequestBodies.GetBytes()
+	content := newSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: 30 * time.Second})
+	return &Controller{
+		Initial:      initial,
+		Continuation: newSlotQueue(scheduler.Config{Name: "continuation", Capacity: slots, Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
+		Content:      content,
+		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
+		loggedBytes:  scheduler.NewQueue(scheduler.Config{Name: "logged-upload", Capacity: maxLoggedBytes, Share: maxLoggedBytes / 2, MaxWaiting: 1024, Timeout: time.Minute}),
+		load:         newLoadController(initial, content, newThrottle(initial, new(contentionMeter).isContended), min(minSlotsPerProcessor*processorCount, slots), slots),
+		rejections:   rate.NewLimiter(maxRejectionRate, maxRejectionRate),
+		bodyBytes: scheduler.NewQueue(scheduler.Config{
+			Name: "bytes", Capacity: bodyBytes, LongCapacity: bodyBytes / 3 * 2, Share: bodyBytes / 3,
+			MaxWaiting: 1024, Timeout: 30 * time.Second,
+		}),
+		transfers: scheduler.NewQueue(scheduler.Config{
+			Name: "transfer", Capacity: min(int64(connlimit.GetClientLimit()/2), quota.Transfers.GetBytes()/transferUnitBytes), MaxWaiting: connlimit.GetClientLimit() / 8,
+			Timeout: 30 * time.Second, Reclaim: scheduler.PreemptLargest, Quantum: 250 * time.Millisecond,
+		}),
+		buffers: newBufferPool(directory, quota.SpooledBlocks.GetBytes(), maxBufferFileBytes),
+	}
+}
+
+func newSlotQueue(config scheduler.Config) *scheduler.Queue {
+	config.Reclaim, config.Quantum = scheduler.ExemptLong, minQuantum
+	return scheduler.NewQueue(config)
+}
+
+// ErrOverloaded refuses an operation at its first request.
+var ErrOverloaded = status.Errorf(status.Overloaded, "the server is overloaded; nothing was applied, retry the command")
+
+// CheckCapacity returns ErrOverloaded if a new operation on name should not start. It reserves
+// nothing, so it can run before authentication. The queue of Initial is much longer than this
+// check allows, so the later requests of the operations that passed it find room.
+func (c *Controller) CheckCapacity(name string) error {
+	if !c.load.admitOperation(scheduler.NewKey(name)) {
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// PaceRejection precedes the response to a request with an invalid token, permission or path. Such a
+// request has no share, so only a delay keeps a client that repeats it from taking the processors.
+func (c *Controller) PaceRejection(ctx context.Context) {
+	if !c.rejections.Allow() {
+		wait.Sleep(ctx, rejectionDelay)
+	}
+}
+
+// IsOverloaded reports whether new operations are refused at a short backlog.
+func (c *Controller) IsOverloaded() bool { return c.load.isOverloaded.Load() }
+
+// AdmitHandshake reports whether to start TLS on a new connection. It refuses at random, and only
+// while the refusals of CheckCapacity would take too much of a saturated node's time.
+func (c *Controller) AdmitHandshake() bool { return c.load.admitHandshake() }

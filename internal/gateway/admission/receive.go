@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"context"
+	"io"
+
+	"gitfleet/internal/support/status"
+)
+
+const initialBufferBytes = 4 << 10
+
+// ReadBody returns a request body in reserved memory. It stops at EOF or after limit+1 bytes, so
+// a result longer than limit means that the body exceeds limit. sizeHint is the expected size,
+// or negative if it is unknown. The ticket gives up its slot until the client has sent the body.
+func (t *Ticket) ReadBody(ctx context.Context, reader io.Reader, sizeHint, limit int64) (body []byte, err error) {
+	class := t.class
+	t.Leave()
+	body, isComplete, err := readPrefix(reader, sizeHint, min(limit, unreservedBytes))
+	if err == nil && !isComplete && int64(len(body)) <= limit {
+		body, err = t.readLargeBody(ctx, body, io.LimitReader(reader, limit+1-int64(len(body))))
+	}
+	if err == nil && class != nil {
+		err = t.Enter(ctx, class)
+	}
+	return body, err
+}
+
+// readPrefix reads until EOF or up to limit+1 bytes.
+func readPrefix(reader io.Reader, sizeHint, limit int64) (prefix []byte, isComplete bool, err error) {
+	if sizeHint < 0 {
+		sizeHint = initialBufferBytes
+	}
+	prefix = make([]byte, 0, min(sizeHint, limit)+1)
+	for int64(len(prefix)) <= limit {
+		if len(prefix) == cap(prefix) {
+			prefix = append(make([]byte, 0, limit+1), prefix...)
+		}
+		count, err := reader.Read(prefix[len(prefix):cap(prefix)])
+		prefix = prefix[:len(prefix)+count]
+		if err == io.EOF {
+			return prefix, true, nil
+		}
+		if err != nil {
+			return nil, false, NewReadError(int64(len(prefix)), err)
+		}
+	}
+	return prefix, false, nil
+}
+
+func (t *Ticket) readLargeBody(ctx context.Context, prefix []byte, rest io.Reader) ([]byte, error) {
+	buffer, err := t.HoldBytes(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	defer buffer.Close()
+	if _, err := io.CopyBuffer(buffer, rest, prefix); err != nil {
+		return nil, NewReadError(buffer.Size(), err)
+	}
+	t.WaitForBackend()
+	return t.LoadBytes(ctx, buffer)
+}
+
+// NewReadError describes a failure to copy a request body to a Buffer.
+func NewReadError(offset int64, err error) error {
+	if status.GetCode(err) == status.Overloaded {
+		return err
+	}
+	return status.Errorf(status.Invalid, "read request body after %d bytes: %v", offset, err)
+}
+
+// HoldBytes begins a transfer and returns a copy of data that needs no reserved memory.
+// The caller closes it.
+func (t *Ticket) HoldBytes(ctx context.Context, data []byte) (*Buffer, error) {
+	buffer := t.NewBuffer()
+	_, err := buffer.Write(data)
+	if err == nil {
+		err = t.BeginTransfer(ctx, 0)
+	}
+	if err != nil {
+		buffer.Close()
+		return nil, err
+	}
+	return buffer, nil
+}
+
+// LoadBytes returns the content of buffer in reserved memory, which replaces the last reservation.
+func (t *Ticket) LoadBytes(ctx context.Context, buffer *Buffer) ([]byte, error) {
+	if err := t.reserveBytes(ctx, buffer.Size()); err != nil {
+		return nil, err
+	}
+	data := make([]byte, buffer.Size())
+	_, err := buffer.ReadAt(data, 0)
+	return data, err
+}

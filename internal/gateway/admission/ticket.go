@@ -1,0 +1,136 @@
+package admission
+
+import (
+	"context"
+	"time"
+
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/scheduler"
+)
+
+// unreservedBytes is the size up to which the connection limit alone bounds a request's memory.
+const unreservedBytes = 16 << 10
+
+const (
+	maxLoggedBytes = 3 << 20
+	// After loggedUploadQuantum a push no longer counts, so an unavailable shard does not stop the others.
+	loggedUploadQuantum = 500 * time.Millisecond
+)
+
+// Ticket is what one request holds. It is used by one goroutine.
+type Ticket struct {
+	controller *Controller
+	key        scheduler.Key
+	conn       *connlimit.Entry
+
+	// class is the queue of slot, or nil. initialSlot accompanies a slot of Continuation.
+	class             *scheduler.Queue
+	slot, initialSlot scheduler.Permit
+	throttle          scheduler.ThrottlePermit
+	enteredAt         time.Time
+	bodyBytes         scheduler.Permit
+	transfer          scheduler.Permit
+}
+
+// NewTicket returns an empty ticket for an authenticated request on the repository or namespace
+// name. It protects the connection in ctx from eviction. The caller releases it.
+func (c *Controller) NewTicket(ctx context.Context, name string) Ticket {
+	conn := connlimit.FromContext(ctx)
+	conn.SetBusy(true)
+	return Ticket{controller: c, key: scheduler.NewKey(name), conn: conn}
+}
+
+// Enter gives up the current slot, if any, and takes one of class.
+func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) error {
+	t.releaseSlot()
+	t.conn.SetBusy(true)
+	if class == t.controller.Initial {
+		t.controller.load.addArriving(t.key, -1)
+	}
+	if err := t.acquireSlot(ctx, class, false); err != nil {
+		return err
+	}
+	if class == t.controller.Continuation {
+		t.initialSlot = t.controller.Initial.ForceAcquire(scheduler.Request{Key: t.key})
+	}
+	t.class, t.enteredAt = class, time.Now()
+	return nil
+}
+
+// EnterUpload takes a slot for a large push. isLong is set if its pack is still arriving.
+func (t *Ticket) EnterUpload(ctx context.Context, isLong bool) error {
+	t.releaseSlot()
+	return t.acquireSlot(ctx, t.controller.uploads, isLong)
+}
+
+// acquireSlot passes the throttle first, so that busy repositories cause no backlog in queue.
+func (t *Ticket) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong bool) (err error) {
+	if t.throttle, err = t.controller.load.throttle.Acquire(ctx, t.key, queue == t.controller.uploads); err == nil {
+		t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
+	}
+	return err
+}
+
+// EnterLoggedUpload precedes EnterUpload for a push of size bytes that travels in the log. Small
+// requests wait behind it on the connection to its owner, so few are sent at once. The caller calls end.
+func (t *Ticket) EnterLoggedUpload(ctx context.Context, size int64) (end func(), err error) {
+	permit, err := t.controller.loggedBytes.Acquire(ctx, scheduler.Request{Key: t.key, Size: size})
+	if err != nil {
+		return nil, err
+	}
+	return permit.ReleaseWithin(loggedUploadQuantum), nil
+}
+
+// Leave returns the slot and the reserved memory before a wait for the client. Outside a
+// transfer, the connection may then be evicted like an idle one.
+func (t *Ticket) Leave() {
+	t.releaseSlot()
+	t.bodyBytes.Release()
+	t.conn.SetBusy(t.transfer.IsHeld())
+}
+
+// BeginTransfer is Leave before a long exchange with the client, during which the caller keeps
+// retainedBytes in memory. If transfers are scarce and another repository has fewer, the
+// connection may be closed. A second call keeps the permit of the first.
+func (t *Ticket) BeginTransfer(ctx context.Context, retainedBytes int64) (err error) {
+	if !t.transfer.IsHeld() {
+		t.conn.SetBusy(true)
+		t.releaseSlot()
+		t.transfer, err = t.controller.transfers.Acquire(ctx, scheduler.Request{
+			Key: t.key, Size: 1 + retainedBytes/transferUnitBytes, Preempt: t.conn.Abort,
+		})
+	}
+	t.Leave()
+	return err
+}
+
+// WaitForBackend returns everything, but keeps the connection from being evicted. It precedes a
+// wait for work that another ticket has admitted.
+func (t *Ticket) WaitForBackend() {
+	t.Release()
+	t.conn.SetBusy(true)
+}
+
+// Release returns everything.
+func (t *Ticket) Release() {
+	t.transfer.Release()
+	t.Leave()
+}
+
+// reserveBytes replaces the reservation. The old one ends first, so that no holder waits for another.
+func (t *Ticket) reserveBytes(ctx context.Context, size int64) (err error) {
+	if t.bodyBytes.Release(); size > unreservedBytes {
+		t.bodyBytes, err = t.controller.bodyBytes.Acquire(ctx, scheduler.Request{Key: t.key, Size: size, IsLong: size > smallBodyBytes})
+	}
+	return err
+}
+
+func (t *Ticket) releaseSlot() {
+	t.slot.Release()
+	t.initialSlot.Release()
+	t.throttle.Release()
+	if t.class != nil && (t.class == t.controller.Initial || t.class == t.controller.Continuation) {
+		t.controller.load.recordRequest(time.Since(t.enteredAt))
+	}
+	t.class = nil
+}

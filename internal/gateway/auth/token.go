@@ -1,0 +1,169 @@
+// Package auth signs and verifies tokens and decides what each token may do.
+//
+// Every node verifies a token with a key derived from the cluster secret and no I/O.
+// Revocation and the identity of a repository are checked by the repository's owner,
+// in the same step that serves the request.
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"hash"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	// The digit in each prefix is the version of the token format.
+	tokenPrefix      = "gf1_"
+	adminTokenPrefix = "gfadmin1_"
+
+	signatureSize = 16
+	// A payload is scope, access, token id, repository id, expiry, and then the subject.
+	idOffset       = 2
+	repoOffset     = idOffset + len(model.TokenID{})
+	expiryOffset   = repoOffset + len(model.RepoID{})
+	subjectOffset  = expiryOffset + 8
+	maxSubjectSize = 201
+	maxDecodedSize = subjectOffset + maxSubjectSize + signatureSize
+)
+
+// The strict URL alphabet gives each token one spelling, which needs no escaping in a URL.
+var encoding = base64.RawURLEncoding.Strict()
+
+var errInvalidToken = status.Errorf(status.Unauthenticated, "the token is malformed or was not issued by this cluster")
+
+// DeriveAdminToken returns the admin token of the cluster with the given secret.
+func DeriveAdminToken(secret []byte) string {
+	return adminTokenPrefix + encoding.EncodeToString(deriveKey(secret, "gitfleet admin token 1"))
+}
+
+func deriveKey(secret []byte, purpose string) []byte {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+// Authority signs and verifies the tokens of one cluster. It is safe for concurrent use.
+type Authority struct {
+	adminToken []byte
+	signers    sync.Pool
+}
+
+// signer is a keyed HMAC with buffers, pooled so that verification allocates only the subject.
+type signer struct {
+	mac     hash.Hash
+	sum     [sha256.Size]byte
+	decoded [maxDecodedSize]byte
+}
+
+func (s *signer) computeSignature(payload []byte) []byte {
+	s.mac.Reset()
+	s.mac.Write(payload)
+	return s.mac.Sum(s.sum[:0])[:signatureSize]
+}
+
+// NewAuthority returns the authority of the cluster with the given secret.
+func NewAuthority(secret []byte) *Authority {
+	key := deriveKey(secret, "gitfleet token signature 1")
+	return &Authority{
+		adminToken: []byte(DeriveAdminToken(secret)),
+		signers:    sync.Pool{New: func() any { return &signer{mac: hmac.New(sha256.New, key)} }},
+	}
+}
+
+// Sign returns the token for repository or namespace claims. Equal claims give equal tokens.
+func (a *Authority) Sign(claims Claims) string {
+	s := a.signers.Get().(*signer)
+	defer a.signers.Put(s)
+	payload := append(s.decoded[:0], byte(claims.Scope), byte(claims.Access))
+	payload = append(payload, claims.ID[:]...)
+	payload = append(payload, claims.Repo[:]...)
+	payload = binary.BigEndian.AppendUint64(payload, uint64(claims.ExpiresAt))
+	payload = append(payload, claims.Subject...)
+	return tokenPrefix + encoding.EncodeToString(append(payload, s.computeSignature(payload)...))
+}
+
+// Verify returns the claims of token. It fails with status.Unauthenticated if the
+// signature is wrong or the token has expired at now.
+func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
+	encoded, isSigned := strings.CutPrefix(token, tokenPrefix)
+	if !isSigned {
+		if hmac.Equal([]byte(token), a.adminToken) {
+			return Claims{Scope: AdminScope, Access: WriteAccess}, nil
+		}
+		return Claims{}, errInvalidToken
+	}
+	claims, ok := a.decodeClaims(encoded)
+	if !ok {
+		return Claims{}, errInvalidToken
+	}
+	if now.UnixMilli() >= claims.ExpiresAt {
+		return Claims{}, status.Errorf(status.Unauthenticated, "token %s expired at %s",
+			claims.ID, time.UnixMilli(claims.ExpiresAt).UTC().Format(time.RFC3339))
+	}
+	return claims, nil
+}
+
+func (a *Authority) decodeClaims(encoded string) (Claims, bool) {
+	if encoding.DecodedLen(len(encoded)) > maxDecodedSize {
+		return Claims{}, false
+	}
+	s := a.signers.Get().(*signer)
+	defer a.signers.Put(s)
+	size, err := encoding.Decode(s.decoded[:], []byte(encoded))
+	if err != nil || size < subjectOffset+signatureSize {
+		return Claims{}, false
+	}
+	payload, signature := s.decoded[:size-signatureSize], s.decoded[size-signatureSize:size]
+	if !hmac.Equal(signature, s.computeSignature(payload)) {
+		return Claims{}, false
+	}
+	return Claims{
+		Scope:     Scope(payload[0]),
+		Access:    Access(payload[1]),
+		ID:        model.TokenID(payload[idOffset:repoOffset]),
+		Repo:      model.RepoID(payload[repoOffset:expiryOffset]),
+		ExpiresAt: int64(binary.BigEndian.Uint64(payload[expiryOffset:])),
+		Subject:   string(payload[subjectOffset:]),
+	}, true
+}
+
+// ParseAuthorization returns the token in the value of an Authorization header: the Bearer
+// token, the Basic password, or the Basic user name if only that is a token, as in
+// TOKEN:x-oauth-basic.
+func ParseAuthorization(header string) (token string, isBasic bool) {
+	scheme, value, _ := strings.Cut(header, " ")
+	value = strings.TrimSpace(value)
+	if strings.EqualFold(scheme, "Bearer") {
+		return value, false
+	}
+	if !strings.EqualFold(scheme, "Basic") {
+		return "", false
+	}
+	credentials, err := base64.StdEncoding.DecodeString(value)
+	if err != nil {
+		return "", true
+	}
+	user, password, _ := strings.Cut(string(credentials), ":")
+	if password == "" || hasTokenPrefix(user) && !hasTokenPrefix(password) {
+		return user, true
+	}
+	return password, true
+}
+
+func hasTokenPrefix(text string) bool {
+	return strings.HasPrefix(text, tokenPrefix) || strings.HasPrefix(text, adminTokenPrefix)
+}
+
+var tokenPattern = regexp.MustCompile("(" + tokenPrefix + "|" + adminTokenPrefix + ")[A-Za-z0-9_-]{20,}")
+
+// RedactTokens removes the tokens from text, such as one that a client put in a path by mistake.
+func RedactTokens(text string) string { return tokenPattern.ReplaceAllString(text, "${1}REDACTED") }

@@ -1,0 +1,95 @@
+package auth
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/propertytest"
+	"gitfleet/internal/support/status"
+)
+
+var (
+	testSecret = []byte("the secret of the test cluster")
+	testTime   = time.UnixMilli(1_800_000_000_000)
+)
+
+func drawClaims(t *rapid.T) Claims {
+	return Claims{
+		Scope:     rapid.SampledFrom([]Scope{RepositoryScope, NamespaceScope}).Draw(t, "scope"),
+		Access:    rapid.SampledFrom([]Access{ReadAccess, WriteAccess}).Draw(t, "access"),
+		ID:        model.TokenID(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "id")),
+		Repo:      model.RepoID(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "repo")),
+		Subject:   strings.Repeat("n", rapid.IntRange(1, maxSubjectSize).Draw(t, "subject length")),
+		ExpiresAt: testTime.UnixMilli() + rapid.Int64Range(1, MaxLifetime.Milliseconds()).Draw(t, "lifetime"),
+	}
+}
+
+func TestAuthority_Verify_returnsSignedClaimsUntilExpiry(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		expected := drawClaims(t)
+		token := NewAuthority(testSecret).Sign(expected)
+		require.Equal(t, token, url.QueryEscape(token))
+		require.Equal(t, "/a/gf1_REDACTED/b", RedactTokens("/a/"+token+"/b"))
+
+		claims, err := NewAuthority(testSecret).Verify(token, time.UnixMilli(expected.ExpiresAt-1))
+		require.NoError(t, err)
+		require.Equal(t, expected, claims)
+		_, err = NewAuthority(testSecret).Verify(token, time.UnixMilli(expected.ExpiresAt))
+		require.ErrorContains(t, err, "expired")
+		_, err = NewAuthority([]byte("another secret")).Verify(token, testTime)
+		require.Equal(t, status.Unauthenticated, status.GetCode(err))
+	})
+}
+
+func TestAuthority_Verify_rejectsEditedToken(t *testing.T) {
+	authority := NewAuthority(testSecret)
+	propertytest.Check(t, func(t *rapid.T) {
+		token := rapid.SampledFrom([]string{authority.Sign(drawClaims(t)), DeriveAdminToken(testSecret)}).Draw(t, "token")
+		start := rapid.IntRange(0, len(token)).Draw(t, "start")
+		end := rapid.IntRange(start, len(token)).Draw(t, "end")
+		edited := token[:start] + rapid.StringMatching(`[ -~]{0,4}`).Draw(t, "replacement") + token[end:]
+		_, err := authority.Verify(edited, testTime)
+		require.Equal(t, edited == token, err == nil)
+	})
+}
+
+func TestClaims_DeriveInitialClaims_expiresWithCaller(t *testing.T) {
+	repository := &model.Repository{Name: "team/fork", CreatedAt: testTime.UnixMilli(), State: model.RepoState{ID: model.NewRepoID(7)}}
+	admin := Claims{Scope: AdminScope, Access: WriteAccess}
+	agent := Claims{Scope: RepositoryScope, Access: WriteAccess, ExpiresAt: repository.CreatedAt + 5}
+	require.Equal(t, testTime.Add(DefaultLifetime).UnixMilli(), admin.DeriveInitialClaims(repository).ExpiresAt)
+	require.Equal(t, agent.ExpiresAt, agent.DeriveInitialClaims(repository).ExpiresAt)
+	require.Equal(t, model.ShardID(7), agent.DeriveInitialClaims(repository).ID.Shard())
+}
+
+func TestParseAuthorization(t *testing.T) {
+	for header, expected := range map[string]string{
+		"Bearer abc":         "abc",
+		"bearer  abc ":       "abc",
+		"Basic Z2l0OmFiYw==": "abc", // git:abc
+		"Basic YWJjOg==":     "abc", // abc:
+		"Basic !":            "",
+		"Digest abc":         "",
+		"":                   "",
+	} {
+		token, _ := ParseAuthorization(header)
+		require.Equal(t, expected, token, header)
+	}
+}
+
+func BenchmarkAuthority_Verify(b *testing.B) {
+	authority := NewAuthority(testSecret)
+	token := authority.Sign(Claims{Scope: RepositoryScope, Access: WriteAccess, Subject: "evaluation/agent-12345", ExpiresAt: testTime.UnixMilli() + 1})
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := authority.Verify(token, testTime); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package packstream
+
+import (
+	"context"
+
+	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/support/pacing"
+)
+
+type chunkLocation struct {
+	file  *chunkfile.File
+	index int
+}
+
+func (c chunkLocation) startLoad() { c.file.StartReadahead(c.index, c.index+1) }
+
+// loadSchedule reads ahead exactly the chunks that a plan needs, across segments and blobs.
+type loadSchedule struct {
+	// pending lists the chunks in the order of use, without consecutive repeats.
+	pending []chunkLocation
+	current chunkLocation
+	// firstChunks holds the first needed chunk of each file.
+	firstChunks []chunkLocation
+}
+
+func (s *loadSchedule) addRange(file *chunkfile.File, offset, length int64, isFirst bool) {
+	first, end := chunkfile.FindChunks(offset, length)
+	if isFirst {
+		s.firstChunks = append(s.firstChunks, chunkLocation{file, first})
+	}
+	for index := first; index < end; index++ {
+		if chunk := (chunkLocation{file, index}); len(s.pending) == 0 || s.pending[len(s.pending)-1] != chunk {
+			s.pending = append(s.pending, chunk)
+		}
+	}
+}
+
+// start fills the readahead window and waits for the first chunk of every file.
+func (s *loadSchedule) start(ctx context.Context) error {
+	for _, chunk := range s.firstChunks {
+		chunk.startLoad()
+	}
+	for _, chunk := range s.pending[:min(len(s.pending), chunkfile.ReadaheadChunks)] {
+		chunk.startLoad()
+	}
+	for _, chunk := range s.firstChunks {
+		if err := chunk.file.WaitForChunk(ctx, chunk.index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForChunk must be called in the order of the added ranges. It releases slot if it blocks.
+func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation, slot *pacing.Slot) error {
+	if chunk == s.current {
+		return nil
+	}
+	if len(s.pending) > chunkfile.ReadaheadChunks {
+		s.pending[chunkfile.ReadaheadChunks].startLoad()
+	}
+	s.current, s.pending = chunk, s.pending[1:]
+	if chunk.file.GetLoaded().FindMissing(chunk.index, chunk.index+1) > chunk.index {
+		return nil
+	}
+	slot.Release()
+	return chunk.file.WaitForChunk(ctx, chunk.index)
+}

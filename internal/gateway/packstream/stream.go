@@ -1,0 +1,122 @@
+// Package packstream turns a pack plan into the bytes of a pack: header, segments and
+// checksum, optionally in side-band frames.
+package packstream
+
+import (
+	"context"
+
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/support/status"
+)
+
+// Streamer opens plans. It is safe for concurrent use.
+type Streamer struct {
+	cache     *chunkcache.Cache
+	checksums *checksumCache
+	hotPacks  *hotPackCache
+}
+
+// New returns a Streamer that reads blobs through cache.
+func New(cache *chunkcache.Cache) *Streamer {
+	return &Streamer{cache: cache, checksums: newChecksumCache(), hotPacks: newHotPackCache(cache)}
+}
+
+// Stream is an opened plan, which can be sent once.
+type Stream struct {
+	streamer *Streamer
+	ctx      context.Context
+	plan     *model.Plan
+	// files parallels plan.Blobs. It is nil for a blob that no segment reads.
+	files []*chunkfile.File
+	size  int64
+	// prefixLength is the number of segments up to the last one that reads a blob.
+	prefixLength int
+	schedule     loadSchedule
+}
+
+// Open acquires the plan's blobs and loads the first needed chunk of each, so that an
+// unreachable blob fails before the response starts. Send also uses ctx. The plan must not
+// change until Close.
+func (s *Streamer) Open(ctx context.Context, plan *model.Plan) (*Stream, error) {
+	stream := &Stream{
+		streamer: s, ctx: ctx, plan: plan,
+		files: make([]*chunkfile.File, len(plan.Blobs)), size: int64(pack.HeaderSize + plan.Format.Size()),
+	}
+	err := stream.addSegments()
+	if err == nil {
+		err = stream.schedule.start(ctx)
+	}
+	if err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func isInline(segment *model.Segment) bool { return len(segment.Inline) > 0 || segment.Length == 0 }
+
+func (s *Stream) addSegments() error {
+	for index := range s.plan.Segments {
+		segment := &s.plan.Segments[index]
+		if isInline(segment) {
+			s.size += int64(len(segment.Inline))
+			continue
+		}
+		if err := s.addBlobSegment(segment); err != nil {
+			return err
+		}
+		s.size += segment.Length
+		s.prefixLength = index + 1
+	}
+	return nil
+}
+
+func (s *Stream) addBlobSegment(segment *model.Segment) (err error) {
+	index := segment.BlobIndex
+	if index < 0 || index >= len(s.files) {
+		return status.Errorf(status.Internal, "segment has blob index %d, but the plan has %d blobs", index, len(s.files))
+	}
+	blob := s.plan.Blobs[index]
+	if segment.Offset < 0 || segment.Length < 0 || segment.Length > blob.Size-segment.Offset {
+		return status.Errorf(status.Internal, "segment of %d bytes at offset %d is outside blob %s of %d bytes",
+			segment.Length, segment.Offset, blob.ID, blob.Size)
+	}
+	isFirst := s.files[index] == nil
+	if isFirst {
+		if s.files[index], err = s.streamer.cache.Acquire(blob); err != nil {
+			return err
+		}
+	}
+	if blob.IsRows() {
+		// A slow client may outlast the version that has the blob.
+		s.files[index].StartReadahead(chunkfile.FindChunks(segment.Offset, segment.Length))
+	}
+	s.schedule.addRange(s.files[index], segment.Offset, segment.Length, isFirst)
+	return nil
+}
+
+// Size returns the number of bytes that Send writes.
+func (s *Stream) Size(sideBand bool) int64 {
+	if !sideBand {
+		return s.size
+	}
+	frameCount := (s.size + pktline.MaxBandPayload - 1) / pktline.MaxBandPayload
+	return s.size + frameCount*bandHeaderBytes
+}
+
+// Close releases the plan's blobs and removes the one-off blobs. It is idempotent.
+func (s *Stream) Close() {
+	for index, file := range s.files {
+		if file != nil {
+			file.Release()
+		}
+		if blob := s.plan.Blobs[index]; chunkcache.IsOneOff(blob.ID) {
+			s.streamer.cache.Discard(blob)
+		}
+	}
+	s.files = nil
+}

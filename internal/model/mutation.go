@@ -1,0 +1,28 @@
+package model
+
+// Attempt identifies one transmission of a write. A gateway never sends an attempt twice:
+// without an answer it resolves the attempt, which finds its result or aborts it.
+//
+//msgp:tuple Attempt
+type Attempt struct {
+	Nonce uint64
+	// BaseIndex is a log index of the shard that was committed before the attempt was sent.
+	BaseIndex uint64
+}
+
+// Idempotency identifies a mutation that carries an Idempotency-Key.
+type Idempotency struct {
+	// Key is a hash of the header and the caller's identity.
+	Key [16]byte `msg:"k"`
+	// Fingerprint is a hash of the request. Reusing Key with another one is a Conflict.
+	Fingerprint [16]byte `msg:"f"`
+}
+
+// RepoSettings lists the properties to change; nil leaves one as it is.
+type RepoSettings struct {
+	// TTLSeconds counts from now; 0 removes the expiry.
+	TTLSeconds    *int64  `msg:"t,omitempty"`
+	DefaultBranch *string `msg:"b,omitempty"`
+	ReadOnly      *bool   `msg:"r,omitempty"`
+	DenyForcePush *bool   `msg:"d,omitempty"`
+}

@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	maxAttemptRecords     = 16384
+	maxAttemptResultBytes = 1 << 20
+	// maxAdmissionAge is the number of newer records beyond which an attempt is not started,
+	// so that its own record is still retained when it needs to be resolved.
+	maxAdmissionAge = 1024
+	// A record is also dropped once it is older than attemptRetention and minAttemptRecords
+	// follow it. A wrong clock therefore cannot expire an attempt that was just admitted.
+	attemptRetention  = time.Minute
+	minAttemptRecords = maxAdmissionAge + maxAdmissionAge/4
+	receiptRetention  = 24 * time.Hour
+)
+
+func (l *attemptLog) addRecord(record attemptRecord, result []byte) {
+	record.ResultSize = uint32(len(result))
+	l.Records = append(l.Records, record)
+	l.Results = append(l.Results, result...)
+	for len(l.Records) > maxAttemptRecords || len(l.Results) > maxAttemptResultBytes ||
+		len(l.Records) > minAttemptRecords && l.Records[0].Index < l.RetainedIndex {
+		oldest := l.Records[0]
+		l.Floor, l.Records, l.Results = oldest.Index, l.Records[1:], l.Results[oldest.ResultSize:]
+	}
+}
+
+// advanceTime ages the records. now is the time of the command at index.
+func (l *attemptLog) advanceTime(index uint64, now int64) {
+	// Time runs backwards when a leader's clock is behind its predecessor's.
+	if max(now-l.PeriodTime, l.PeriodTime-now) >= attemptRetention.Milliseconds() {
+		l.RetainedIndex, l.PeriodIndex, l.PeriodTime = l.PeriodIndex, index, now
+	}
+}
+
+// findRecord returns the record of attempt and its result. Such a record follows attempt.BaseIndex.
+func (l *attemptLog) findRecord(attempt model.Attempt) (*attemptRecord, []byte) {
+	end := len(l.Results)
+	for i := len(l.Records) - 1; i >= 0 && l.Records[i].Index > attempt.BaseIndex; i-- {
+		record := &l.Records[i]
+		start := end - int(record.ResultSize)
+		if record.Nonce == attempt.Nonce {
+			return record, l.Results[start:end:end]
+		}
+		end = start
+	}
+	return nil, nil
+}
+
+// CheckAttempt returns an error if attempt can no longer be applied.
+func (c *Catalog) CheckAttempt(attempt model.Attempt) error {
+	if record, _ := c.attempts.findRecord(attempt); record != nil || attempt.BaseIndex < c.attempts.Floor {
+		return c.newAttemptExpiredError()
+	}
+	return nil
+}
+
+// AdmitAttempt returns an error if attempt is too old to be started, or if its base is in entries
+// that a forced recovery dropped: findRecord would then miss its record.
+func (c *Catalog) AdmitAttempt(attempt model.Attempt) error {
+	records := c.attempts.Records
+	if attempt.BaseIndex > c.applied || len(records) > maxAdmissionAge && attempt.BaseIndex < records[len(records)-maxAdmissionAge].Index {
+		return c.newAttemptExpiredError()
+	}
+	return nil
+}
+
+func (c *Catalog) newAttemptExpiredError() error {
+	return &status.Error{Code: status.AttemptExpired, Message: "the attempt was aborted or has expired", Index: c.applied}
+}
+
+// resolveAttempt returns the result of an applied attempt as Repeated. Otherwise it ensures that
+// the attempt is never applied.
+func (c *Catalog) resolveAttempt(attempt model.Attempt) Outcome {
+	if record, result := c.attempts.findRecord(attempt); record != nil {
+		return Outcome{Result: result, Repeated: !record.Aborted}
+	}
+	if attempt.BaseIndex < c.attempts.Floor {
+		return Outcome{Err: c.newAttemptExpiredError()}
+	}
+	c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied, Aborted: true}, nil)
+	return Outcome{}
+}
+
+// recordResult stores the result of a successful command under its attempt and idempotency key.
+func (c *Catalog) recordResult(command *Command, result []byte) Outcome {
+	for _, attempt := range command.Attempts {
+		c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied}, result)
+	}
+	c.putReceipt(command.Idempotency, result, command.Time)
+	return Outcome{Result: result}
+}
+
+func (c *Catalog) putReceipt(idempotency *model.Idempotency, data []byte, now int64) {
+	if idempotency == nil {
+		return
+	}
+	if key := receiptTable + string(idempotency.Key[:]); getRow[receiptRow](&c.overlay, key) == nil {
+		c.insertRow(key, &receiptRow{Fingerprint: idempotency.Fingerprint, Data: data})
+		c.scheduleExpiry(now+receiptRetention.Milliseconds(), key)
+	}
+}
+
+// GetReceipt returns the result recorded under idempotency, which may be empty. It returns
+// nil if there is none or idempotency is nil.
+func (c *Catalog) GetReceipt(idempotency *model.Idempotency) ([]byte, error) {
+	if idempotency == nil {
+		return nil, nil
+	}
+	row := getRow[receiptRow](&c.overlay, receiptTable+string(idempotency.Key[:]))
+	if row == nil {
+		return nil, nil
+	}
+	if row.Fingerprint != idempotency.Fingerprint {
+		return nil, status.Errorf(status.Conflict, "the Idempotency-Key was already used with a different request")
+	}
+	return append([]byte{}, row.Data...), nil
+}

@@ -1,0 +1,200 @@
+package catalog
+
+import (
+	"fmt"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+// FormatVersion is the version of catalog rows.
+const FormatVersion = 1
+
+// Command is one log entry. Exactly one of the operation fields is set.
+type Command struct {
+	// Version is the cluster version at which the command was proposed, and the first byte of its
+	// entry. Apply branches on it, never on a node's own version, so that replicas agree.
+	Version model.ClusterVersion `msg:"-"`
+	// Time is the proposer's clock in Unix milliseconds.
+	Time int64 `msg:"t,omitempty"`
+	// Attempts lists the client requests that the command carries out.
+	Attempts    []model.Attempt    `msg:"a,omitempty"`
+	Idempotency *model.Idempotency `msg:"i,omitempty"`
+	// ByRepositoryToken keeps Delete from removing history that the token could not overwrite.
+	ByRepositoryToken bool `msg:"k,omitempty"`
+
+	// Create adds a live repository or a pending fork.
+	Create     *model.Repository `msg:"cr,omitempty"`
+	Pin        *AddPins          `msg:"pi,omitempty"`
+	FinishFork *FinishFork       `msg:"ff,omitempty"`
+	AbortFork  *model.RepoID     `msg:"af,omitempty"`
+	Update     *Update           `msg:"up,omitempty"`
+	Delete     *model.RepoID     `msg:"de,omitempty"`
+	Unpin      *PinKey           `msg:"un,omitempty"`
+	// Purge removes a released repository. Its pin on its parent must be gone.
+	Purge  *model.RepoID `msg:"pu,omitempty"`
+	Commit *Commit       `msg:"co,omitempty"`
+	// OpenStage holds a non-zero nonce by which the proposer recognizes its stage.
+	OpenStage uint64 `msg:"os,omitempty"`
+	// DiscardStage holds the log index of the stage.
+	DiscardStage uint64         `msg:"ds,omitempty"`
+	Resolve      *model.Attempt `msg:"rs,omitempty"`
+	Revoke       *Revocation    `msg:"rv,omitempty"`
+	// Recovery begins an epoch or advances its phase.
+	Recovery    *Recovery  `msg:"rc,omitempty"`
+	RestorePins []PinClaim `msg:"rp,omitempty"`
+	// RecordPins adds each Parent to the PinnedAncestors of its Fork.
+	RecordPins []PinClaim `msg:"ra,omitempty"`
+	// MarkLost lists published blobs that no replica holds after a forced recovery.
+	MarkLost []BlobKey `msg:"ml,omitempty"`
+	// PutReceipt is recorded under Idempotency.
+	PutReceipt []byte `msg:"pr,omitempty"`
+	// Collect continues the search for unreadable blobs that earlier commands left unfinished.
+	Collect bool `msg:"cl,omitempty"`
+	// Expire removes a batch of repositories, receipts and revocations that expired by Time.
+	Expire bool `msg:"ex,omitempty"`
+}
+
+// PinKey names the pin that Fork holds on Parent.
+type PinKey struct {
+	Parent model.RepoID `msg:"p"`
+	Fork   model.RepoID `msg:"f"`
+}
+
+// AddPins gives each of Forks a pin on Parent.
+type AddPins struct {
+	Parent model.RepoID   `msg:"p"`
+	Forks  []model.RepoID `msg:"f"`
+}
+
+// Pin is what a fork inherits from its parent at Seq.
+type Pin struct {
+	Seq            uint64        `msg:"s"`
+	Lineage        model.Lineage `msg:"l"`
+	Format         object.Format `msg:"f"`
+	DefaultBranch  string        `msg:"b"`
+	InheritedBytes int64         `msg:"z"`
+}
+
+// FinishFork makes a pending fork live. With Effect, that is its first effect.
+type FinishFork struct {
+	Repo   model.RepoID `msg:"r"`
+	Pin    Pin          `msg:"p"`
+	Effect *Effect      `msg:"e,omitempty"`
+}
+
+// Effect is an actor's opaque state change and its summary.
+type Effect struct {
+	Change model.Change `msg:"c"`
+	// Data aliases the decoded entry.
+	Data []byte `msg:"d,zerocopy"`
+	// Rows has the bytes of each row blob that the effect adds.
+	Rows []RowBytes `msg:"r,omitempty"`
+}
+
+// RowBytes is the content of a row blob. Data aliases the decoded entry.
+type RowBytes struct {
+	Data []byte `msg:"d,zerocopy"`
+}
+
+// Update changes the settings of a live repository.
+type Update struct {
+	Repo     model.RepoID       `msg:"r"`
+	Settings model.RepoSettings `msg:"s"`
+}
+
+// Commit appends Effect to a repository whose state is still the one it was prepared on.
+type Commit struct {
+	Repo                  model.RepoID `msg:"r"`
+	ExpectedSeq           uint64       `msg:"s"`
+	ExpectedDefaultBranch string       `msg:"b"`
+	ExpectedDenyForcePush bool         `msg:"d,omitempty"`
+	Effect                Effect       `msg:"e"`
+	// Pushes has one element per Command.Attempts; a compaction has none.
+	Pushes []Push `msg:"p,omitempty"`
+	// Stages lists the log indexes of the open stages that the commit closes.
+	Stages []uint64 `msg:"g,omitempty"`
+}
+
+// Push is what the catalog records of an applied push.
+type Push struct {
+	Result      []byte             `msg:"r,omitempty"`
+	Idempotency *model.Idempotency `msg:"i,omitempty"`
+	Receipt     []byte             `msg:"c,omitempty"`
+}
+
+// Revocation rejects Token until it expires by itself.
+type Revocation struct {
+	Token     model.TokenID `msg:"t"`
+	ExpiresAt int64         `msg:"x"`
+}
+
+// RecoveryPhase is the step that a shard has reached after a forced recovery.
+type RecoveryPhase uint8
+
+// The phases, in order.
+const (
+	// RestoringRevocations refuses namespace tokens, whose revocations are being copied from other shards.
+	RestoringRevocations RecoveryPhase = iota
+	// FindingLostBlobs marks the blobs whose entry a survivor had, but not their file.
+	FindingLostBlobs
+	// RestoringPins has every shard claim the pins of its forks.
+	RestoringPins
+	// AwaitingShards waits for the other recovered shards, whose claims may also concern this one.
+	AwaitingShards
+	// ReleasingPins removes the recovery pins, and the pins whose Unpin was dropped.
+	ReleasingPins
+	Recovered
+)
+
+// Recovery is a shard's progress in its latest epoch.
+type Recovery struct {
+	Epoch model.RecoveryEpoch `msg:"e"`
+	Phase RecoveryPhase       `msg:"p"`
+}
+
+// MayLackPins reports whether a fork may still claim a pin, or depend on a lost repository's pin.
+func (r Recovery) MayLackPins() bool { return r.Phase < ReleasingPins }
+
+// BlobKey names a blob that Repo has published.
+type BlobKey struct {
+	Repo model.RepoID `msg:"r"`
+	Blob model.BlobID `msg:"b"`
+}
+
+// PinClaim states that Key.Fork depends on Key.Parent at Seq. With Seq 0 it reads no layer of the
+// parent, but needs the parent's pins.
+type PinClaim struct {
+	Key PinKey `msg:"k"`
+	Seq uint64 `msg:"s"`
+}
+
+// Encode returns the command as log entry data.
+func (c *Command) Encode() []byte {
+	return appendValue(append(make([]byte, 0, 1+c.Msgsize()), byte(c.Version.Normalize())), c)
+}
+
+// DecodeCommand parses log entry data.
+func DecodeCommand(data []byte) (*Command, error) {
+	if len(data) == 0 || data[0] == 0 || data[0] > byte(model.SupportedClusterVersion) {
+		return nil, fmt.Errorf("log command starts with %#x, expected format version 1 to %d", data[:min(len(data), 1)], model.SupportedClusterVersion)
+	}
+	command := &Command{Version: model.ClusterVersion(data[0])}
+	if _, err := command.UnmarshalMsg(data[1:]); err != nil {
+		return nil, fmt.Errorf("decode log command: %w", err)
+	}
+	return command, nil
+}
+
+// GetEffect returns the effect that the command carries, or nil.
+func (c *Command) GetEffect() *Effect {
+	switch {
+	case c.Commit != nil:
+		return &c.Commit.Effect
+	case c.FinishFork != nil:
+		return c.FinishFork.Effect
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package catalog
+
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// A fork takes three entries: Create (pending) in its own shard, Pin in its parent's, and
+// FinishFork in its own. The pending record exists before the pin, and ids are never reused,
+// so a pin whose fork is released or absent is garbage for good.
+
+// addPins returns the existing pin of a fork that has one. The others share a new pin.
+// If there are others and the parent is not live, it changes nothing and fails for all.
+func (c *Catalog) addPins(command *AddPins) Outcome {
+	current, err := c.GetLiveRepository(command.Parent)
+	var shared *Pin
+	if err == nil {
+		shared = newPin(current)
+	}
+	pins, addedCount := make([]*Pin, len(command.Forks)), 0
+	for index, fork := range command.Forks {
+		key := makePinKey(PinKey{Parent: command.Parent, Fork: fork})
+		if pins[index] = getRow[Pin](&c.overlay, key); pins[index] != nil {
+			continue
+		}
+		if err != nil {
+			return Outcome{Err: err}
+		}
+		c.insertRow(key, shared)
+		pins[index] = shared
+		addedCount++
+	}
+	if addedCount > 0 {
+		c.addPinCount(new(*current), shared.Seq, addedCount)
+	}
+	return Outcome{Pins: pins}
+}
+
+func newPin(parent *model.Repository) *Pin {
+	state := &parent.State
+	pin := &Pin{
+		Seq: state.Seq, Lineage: state.Lineage, Format: state.Format, DefaultBranch: state.DefaultBranch,
+		InheritedBytes: parent.InheritedBytes + parent.SizeBytes,
+	}
+	if state.Seq > 0 {
+		pin.Lineage.Ancestors = append(slices.Clip(state.Lineage.Ancestors), state.GetSnapshot())
+	}
+	return pin
+}
+
+func (c *Catalog) removePin(key PinKey) {
+	pin := getRow[Pin](&c.overlay, makePinKey(key))
+	if pin == nil {
+		return
+	}
+	parent := *c.GetRepository(key.Parent)
+	c.removeRow(makePinKey(key))
+	if remaining := c.addPinCount(&parent, pin.Seq, -1); remaining == 0 {
+		c.collectUnpinned(key.Parent, pin.Seq)
+		if pin.Seq < parent.State.Seq {
+			c.unpinned[key.Parent] = c.applied
+		}
+		c.releaseIfUnused(&parent)
+		c.observer.OnRepositoryChange(&parent)
+	}
+}
+
+// addPinCount stores parent with delta more pins at seq and returns the number of pins at seq.
+func (c *Catalog) addPinCount(parent *model.Repository, seq uint64, delta int) int {
+	parent.PinCount += delta
+	c.putRepository(parent)
+	key, count := appendNumber(makeRepoKey(pinnedSeqTable, parent.State.ID), seq), delta
+	if row := getRow[numberRow](&c.overlay, key); row != nil {
+		count += int(*row)
+	}
+	if count == 0 {
+		c.removeRow(key)
+	} else {
+		c.putRow(key, new(numberRow(count)))
+	}
+	return count
+}
+
+func (c *Catalog) finishFork(command *Command) Outcome {
+	finish := command.FinishFork
+	pending := c.GetRepository(finish.Repo)
+	if pending == nil || pending.Phase != model.PendingFork {
+		return Outcome{Err: status.Errorf(status.Unavailable, "the creation of fork %s was aborted", finish.Repo)}
+	}
+	fork := *pending
+	fork.Phase = model.Live
+	fork.InheritedBytes = finish.Pin.InheritedBytes
+	fork.State.Lineage = finish.Pin.Lineage
+	fork.State.Format = finish.Pin.Format
+	fork.State.DefaultBranch = finish.Pin.DefaultBranch
+	if finish.Effect != nil {
+		c.appendEffect(&fork, finish.Effect)
+	}
+	c.putRepository(&fork)
+	c.removeRow(makeRepoKey(unsettledTable, finish.Repo))
+	return c.recordResult(command, appendValue(nil, &fork))
+}
+
+func (c *Catalog) abortFork(id model.RepoID) {
+	if fork := c.GetRepository(id); fork != nil && fork.Phase == model.PendingFork {
+		c.markDeleted(*fork)
+	}
+}
+
+// ListPinnedSeqs returns, in ascending order, up to limit pinned sequence numbers of a repository from firstSeq.
+func (c *Catalog) ListPinnedSeqs(id model.RepoID, firstSeq uint64, limit int) (seqs []uint64) {
+	if repository := c.GetRepository(id); repository == nil || repository.PinCount == 0 {
+		return nil
+	}
+	for seq := range scanRows[numberRow](&c.overlay, makeRepoKey(pinnedSeqTable, id), appendNumber("", firstSeq)) {
+		if seqs = append(seqs, parseNumber(seq)); len(seqs) == limit {
+			break
+		}
+	}
+	return seqs
+}
+
+// ListPins returns, in key order, up to limit pins that sort after the given one.
+func (c *Catalog) ListPins(after PinKey, limit int) []PinKey {
+	var keys []PinKey
+	for suffix := range scanRows[Pin](&c.overlay, pinTable, makePinKey(after)[len(pinTable):]+"\x00") {
+		keys = append(keys, PinKey{Parent: parseRepoID(suffix), Fork: parseRepoID(suffix[len(after.Parent):])})
+		if len(keys) == limit {
+			break
+		}
+	}
+	return keys
+}

@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+func (c *Catalog) createRepository(command *Command) Outcome {
+	repository := command.Create
+	if holder := c.FindRepository(repository.Name); holder != nil {
+		if holder.Phase == model.PendingFork {
+			// The pending fork may still be aborted, so the name is neither free nor taken.
+			return Outcome{Err: status.Errorf(status.Unavailable, "repository %s is being created", repository.Name)}
+		}
+		return Outcome{Err: status.Errorf(status.NameExists, "repository %s already exists", repository.Name)}
+	}
+	id := repository.State.ID
+	if c.GetRepository(id) != nil {
+		return Outcome{Err: status.Errorf(status.Unavailable, "repository id %s is in use", id)}
+	}
+	c.insertRow(nameTable+repository.Name, &id)
+	c.insertRow(makeRepoKey(repositoryTable, id), repository)
+	c.scheduleExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, id))
+	if repository.Phase == model.PendingFork {
+		c.insertRow(makeRepoKey(unsettledTable, id), new(numberRow))
+		return Outcome{}
+	}
+	return c.recordResult(command, appendValue(nil, repository))
+}
+
+func (c *Catalog) updateRepository(command *Command) Outcome {
+	current, err := c.GetLiveRepository(command.Update.Repo)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	repository, settings := *current, command.Update.Settings
+	if settings.TTLSeconds != nil {
+		key := makeRepoKey(repositoryTable, repository.State.ID)
+		c.cancelExpiry(repository.ExpiresAt, key)
+		repository.ExpiresAt = ComputeExpiry(command.Time, *settings.TTLSeconds)
+		c.scheduleExpiry(repository.ExpiresAt, key)
+	}
+	assignIfSet(&repository.State.DefaultBranch, settings.DefaultBranch)
+	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
+	assignIfSet(&repository.ReadOnly, settings.ReadOnly)
+	c.putRepository(&repository)
+	return c.recordResult(command, appendValue(nil, &repository))
+}
+
+func assignIfSet[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+func (c *Catalog) deleteRepository(command *Command) Outcome {
+	repository, err := c.GetLiveRepository(*command.Delete)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	if command.ByRepositoryToken && (repository.ReadOnly || repository.State.DenyForcePush) {
+		return Outcome{Err: status.Errorf(status.Forbidden,
+			"repository %q has read_only or deny_force_push set: deleting it requires a namespace write token or the admin token", repository.Name)}
+	}
+	c.markDeleted(*repository)
+	return c.recordResult(command, nil)
+}
+
+// markDeleted frees the name of a live repository or pending fork. Its data stays while it is pinned.
+func (c *Catalog) markDeleted(repository model.Repository) {
+	c.pinRecoveredVersion(&repository)
+	c.removeRow(nameTable + repository.Name)
+	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
+	repository.Phase = model.Deleted
+	c.putRepository(&repository)
+	if repository.State.Seq > 0 {
+		c.sweepBlobs(string(repository.State.ID[:]), "")
+	}
+	c.releaseIfUnused(&repository)
+	c.observer.OnRepositoryChange(&repository)
+}
+
+// releaseIfUnused gives up the database of a repository that neither it nor a fork can read.
+func (c *Catalog) releaseIfUnused(repository *model.Repository) {
+	if id := repository.State.ID; IsReleased(repository) {
+		delete(c.effects, id)
+		delete(c.unpinned, id)
+		c.released = append(c.released, id)
+		c.putRow(makeRepoKey(unsettledTable, id), new(numberRow))
+	}
+}
+
+func (c *Catalog) purgeRepository(id model.RepoID) {
+	if repository := c.GetRepository(id); repository != nil && IsReleased(repository) {
+		c.removeRow(makeRepoKey(unsettledTable, id))
+		c.removeRow(makeRepoKey(repositoryTable, id))
+	}
+}
+
+// ListUnsettled returns up to limit repositories after afterID that need a step from the shard's leader.
+// A pending fork that nobody is creating needs AbortFork. A released repository needs
+// Unpin in the shard of its parent, if it has one, and then Purge.
+func (c *Catalog) ListUnsettled(afterID model.RepoID, limit int) []*model.Repository {
+	var repositories []*model.Repository
+	for id := range scanRows[numberRow](&c.overlay, unsettledTable, string(afterID[:])+"\x00") {
+		if repositories = append(repositories, c.GetRepository(parseRepoID(id))); len(repositories) == limit {
+			break
+		}
+	}
+	return repositories
+}

@@ -1,0 +1,100 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+func generateCommand(random *rand.Rand, c *Catalog) Command {
+	drawID := func() model.RepoID { return model.RepoID{byte(1 + random.IntN(6))} }
+	id, now := drawID(), int64(c.GetAppliedIndex())*100
+	command := Command{Time: now}
+	switch random.IntN(12) {
+	case 0, 1:
+		command = newCreateCommand(id[0], fmt.Sprint("n/", random.IntN(5)), model.Phase(random.IntN(2)))
+		command.Create.ExpiresAt = ComputeExpiry(now, random.Int64N(4))
+	case 2:
+		command.FinishFork = &FinishFork{Repo: id}
+	case 3:
+		command.Pin = &AddPins{Parent: id, Forks: []model.RepoID{drawID(), drawID()}}
+	case 4:
+		command.Unpin = &PinKey{Parent: id, Fork: drawID()}
+	case 5:
+		command.Delete, command.Idempotency = &id, &model.Idempotency{Key: [16]byte{byte(random.IntN(30))}}
+	case 6:
+		command.Purge = &id
+	case 7:
+		command.Expire = true
+	case 8:
+		command.Update = &Update{Repo: id, Settings: model.RepoSettings{TTLSeconds: new(random.Int64N(4))}}
+	default:
+		command.Commit = &Commit{Repo: id}
+		if repository := c.GetRepository(id); repository != nil {
+			command.Commit.ExpectedSeq = repository.State.Seq
+		}
+		change := &command.Commit.Effect.Change
+		change.AddedBlobs = []model.Blob{{ID: model.Stage{Index: c.GetAppliedIndex()}.NewBlobID(0)}}
+		if visible := c.ListVisibleBlobs(id, math.MaxInt); len(visible) > 1 {
+			change.RetiredBlobs = []model.BlobID{visible[0].ID}
+		}
+	}
+	return command
+}
+
+func writeCheckpoint(c *Catalog, checkpoint *Checkpoint) MemoryStore {
+	store := c.store.(MemoryStore)
+	store.Write(checkpoint.ListRows())
+	c.FinishCheckpoint(checkpoint)
+	return store
+}
+
+// A catalog that checkpoints, abandons checkpoints and restarts behaves like one that never
+// does, and neither keeps a row once everything is deleted.
+func TestCatalog_checkpointsAreInvisible(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		expected, actual := New(MemoryStore{}, 0, nullObserver{}), New(MemoryStore{}, 0, nullObserver{})
+		applyToBoth := func(command Command) {
+			if expected.GetAppliedIndex() > seed { // The cluster is upgraded at some point.
+				command.Version = model.ClusterVersion2
+			}
+			require.Equal(t, applyNext(t, expected, command), applyNext(t, actual, command), "seed %d", seed)
+			require.Equal(t, listBlobs(expected), listBlobs(actual), "seed %d", seed)
+		}
+		var running *Checkpoint
+		for range 200 {
+			applyToBoth(generateCommand(random, expected))
+			switch step := random.IntN(20); {
+			case step < 2:
+				running = actual.BeginCheckpoint()
+			case step < 6 && running != nil:
+				writeCheckpoint(actual, running)
+				running = nil
+			case step == 6:
+				actual, running = New(writeCheckpoint(actual, actual.BeginCheckpoint()), actual.GetAppliedIndex(), nullObserver{}), nil
+			}
+		}
+		require.Equal(t, writeCheckpoint(expected, expected.BeginCheckpoint()), writeCheckpoint(actual, actual.BeginCheckpoint()), "seed %d", seed)
+
+		for _, key := range actual.ListPins(PinKey{}, math.MaxInt) {
+			applyToBoth(Command{Unpin: &key})
+		}
+		for _, repository := range slices.Collect(actual.ListByID(model.RepoID{})) {
+			id := &repository.State.ID
+			for _, command := range []Command{{AbortFork: id}, {Delete: id}, {Purge: id}} {
+				applyToBoth(command)
+			}
+		}
+		applyToBoth(Command{Time: math.MaxInt64, Expire: true})
+		remaining := slices.Sorted(maps.Keys(writeCheckpoint(actual, actual.BeginCheckpoint())))
+		require.Equal(t, []string{retiredIndexKey, attemptLogKey}, remaining, "seed %d", seed)
+	}
+}

@@ -1,0 +1,139 @@
+package shardapi
+
+import (
+	"cmp"
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+// CreateCall is one attempt of a CreateRequest.
+type CreateCall struct {
+	Attempt model.Attempt
+	Request CreateRequest
+}
+
+// ChangeCall is one attempt to update or delete a repository.
+type ChangeCall struct {
+	Attempt     model.Attempt
+	Target      Target
+	Idempotency *model.Idempotency
+	Settings    model.RepoSettings
+}
+
+// PushCall is one attempt of a PushRequest. Upload is set if the pack was spooled.
+type PushCall struct {
+	Attempt model.Attempt
+	Request PushRequest
+	Upload  uint64
+}
+
+// ResolveCall asks for the outcome of an unanswered attempt.
+type ResolveCall struct {
+	Shard   model.ShardID
+	Attempt model.Attempt
+}
+
+// WriteResponse is the outcome of an attempt.
+type WriteResponse struct {
+	// Result is an encoded model.Repository or model.PushResult; empty means the zero value.
+	Result []byte
+	// Index is a committed log index, the base of later attempts.
+	Index uint64
+	// Aborted is set by Resolve if the attempt was not and will never be applied.
+	Aborted bool
+}
+
+// UploadResponse names a spooled pack that the leader has validated and replicated.
+type UploadResponse struct {
+	Upload      uint64
+	UnpackError string
+}
+
+// AdvertiseCall holds the arguments of Backend.Advertise.
+type AdvertiseCall struct {
+	Target   Target
+	ForPush  bool
+	RefLimit int
+	Witness  model.Witness
+}
+
+// WitnessCall names the shard of GetWitness.
+//
+//msgp:tuple WitnessCall
+type WitnessCall struct {
+	Shard model.ShardID
+}
+
+// AdvertiseResponse is an advertisement and a committed log index.
+type AdvertiseResponse struct {
+	Advertisement Advertisement
+	Index         uint64
+}
+
+// FetchCall holds the arguments of Backend.Fetch.
+type FetchCall struct {
+	Target     Target
+	ProtocolV2 bool
+	Body       []byte
+	// OmitsPack is that of actorapi.FetchRequest.
+	OmitsPack bool `msg:",omitempty"`
+	Witness   model.Witness
+}
+
+// BrowseCall holds the arguments of Backend.Browse.
+type BrowseCall struct {
+	Target     Target
+	RequestURI string
+	Body       []byte
+}
+
+// EventsCall holds the arguments of Backend.ReadEvents.
+type EventsCall struct {
+	Target   Target
+	AfterSeq uint64
+}
+
+// ListCall holds the arguments of Backend.List for shards that have the same leader.
+type ListCall struct {
+	Shards    []model.ShardID
+	Token     model.TokenID
+	Prefix    string
+	AfterName string
+	Limit     int
+}
+
+// Repositories is a list of records in name order.
+type Repositories []*model.Repository
+
+// RepoRates is a list of request rates, highest first.
+type RepoRates []RepoRate
+
+// RevokeCall holds the arguments of Backend.RevokeToken for one shard.
+type RevokeCall struct {
+	Shard     model.ShardID
+	Token     model.TokenID
+	ExpiresAt int64
+}
+
+// ReceiptCall reads the receipt under Idempotency, after recording Receipt if Put is set.
+type ReceiptCall struct {
+	Name        string
+	Idempotency model.Idempotency
+	Put         bool
+	Receipt     []byte
+}
+
+// ReceiptResponse is a receipt, if Found.
+type ReceiptResponse struct {
+	Found   bool
+	Receipt []byte
+}
+
+const maxRepoRates = 10
+
+// KeepHighest sorts the list in place and returns its first elements.
+func (r RepoRates) KeepHighest() RepoRates {
+	slices.SortFunc(r, func(a, b RepoRate) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
+	return r[:min(len(r), maxRepoRates)]
+}

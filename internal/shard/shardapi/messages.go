@@ -1,0 +1,77 @@
+// Package shardapi defines the requests that a gateway sends to the owner of a repository.
+package shardapi
+
+import (
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false -file . -o messages_gen.go
+//msgp:ignore Backend Routable
+
+// Target names a repository and the credential whose signature, expiry, namespace and
+// access level the gateway has verified. The owner checks the rest.
+type Target struct {
+	Name string
+	// ID, if not zero, is the only repository that may answer: another one under Name is NotFound.
+	ID model.RepoID
+	// TokenID is zero for the admin token. A revoked token is Unauthenticated.
+	TokenID model.TokenID
+	// TokenRepo is the repository of a repository token. Any other is Forbidden.
+	TokenRepo model.RepoID
+}
+
+// CreateRequest creates the repository Target.Name, as a fork if Parent is set.
+// A fork takes its format and default branch from its parent.
+type CreateRequest struct {
+	Target        Target
+	Idempotency   *model.Idempotency
+	DefaultBranch string
+	Format        object.Format
+	TTLSeconds    int64
+	ReadOnly      bool
+	DenyForcePush bool
+	Parent        *Target
+	Ref           string
+	Commit        string
+	KeepsTags     bool `msg:",omitempty"`
+}
+
+// Advertisement is what a Git client learns from GET info/refs.
+type Advertisement struct {
+	Format        object.Format
+	DefaultBranch string
+	Refs          model.RefList
+}
+
+// PushRequest is one push.
+type PushRequest struct {
+	Target      Target
+	Updates     []model.RefUpdate
+	Atomic      bool
+	FromShallow bool
+	// AdmittedObjects may fail the checks of git/ingest. An owner that predates the field ignores
+	// it, and refuses what its own checks refuse.
+	AdmittedObjects []object.ID `msg:",omitempty"`
+	// RequiresNoRefs rejects the updates if the repository has a ref. An owner that predates the field ignores it.
+	RequiresNoRefs bool `msg:",omitempty"`
+	// Pack is a complete pack that travels in the log. A larger one is in
+	// Spool, which the gateway may still be writing.
+	Pack  []byte
+	Spool *model.Blob
+	// With Idempotency, an applied push records Receipt for Backend.GetReceipt.
+	Idempotency *model.Idempotency
+	Receipt     []byte
+}
+
+// Placement lists the nodes of a repository's shard.
+type Placement struct {
+	Owner    model.NodeID
+	Replicas []model.NodeID
+}
+
+// RepoRate is the recent request rate of one repository.
+type RepoRate struct {
+	Name              string
+	RequestsPerSecond float64
+}

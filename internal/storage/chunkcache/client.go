@@ -1,0 +1,79 @@
+package chunkcache
+
+import (
+	"context"
+	"path/filepath"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkfile"
+)
+
+// localDirtyBytes bounds the dirty pages of a node-local blob, which are charged to the
+// worker's cgroup and cannot be reclaimed before their writeback.
+const localDirtyBytes = 12 << 20
+
+// Client gives a worker access to blobs. Only control messages go through the node.
+type Client struct {
+	node transport.Endpoint
+}
+
+// NewClient returns a client of the node that called RegisterWorkerMethods.
+func NewClient(node transport.Endpoint) *Client { return &Client{node: node} }
+
+// Writer writes a new blob without buffering. If its process ends before Commit, the
+// node removes the file.
+type Writer struct {
+	ctx  context.Context
+	node transport.Endpoint
+	id   model.BlobID
+	file *chunkfile.Writer
+}
+
+// Create starts a blob that Commit makes durable in this node's store, replacing an
+// earlier blob with that id. Commit also uses ctx.
+func (c *Client) Create(ctx context.Context, id model.BlobID) (*Writer, error) {
+	return c.createWriter(ctx, id, chunkfile.DurableDirtyBytes)
+}
+
+// CreateLocal starts a node-local blob. A shared one is cached by other nodes and expires
+// when unused; any other is removed once a packstream.Stream has sent it.
+func (c *Client) CreateLocal(ctx context.Context, shared bool) (*Writer, error) {
+	if shared {
+		// It outlives the call. The dirty pages of several would fill the worker's cgroup, and the kernel
+		// would then stall the worker and flush every file of the machine in one burst.
+		return c.createWriter(ctx, newLocalID(true), chunkfile.DurableDirtyBytes)
+	}
+	return c.createWriter(ctx, newLocalID(false), localDirtyBytes)
+}
+
+func (c *Client) createWriter(ctx context.Context, id model.BlobID, dirtyBytes int64) (*Writer, error) {
+	response, err := createMethod.Call(ctx, c.node, &createRequest{ID: id})
+	if err != nil {
+		return nil, err
+	}
+	file, err := chunkfile.NewWriter(response.Directory, dirtyBytes)
+	if err != nil {
+		return nil, err
+	}
+	return &Writer{ctx: ctx, node: c.node, id: id, file: file}, nil
+}
+
+func (w *Writer) Write(data []byte) (int, error) { return w.file.Write(data) }
+
+// Commit ends the blob and makes it readable on every node.
+func (w *Writer) Commit() (model.Blob, error) {
+	defer w.file.Close()
+	if err := w.file.Finish(); err != nil {
+		return model.Blob{}, err
+	}
+	request := &commitRequest{Blob: model.Blob{ID: w.id, Size: w.file.Size()}, FileName: filepath.Base(w.file.Path())}
+	blob, err := commitMethod.Call(w.ctx, w.node, request)
+	if err != nil {
+		return model.Blob{}, err
+	}
+	return *blob, nil
+}
+
+// Abort removes the file. It has no effect after Commit.
+func (w *Writer) Abort() { w.file.Close() }

@@ -1,0 +1,113 @@
+package chunkcache
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkfile"
+)
+
+const (
+	sweepInterval = 10 * time.Second
+	idleRetention = 3 * time.Minute
+	// minOwnRetention protects a blob that this node created until the plans that name it
+	// have been opened. It is also the lifetime of an unread one-off blob.
+	minOwnRetention = time.Minute
+	// maxFileCount bounds the cache's file descriptors.
+	maxFileCount = 4096
+	// minEvictionInterval bounds the cost of eviction while files in use exceed the limits.
+	minEvictionInterval = 100 * time.Millisecond
+)
+
+type entry struct {
+	chunkfile.Usage
+	blob model.Blob
+	file *chunkfile.File
+}
+
+func (c *Cache) listEntries() []entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entries := make([]entry, 0, len(c.files))
+	for blob, file := range c.files {
+		entries = append(entries, entry{Usage: file.GetUsage(), blob: blob, file: file})
+	}
+	return entries
+}
+
+func (c *Cache) addStoredBytes(count int64) {
+	if c.estimatedBytes.Add(count) > c.config.MaxBytes {
+		c.evictionSignal.Notify()
+	}
+}
+
+func (c *Cache) runSweeps() {
+	for ticks := time.Tick(sweepInterval); ; {
+		select {
+		case now := <-ticks:
+			c.touchSources()
+			c.evictFiles(now)
+			chunkfile.RemoveAbandoned(c.getTemporaryDirectory(), now)
+		case <-c.evictionSignal:
+			c.evictFiles(time.Now())
+			time.Sleep(minEvictionInterval)
+		case <-c.lifetime.Done():
+			return
+		}
+	}
+}
+
+// evictFiles removes expired files, and the least recently used ones above the limits.
+// It removes only whole files: workers rely on a loaded chunk for as long as they have its file open.
+func (c *Cache) evictFiles(now time.Time) {
+	previousEstimate := c.estimatedBytes.Load()
+	entries := c.listEntries()
+	slices.SortFunc(entries, func(a, b entry) int { return a.LastUse.Compare(b.LastUse) })
+	fileCount, totalBytes := len(entries), int64(0)
+	for _, entry := range entries {
+		totalBytes += entry.DiskBytes
+	}
+	for _, entry := range entries {
+		overLimit := totalBytes > c.config.MaxBytes || fileCount > maxFileCount
+		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.blob, overLimit)) {
+			c.removeFile(entry.blob, entry.file)
+			fileCount--
+			totalBytes -= entry.DiskBytes
+		}
+	}
+	c.estimatedBytes.Add(totalBytes - previousEstimate)
+	storedBytes.Set(float64(totalBytes))
+}
+
+func (c *Cache) getRetention(blob model.Blob, overLimit bool) time.Duration {
+	switch {
+	case overLimit && !c.isOwn(blob):
+		return 0
+	case overLimit || IsOneOff(blob.ID):
+		return minOwnRetention
+	}
+	return idleRetention
+}
+
+// touchSources keeps the originals of the acquired, partly cached blobs from expiring
+// while a slow client has not reached them yet.
+func (c *Cache) touchSources() {
+	blobsByHolder := map[model.NodeID][]model.Blob{}
+	for _, entry := range c.listEntries() {
+		if entry.InUse && entry.StoredBytes < entry.blob.Size {
+			for _, holder := range c.listHolders(entry.blob) {
+				blobsByHolder[holder] = append(blobsByHolder[holder], entry.blob)
+			}
+		}
+	}
+	for holder, blobs := range blobsByHolder {
+		c.background.Go(func() {
+			ctx, cancel := context.WithTimeout(c.lifetime, sweepInterval)
+			defer cancel()
+			// The next sweep repeats a failed call.
+			_, _ = touchMethod.Call(ctx, c.config.Network.Peer(holder), &touchRequest{Blobs: blobs})
+		})
+	}
+}

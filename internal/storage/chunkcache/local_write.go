@@ -1,0 +1,34 @@
+package chunkcache
+
+import (
+	"context"
+	"io"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkfile"
+)
+
+// StartLocalWrite creates a node-local blob from what write produces, in the background and at the
+// pace of the disk, and then calls finish. The context of write ends when the cache closes.
+func (c *Cache) StartLocalWrite(write func(context.Context, io.Writer) error, finish func(model.Blob, error)) {
+	c.background.Go(func() { finish(c.writeLocal(write)) })
+}
+
+func (c *Cache) writeLocal(write func(context.Context, io.Writer) error) (model.Blob, error) {
+	file, err := chunkfile.NewWriter(c.getTemporaryDirectory(), chunkfile.DurableDirtyBytes)
+	if err != nil {
+		return model.Blob{}, err
+	}
+	defer file.Close()
+	if err := write(c.lifetime, file); err != nil {
+		return model.Blob{}, err
+	}
+	if err := file.Finish(); err != nil {
+		return model.Blob{}, err
+	}
+	blob := model.Blob{ID: newLocalID(true), Size: file.Size(), Node: c.config.Network.Self()}
+	return blob, c.installLocal(blob, file.Path())
+}
+
+// GetMaxBytes returns Config.MaxBytes.
+func (c *Cache) GetMaxBytes() int64 { return c.config.MaxBytes }

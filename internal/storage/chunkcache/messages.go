@@ -1,0 +1,81 @@
+package chunkcache
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// Methods between nodes.
+var (
+	touchMethod   = transport.NewMethod[touchRequest, empty](40)
+	discardMethod = transport.NewMethod[model.Blob, empty](41).WithTimeout(transport.ShortTimeout)
+)
+
+// Methods that a worker calls on its node.
+var (
+	loadMethod   = transport.NewMethod[loadRequest, loadResponse](50)
+	followMethod = transport.NewMethod[followRequest, followResponse](51)
+	createMethod = transport.NewMethod[createRequest, createResponse](52)
+	commitMethod = transport.NewMethod[commitRequest, model.Blob](53)
+)
+
+type empty struct{}
+
+// touchRequest counts as a read of each blob.
+type touchRequest struct {
+	Blobs []model.Blob
+}
+
+// loadRequest makes the chunks [First, End) readable.
+type loadRequest struct {
+	Blob       model.Blob
+	First, End int
+	Readahead  bool
+	// Repair is set after a read of the chunks has failed.
+	Repair bool
+}
+
+type loadResponse struct {
+	Path  string
+	Inode uint64
+	// Loaded is the chunkfile.ChunkSet of the file with that inode.
+	Loaded []byte
+}
+
+type followRequest struct {
+	ID     model.BlobID
+	Offset int64
+}
+
+// followResponse is a filestore.Progress.
+type followResponse struct {
+	Paths    []string
+	Inode    uint64
+	Size     int64
+	Complete bool
+}
+
+type createRequest struct {
+	ID model.BlobID
+}
+
+type createResponse struct {
+	Directory string
+}
+
+// commitRequest names a finished file in the directory of the createResponse.
+type commitRequest struct {
+	Blob     model.Blob
+	FileName string
+}
+
+// RowsRequest asks for the bytes [Start, End) of a row blob. Start is a multiple of chunkfile.ChunkBytes.
+type RowsRequest struct {
+	Blob       model.Blob
+	Start, End int64
+}
+
+// RowsResponse holds the bytes of a RowsRequest, which the replica has verified.
+type RowsResponse struct{ Data []byte }

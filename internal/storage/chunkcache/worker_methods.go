@@ -1,0 +1,62 @@
+package chunkcache
+
+import (
+	"context"
+	"path/filepath"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkfile"
+)
+
+// RegisterWorkerMethods serves the calls of a Client on mux.
+func (c *Cache) RegisterWorkerMethods(mux *transport.Mux) {
+	loadMethod.Handle(mux, c.handleLoad)
+	commitMethod.Handle(mux, c.handleCommit)
+	followMethod.Handle(mux, func(ctx context.Context, request *followRequest) (*followResponse, error) {
+		progress, err := c.config.Store.WaitForBytes(ctx, request.ID, request.Offset)
+		return (*followResponse)(&progress), err
+	})
+	createMethod.Handle(mux, func(_ context.Context, request *createRequest) (*createResponse, error) {
+		return &createResponse{Directory: c.getWriterDirectory(request.ID)}, nil
+	})
+}
+
+func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResponse, error) {
+	file, err := c.Acquire(request.Blob)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Release()
+	load := file.Load
+	if request.Repair {
+		load = file.Repair
+	}
+	if err := load(ctx, request.First, request.End); err != nil {
+		return nil, err
+	}
+	if request.Readahead {
+		file.StartReadahead(request.End, chunkfile.AllChunks)
+	}
+	// The range is added because a concurrent repair clears the set.
+	loaded := file.GetLoaded()
+	loaded.AddRange(request.First, request.End)
+	return &loadResponse{Path: file.Path(), Inode: file.Inode(), Loaded: loaded}, nil
+}
+
+func (c *Cache) getWriterDirectory(id model.BlobID) string {
+	if isNodeLocal(id) {
+		return c.getTemporaryDirectory()
+	}
+	return c.config.Store.GetTemporaryDirectory()
+}
+
+func (c *Cache) handleCommit(_ context.Context, request *commitRequest) (*model.Blob, error) {
+	blob := request.Blob
+	path := filepath.Join(c.getWriterDirectory(blob.ID), filepath.Base(request.FileName))
+	if !isNodeLocal(blob.ID) {
+		return &blob, c.config.Store.Install(blob.ID, path)
+	}
+	blob.Node = c.config.Network.Self()
+	return &blob, c.installLocal(blob, path)
+}

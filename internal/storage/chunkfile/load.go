@@ -1,0 +1,217 @@
+package chunkfile
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/status"
+)
+
+const (
+	// ReadaheadChunks is the number of chunks that one sequential reader loads concurrently.
+	ReadaheadChunks = 8
+	// Fetched chunks of a file above pacedFileBytes start their writeback at once, so that
+	// the kernel does not flush them in one burst.
+	pacedFileBytes = 256 << 20
+)
+
+var damagedChunks = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "gitfleet_blob_damaged_chunks_total", Help: "Reads of a stored chunk that failed or did not match its checksum.",
+})
+
+// load is the single-flight verification or fetch of one chunk.
+type load struct {
+	done chan struct{}
+	err  error
+}
+
+func checkRange(first, end, chunkCount int) error {
+	if first < 0 || first > end || end > chunkCount {
+		return status.Errorf(status.Internal, "chunk range [%d, %d) is outside a file of %d chunks", first, end, chunkCount)
+	}
+	return nil
+}
+
+// Load makes the chunks [first, end) readable. Loads that it has started outlive ctx,
+// because other callers may share them.
+func (f *File) Load(ctx context.Context, first, end int) error {
+	if err := checkRange(first, end, CountChunks(f.size)); err != nil {
+		return err
+	}
+	for {
+		index, pending := f.startLoads(first, end)
+		if pending == nil {
+			return nil
+		}
+		select {
+		case <-pending.done:
+		case <-ctx.Done():
+			return status.Errorf(status.Unavailable, "load chunk %d: %v", index, ctx.Err())
+		}
+		if pending.err != nil {
+			return pending.err
+		}
+		first = index + 1
+	}
+}
+
+// Repair is Load for chunks that may be damaged although they have been loaded.
+func (f *File) Repair(ctx context.Context, first, end int) error {
+	f.invalidateChunks()
+	return f.Load(ctx, first, end)
+}
+
+// invalidateChunks makes Load verify each chunk again. Damage is rarely confined to one.
+func (f *File) invalidateChunks() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	clear(f.loaded)
+}
+
+// StartReadahead starts loading up to ReadaheadChunks chunks of [first, end).
+func (f *File) StartReadahead(first, end int) {
+	f.startLoads(first, min(end, first+ReadaheadChunks, CountChunks(f.size)))
+}
+
+// startLoads starts a window of loads at the first missing chunk of [first, end), and
+// returns that chunk's load, or nil if there is none.
+func (f *File) startLoads(first, end int) (int, *load) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if first = f.loaded.FindMissing(first, end); first >= end {
+		return end, nil
+	}
+	for index := first; index < min(end, first+ReadaheadChunks); index++ {
+		if !f.loaded.contains(index) && f.loads[index] == nil {
+			f.loads[index] = &load{done: make(chan struct{})}
+			f.references++
+			go f.runLoad(index, f.loads[index], f.stored.contains(index))
+		}
+	}
+	return first, f.loads[first]
+}
+
+func (f *File) runLoad(index int, running *load, stored bool) {
+	ctx := context.Background()
+	if !stored {
+		running.err = f.fetchChunk(ctx, index)
+	} else if verifyBuffers.borrow(ctx, func(buffer []byte) error { return f.verifyChunk(f.file, index, buffer) }) != nil {
+		running.err = f.replaceChunk(ctx, index)
+	}
+	f.mutex.Lock()
+	delete(f.loads, index)
+	if running.err == nil {
+		f.loaded.AddRange(index, index+1)
+	}
+	f.mutex.Unlock()
+	f.Release()
+	close(running.done)
+}
+
+// verifyChunk checks a chunk and its part of the block table.
+func (f *File) verifyChunk(source io.ReaderAt, index int, buffer []byte) error {
+	chunk, err := f.readChunk(source, index, buffer)
+	if err != nil {
+		return err
+	}
+	table := make([]byte, getTableBytes(int64(len(chunk.Data))))
+	if _, err = source.ReadAt(table, f.getTableOffset(index)); err == nil {
+		err = verifyChecksum(table, chunk.Checksum)
+	}
+	if err != nil {
+		f.reportDamage(fmt.Errorf("block table of chunk %d: %w", index, err))
+	}
+	return err
+}
+
+func (f *File) getTableOffset(index int) int64 { return f.size + int64(index)*chunkTableBytes }
+
+func (f *File) fetchChunk(ctx context.Context, index int) error {
+	var mutex sync.Mutex
+	isStored := false
+	return f.fetch(ctx, index, func(chunk Chunk) (err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !isStored {
+			err = f.storeChunk(index, chunk)
+			isStored = err == nil
+		}
+		return err
+	})
+}
+
+func (f *File) replaceChunk(ctx context.Context, index int) error {
+	if err := f.fetchChunk(ctx, index); err != nil {
+		return err
+	}
+	return f.file.Sync()
+}
+
+func (f *File) storeChunk(index int, chunk Chunk) error {
+	f.mutex.Lock()
+	stored, checksum := f.stored.contains(index), f.checksums[index]
+	f.mutex.Unlock()
+	if len(chunk.Data) != getChunkLength(f.size, index) || stored && chunk.Checksum != checksum {
+		return status.Errorf(status.Unavailable, "fetched chunk %d (%d bytes, checksum %08x) belongs to different content",
+			index, len(chunk.Data), chunk.Checksum)
+	}
+	offset := int64(index) * ChunkBytes
+	if _, err := f.file.WriteAt(chunk.Data, offset); err != nil {
+		return err
+	}
+	if _, err := f.file.WriteAt(chunk.computeTable(), f.getTableOffset(index)); err != nil {
+		return err
+	}
+	if f.size > pacedFileBytes {
+		if err := syncRange(f.file, offset, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE); err != nil {
+			return err
+		}
+	}
+	if stored {
+		return nil
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.checksums[index] = chunk.Checksum
+	f.stored.AddRange(index, index+1)
+	f.storedBytes += int64(len(chunk.Data))
+	return nil
+}
+
+// WaitForChunk implements Source.
+func (f *File) WaitForChunk(ctx context.Context, index int) error {
+	return f.Load(ctx, index, index+1)
+}
+
+// ReadChunk implements Source. It verifies the chunk on every call, and leaves a damaged
+// one for the next Load to repair.
+func (f *File) ReadChunk(index int, buffer []byte) (Chunk, error) {
+	if err := checkRange(index, index+1, CountChunks(f.size)); err != nil {
+		return Chunk{}, err
+	}
+	return f.readChunk(f.file, index, buffer)
+}
+
+func (f *File) readChunk(source io.ReaderAt, index int, buffer []byte) (Chunk, error) {
+	f.mutex.Lock()
+	checksum := f.checksums[index]
+	f.mutex.Unlock()
+	chunk, err := readChunk(source, f.size, index, checksum, buffer)
+	if err != nil {
+		f.reportDamage(fmt.Errorf("chunk %d: %w", index, err))
+	}
+	return chunk, err
+}
+
+func (f *File) reportDamage(err error) {
+	damagedChunks.Inc()
+	slog.Warn("blob file is damaged", "path", f.Path(), "error", err)
+	f.invalidateChunks()
+}

@@ -1,0 +1,135 @@
+package filestore
+
+import (
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/durable"
+)
+
+// GetTemporaryDirectory returns the directory in which files for Install are written.
+func (s *Store) GetTemporaryDirectory() string { return filepath.Join(s.directory, "tmp") }
+
+func (s *Store) getShardDirectory(shard model.ShardID) string {
+	return filepath.Join(s.directory, strconv.FormatUint(uint64(shard), 10))
+}
+
+func (s *Store) getPath(id model.BlobID) string {
+	return filepath.Join(s.getShardDirectory(id.Stage().Shard), id.String())
+}
+
+// recoverDirectory also syncs every directory, because an earlier process may have ended
+// between a rename and its sync.
+func (s *Store) recoverDirectory(directory string) (err error) {
+	if s.directory, err = filepath.Abs(directory); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(s.GetTemporaryDirectory()), os.MkdirAll(s.directory, 0o700)); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(s.directory)
+	if err != nil {
+		return err
+	}
+	paths := []string{s.directory, filepath.Dir(s.directory)}
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(s.directory, entry.Name()))
+	}
+	return syncPaths(paths...)
+}
+
+// syncPaths syncs directories and regular files, which need the same system calls.
+func syncPaths(paths ...string) error {
+	for _, path := range paths {
+		if err := durable.SyncFile(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Install makes a finished file of the temporary directory the durable blob id,
+// replacing any earlier file.
+func (s *Store) Install(id model.BlobID, temporaryPath string) error {
+	if err := syncPaths(temporaryPath); err != nil {
+		return err
+	}
+	s.namespace.RLock()
+	defer s.namespace.RUnlock()
+	s.markUnreliable(id)
+	path := s.getPath(id)
+	if err := s.createShardDirectory(id.Stage().Shard); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	if err := syncPaths(filepath.Dir(path)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.unreliable, id)
+	return nil
+}
+
+// createShardDirectory syncs the parent only for the first blob of a shard in this process.
+func (s *Store) createShardDirectory(shard model.ShardID) error {
+	directory := s.getShardDirectory(shard)
+	_, isDurable := s.durableShards.Load(shard)
+	if _, err := os.Stat(directory); err == nil && isDurable {
+		return nil
+	}
+	s.durableShards.Delete(shard)
+	if err := errors.Join(os.MkdirAll(directory, 0o700), syncPaths(s.directory)); err != nil {
+		return err
+	}
+	s.durableShards.Store(shard, nil)
+	return nil
+}
+
+func (s *Store) listShards() ([]model.ShardID, error) {
+	entries, err := os.ReadDir(s.directory)
+	var shards []model.ShardID
+	for _, entry := range entries {
+		if shard, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
+			shards = append(shards, model.ShardID(shard))
+		}
+	}
+	return shards, err
+}
+
+func (s *Store) listFiles(shard model.ShardID) ([]model.BlobID, error) {
+	entries, err := os.ReadDir(s.getShardDirectory(shard))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var ids []model.BlobID
+	for _, entry := range entries {
+		if id, err := hex.DecodeString(entry.Name()); err == nil && len(id) == len(model.BlobID{}) {
+			ids = append(ids, model.BlobID(id))
+		}
+	}
+	return ids, err
+}
+
+// RemoveShard removes the shard's blobs at once. Acquired files stay readable.
+func (s *Store) RemoveShard(shard model.ShardID) error {
+	s.namespace.Lock()
+	defer s.namespace.Unlock()
+	s.closeFiles(func(id model.BlobID, _ *chunkfile.File) bool { return id.Stage().Shard == shard })
+	if err := os.RemoveAll(s.getShardDirectory(shard)); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.unreliable, func(id model.BlobID, _ bool) bool { return id.Stage().Shard == shard })
+	return nil
+}

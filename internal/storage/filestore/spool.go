@@ -1,0 +1,63 @@
+package filestore
+
+import (
+	"crypto/rand"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkfile"
+)
+
+// spoolDirtyBytes lets most spools be removed before any of their bytes reach the device.
+const spoolDirtyBytes = 256 << 20
+
+// Spool is a temporary blob that any node can Pull while it is being written.
+type Spool struct {
+	store *Store
+	id    model.BlobID
+	file  *chunkfile.Growing
+}
+
+// NewLocalID returns a random id for a node-local blob.
+func NewLocalID() (id model.BlobID) {
+	_, _ = rand.Read(id[4:]) // crypto/rand.Read never fails.
+	return id
+}
+
+// CreateSpool returns an empty spool. The caller must call Remove.
+func (s *Store) CreateSpool() (*Spool, error) {
+	file, err := chunkfile.NewGrowing(s.GetTemporaryDirectory(), spoolDirtyBytes)
+	if err != nil {
+		return nil, err
+	}
+	spool := &Spool{store: s, id: NewLocalID(), file: file}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spools[spool.id] = spool
+	return spool, nil
+}
+
+// Blob returns the source to pass to Pull.
+func (s *Spool) Blob() model.Blob {
+	return model.Blob{ID: s.id, Size: model.UnknownSize, Node: s.store.network.Self()}
+}
+
+func (s *Spool) Write(data []byte) (int, error) { return s.file.Write(data) }
+
+// Finish ends the content if err is nil, and otherwise fails every Pull of the spool.
+// Only the first call has an effect.
+func (s *Spool) Finish(err error) {
+	if err == nil {
+		err = s.file.Finish()
+	}
+	if err != nil {
+		s.file.Fail(err)
+	}
+}
+
+// Remove deletes the spool, which fails the Pulls that have not read all of it. It is idempotent.
+func (s *Spool) Remove() {
+	s.store.mutex.Lock()
+	delete(s.store.spools, s.id)
+	s.store.mutex.Unlock()
+	s.file.Close()
+}

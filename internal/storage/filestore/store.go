@@ -1,0 +1,202 @@
+// Package filestore keeps the durable blobs of a node's replicas and the spools of
+// uploads in progress, and copies them between nodes.
+package filestore
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	repairBytesPerSecond = 64 << 20
+	repairBurstBytes     = 4 << 20
+)
+
+var versionWarning = rate.Sometimes{Interval: time.Minute}
+
+// Store is the set of blobs in one directory. Its methods are safe for concurrent use.
+type Store struct {
+	directory     string
+	network       *transport.Network
+	nodes         model.Directory
+	repairLimiter *rate.Limiter
+	lifetime      context.Context
+	endLifetime   context.CancelFunc
+	background    sync.WaitGroup
+
+	// namespace excludes the removal of blobs (write lock) from their installation and
+	// from the cancellation of a retirement (read lock). It is acquired before mutex.
+	namespace sync.RWMutex
+	// durableShards has a key for each shard whose directory has been synced into its parent.
+	durableShards sync.Map
+
+	mutex     sync.Mutex
+	files     map[model.BlobID]*chunkfile.File
+	spools    map[model.BlobID]*Spool
+	transfers map[model.BlobID]*transfer
+	// transferStarted is closed and replaced when a transfer starts an attempt.
+	transferStarted chan struct{}
+	retired         map[model.BlobID]time.Time
+	// unreliable holds the blobs whose file is not yet durable or cannot be opened.
+	unreliable map[model.BlobID]bool
+	repairing  map[model.BlobID]bool
+}
+
+// Open removes the temporary files of an earlier process and serves the blobs on network.
+func Open(directory string, network *transport.Network, nodes model.Directory) (*Store, error) {
+	s := &Store{
+		network:         network,
+		nodes:           nodes,
+		repairLimiter:   rate.NewLimiter(repairBytesPerSecond, repairBurstBytes),
+		files:           map[model.BlobID]*chunkfile.File{},
+		spools:          map[model.BlobID]*Spool{},
+		transfers:       map[model.BlobID]*transfer{},
+		transferStarted: make(chan struct{}),
+		retired:         map[model.BlobID]time.Time{},
+		unreliable:      map[model.BlobID]bool{},
+		repairing:       map[model.BlobID]bool{},
+	}
+	if err := s.recoverDirectory(directory); err != nil {
+		return nil, err
+	}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	network.HandleHTTP("GET "+chunksPath, chunkfile.NewHandler(s.serveChunks))
+	s.background.Go(s.runSweeps)
+	s.background.Go(s.runScrub)
+	return s, nil
+}
+
+// Close stops background work and closes the files that are not in use.
+func (s *Store) Close() {
+	s.endLifetime()
+	s.background.Wait()
+	s.closeFiles(func(model.BlobID, *chunkfile.File) bool { return true })
+	s.removeTransfers(time.Now().Add(transferRetention))
+}
+
+// RepairLimiter returns the node's limit on repair traffic, in bytes per second.
+func (s *Store) RepairLimiter() *rate.Limiter { return s.repairLimiter }
+
+// Has reports whether the blob is durable here and not retired.
+func (s *Store) Has(id model.BlobID) bool {
+	_, err := os.Stat(s.getPath(id))
+	return err == nil && !s.isHidden(id)
+}
+
+func (s *Store) markUnreliable(id model.BlobID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unreliable[id] = true
+}
+
+func (s *Store) isHidden(id model.BlobID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, retired := s.retired[id]
+	return retired || s.unreliable[id]
+}
+
+// List returns the shard's blobs for which Has is true.
+func (s *Store) List(shard model.ShardID) ([]model.BlobID, error) {
+	ids, err := s.listFiles(shard)
+	return slices.DeleteFunc(ids, s.isHidden), err
+}
+
+// ListUnreliable returns the shard's blobs whose file is not yet durable or cannot be opened.
+// List omits them, but they occupy disk space until they are retired.
+func (s *Store) ListUnreliable(shard model.ShardID) (ids []model.BlobID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id := range s.unreliable {
+		if id.Stage().Shard == shard {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Acquire returns a blob's file, also if it is retired. The caller releases it.
+func (s *Store) Acquire(id model.BlobID) (*chunkfile.File, error) {
+	known := s.retainFile(id, nil)
+	if known != nil {
+		if known.IsLinked() {
+			return known, nil
+		}
+		s.closeFiles(func(_ model.BlobID, file *chunkfile.File) bool { return file == known })
+		known.Release()
+	}
+	file, err := s.openFile(id, known != nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.retainFile(id, file), nil
+}
+
+// openFile starts the replacement of a file that is invalid, or absent although it has existed.
+func (s *Store) openFile(id model.BlobID, hasExisted bool) (*chunkfile.File, error) {
+	file, err := chunkfile.Open(s.getPath(id), func(ctx context.Context, index int, store func(chunkfile.Chunk) error) error {
+		return s.FetchChunk(ctx, model.Blob{ID: id}, index, store)
+	})
+	if err == nil {
+		return file, nil
+	}
+	if _, isLater := errors.AsType[*durable.VersionError](err); isLater {
+		// The file stays as it is, but this node does not count as holding the blob.
+		s.markUnreliable(id)
+		versionWarning.Do(func() { slog.Error("cannot read a blob", "blob", id, "error", err) })
+	}
+	// chunkfile reports an invalid trailer as Unavailable, unlike a failure to open the file.
+	if status.GetCode(err) == status.Unavailable || hasExisted && errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("blob file is damaged", "blob", id, "error", err)
+		s.startReplacement(id)
+	}
+	return nil, status.Errorf(status.Unavailable, "blob %s is not readable on node %d: %v", id, s.network.Self(), errors.Unwrap(err))
+}
+
+// retainFile returns a reference to the open file of id. If there is none, it registers
+// opened, which may be nil.
+func (s *Store) retainFile(id model.BlobID, opened *chunkfile.File) *chunkfile.File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if existing := s.files[id]; existing != nil {
+		if opened != nil {
+			opened.Release()
+		}
+		return existing.Retain()
+	}
+	if opened != nil && len(s.files) < maxOpenFiles {
+		s.files[id] = opened.Retain()
+	}
+	return opened
+}
+
+// closeFiles drops the store's reference to the selected files.
+func (s *Store) closeFiles(selected func(model.BlobID, *chunkfile.File) bool) {
+	var dropped []*chunkfile.File
+	s.mutex.Lock()
+	for id, file := range s.files {
+		if selected(id, file) {
+			delete(s.files, id)
+			dropped = append(dropped, file)
+		}
+	}
+	s.mutex.Unlock()
+	// Closing a large unlinked file is slow, so the mutex is not held.
+	for _, file := range dropped {
+		file.Release()
+	}
+}

@@ -1,0 +1,155 @@
+// Package quota divides the memory and the CPU of a shared worker among its calls.
+//
+// Each call has an Account, and charges memory to it before allocating. A short call runs on the
+// worker's main thread; a few long ones get a thread each. Nothing waits for memory, so nothing
+// can deadlock on it: a charge that does not fit fails the call with status.NeedsExclusive, and
+// the node repeats the call in a worker with a cgroup of its own.
+package quota
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"gitfleet/internal/support/status"
+)
+
+var (
+	// ErrOverLimit refuses a call that no shared worker can run.
+	ErrOverLimit = status.Errorf(status.NeedsExclusive, "the call exceeds the limits of a shared worker")
+	errExhausted = status.Errorf(status.NeedsExclusive, "other calls occupy the budgets of the shared worker")
+)
+
+// Pool holds the budgets of the calls of one shared worker. It is safe for concurrent use.
+type Pool struct {
+	addLongCalls func(delta int)
+	heavyWork    *rate.Limiter
+
+	mutex                 sync.Mutex
+	shortBytes, longBytes int64
+	longCallCount         int
+}
+
+// NewPool returns an unused pool. A call runs addLongCalls(1) when it becomes long, which may
+// block, and addLongCalls(-1) at its end.
+func NewPool(addLongCalls func(delta int)) *Pool {
+	return &Pool{addLongCalls: addLongCalls, heavyWork: rate.NewLimiter(workBytesPerSecond, maxWorkBytes)}
+}
+
+// Account is the context of one call and the record of what it uses. It is safe for concurrent
+// use. An account that is nil or closed, or whose pool is nil, has no limit.
+type Account struct {
+	context.Context
+	pool *Pool
+
+	// pool.mutex guards these fields.
+	memoryBytes, workBytes int64
+	isLong, isClosed       bool
+	refusal                error
+}
+
+type contextKey struct{}
+
+// OpenAccount starts a call. p may be nil.
+func (p *Pool) OpenAccount(ctx context.Context) *Account { return &Account{Context: ctx, pool: p} }
+
+// FromContext returns the account that ctx derives from, or nil.
+func FromContext(ctx context.Context) *Account {
+	account, _ := ctx.Value(contextKey{}).(*Account)
+	return account
+}
+
+// Value implements context.Context.
+func (a *Account) Value(key any) any {
+	if key == (contextKey{}) {
+		return a
+	}
+	return a.Context.Value(key)
+}
+
+// IsLimited reports whether the call runs in a shared worker.
+func (a *Account) IsLimited() bool { return a != nil && a.pool != nil }
+
+// Charge reserves size bytes until Refund or Close. After a refusal, every later charge fails.
+func (a *Account) Charge(size int64) error { return a.addUsage(size, 0) }
+
+// Refund returns size charged bytes that are no longer reachable.
+func (a *Account) Refund(size int64) { _ = a.addUsage(-size, 0) }
+
+// Spend accounts for work that takes about as long as inflating and hashing workBytes.
+func (a *Account) Spend(workBytes int64) error { return a.addUsage(0, workBytes) }
+
+func (a *Account) addUsage(memoryBytes, workBytes int64) error {
+	if !a.IsLimited() {
+		return nil
+	}
+	a.pool.mutex.Lock()
+	wasLong := a.isLong
+	if a.refusal == nil && !a.isClosed {
+		a.refusal = a.setUsage(a.memoryBytes+memoryBytes, a.workBytes+workBytes)
+	}
+	becameLong, refusal := a.isLong != wasLong, a.refusal
+	a.pool.mutex.Unlock()
+	if becameLong {
+		a.pool.addLongCalls(1)
+	}
+	return refusal
+}
+
+func (a *Account) setUsage(memoryBytes, workBytes int64) error {
+	p, growth := a.pool, memoryBytes-a.memoryBytes
+	switch {
+	case memoryBytes > LongCallsBytes || workBytes > maxWorkBytes:
+		return ErrOverLimit
+	case !a.allowsWork(workBytes):
+		return errExhausted
+	case a.isLong && p.longBytes+growth <= LongCallsBytes:
+		p.longBytes += growth
+	case a.isLong:
+		return errExhausted
+	case max(memoryBytes, workBytes) <= shortCallBytes && p.shortBytes+growth <= ShortCallsBytes:
+		p.shortBytes += growth
+	case p.longCallCount < maxLongCalls && p.longBytes+memoryBytes <= LongCallsBytes:
+		p.shortBytes, p.longBytes = p.shortBytes-a.memoryBytes, p.longBytes+memoryBytes
+		p.longCallCount++
+		a.isLong = true
+	default:
+		return errExhausted
+	}
+	a.memoryBytes, a.workBytes = memoryBytes, workBytes
+	return nil
+}
+
+// allowsWork reports whether the call's work may grow to workBytes now.
+func (a *Account) allowsWork(workBytes int64) bool {
+	growth := workBytes - max(a.workBytes, freeWorkBytes)
+	return growth <= 0 || a.pool.heavyWork.AllowN(time.Now(), int(growth))
+}
+
+// GetRefusal returns the error of the first refused charge, or nil. It overrides the result of
+// the call, because code in between may have taken that error for a property of the data.
+func (a *Account) GetRefusal() error { return a.addUsage(0, 0) }
+
+// Close refunds everything and returns GetRefusal. It must be called once.
+func (a *Account) Close() error {
+	if !a.IsLimited() {
+		return nil
+	}
+	p := a.pool
+	p.mutex.Lock()
+	refusal, wasLong := a.refusal, a.isLong
+	if wasLong {
+		p.longBytes -= a.memoryBytes
+		p.longCallCount--
+	} else {
+		p.shortBytes -= a.memoryBytes
+	}
+	a.isClosed, a.refusal = true, nil
+	p.mutex.Unlock()
+	if wasLong {
+		p.addLongCalls(-1)
+	}
+	return refusal
+}

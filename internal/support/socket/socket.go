@@ -1,0 +1,201 @@
+// Package socket reads and writes connections with raw system calls. Those on a
+// non-blocking descriptor cannot block, and the ordinary path makes the runtime wake its
+// monitor thread and hand the processor to another thread.
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/pacing"
+)
+
+const readBufferBytes = 128 << 10
+
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
+
+// Conn buffers the reads of a non-blocking descriptor, and holds the buffer only while
+// it has unread bytes. It allows one reader and one writer at a time.
+type Conn struct {
+	net.Conn
+	// stallTimeout, if positive, fails a Write that makes no progress for that long.
+	stallTimeout time.Duration
+	// delaysAcknowledgments is set if the socket was accepted without TCP_QUICKACK.
+	delaysAcknowledgments bool
+	// hasUnansweredInput is set between a read and the next write.
+	hasUnansweredInput atomic.Bool
+	raw                syscall.RawConn
+	bulkSlot           pacing.Slot
+
+	input        *[readBufferBytes]byte
+	unread       []byte
+	readErr      error
+	output       []byte
+	isLastOutput bool
+	writeErr     error
+	hasStalled   bool
+	// The method values are stored to avoid an allocation per call.
+	readCallback, writeCallback func(descriptor uintptr) bool
+}
+
+// Wrap takes over an open TCP or Unix connection.
+func Wrap(conn net.Conn) *Conn {
+	raw, _ := conn.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
+	s := &Conn{Conn: conn, raw: raw}
+	s.readCallback, s.writeCallback = s.tryRead, s.tryWrite
+	return s
+}
+
+// WrapClient takes over a connection that was accepted without TCP_QUICKACK.
+func WrapClient(conn net.Conn, stallTimeout time.Duration) *Conn {
+	s := Wrap(conn)
+	s.stallTimeout, s.delaysAcknowledgments = stallTimeout, true
+	return s
+}
+
+func (s *Conn) Read(output []byte) (int, error) {
+	if s.input == nil {
+		if err := s.raw.Read(s.readCallback); err != nil {
+			return 0, err
+		}
+		if s.input == nil {
+			return 0, s.readErr
+		}
+	}
+	count := copy(output, s.unread)
+	if s.unread = s.unread[count:]; len(s.unread) == 0 {
+		readBuffers.Put(s.input)
+		s.input, s.unread = nil, nil
+	}
+	return count, nil
+}
+
+func (s *Conn) tryRead(descriptor uintptr) (done bool) {
+	input := readBuffers.Get().(*[readBufferBytes]byte)
+	count, errno := transferBytes(unix.SYS_RECVFROM, descriptor, input[:], 0)
+	if errno == 0 && count > 0 {
+		s.input, s.unread = input, input[:count]
+		s.hasUnansweredInput.Store(s.delaysAcknowledgments)
+		return true
+	}
+	readBuffers.Put(input)
+	switch errno {
+	case unix.EAGAIN:
+		if s.hasUnansweredInput.Swap(false) {
+			sendAcknowledgment(descriptor)
+		}
+		return false
+	case 0:
+		s.readErr = io.EOF
+	default:
+		s.readErr = os.NewSyscallError("read", errno)
+	}
+	return true
+}
+
+// sendAcknowledgment sends a delayed ACK, for which a client with Nagle's algorithm may be waiting.
+// The value 2 leaves later ones delayed. A failure costs only time.
+func sendAcknowledgment(descriptor uintptr) {
+	value := int32(2)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}
+
+// WriteLast writes data and ends the output. The FIN shares the last packet.
+func (s *Conn) WriteLast(data []byte) error {
+	s.isLastOutput = true
+	_, err := s.Write(data)
+	return err
+}
+
+// Reset closes the connection so that the peer sees an error instead of EOF.
+func (s *Conn) Reset() {
+	_ = s.raw.Control(func(descriptor uintptr) { // Both calls fail only after Close.
+		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	})
+	s.Close()
+}
+
+func (s *Conn) Write(data []byte) (int, error) {
+	s.hasUnansweredInput.Store(false)
+	s.output = data
+	err := s.raw.Write(s.writeCallback)
+	count := len(data) - len(s.output)
+	s.output = nil
+	s.endStall()
+	if err == nil {
+		err = s.writeErr
+	}
+	return count, err
+}
+
+func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
+	flags := unix.MSG_NOSIGNAL
+	if s.isLastOutput {
+		flags |= unix.MSG_MORE
+	}
+	for len(s.output) > 0 {
+		count, errno := transferBytes(unix.SYS_SENDTO, descriptor, s.output[:min(len(s.output), maxWriteBytes)], flags)
+		if errno == unix.EAGAIN {
+			s.beginStall()
+			return false
+		}
+		if errno != 0 {
+			s.writeErr = os.NewSyscallError("write", errno)
+			break
+		}
+		s.output = s.output[count:]
+	}
+	if s.isLastOutput {
+		_, _, _ = syscall.RawSyscall(unix.SYS_SHUTDOWN, descriptor, unix.SHUT_WR, 0) // The next read fails too if this does.
+	}
+	return true
+}
+
+// beginStall precedes a wait for the peer to read.
+func (s *Conn) beginStall() {
+	s.bulkSlot.Release()
+	if s.stallTimeout > 0 {
+		s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil
+	}
+}
+
+func (s *Conn) endStall() {
+	if s.hasStalled {
+		s.hasStalled = false
+		_ = s.SetWriteDeadline(time.Time{}) // It fails only after Close.
+	}
+}
+
+// maxWriteBytes bounds the duration of a raw system call, which cannot be preempted.
+const maxWriteBytes = 512 << 10
+
+// transferBytes receives into or sends a prefix of data, which is not empty.
+func transferBytes(trap, descriptor uintptr, data []byte, flags int) (int, syscall.Errno) {
+	for {
+		count, _, errno := syscall.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), uintptr(flags), 0, 0)
+		if errno != unix.EINTR {
+			return int(count), errno
+		}
+	}
+}
+
+// GetBulkSlot implements pacing.Writer.
+func (s *Conn) GetBulkSlot() *pacing.Slot { return &s.bulkSlot }
+
+// Control calls use with the descriptor, unless the connection is closed.
+func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }
+
+// HasUnreadBytes reports whether the kernel holds received bytes.
+func (s *Conn) HasUnreadBytes() bool {
+	count := 0
+	_ = s.raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	return count > 0
+}

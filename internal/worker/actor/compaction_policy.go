@@ -1,0 +1,147 @@
+package actor
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+// See journal/compaction-and-flattening.md.
+const (
+	// Compaction starts at any of these thresholds. An agent session of 54 pushes reaches none.
+	// compactionRowBytes bounds a database, which a checkpoint copies.
+	compactionPackCount   = 128
+	compactionInlineBytes = 2 << 20
+	compactionRowBytes    = 8 << 20
+	inlineBytesPerWeight  = compactionInlineBytes / compactionPackCount
+	rowBytesPerWeight     = compactionRowBytes / compactionPackCount
+	// blobPackWeight is the number of inline packs that one mergeable file counts as.
+	blobPackWeight = 8
+
+	// Pushes wait for compaction at any of these limits, which bound an actor and its database.
+	backlogPackCount   = 4096
+	backlogInlineBytes = 12 << 20
+	backlogRowBytes    = 64 << 20
+
+	// majorPackBytes is the size from which only a major compaction rewrites a pack.
+	majorPackBytes = 1 << 20
+	// sealedBytes is the size from which a pack or a layer is no longer rewritten.
+	sealedBytes = 32 << 20
+	// maxMergeBytes ends a merge, so that one cannot delay the next for long.
+	maxMergeBytes = 4 * sealedBytes
+	// mergeFactor makes sizes geometric: a merge takes in an older pack or layer only if
+	// that is at most this many times as large as the newer ones together.
+	mergeFactor = 2
+
+	// minFlattenBytes is the size below which layers count as equally small.
+	minFlattenBytes = 64 << 10
+	// maxKeptAncestors is the longest lineage after flattening, whatever the layers' sizes.
+	maxKeptAncestors = 12
+)
+
+// planMerge returns the range of packs that a minor or a major compaction has to merge now.
+// A minor one considers the packs after the newest one of majorPackBytes, and a major one
+// the others, so they can run concurrently.
+func planMerge(packs []*layer.Pack, isMajor bool) (chosen mergeRange, isDue bool) {
+	first, end := len(packs), len(packs)
+	for first > 0 && packs[first-1].GetSize() < majorPackBytes {
+		first--
+	}
+	if isMajor {
+		first, end = 0, first
+	}
+	chosen, totalWeight := chooseMergeRange(packs[first:end])
+	return mergeRange{first + chosen.first, first + chosen.end, chosen.weight}, totalWeight >= compactionPackCount
+}
+
+// requestCompactions asks the node for the compactions that are due in own.
+func requestCompactions(response *actorapi.PrepareResponse, own *layer.Layer) {
+	_, response.NeedsMinorCompaction = planMerge(own.Packs, false)
+	_, response.NeedsMajorCompaction = planMerge(own.Packs, true)
+}
+
+func isBacklogged(own *layer.Layer) bool {
+	if len(own.Packs) < backlogPackCount && own.InlineBytes < backlogInlineBytes {
+		return own.RowBytes >= backlogRowBytes
+	}
+	// Sealed packs and their inline indexes do not count, because no compaction would reduce them.
+	inlineBytes := own.InlineBytes
+	for _, stored := range own.Packs {
+		if isFile(stored) {
+			inlineBytes -= stored.GetInlineBytes()
+		}
+	}
+	_, totalWeight := chooseMergeRange(own.Packs)
+	return totalWeight >= backlogPackCount || inlineBytes >= backlogInlineBytes || own.RowBytes >= backlogRowBytes
+}
+
+func isFile(stored *layer.Pack) bool { return !stored.IsInline() && !stored.IsRows() }
+
+// mergeRange is packs[first:end]. Its weight measures what merging it would save.
+type mergeRange struct{ first, end, weight int }
+
+// chooseMergeRange partitions the unsealed packs, from the newest, into geometric
+// ranges. It returns the one of the greatest weight and the sum of all weights.
+func chooseMergeRange(packs []*layer.Pack) (best mergeRange, totalWeight int) {
+	var rowBytes int64
+	for _, stored := range packs {
+		rowBytes += stored.GetRowBytes()
+	}
+	for end := len(packs); end > 0; {
+		candidate := extendMergeRange(packs, end, rowBytes < compactionRowBytes)
+		if totalWeight += candidate.weight; candidate.weight > best.weight {
+			best = candidate
+		}
+		end = min(candidate.first, end-1)
+	}
+	return best, totalWeight
+}
+
+// extendMergeRange returns the longest range before end that is worth one merge. With keepsRows,
+// it adds no row blob that would turn the result into a file.
+func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) mergeRange {
+	candidate := mergeRange{first: end, end: end}
+	var mergedBytes, inlineBytes, rowBytes int64
+	for ; candidate.first > 0 && mergedBytes < maxMergeBytes; candidate.first-- {
+		older := packs[candidate.first-1]
+		size := older.GetSize()
+		if !older.IsInline() && (size >= sealedBytes || mergedBytes > 0 && size > mergeFactor*mergedBytes) {
+			break
+		}
+		if keepsRows && older.IsRows() && mergedBytes <= model.MaxRowMergeBytes && mergedBytes+size > model.MaxRowMergeBytes {
+			break
+		}
+		if mergedBytes += size; isFile(older) {
+			candidate.weight += blobPackWeight
+			continue
+		}
+		candidate.weight++
+		inlineBytes, rowBytes = inlineBytes+older.GetInlineBytes(), rowBytes+older.GetRowBytes()
+	}
+	if candidate.end-candidate.first == 1 && isFile(packs[candidate.first]) {
+		candidate.weight = 0
+	}
+	candidate.weight = max(candidate.weight, int((inlineBytes+inlineBytesPerWeight-1)/inlineBytesPerWeight))
+	if !keepsRows {
+		candidate.weight = max(candidate.weight, int((rowBytes+rowBytesPerWeight-1)/rowBytesPerWeight))
+	}
+	return candidate
+}
+
+// countKeptAncestors returns how many of the oldest layers flattening leaves shared.
+// The first one, usually a baseline with many forks, is never copied.
+func countKeptAncestors(ancestors []*layer.Layer) int {
+	keptCount, copiedBytes := len(ancestors), int64(0)
+	for ; keptCount > 1; keptCount-- {
+		older := ancestors[keptCount-1]
+		size := older.GetRefBytes()
+		for _, stored := range older.Packs {
+			size += stored.GetSize()
+		}
+		if keptCount <= maxKeptAncestors && (size >= sealedBytes || size > mergeFactor*max(copiedBytes, minFlattenBytes)) {
+			break
+		}
+		copiedBytes += size
+	}
+	return keptCount
+}

@@ -1,0 +1,201 @@
+package actor
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
+	newBlobPack := func(size int64) *layer.Pack { return &layer.Pack{DataBlob: &model.Blob{Size: size}} }
+	content, repo := make([]byte, model.MaxInlinePackBytes), model.NewRepoID(1)
+	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 16, "rows": 20, "mixed": 27} {
+		random := rand.New(rand.NewPCG(1, 1))
+		own := new(layer.Layer)
+		var pushedBytes, rewrittenBytes int64
+		for pushCount := 0; pushCount < 50_000 && pushedBytes < 8<<30; pushCount++ {
+			pushed := newBlobPack(300 + random.Int64N(1<<random.IntN(maxSizeBits+1)))
+			if size := pushed.GetSize(); size <= model.MaxInlinePackBytes {
+				pushed = &layer.Pack{Data: content[:size]}
+			} else if size <= model.MaxRowPackBytes {
+				pushed.DataBlob.Repo = repo
+			}
+			pushedBytes += pushed.GetSize()
+			packs := append(slices.Clip(own.Packs), pushed)
+			for _, isMajor := range []bool{false, true} {
+				for chosen, isDue := planMerge(packs, isMajor); isDue; chosen, isDue = planMerge(packs, isMajor) {
+					merged := newBlobPack(0)
+					for _, input := range packs[chosen.first:chosen.end] {
+						merged.DataBlob.Size += input.GetSize()
+					}
+					if merged.GetSize() <= model.MaxRowMergeBytes && (chosen.end-chosen.first > 1 || packs[chosen.first].IsInline()) {
+						merged.DataBlob.Repo = repo
+					}
+					rewrittenBytes += merged.GetSize()
+					packs = slices.Replace(packs, chosen.first, chosen.end, merged)
+				}
+			}
+			own = layer.New(&layer.Contents{Packs: packs})
+			require.Less(t, int64(len(own.Packs)), 2*compactionPackCount+16+3*pushedBytes/sealedBytes, name)
+			require.Less(t, own.InlineBytes, int64(2*compactionInlineBytes), name)
+			require.Less(t, own.RowBytes, int64(5*compactionRowBytes/2), name)
+		}
+		t.Logf("%s: %d MB pushed, %d packs, each byte rewritten %.1f times", name, pushedBytes>>20, len(own.Packs), float64(rewrittenBytes)/float64(pushedBytes))
+		require.Less(t, rewrittenBytes, 10*pushedBytes, name)
+	}
+}
+
+func TestHost_Compact_keepsConcurrentPushesAndIgnoresStaleResult(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	var commits []object.ID
+	pushCommits := func(count int) {
+		for range count {
+			commits = append(commits, r.pushCommit(mainBranch))
+		}
+	}
+	pushCommits(54)
+	require.Empty(t, r.stageCompaction().Staged)
+	pushCommits(compactionPackCount)
+	first, second := r.stageCompaction(), r.stageCompaction()
+	pushCommits(200)
+	response := r.push(first, second)
+	require.Equal(t, []int{0}, response.RowMutations)
+	require.True(t, response.NeedsMinorCompaction)
+	require.Nil(t, r.push(second).Effect)
+	require.Equal(t, []int{0}, r.compact().RowMutations)
+
+	r.checkpoint()
+	r.node.restartHosts()
+	view := r.openView()
+	require.Len(t, view.Store.ListPacks(), 1)
+	for _, id := range commits {
+		_, _, err := view.Store.ReadObject(id)
+		require.NoError(t, err)
+	}
+}
+
+func TestHost_Compact_majorAndMinorCommitInEitherOrder(t *testing.T) {
+	for first := range 2 {
+		r := newTestNode(t).createRepository()
+		var commits []object.ID
+		for number := range 2 * compactionPackCount {
+			if commits = append(commits, r.pushCommit(mainBranch)); number == compactionPackCount-1 {
+				content := make([]byte, majorPackBytes)
+				_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+				var builder gittest.PackBuilder
+				large := builder.AddCommit(content)
+				r.pushLarge(builder.Encode(), model.RefUpdate{Name: "refs/heads/large", New: large})
+			}
+		}
+		request := r.newStageRequest()
+		request.IsMajor = true
+		compactions := []actorapi.Mutation{r.stageRequest(request), r.stageCompaction()}
+		response := r.push(compactions[first])
+		require.Equal(t, first == 1, response.NeedsMajorCompaction)
+		require.Equal(t, first == 0, response.NeedsMinorCompaction)
+		r.push(compactions[1-first])
+
+		r.checkpoint()
+		r.node.restartHosts()
+		view := r.openView()
+		require.Len(t, view.Store.ListPacks(), 2)
+		for _, id := range commits {
+			_, _, err := view.Store.ReadObject(id)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func TestHost_Prepare_waitsForCompactionWhenBacklogged(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	var mutations []actorapi.Mutation
+	for index := range backlogPackCount + 1 {
+		id, data := r.node.newCommit()
+		mutations = append(mutations, newMutation(data, newUpdate(fmt.Sprint("heads/", index), object.ID{}, id)))
+	}
+	r.push(mutations[1:]...)
+	require.Equal(t, &actorapi.PrepareResponse{Backlogged: true, NeedsMinorCompaction: true}, r.push(mutations[0]))
+	require.Equal(t, make([]model.PushResult, 2), r.push(mutations[0], r.stageCompaction()).Results)
+	require.Equal(t, len(mutations), r.openView().Refs.Len())
+}
+
+// modelRepository pairs a repository with the refs and commits that it must have.
+type modelRepository struct {
+	*testRepository
+	refs    map[string]object.ID
+	commits map[object.ID]bool
+}
+
+// TestHost_forkChainsMatchModel checks that no combination of pushes, restricted forks,
+// flattening, checkpoints and restarts loses or leaks a ref or a commit.
+func TestHost_forkChainsMatchModel(t *testing.T) {
+	for seed, restrictionInterval := range []int{1000, 30, 3} {
+		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		node := newTestNode(t)
+		parents := map[object.ID]object.ID{}
+		chain := []*modelRepository{{node.createRepository(), map[string]object.ID{}, map[object.ID]bool{}}}
+		for range 1200 {
+			r := chain[max(0, len(chain)-1-random.IntN(4)/2)]
+			name := fmt.Sprint("refs/tags/", random.IntN(8))
+			old, exists := r.refs[name]
+			switch choice := random.IntN(20); {
+			case choice == 0:
+				r.checkpoint()
+			case choice == 1:
+				node.restartHosts()
+			case choice < 5 && exists:
+				require.Zero(t, r.push(newMutation(nil, model.RefUpdate{Name: name, Old: old}), r.stageCompaction()).Results[0])
+				delete(r.refs, name)
+			case choice < 10 && r == chain[len(chain)-1] && exists && random.IntN(restrictionInterval) == 0:
+				fork := &modelRepository{r.forkAt(name, ""), map[string]object.ID{name: old, mainBranch: old}, map[object.ID]bool{}}
+				for id := old; !id.IsZero(); id = parents[id] {
+					fork.commits[id] = true
+				}
+				chain = append(chain, fork)
+			case choice < 10 && r == chain[len(chain)-1]:
+				chain = append(chain, &modelRepository{r.fork(), maps.Clone(r.refs), maps.Clone(r.commits)})
+			default:
+				id := r.pushCommit(name)
+				r.refs[name], r.commits[id], parents[id] = id, true, old
+			}
+		}
+		require.Greater(t, len(chain), 5*actorapi.MaxAncestors)
+		for depth, r := range chain {
+			require.LessOrEqual(t, len(r.state.Lineage.Ancestors), actorapi.MaxAncestors+1)
+			view := r.openView()
+			require.Equal(t, r.refs, collectRefs(view), "seed %d, depth %d", seed, depth)
+			require.Equal(t, len(r.refs), view.Refs.Len())
+			for id := range parents {
+				if _, _, err := view.Store.ReadObject(id); r.commits[id] != (err == nil && hasObject(view, id)) {
+					t.Fatalf("seed %d, depth %d: commit %s is expected to be readable: %t, error: %v", seed, depth, id, r.commits[id], err)
+				}
+			}
+		}
+	}
+}
+
+func TestHost_ResolveForkPoint_rejectsWhatParentCannotSee(t *testing.T) {
+	root := newTestNode(t).createRepository()
+	task, solution := root.pushCommit(mainBranch), root.pushCommit(mainBranch)
+	parent := root.forkAt("task", task.String())
+	require.Equal(t, "task", parent.state.DefaultBranch)
+	require.Equal(t, map[string]object.ID{"refs/heads/task": task}, collectRefs(parent.openView()))
+	for _, request := range []actorapi.ForkPointRequest{
+		{Ref: "main"}, {Commit: solution.String()}, {Commit: "abc"}, {Ref: "a..b", Commit: task.String()}, {Ref: "HEAD", Commit: task.String()},
+	} {
+		request.Repo = parent.fork().state
+		_, err := root.node.host.ResolveForkPoint(t.Context(), &request)
+		require.Equal(t, status.Invalid, status.GetCode(err), err)
+	}
+}

@@ -1,0 +1,176 @@
+package actor
+
+import (
+	"context"
+	"crypto/sha256"
+	"log/slog"
+	"slices"
+
+	"github.com/maypok86/otter/v2"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:ignore derivedCache reachableSet
+
+const (
+	// The versions of the kinds of deriveSpec and of their results. One is part of every
+	// key, so workers of different versions never use each other's results.
+	reachableSetVersion = 1
+	changeTableVersion  = 128
+	derivedCloneVersion = 4
+)
+
+// derivedCache holds the results that the actors of one worker share.
+type derivedCache struct {
+	rebuiltEntries *odb.Cache
+	reachableSets  *otter.Cache[[16]byte, reachableSet]
+}
+
+type reachableSet struct {
+	*revwalk.Set
+	size uint32
+}
+
+func newDerivedCache() *derivedCache {
+	reachableSets := otter.Must(&otter.Options[[16]byte, reachableSet]{
+		MaximumWeight: quota.ReachableSetCacheBytes,
+		Weigher:       func(_ [16]byte, cached reachableSet) uint32 { return cached.size },
+	})
+	return &derivedCache{rebuiltEntries: odb.NewCache(quota.RebuiltEntryCacheBytes, ""), reachableSets: reachableSets}
+}
+
+// deriveSpec is the content of actorapi.DeriveRequest.Spec. It asks for the result of Clone, for the
+// change table of ChangeTablePack or, if both are nil, for the revwalk.Set of the objects reachable from Root.
+// No result depends on a restriction, so forks at any commit share them.
+type deriveSpec struct {
+	Format          object.Format
+	Lineage         model.Lineage
+	Clone           *uploadpack.Derivation
+	ChangeTablePack *int
+	Root            object.ID
+}
+
+// computeKey names the result by the packs that it depends on, and not by the lineage,
+// which differs between the forks of a parent that keeps moving.
+func (s *deriveSpec) computeKey(store *odb.Store) (key [16]byte, err error) {
+	identity, packCount := []byte{reachableSetVersion}, 0
+	switch {
+	case s.Clone != nil:
+		packCount = s.Clone.PackCount
+		identity, err = s.Clone.MarshalMsg([]byte{derivedCloneVersion})
+	case s.ChangeTablePack != nil:
+		identity, packCount = []byte{changeTableVersion}, *s.ChangeTablePack+1
+	default:
+		var root odb.Location
+		root, err = store.Locate(s.Root)
+		identity, packCount = append(identity, s.Root[:]...), root.Pack+1
+	}
+	packs := store.ListPacks()
+	for _, stored := range packs[:min(packCount, len(packs))] {
+		packKey := stored.Index.GetKey()
+		identity = append(identity, packKey[:]...)
+	}
+	digest := sha256.Sum256(identity)
+	return [16]byte(digest[:]), err
+}
+
+func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byte, vicinity actorapi.Vicinity) ([]byte, error) {
+	encoded, err := spec.MarshalMsg(nil)
+	if err != nil {
+		return nil, err
+	}
+	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Clone != nil || spec.ChangeTablePack != nil, Vicinity: vicinity}
+	requester := getRequester(ctx)
+	request.Namespace, request.Family, request.Repository = requester.Namespace, requester.Family, requester.Repository
+	return h.awaitDerived(ctx, request)
+}
+
+// requestOptional returns no data after any failure but overload, and the caller does without the result.
+// For example, the repository's own snapshot is not pinned and may no longer be exportable.
+func (e *fetchEnvironment) requestOptional(store *odb.Store, spec *deriveSpec, vicinity actorapi.Vicinity) ([]byte, error) {
+	key, err := spec.computeKey(store)
+	if err != nil {
+		return nil, err
+	}
+	data, err := e.host.requestDerived(e.ctx, spec, key, vicinity)
+	if code := status.GetCode(err); err != nil && e.ctx.Err() == nil && code != status.Overloaded && code != status.NeedsExclusive {
+		slog.Warn("continuing without a derived result", "repo_id", spec.Lineage.Ancestors[0].Repo, "error", err)
+		return nil, nil
+	}
+	return data, err
+}
+
+func (e *fetchEnvironment) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedPack, error) {
+	state := e.view.State
+	spec := &deriveSpec{Format: state.Format, Lineage: model.Lineage{Ancestors: state.Lineage.Ancestors}, Clone: derivation}
+	if derivation.PackCount > e.view.InheritedPackCount {
+		spec.Lineage.Ancestors = append(slices.Clip(spec.Lineage.Ancestors), state.GetSnapshot())
+	}
+	var vicinity actorapi.Vicinity
+	if commit, found := derivation.FindSingleCommit(); found && derivation.FilterKind == protocol.NoFilter {
+		vicinity = actorapi.Vicinity{FirstPack: e.view.Store.ListPacks()[0].Index.GetKey(), Generation: e.view.Store.GetCommit(commit).Generation}
+	}
+	failpoint.WaitIfHeld(failpoint.Planning)
+	data, err := e.requestOptional(e.view.Store, spec, vicinity)
+	if data == nil || err != nil {
+		return nil, err
+	}
+	derived := &uploadpack.DerivedPack{}
+	_, err = derived.UnmarshalMsg(data)
+	return derived, err
+}
+
+// BuildDerived implements actorapi.BuildDerived.
+func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	*getRequester(ctx) = request.GetRequester()
+	var spec deriveSpec
+	if _, err := spec.UnmarshalMsg(request.Spec); err != nil {
+		return nil, err
+	}
+	store, err := h.openLineage(ctx, spec.Format, spec.Lineage)
+	if err != nil {
+		return nil, err
+	}
+	defer verifyIndexes(store.ListPacks())
+	if key, err := spec.computeKey(store); err != nil {
+		return nil, err
+	} else if key != request.Key {
+		return nil, status.Errorf(status.Conflict, "lineage yields derive key %x instead of %x", key, request.Key)
+	}
+	environment := &fetchEnvironment{ctx: ctx, host: h}
+	response := &actorapi.DeriveResponse{Vicinity: request.Vicinity}
+	if spec.ChangeTablePack != nil {
+		return environment.buildChangeTable(store, *spec.ChangeTablePack)
+	}
+	if spec.Clone == nil {
+		response.Data, err = environment.buildReachableSet(store, &spec, request.IsLeaf)
+		return response, err
+	}
+	neighbors := make([]*uploadpack.DerivedPack, len(request.Neighbors))
+	for index, encoded := range request.Neighbors {
+		neighbors[index] = &uploadpack.DerivedPack{}
+		if _, err := neighbors[index].UnmarshalMsg(encoded); err != nil {
+			return nil, err
+		}
+	}
+	derived, err := spec.Clone.Build(store, environment, neighbors)
+	if err != nil {
+		return nil, err
+	}
+	if derived.Spool.Size > 0 {
+		response.Blobs = append([]model.Blob{derived.Spool}, derived.SharedSpools...)
+	}
+	response.Data, err = derived.MarshalMsg(nil)
+	return response, err
+}

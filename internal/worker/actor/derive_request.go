@@ -1,0 +1,37 @@
+package actor
+
+import (
+	"context"
+
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const (
+	// maxDeriveWaitCount keeps the calls that wait for derived results from filling a shared worker.
+	maxDeriveWaitCount = quota.MaxActorCalls / 4
+	// decodedDerivedFactor is the size of a decoded result relative to its encoding.
+	decodedDerivedFactor = 2
+)
+
+// awaitDerived returns the data of a derived result. Concurrent callers share one response.
+func (h *Host) awaitDerived(ctx context.Context, request *actorapi.DeriveRequest) ([]byte, error) {
+	defer h.deriveWaitCount.Add(-1)
+	if h.deriveWaitCount.Add(1) > maxDeriveWaitCount {
+		if err := h.requireExclusive("many calls wait for derived results"); err != nil {
+			return nil, err
+		}
+	}
+	select {
+	case result := <-h.deriveFlight.DoChan(string(request.Key[:]), func() (any, error) {
+		return actorapi.Derive.Call(context.Background(), h.node, request)
+	}):
+		if result.Err != nil {
+			return nil, result.Err
+		}
+		data := result.Val.(*actorapi.DeriveResponse).Data
+		return data, quota.FromContext(ctx).Charge(decodedDerivedFactor * int64(len(data)))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

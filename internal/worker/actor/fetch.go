@@ -1,0 +1,86 @@
+package actor
+
+import (
+	"bufio"
+	"context"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const (
+	spoolBufferBytes = 128 << 10
+	// spoolBytes covers the buffer and the inline bytes of the plan that needed the spool.
+	spoolBytes = 2 << 20
+)
+
+// Fetch implements actorapi.Fetch.
+func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*actorapi.FetchResponse, error) {
+	view, err := h.OpenView(ctx, &request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	environment := &fetchEnvironment{ctx: ctx, host: h, view: view}
+	response, err := uploadpack.Serve(uploadpack.Repository{
+		Store:          view.Store,
+		Visibility:     view.Visibility,
+		Refs:           &view.Refs,
+		DefaultBranch:  request.Repo.DefaultBranch,
+		RebuiltEntries: h.derived.rebuiltEntries,
+	}, environment, uploadpack.Request{Body: request.Body, ProtocolV2: request.ProtocolV2, OmitsPack: request.OmitsPack})
+	if err != nil {
+		return nil, err
+	}
+	return &actorapi.FetchResponse{Prefix: response.Prefix, Plan: response.Plan, SideBand: response.SideBand}, nil
+}
+
+// fetchEnvironment is the uploadpack.Environment of one call.
+type fetchEnvironment struct {
+	ctx  context.Context
+	host *Host
+	// view is nil while a derived result is built.
+	view *View
+}
+
+func (e *fetchEnvironment) CheckCost(revwalk.Cost) error { return e.ctx.Err() }
+
+func (e *fetchEnvironment) GetPackBlob(source *odb.Pack) model.Blob {
+	return source.Data.(*blobReader).blob
+}
+
+func (e *fetchEnvironment) OpenBlob(blob model.Blob) (uploadpack.BlobReader, error) {
+	return e.host.blobs.Open(e.ctx, blob)
+}
+
+func (e *fetchEnvironment) CreateBlob() (uploadpack.BlobWriter, error) {
+	if err := quota.FromContext(e.ctx).Charge(spoolBytes); err != nil {
+		return nil, err
+	}
+	file, err := e.host.blobs.CreateLocal(e.ctx, e.view == nil)
+	if err != nil {
+		return nil, err
+	}
+	return spoolWriter{bufio.NewWriterSize(file, spoolBufferBytes), file}, nil
+}
+
+// spoolWriter buffers the many short writes of a plan.
+type spoolWriter struct {
+	*bufio.Writer
+	file *chunkcache.Writer
+}
+
+func (w spoolWriter) Commit() (model.Blob, error) {
+	defer w.Abort()
+	if err := w.Flush(); err != nil {
+		return model.Blob{}, err
+	}
+	return w.file.Commit()
+}
+
+func (w spoolWriter) Abort() { w.file.Abort() }

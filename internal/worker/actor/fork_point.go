@@ -1,0 +1,115 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"strings"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revision"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+// ResolveForkPoint implements actorapi.ResolveForkPoint. A fork point that the parent
+// does not have gives status.Invalid.
+func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPointRequest) (*actorapi.ForkPointResponse, error) {
+	*getRequester(ctx) = request.Repo.GetFamilyKey()
+	// The unrestricted version bypasses the actor, where no later call can find it.
+	parent, err := h.loadVersion(ctx, &request.Repo, new(layer.Layer))
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(parent)
+	parent.store = parent.getStore(ctx)
+	start, err := parent.findStartRef(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	changes := []layer.RefChange{{Entry: layer.RefEntry{Ref: start}}}
+	defaultBranch, isBranch := strings.CutPrefix(start.Name, protocol.BranchPrefix)
+	commit, _ := parent.store.Find(cmp.Or(start.Peeled, start.ID))
+	hasCommit := parent.store.GetType(commit) == object.TypeCommit
+	if !isBranch {
+		// A clone of a fork at a tag should check that commit out.
+		defaultBranch = request.Repo.DefaultBranch
+		if hasCommit {
+			branch := model.Ref{Name: protocol.BranchPrefix + defaultBranch, ID: parent.store.GetID(commit)}
+			changes = append(changes, layer.RefChange{Entry: layer.RefEntry{Ref: branch}})
+		}
+	}
+	var tags keptTags
+	if request.KeepsTags && hasCommit {
+		if tags, err = parent.selectTags(ctx, commit, start.Name); err != nil {
+			return nil, err
+		}
+	}
+	d := h.newDraft(&request.Repo, &version{own: parent.own}, model.ClusterVersion1)
+	d.addRefChanges(append(changes, tags.changes...))
+	if tags.listPack != nil {
+		d.addPack(tags.listPack, d.nextOrdinal)
+		d.change.SizeBytes = tags.listPack.GetSize()
+	}
+	ancestors := request.Repo.Lineage.Ancestors
+	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID, TagList: tags.list}
+	return &actorapi.ForkPointResponse{
+		Effect:        layer.Encode(&d.effect),
+		Change:        model.Change{EffectID: d.effect.ID, SizeBytes: d.change.SizeBytes, Lineage: lineage},
+		DefaultBranch: defaultBranch,
+	}, nil
+}
+
+// findStartRef returns the one ref from which everything in the fork is reachable.
+func (v *version) findStartRef(ctx context.Context, request *actorapi.ForkPointRequest) (model.Ref, error) {
+	if request.Commit != "" {
+		id, err := request.Repo.Format.ParseID([]byte(request.Commit))
+		if err != nil {
+			return model.Ref{}, status.Errorf(status.Invalid, "commit: %v", err)
+		}
+		return v.newStartRef(ctx, cmp.Or(request.Ref, protocol.BranchPrefix+request.Repo.DefaultBranch), id)
+	}
+	resolver := revision.Resolver{Store: v.store, Visibility: visibility.NewChecker(ctx, v.store), Refs: v.refs, DefaultBranch: request.Repo.DefaultBranch}
+	ref, err := resolver.ResolveUnambiguous(request.Ref)
+	if err != nil {
+		return ref, revision.DescribeInvalid("ref", err)
+	}
+	if ref.Name != "" {
+		return ref, nil
+	}
+	location, err := v.store.Locate(ref.ID)
+	if err == nil {
+		location, err = revwalk.NewWalker(v.store, revwalk.NewContextMonitor(ctx)).Peel(location, new(revwalk.Set))
+	}
+	if err != nil {
+		return ref, err
+	}
+	return v.newStartRef(ctx, protocol.BranchPrefix+request.Repo.DefaultBranch, v.store.GetID(location))
+}
+
+// newStartRef returns a ref at the commit id. As in `git branch NAME COMMIT`, name is created
+// and not looked up, so the parent's refs cannot change its meaning.
+func (v *version) newStartRef(ctx context.Context, name string, id object.ID) (model.Ref, error) {
+	if !strings.HasPrefix(name, "refs/") {
+		name = protocol.BranchPrefix + name
+	}
+	if name == protocol.BranchPrefix+"HEAD" {
+		return model.Ref{}, status.Errorf(status.Invalid, "ref HEAD is not a branch name: omit ref to use the default branch")
+	}
+	if err := protocol.ValidateRefName(name); err != nil {
+		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)
+	}
+	location, found, err := visibility.NewChecker(ctx, v.store).Find(id)
+	if err != nil {
+		return model.Ref{}, err
+	}
+	if !found || v.store.GetType(location) != object.TypeCommit {
+		return model.Ref{}, status.Errorf(status.Invalid, "%s is not a commit of the parent repository", v.store.GetFormat().AppendHex(nil, id))
+	}
+	return model.Ref{Name: name, ID: id}, nil
+}

@@ -1,0 +1,93 @@
+// Package actor does the Git work of repositories inside a worker process.
+//
+// An actor is the cached state of one repository: a short list of immutable versions.
+// Every call names the committed version that it needs, so an actor that is missing,
+// behind or ahead costs time and cannot give a wrong answer.
+package actor
+
+import (
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+)
+
+// Config configures a Host.
+type Config struct {
+	// DataDirectory contains the node's databases. SpillDirectory is for temporary files.
+	DataDirectory  string
+	SpillDirectory string
+	// Node serves the worker-to-node methods of actorapi and chunkcache.
+	Node transport.Endpoint
+	// WaitForOutput blocks while earlier responses occupy too much memory.
+	WaitForOutput func()
+	// Quota is nil in a worker that runs one call at a time.
+	Quota *quota.Pool
+	// MaxResidentBytes bounds the actors and inherited layers that stay in memory.
+	MaxResidentBytes int64
+	// MaxActors additionally bounds the number of actors, unless it is 0.
+	MaxActors int
+}
+
+// Host runs the actors of one worker. It is safe for concurrent use.
+type Host struct {
+	dataDirectory string
+	quota         *quota.Pool
+	node          transport.Endpoint
+	waitForOutput func()
+	blobs         *chunkcache.Client
+	objects       *odb.Cache
+	derived       *derivedCache
+	resident      *residentSet
+	blobPacks     blobPackCache
+
+	// A holder of ownLoads never waits for another worker, so ExportLayer, which
+	// holders of layerLoads wait for, always makes progress.
+	ownLoads    *scheduler.Queue
+	layerLoads  *scheduler.Queue
+	layerFlight singleflight.Group
+	deltaBases  *deltaBaseCache
+	checkpoints checkpointLocks
+
+	deriveFlight    singleflight.Group
+	deriveWaitCount atomic.Int32
+}
+
+// NewHost returns a host without active actors.
+func NewHost(config Config) *Host {
+	objects := odb.NewCache(quota.ObjectCacheBytes, config.SpillDirectory)
+	return &Host{
+		dataDirectory: config.DataDirectory,
+		quota:         config.Quota,
+		node:          config.Node,
+		waitForOutput: config.WaitForOutput,
+		blobs:         chunkcache.NewClient(config.Node),
+		objects:       objects,
+		derived:       newDerivedCache(),
+		resident:      newResidentSet(config, objects),
+		ownLoads:      newLoadQueue("own-loads"),
+		deltaBases:    newDeltaBaseCache(),
+		layerLoads:    newLoadQueue("layer-loads"),
+	}
+}
+
+func newLoadQueue(name string) *scheduler.Queue {
+	return scheduler.NewQueue(scheduler.Config{Name: name, Capacity: quota.MaxLoads, MaxWaiting: scheduler.Unlimited})
+}
+
+// requireExclusive fails with status.NeedsExclusive in a shared worker.
+func (h *Host) requireExclusive(reason string) error {
+	if h.quota == nil {
+		return nil
+	}
+	return status.Errorf(status.NeedsExclusive, "an exclusive worker is required: %s", reason)
+}
+
+// isTooLarge reports whether layers of size bytes need an exclusive worker.
+func (h *Host) isTooLarge(size int64) bool { return h.quota != nil && size > quota.MaxLayerBytes }

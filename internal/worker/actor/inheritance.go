@@ -1,0 +1,197 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+	"weak"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+const (
+	// layerTimeout bounds the load of a layer, which no single caller may cancel.
+	layerTimeout  = time.Minute
+	maxDeltaBases = 256
+	// layerCopyCount covers the received frame, its payload and the decoded layer.
+	layerCopyCount = 3
+)
+
+// sharedLayer is a decoded ancestor. All forks in a worker share it.
+type sharedLayer struct {
+	*layer.Layer
+	openPacks []*odb.Pack
+}
+
+// inheritance is a loaded model.Lineage.
+type inheritance struct {
+	format  object.Format
+	lineage model.Lineage
+	// layers has one element per ancestor; packs is the concatenation of their packs.
+	layers []*layer.Layer
+	packs  []*odb.Pack
+	refs   layer.Refs
+}
+
+func (h *Host) newStore(inherited *inheritance, ownPacks []*odb.Pack) *odb.Store {
+	return odb.NewStore(inherited.format, h.objects, append(slices.Clip(inherited.packs), ownPacks...)).WithRestriction(h.newRestriction(inherited))
+}
+
+// openLineage returns the objects that a repository with lineage inherits.
+func (h *Host) openLineage(ctx context.Context, format object.Format, lineage model.Lineage) (*odb.Store, error) {
+	inherited, err := h.loadInheritance(ctx, format, lineage)
+	if err != nil {
+		return nil, err
+	}
+	return h.newStore(inherited, nil).WithAccount(quota.FromContext(ctx)), nil
+}
+
+func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineage model.Lineage) (*inheritance, error) {
+	pinLayer := func(snapshot model.Snapshot) *sharedLayer { return h.resident.pinLayer(ctx, snapshot) }
+	ancestors, err := loadMissing(lineage.Ancestors, pinLayer, func(snapshot model.Snapshot) (*sharedLayer, error) {
+		return h.awaitLayer(ctx, snapshot)
+	})
+	if err != nil {
+		return nil, err
+	}
+	inherited := &inheritance{format: format, lineage: lineage, layers: make([]*layer.Layer, len(ancestors))}
+	var size int64
+	for index, ancestor := range ancestors {
+		size += estimateLayerSize(ancestor.Layer)
+		inherited.layers[index] = ancestor.Layer
+		inherited.packs = append(inherited.packs, ancestor.openPacks...)
+	}
+	if h.isTooLarge(size) {
+		return nil, errLineageTooLarge
+	}
+	inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
+	return inherited, nil
+}
+
+// countPacks returns the number of packs in the oldest layerCount layers.
+func (i *inheritance) countPacks(layerCount int) (packCount int) {
+	for _, ancestor := range i.layers[:layerCount] {
+		packCount += len(ancestor.Packs)
+	}
+	return packCount
+}
+
+// loadMissing returns the value of each key. It loads concurrently those for which getCached returns nil.
+func loadMissing[Key, Value any](keys []Key, getCached func(Key) *Value, load func(Key) (*Value, error)) ([]*Value, error) {
+	values := make([]*Value, len(keys))
+	var loads errgroup.Group
+	for index, key := range keys {
+		if values[index] = getCached(key); values[index] == nil {
+			loads.Go(func() (err error) {
+				defer panics.Recover(&err, status.Internal)
+				values[index], err = load(key)
+				return err
+			})
+		}
+	}
+	return values, loads.Wait()
+}
+
+// awaitLayer joins or starts the one load of snapshot.
+func (h *Host) awaitLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
+	select {
+	case result := <-h.layerFlight.DoChan(fmt.Sprint(snapshot), func() (loaded any, err error) {
+		err = h.RunCall(context.Background(), func(ctx context.Context) (err error) {
+			if loaded, err = h.loadLayer(ctx, snapshot); errors.Is(err, quota.ErrOverLimit) {
+				return errLineageTooLarge
+			}
+			return err
+		})
+		return loaded, err
+	}):
+		if result.Err != nil {
+			return nil, fmt.Errorf("load ancestor %s at seq %d: %w", snapshot.Repo, snapshot.Seq, result.Err)
+		}
+		return result.Val.(*sharedLayer), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (h *Host) loadLayer(ctx context.Context, snapshot model.Snapshot) (*sharedLayer, error) {
+	if cached := h.resident.pinLayer(ctx, snapshot); cached != nil {
+		return cached, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, layerTimeout)
+	defer cancel()
+	permit, err := h.layerLoads.Acquire(ctx, scheduler.Request{Key: snapshot.Repo.GetKey()})
+	if err != nil {
+		return nil, err
+	}
+	defer permit.Release()
+	base := h.findDeltaBase(snapshot.Repo)
+	var delta *actorapi.InheritResponse
+	_, err = requestCharged(ctx, layerCopyCount, func(maxBytes int64) (_ int64, err error) {
+		request := &actorapi.InheritRequest{Snapshot: snapshot, Base: base.GetSnapshot(snapshot.Repo), MaxBytes: maxBytes}
+		if delta, err = actorapi.GetLayer.Call(ctx, h.node, request); err != nil {
+			return 0, err
+		}
+		return delta.OmittedBytes, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	loaded := new(sharedLayer)
+	if loaded.Layer, err = base.ApplyEncodedDelta(delta.Data); err != nil {
+		return nil, err
+	}
+	if h.isTooLarge(estimateLayerSize(loaded.Layer)) {
+		return nil, errLineageTooLarge
+	}
+	if loaded.openPacks, err = h.openPacks(ctx, loaded.Packs); err != nil {
+		return nil, err
+	}
+	h.deltaBases.Add(snapshot.Repo, weak.Make(loaded.Layer))
+	return loaded, h.resident.addLayer(snapshot, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
+}
+
+// deltaBaseCache refers to the last loaded layer of each ancestor, without keeping it in memory.
+type deltaBaseCache = lru.Cache[model.RepoID, weak.Pointer[layer.Layer]]
+
+func newDeltaBaseCache() *deltaBaseCache {
+	cache, _ := lru.New[model.RepoID, weak.Pointer[layer.Layer]](maxDeltaBases) // Fails only for a size below 1.
+	return cache
+}
+
+// findDeltaBase returns a version of repo's layer that is in memory, or the empty layer.
+func (h *Host) findDeltaBase(repo model.RepoID) *layer.Layer {
+	pointer, _ := h.deltaBases.Get(repo)
+	return cmp.Or(pointer.Value(), new(layer.Layer))
+}
+
+// ExportLayer implements actorapi.ExportLayer. It bypasses the actor, whose activation
+// may be waiting for another export.
+func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*actorapi.Payload, error) {
+	own, err := h.loadOwnLayer(ctx, snapshot.Repo.GetKey(), *snapshot, new(layer.Layer))
+	if err != nil {
+		return nil, err
+	}
+	if own.EffectID != snapshot.EffectID {
+		return nil, status.Errorf(status.NotFound, "repository %s has effect id %x at seq %d, expected %x: a forced recovery lost the snapshot",
+			snapshot.Repo, own.EffectID, snapshot.Seq, snapshot.EffectID)
+	}
+	delta := own.ComputeDelta(new(layer.Layer))
+	if err := quota.FromContext(ctx).Charge(2 * int64(delta.Msgsize())); err != nil { // The payload and its frame.
+		return nil, err
+	}
+	return &actorapi.Payload{Data: layer.Encode(delta)}, nil
+}

@@ -1,0 +1,110 @@
+package actor
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"weak"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/worker/layer"
+)
+
+// blobReader is the odb.Pack.Data of a pack that is not inline.
+type blobReader struct {
+	*chunkcache.File
+	blob model.Blob
+	// indexFile is open for as long as the pack's index is reachable. It is nil for an inline index.
+	indexFile *chunkcache.File
+}
+
+// blobPackCache lets versions and layers share an open pack for as long as one of them
+// is reachable. The garbage collector closes it afterwards.
+type blobPackCache struct {
+	packs sync.Map // model.BlobID to weak.Pointer[odb.Pack]
+}
+
+func (c *blobPackCache) get(id model.BlobID) *odb.Pack {
+	if pointer, found := c.packs.Load(id); found {
+		return pointer.(weak.Pointer[odb.Pack]).Value()
+	}
+	return nil
+}
+
+func (c *blobPackCache) add(id model.BlobID, opened *odb.Pack) {
+	pointer := weak.Make(opened)
+	c.packs.Store(id, pointer)
+	runtime.AddCleanup(opened, func(id model.BlobID) { c.packs.CompareAndDelete(id, pointer) }, id)
+}
+
+func openInlinePack(stored *layer.Pack) (*odb.Pack, error) {
+	index, err := pack.ParseIndex(stored.Index)
+	if err != nil {
+		return nil, fmt.Errorf("open pack %d of a repository database: %w", stored.Ordinal, err)
+	}
+	return odb.NewPack(index, pack.Bytes(stored.Data)), nil
+}
+
+func (h *Host) openPacks(ctx context.Context, stored []*layer.Pack) ([]*odb.Pack, error) {
+	getWithoutIO := func(stored *layer.Pack) (opened *odb.Pack) {
+		if !stored.IsInline() {
+			opened = h.blobPacks.get(stored.DataBlob.ID)
+		}
+		if opened == nil && (stored.IsInline() || stored.IsRows()) {
+			opened, _ = h.openPack(ctx, stored) // On a failure, the load runs and reports it.
+		}
+		return opened
+	}
+	return loadMissing(stored, getWithoutIO, func(stored *layer.Pack) (*odb.Pack, error) { return h.openPack(ctx, stored) })
+}
+
+func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, error) {
+	if stored.IsInline() {
+		return openInlinePack(stored)
+	}
+	index, indexFile, err := h.openIndex(ctx, stored)
+	if err != nil {
+		return nil, fmt.Errorf("open the index of pack %s: %w", stored.DataBlob.ID, err)
+	}
+	file, err := h.blobs.Open(ctx, *stored.DataBlob)
+	if err != nil {
+		return nil, fmt.Errorf("open pack %s: %w", stored.DataBlob.ID, err)
+	}
+	reader := &blobReader{File: file, blob: *stored.DataBlob, indexFile: indexFile}
+	runtime.AddCleanup(reader, closeBlobFile, file)
+	opened := odb.NewPack(index, reader)
+	h.blobPacks.add(stored.DataBlob.ID, opened)
+	return opened, nil
+}
+
+func (h *Host) openIndex(ctx context.Context, stored *layer.Pack) (*pack.Index, *chunkcache.File, error) {
+	if stored.IndexBlob != nil {
+		return h.mapIndex(ctx, *stored.IndexBlob)
+	}
+	index, err := pack.ParseIndex(stored.Index)
+	return index, nil, err
+}
+
+func (h *Host) mapIndex(ctx context.Context, blob model.Blob) (*pack.Index, *chunkcache.File, error) {
+	file, err := h.blobs.Open(ctx, blob)
+	if err != nil {
+		return nil, nil, err
+	}
+	var index *pack.Index
+	data, err := file.Map()
+	if err == nil {
+		index, err = pack.ParseIndex(data)
+	}
+	if err != nil {
+		closeBlobFile(file)
+		return nil, nil, err
+	}
+	runtime.AddCleanup(index, closeBlobFile, file)
+	return index, file, nil
+}
+
+func closeBlobFile(file *chunkcache.File) { _ = file.Close() }

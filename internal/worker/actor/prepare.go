@@ -1,0 +1,157 @@
+package actor
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+// draft accumulates the accepted mutations of one batch. Each mutation is decided on
+// store and refs, which include the ones before it.
+type draft struct {
+	host  *Host
+	state *model.RepoState
+	// base is the committed own layer.
+	base *layer.Layer
+	// canAddRows is set once every node of the cluster reads row blobs.
+	canAddRows bool
+
+	inherited    *inheritance
+	store        *odb.Store
+	refs         layer.Refs
+	nextOrdinal  int64
+	effect       layer.Effect
+	change       model.Change
+	commitDiffs  []actorapi.CommitDiff
+	rowMutations []int
+}
+
+func (h *Host) newDraft(state *model.RepoState, committed *version, clusterVersion model.ClusterVersion) *draft {
+	d := &draft{
+		host: h, state: state, base: committed.own, canAddRows: clusterVersion >= model.ClusterVersion2,
+		inherited: committed.inherited, store: committed.store, refs: committed.refs,
+	}
+	if packs := d.base.Packs; len(packs) > 0 {
+		// Ordinals below 0 belong to flattened ancestors.
+		d.nextOrdinal = max(0, packs[len(packs)-1].Ordinal+1)
+	}
+	d.effect = layer.Effect{ID: rand.Uint64() | 1, ParentID: state.EffectID, Time: time.Now().UnixMilli(), Totals: d.refs.GetTotals()}
+	return d
+}
+
+// Prepare implements actorapi.Prepare. A mutation that the client got wrong is rejected
+// alone. An error means that storage failed, and then nothing was decided.
+func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*actorapi.PrepareResponse, error) {
+	active, committed, err := h.getVersion(ctx, &request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	d := h.newDraft(&request.Repo, committed, request.ClusterVersion)
+	d.store = committed.getStore(ctx)
+	defer runtime.KeepAlive(d)
+	stagedWork, err := d.addCompactions(ctx, request.Mutations)
+	if err != nil {
+		return nil, err
+	}
+	if d.isEmpty() && isBacklogged(d.base) {
+		response := &actorapi.PrepareResponse{Backlogged: true}
+		requestCompactions(response, d.base)
+		return response, nil
+	}
+	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
+	for index := range request.Mutations {
+		if response.Results[index], err = d.addPush(ctx, index, &request.Mutations[index], stagedWork[index]); err != nil {
+			return nil, err
+		}
+	}
+	result := committed
+	if !d.isEmpty() {
+		if result, err = d.buildVersion(ctx); err != nil {
+			return nil, err
+		}
+		if err := h.setPrepared(request.Repo.ID, active, result); err != nil {
+			return nil, err
+		}
+		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs
+		response.RowMutations = d.rowMutations
+		requestCompactions(response, result.own)
+	}
+	if result.refs.Len() <= actorapi.MaxCachedRefs {
+		response.Refs = result.listRefs()
+	}
+	return response, nil
+}
+
+// addCompactions decodes the staged work of each mutation and adds the first compaction
+// that is still valid. A compaction changes no ref and no visible object, so it may
+// precede the pushes, which then see the lineage that their effect commits with.
+func (d *draft) addCompactions(ctx context.Context, mutations []actorapi.Mutation) ([]*staged, error) {
+	stagedWork := make([]*staged, len(mutations))
+	for index := range mutations {
+		if len(mutations[index].Staged) == 0 {
+			continue
+		}
+		work := new(staged)
+		err := layer.Decode(mutations[index].Staged, work)
+		if err == nil && work.Compaction != nil && d.isEmpty() {
+			if work.RowBytes > 0 {
+				work.Pack = d.newRowPack(work.Pack.Index, work.RowBytes, index)
+			}
+			if err = d.addCompaction(ctx, work.Compaction, work.Pack); d.isEmpty() {
+				d.rowMutations = nil
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		stagedWork[index] = work
+	}
+	return stagedWork, nil
+}
+
+func (d *draft) isEmpty() bool {
+	return len(d.effect.Changes) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil
+}
+
+// newRowPack returns the pack of a mutation as the effect's next row blob. The node adds its bytes to the log entry.
+func (d *draft) newRowPack(index []byte, size int64, mutationIndex int) *layer.Pack {
+	snapshot := model.Snapshot{Repo: d.state.ID, Seq: d.state.Seq + 1, EffectID: d.effect.ID}
+	blob := model.NewRowBlob(snapshot, uint8(len(d.rowMutations)), size)
+	d.rowMutations = append(d.rowMutations, mutationIndex)
+	return &layer.Pack{Index: index, DataBlob: &blob}
+}
+
+func (d *draft) addPack(added *layer.Pack, ordinal int64) {
+	added.Ordinal = ordinal
+	d.effect.AddedPacks = append(d.effect.AddedPacks, added)
+	d.change.AddedBlobs = append(d.change.AddedBlobs, added.ListFiles()...)
+}
+
+func (d *draft) addRefChanges(changes []layer.RefChange) {
+	d.refs = d.refs.WithChanges(changes)
+	d.effect.Changes = append(d.effect.Changes, changes...)
+	d.effect.Totals = d.refs.GetTotals()
+}
+
+// buildVersion completes d.change and returns the version that d.effect produces. The own
+// layer comes from the code that replays effects, so a reloaded actor has the same state.
+func (d *draft) buildVersion(ctx context.Context) (*version, error) {
+	own, err := d.base.Apply([]layer.Effect{d.effect})
+	if err != nil {
+		return nil, err
+	}
+	d.change.EffectID = d.effect.ID
+	for _, stored := range own.Packs {
+		d.change.SizeBytes += stored.GetSize()
+	}
+	if len(d.rowMutations) > 0 {
+		return d.host.buildVersion(ctx, d.inherited, own) // d.store would keep their bytes in memory.
+	}
+	return &version{inherited: d.inherited, own: own, store: d.store.WithAccount(nil), refs: d.inherited.refs.WithLayer(own)}, nil
+}

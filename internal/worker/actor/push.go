@@ -1,0 +1,196 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"gitfleet/internal/git/ingest"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/visibility"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+// push is the decision on one mutation. It changes the draft only in acceptChanges.
+type push struct {
+	draft         *draft
+	mutation      *actorapi.Mutation
+	mutationIndex int
+	// store is the draft's store with the pushed pack.
+	store *odb.Store
+	// rejections is nil, or has one reason per update.
+	rejections    []string
+	rejectedCount int
+}
+
+// addPush decides a mutation. The checks that need no objects come first, so that the
+// loser of a race costs no indexing.
+func (d *draft) addPush(ctx context.Context, mutationIndex int, mutation *actorapi.Mutation, work *staged) (model.PushResult, error) {
+	p := push{draft: d, mutation: mutation, mutationIndex: mutationIndex, store: d.store}
+	if p.checkCommands(); p.isRejected() {
+		return p.getResult(), nil
+	}
+	work, err := p.addPackToStore(ctx, work)
+	if err != nil {
+		return model.PushResult{}, err
+	}
+	if work.UnpackError != "" {
+		return p.rejectPack(work), nil
+	}
+	changes, err := p.checkTargets(ctx)
+	if err != nil {
+		return model.PushResult{}, err
+	}
+	if err := p.chargeChanges(); err != nil {
+		return model.PushResult{}, err
+	}
+	if p.checkCreations(changes); !p.isRejected() {
+		err = p.acceptChanges(ctx, changes, work.Pack)
+	}
+	return p.getResult(), err
+}
+
+// chargeChanges accounts for the search for conflicting names, and for merging the changes into
+// the refs, which happens in checkCreations, in acceptChanges and for the new version.
+func (p *push) chargeChanges() error {
+	const mergeCount, lookupWorkBytes = 3, 128
+	lookupCount := 0
+	for _, update := range p.iterateRemaining {
+		lookupCount += strings.Count(update.Name, "/")
+	}
+	account := p.store.GetAccount()
+	return cmp.Or(account.Spend(int64(lookupCount)*lookupWorkBytes), account.Charge(mergeCount*p.draft.refs.EstimateChangeBytes(len(p.mutation.Updates))))
+}
+
+// addPackToStore adds the pack of work, or the mutation's small pack if work is nil, to p.store.
+func (p *push) addPackToStore(ctx context.Context, work *staged) (*staged, error) {
+	if work == nil {
+		return p.indexSmallPack(ctx, p.mutation.Pack)
+	}
+	if work.Pack == nil || work.UnpackError != "" {
+		return work, nil
+	}
+	opened, err := p.draft.host.openPack(ctx, work.Pack)
+	if err == nil {
+		p.store = p.store.WithPack(opened)
+	}
+	return work, err
+}
+
+func (p *push) indexSmallPack(ctx context.Context, data []byte) (*staged, error) {
+	if len(data) == 0 {
+		return &staged{}, nil
+	}
+	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.mutation.AdmittedObjects...)
+	switch {
+	case errors.Is(err, pack.ErrInvalid):
+		return newRejectedPack(err), nil
+	case err != nil:
+		return nil, err
+	}
+	p.store = extended
+	return &staged{Pack: &layer.Pack{Data: data, Index: index}}, nil
+}
+
+func (p *push) rejectPack(work *staged) model.PushResult {
+	if !work.LacksObjects || !p.mutation.FromShallow {
+		return model.PushResult{UnpackError: work.UnpackError}
+	}
+	for index := range p.iterateRemaining {
+		p.rejectUpdate(index, reasonShallow)
+	}
+	return p.getResult()
+}
+
+// acceptChanges adds the remaining changes to the draft. It keeps the pack only if one of them
+// needs it, so a rejected push stores no object.
+func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pushed *layer.Pack) error {
+	d := p.draft
+	accepted := changes[:0]
+	for index, update := range p.iterateRemaining {
+		if update.New != update.Old {
+			accepted = append(accepted, changes[index])
+		}
+	}
+	needsPack, err := p.needsPushedPack(ctx, accepted)
+	if err != nil {
+		return err
+	}
+	if needsPack {
+		if d.canAddRows && len(pushed.Data) > model.MaxInlinePackBytes {
+			pushed = d.newRowPack(pushed.Index, pushed.GetSize(), p.mutationIndex)
+		}
+		d.addPack(pushed, d.nextOrdinal)
+		d.store = p.store
+		d.nextOrdinal++
+		p.recordCommitDiff(pushed)
+	}
+	d.addRefChanges(accepted)
+	return nil
+}
+
+// needsPushedPack reports whether the target of one of changes is not visible without the pushed pack.
+func (p *push) needsPushedPack(ctx context.Context, changes []layer.RefChange) (bool, error) {
+	stored := visibility.NewChecker(ctx, p.draft.store)
+	for _, change := range changes {
+		if id := change.Entry.Ref.ID; !id.IsZero() {
+			if _, isVisible, err := stored.Find(id); !isVisible {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// recordCommitDiff lets the node answer fetches with the accepted pack, if that is possible.
+func (p *push) recordCommitDiff(pushed *layer.Pack) {
+	packs := p.store.ListPacks()
+	index := packs[len(packs)-1].Index
+	if !index.IsCommitDiff() || !pushed.IsInline() {
+		return
+	}
+	position, _ := index.FindFirstCommit()
+	if commit := index.GetCommit(position); commit.CountParents() == 1 {
+		diff := actorapi.CommitDiff{MutationIndex: p.mutationIndex, Commit: index.GetID(position), Parent: index.GetID(commit.GetParent(0)), Index: pushed.Index}
+		p.draft.commitDiffs = append(p.draft.commitDiffs, diff)
+	}
+}
+
+// iterateRemaining yields the updates that have not been rejected.
+func (p *push) iterateRemaining(yield func(int, *model.RefUpdate) bool) {
+	for index := range p.mutation.Updates {
+		if (p.rejections == nil || p.rejections[index] == "") && !yield(index, &p.mutation.Updates[index]) {
+			return
+		}
+	}
+}
+
+// rejectUpdate rejects a remaining update, unless reason is empty.
+func (p *push) rejectUpdate(index int, reason string) {
+	if reason == "" {
+		return
+	}
+	if p.rejections == nil {
+		p.rejections = make([]string, len(p.mutation.Updates))
+	}
+	p.rejections[index] = reason
+	p.rejectedCount++
+}
+
+// isRejected reports whether no update can be accepted any more.
+func (p *push) isRejected() bool {
+	return p.rejectedCount == len(p.mutation.Updates) || p.mutation.Atomic && p.rejectedCount > 0
+}
+
+func (p *push) getResult() model.PushResult {
+	if p.isRejected() {
+		for index := range p.iterateRemaining {
+			p.rejectUpdate(index, reasonAtomic)
+		}
+	}
+	return model.PushResult{Rejections: p.rejections}
+}

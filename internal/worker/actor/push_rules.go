@@ -1,0 +1,197 @@
+package actor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/git/visibility"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/layer"
+)
+
+// The limits on a repository's refs, inherited ones included. A worker holds them in memory.
+const (
+	MaxRefCount          = 100_000
+	MaxTotalRefNameBytes = 8 << 20
+)
+
+// Reasons for rejecting an update.
+const (
+	reasonStale          = protocol.StaleReason
+	reasonAtomic         = "atomic push failure"
+	reasonShallow        = "shallow update not allowed"
+	reasonDuplicate      = "multiple updates for one ref not allowed"
+	reasonDefaultBranch  = "deletion of the current branch prohibited"
+	reasonDeletion       = "deletion prohibited"
+	reasonNonFastForward = "non-fast-forward"
+	reasonMissingObject  = "missing necessary objects"
+	reasonObjectFormat   = "object id is not in the repository's object format"
+	reasonNotCommit      = "a branch must point to a commit"
+)
+
+// checkCommands applies the rules that need no objects.
+func (p *push) checkCommands() {
+	var nameCounts map[string]int
+	if updates := p.mutation.Updates; len(updates) > 1 {
+		nameCounts = make(map[string]int, len(updates))
+		for index := range updates {
+			nameCounts[updates[index].Name]++
+		}
+	}
+	for index, update := range p.iterateRemaining {
+		if nameCounts[update.Name] > 1 {
+			p.rejectUpdate(index, reasonDuplicate)
+		} else {
+			p.rejectUpdate(index, p.checkCommand(update))
+		}
+	}
+}
+
+func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
+	if err := protocol.ValidateRefName(update.Name); err != nil {
+		return err.Error()
+	}
+	current, exists := p.draft.refs.Find(update.Name)
+	branch, isBranch := strings.CutPrefix(update.Name, protocol.BranchPrefix)
+	deletesBranch := isBranch && exists && update.New.IsZero()
+	switch {
+	case !update.New.IsZero() && len(update.New.Bytes()) != p.draft.state.Format.Size():
+		// A lookup compares only the bytes of the repository's format, so it could find a longer id.
+		return reasonObjectFormat
+	case current.ID != update.Old:
+		return reasonStale
+	case p.mutation.RequiresNoRefs && p.draft.refs.Len() > 0:
+		return protocol.HasRefsReason
+	case deletesBranch && branch == p.draft.state.DefaultBranch:
+		return reasonDefaultBranch
+	case deletesBranch && p.draft.state.DenyForcePush: // Otherwise the branch could be recreated anywhere.
+		return reasonDeletion
+	}
+	return ""
+}
+
+// checkTargets applies the rules on new values. The result has one element per update,
+// which is meaningful unless that is rejected.
+func (p *push) checkTargets(ctx context.Context) ([]layer.RefChange, error) {
+	changes := make([]layer.RefChange, len(p.mutation.Updates))
+	for index, update := range p.iterateRemaining {
+		ref := model.Ref{Name: update.Name, ID: update.New}
+		if !ref.ID.IsZero() {
+			reason, err := p.checkTarget(ctx, &ref, update.Old)
+			if err != nil {
+				return nil, err
+			}
+			p.rejectUpdate(index, reason)
+		}
+		changes[index] = p.draft.refs.NewChange(ref, update.Old)
+	}
+	return changes, nil
+}
+
+// checkTarget also sets ref.Peeled.
+func (p *push) checkTarget(ctx context.Context, ref *model.Ref, old object.ID) (reason string, err error) {
+	location, found, err := visibility.NewChecker(ctx, p.store).Find(ref.ID)
+	if !found {
+		return reasonMissingObject, err
+	}
+	isBranch := strings.HasPrefix(ref.Name, protocol.BranchPrefix)
+	switch objectType := p.store.GetType(location); {
+	case isBranch && objectType != object.TypeCommit:
+		return reasonNotCommit, nil
+	case isBranch && p.draft.state.DenyForcePush && !old.IsZero():
+		ancestor, err := p.store.Locate(old)
+		if err != nil {
+			return "", err
+		}
+		if isFastForward, err := p.newWalker(ctx).HasAncestor(location, ancestor); !isFastForward {
+			return reasonNonFastForward, err
+		}
+	case objectType == object.TypeTag:
+		if location, err = p.newWalker(ctx).Peel(location, new(revwalk.Set)); err != nil {
+			return "", err
+		}
+		ref.Peeled = p.store.GetID(location)
+	}
+	return "", nil
+}
+
+func (p *push) newWalker(ctx context.Context) *revwalk.Walker {
+	return revwalk.NewWalker(p.store, revwalk.NewContextMonitor(ctx))
+}
+
+// checkCreations rejects new refs that exceed a limit or cause a directory/file conflict.
+// As in Git, a deletion frees its name for the same push unless that is atomic.
+func (p *push) checkCreations(changes []layer.RefChange) {
+	var deletions []layer.RefChange
+	for index, update := range p.iterateRemaining {
+		if update.New.IsZero() {
+			deletions = append(deletions, changes[index])
+		}
+	}
+	names := refNamespace{existing: p.draft.refs.WithChanges(deletions)}
+	if len(changes) > 1 {
+		names.created, names.isAdded = p.listSortedNames(), make(map[string]bool)
+	}
+	totals := names.existing.GetTotals()
+	if p.mutation.Atomic {
+		names.existing = p.draft.refs
+	}
+	for index, update := range p.iterateRemaining {
+		if !update.Old.IsZero() || update.New.IsZero() {
+			continue
+		}
+		increased := totals.Add(&changes[index])
+		if increased.RefCount > MaxRefCount || increased.RefNameBytes > MaxTotalRefNameBytes {
+			p.rejectUpdate(index, reasonRefLimit)
+		} else if conflict := names.findConflict(update.Name); conflict != "" {
+			p.rejectUpdate(index, fmt.Sprintf("'%s' exists; cannot create '%s'", conflict, update.Name))
+		} else if totals = increased; index+1 < len(changes) {
+			names.isAdded[update.Name] = true
+		}
+	}
+}
+
+var reasonRefLimit = fmt.Sprintf("limit exceeded: a repository has at most %d refs with %d bytes of names",
+	MaxRefCount, MaxTotalRefNameBytes)
+
+// refNamespace finds refs that a client could not store together, such as a and a/b.
+type refNamespace struct {
+	existing layer.Refs
+	// created lists, in byte order, the names that the push may add. isAdded marks the accepted ones.
+	created []string
+	isAdded map[string]bool
+}
+
+func (p *push) listSortedNames() (names []string) {
+	for _, update := range p.iterateRemaining {
+		names = append(names, update.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// findConflict returns a ref that is above or below the new ref name, or "".
+func (n *refNamespace) findConflict(name string) string {
+	for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
+		directory := name[:end]
+		if _, exists := n.existing.Find(directory); exists || n.isAdded[directory] {
+			return directory
+		}
+	}
+	prefix := name + "/"
+	for below := range n.existing.Iterate(prefix) {
+		return below.Name
+	}
+	index, _ := slices.BinarySearch(n.created, prefix)
+	for ; index < len(n.created) && strings.HasPrefix(n.created[index], prefix); index++ {
+		if n.isAdded[n.created[index]] {
+			return n.created[index]
+		}
+	}
+	return ""
+}

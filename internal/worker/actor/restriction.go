@@ -1,0 +1,117 @@
+package actor
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// newRestriction returns nil unless the lineage is restricted. It reads nothing.
+func (h *Host) newRestriction(inherited *inheritance) *odb.Restriction {
+	format, lineage := inherited.format, inherited.lineage
+	if lineage.RestrictedCount == 0 {
+		return nil
+	}
+	restriction := &odb.Restriction{PackCount: inherited.countPacks(lineage.RestrictedCount), Root: *lineage.Root}
+	if lineage.TagList != nil {
+		restriction.TagList = *lineage.TagList
+	}
+	restriction.LoadReachable = func(ctx context.Context) (func(odb.Location) bool, error) {
+		return h.loadReachable(ctx, format, slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened), *lineage.Root)
+	}
+	return restriction
+}
+
+// loadReachable returns the test for reachability from root in the packs of ancestors.
+func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestors []model.Snapshot, root object.ID) (func(odb.Location) bool, error) {
+	spec := &deriveSpec{Format: format, Lineage: model.Lineage{Ancestors: ancestors}, Root: root}
+	store, err := h.openLineage(ctx, format, spec.Lineage)
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(store)
+	key, err := spec.computeKey(store)
+	if err != nil {
+		return nil, err
+	}
+	if reachable, found := h.derived.reachableSets.GetIfPresent(key); found {
+		return reachable.Contains, nil
+	}
+	data, err := h.requestDerived(ctx, spec, key, actorapi.Vicinity{})
+	if err != nil {
+		return nil, err
+	}
+	reachable := &revwalk.Set{}
+	if err := reachable.UnmarshalBinary(data); err != nil {
+		return nil, err
+	}
+	h.derived.reachableSets.Set(key, reachableSet{reachable, uint32(len(data) + len(store.ListPacks())*packOverheadBytes)})
+	return reachable.Contains, nil
+}
+
+// buildReachableSet encodes the objects that spec.Root reaches. A leaf derivation may not wait for
+// change tables; only release 0b2bdf3 requests the set as one.
+func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec, isLeaf bool) ([]byte, error) {
+	root, err := store.Locate(spec.Root)
+	if err != nil {
+		return nil, err
+	}
+	reachable, err := revwalk.NewWalker(store, e.CheckCost).SelectReachable(root, func(packIndex int) (io.ReadCloser, error) {
+		if isLeaf {
+			return nil, nil
+		}
+		return e.openChangeTable(store, &deriveSpec{Format: spec.Format, Lineage: spec.Lineage, ChangeTablePack: &packIndex})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reachable.MarshalBinary()
+}
+
+// openChangeTable returns nil if the pack has no table, or if that is unavailable.
+func (e *fetchEnvironment) openChangeTable(store *odb.Store, spec *deriveSpec) (io.ReadCloser, error) {
+	data, err := e.requestOptional(store, spec, actorapi.Vicinity{})
+	if len(data) == 0 {
+		return nil, err
+	}
+	var blob model.Blob
+	if _, err := blob.UnmarshalMsg(data); err != nil {
+		return nil, err
+	}
+	file, err := e.OpenBlob(blob)
+	if err != nil {
+		return nil, e.ctx.Err()
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, 0, blob.Size), file}, nil
+}
+
+// buildChangeTable returns the blob of a pack's change table, and no data if the pack has none.
+func (e *fetchEnvironment) buildChangeTable(store *odb.Store, packIndex int) (*actorapi.DeriveResponse, error) {
+	output, err := e.CreateBlob()
+	if err != nil {
+		return nil, err
+	}
+	defer output.Abort()
+	if err := revwalk.NewWalker(store, e.CheckCost).WriteChangeTable(output, packIndex); errors.Is(err, revwalk.ErrTooManyChanges) {
+		return &actorapi.DeriveResponse{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	blob, err := output.Commit()
+	if err != nil {
+		return nil, err
+	}
+	data, err := blob.MarshalMsg(nil)
+	return &actorapi.DeriveResponse{Data: data, Blobs: []model.Blob{blob}}, err
+}

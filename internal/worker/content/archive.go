@@ -1,0 +1,155 @@
+package content
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	archiveBufferBytes = 64 << 10
+	// maxSharedArchiveBytes is the largest uncompressed archive that a shared worker writes.
+	maxSharedArchiveBytes = 2 << 20
+	// compressorBytes is the state of a gzip writer.
+	compressorBytes = 1 << 20
+	tarBlockBytes   = 512
+)
+
+// sendArchive streams a directory as tar.gz. Equal requests give equal bytes.
+func (r *request) sendArchive() error {
+	source, root, err := r.resolveTypedPath(r.query.Get("ref"), object.TypeTree)
+	if err != nil {
+		return err
+	}
+	if !r.account.IsLimited() {
+		return r.writeArchive(r, source, root)
+	}
+	// A charge may be refused at any file, so a shared worker sends only a complete archive.
+	size, err := r.measureArchive(root)
+	if err == nil {
+		err = r.account.Charge(compressorBytes + 2*size)
+	}
+	var archive bytes.Buffer
+	if err == nil {
+		err = r.writeArchive(&archive, source, root)
+	}
+	if err == nil {
+		_, err = archive.WriteTo(r)
+	}
+	return err
+}
+
+func (r *request) writeArchive(destination io.Writer, source odb.Location, root object.ID) error {
+	output := bufio.NewWriterSize(destination, archiveBufferBytes)
+	compressor, _ := gzip.NewWriterLevel(output, gzip.BestSpeed) // The level is valid.
+	archive := archiveWriter{request: r, tar: tar.NewWriter(compressor), buffer: make([]byte, archiveBufferBytes), modifiedAt: r.getModificationTime(source)}
+	if err := r.walkTree("", root, archive.writeNode); err != nil {
+		return err
+	}
+	return errors.Join(archive.tar.Close(), compressor.Close(), output.Flush())
+}
+
+// getModificationTime returns the committer time of source. For a tree, Git uses the current
+// time, which would make equal requests differ.
+func (r *request) getModificationTime(source odb.Location) time.Time {
+	if r.store.GetType(source) != object.TypeCommit {
+		return time.Unix(0, 0)
+	}
+	return time.Unix(min(r.store.GetCommit(source).Time, maxJSONTime), 0)
+}
+
+// measureArchive adds up sizes from the pack indexes and stops at the shared worker's limit.
+func (r *request) measureArchive(root object.ID) (size int64, err error) {
+	err = r.walkTree("", root, func(path string, child node) error {
+		size += tarBlockBytes + int64(len(path))
+		if location, found := r.store.Find(child.id); found {
+			size += r.store.GetEntry(location).Size
+		}
+		if size > maxSharedArchiveBytes {
+			return quota.ErrOverLimit
+		}
+		return nil
+	})
+	return size, err
+}
+
+// walkTree visits every node beneath the tree id, a directory before its content. It omits empty directories.
+// It also omits the entries of an admitted tree with which an extraction could write outside its directory
+// or into .git: invalid names, and repeated ones, such as a symbolic link followed by a directory.
+func (r *request) walkTree(directory string, id object.ID, visit func(path string, child node) error) error {
+	entries, err := r.openChargedTree(id, indexedTreeFactor)
+	if err = cmp.Or(err, checkPathLength(directory)); err != nil {
+		return err
+	}
+	visitedNames := map[string]bool{}
+	for entries.Next() {
+		name := string(entries.Entry.Name)
+		if visitedNames[name] || object.ValidateEntryName(entries.Entry.Name) != nil {
+			continue
+		}
+		visitedNames[name] = true
+		path, child := directory+name, newNode(&entries.Entry)
+		isEmpty, err := r.isEmptyDirectory(child)
+		if err == nil && !isEmpty {
+			if err = visit(path, child); err == nil && child.isTree() {
+				err = r.walkTree(path+"/", child.id, visit)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return entries.Err()
+}
+
+type archiveWriter struct {
+	*request
+	tar        *tar.Writer
+	buffer     []byte
+	modifiedAt time.Time
+}
+
+// writeNode writes a submodule as an empty directory, as `git archive` does.
+func (a *archiveWriter) writeNode(path string, child node) error {
+	header := &tar.Header{Name: path, Typeflag: tar.TypeReg, Mode: 0o755, ModTime: a.modifiedAt}
+	if child.mode.GetType() != object.TypeBlob {
+		header.Name, header.Typeflag = path+"/", tar.TypeDir
+		return a.tar.WriteHeader(header)
+	}
+	location, err := a.store.Locate(child.id)
+	if err != nil {
+		return err
+	}
+	size := a.store.GetEntry(location).Size
+	if child.mode == object.ModeSymlink {
+		if size > MaxPathBytes {
+			return status.Errorf(status.LimitExceeded, "the target of symbolic link %q exceeds the limit of %d bytes", path, MaxPathBytes)
+		}
+		target, err := a.store.Read(location)
+		if err != nil {
+			return err
+		}
+		target, _, _ = bytes.Cut(target, []byte{0}) // NUL ends the target in a tar header, as in a checkout.
+		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, string(target), 0o777
+		return a.tar.WriteHeader(header)
+	}
+	header.Size = size
+	if child.mode == object.ModeFile {
+		header.Mode = 0o644
+	}
+	if err := a.tar.WriteHeader(header); err != nil {
+		return err
+	}
+	return a.copyBlob(a.tar, location, a.buffer)
+}

@@ -1,0 +1,98 @@
+// Package content reads a repository's content for the REST API and builds commits from file
+// changes. It runs in a worker on one immutable view, so each response reflects one moment.
+//
+// Lists are paged and file contents are streamed, so memory does not grow with the repository.
+// Each handler charges its memory before any output, so the node can repeat it in an exclusive worker.
+package content
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"unicode/utf8"
+
+	"gitfleet/api"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actor"
+)
+
+// request is one call of Serve.
+type request struct {
+	ctx     context.Context
+	http    *http.Request
+	query   url.Values
+	limit   int
+	view    *actor.View
+	store   *odb.Store
+	account *quota.Account
+	walker  *revwalk.Walker
+	format  object.Format
+	writer  http.ResponseWriter
+	// treeIsEmpty caches isEmptyTree for the trees that contain only trees.
+	treeIsEmpty map[object.ID]bool
+}
+
+var handlers = map[string]func(*request) error{
+	"/refs":         (*request).sendRefs,
+	"/log":          (*request).sendLog,
+	"/commit":       (*request).sendCommit,
+	"/tree":         (*request).sendTree,
+	"/raw":          (*request).sendRawFile,
+	"/compare":      (*request).sendComparison,
+	"/archive":      (*request).sendArchive,
+	"/build-commit": (*request).sendBuiltCommit,
+}
+
+// Serve answers httpRequest from view, unless it returns an error. That may follow part of the response.
+func Serve(writer http.ResponseWriter, httpRequest *http.Request, view *actor.View) error {
+	r := &request{
+		ctx: httpRequest.Context(), http: httpRequest, query: httpRequest.URL.Query(),
+		view: view, store: view.Store, account: view.Store.GetAccount(),
+		format: view.State.Format, writer: writer, treeIsEmpty: map[object.ID]bool{},
+	}
+	r.walker = revwalk.NewWalker(r.store, revwalk.NewContextMonitor(r.ctx))
+	return r.runHandler()
+}
+
+func (r *request) runHandler() (err error) {
+	handler := handlers[r.http.URL.Path]
+	if handler == nil {
+		return status.Errorf(status.NotFound, "there is no content handler %q", r.http.URL.Path)
+	}
+	if r.limit, err = api.ParseLimit(r.query.Get("limit")); err != nil {
+		return status.Errorf(status.Invalid, "%v", err)
+	}
+	return handler(r)
+}
+
+// Write sends part of the response body.
+func (r *request) Write(data []byte) (int, error) {
+	if err := r.account.GetRefusal(); err != nil {
+		return 0, err
+	}
+	return r.writer.Write(data)
+}
+
+// chargeItem accounts for one item of a JSON response. A byte of its text may take six in
+// the encoding, whose buffer grows by doubling, and may be repeated in base64.
+func (r *request) chargeItem(textBytes int) error {
+	const itemBytes, textFactor = 512, 16
+	return r.account.Charge(itemBytes + textFactor*int64(textBytes))
+}
+
+// sendJSON writes body as one line.
+func (r *request) sendJSON(body any) error { return json.NewEncoder(r).Encode(body) }
+
+// encodeUnlessUTF8 returns name in base64 if a JSON string cannot represent it, and "" otherwise.
+func encodeUnlessUTF8(name string) string {
+	if utf8.ValidString(name) {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString([]byte(name))
+}

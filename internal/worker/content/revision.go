@@ -1,0 +1,52 @@
+package content
+
+import (
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revision"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/support/status"
+)
+
+// resolveObject returns the commit, tree or blob that name resolves to, through any annotated tags.
+func (r *request) resolveObject(name string) (odb.Location, error) {
+	resolver := revision.Resolver{Store: r.store, Visibility: r.view.Visibility, Refs: r.view.Refs, DefaultBranch: r.view.State.DefaultBranch}
+	ref, err := resolver.Resolve(name)
+	if err != nil {
+		return odb.Location{}, err
+	}
+	location, err := r.store.Locate(ref.ID)
+	if err != nil {
+		return location, err
+	}
+	return r.walker.Peel(location, new(revwalk.Set))
+}
+
+// resolveCommit is resolveObject for a name that must resolve to a commit.
+func (r *request) resolveCommit(name string) (odb.Location, error) {
+	location, err := r.resolveObject(name)
+	if err == nil && r.store.GetType(location) != object.TypeCommit {
+		err = status.Errorf(status.Invalid, "revision %.100q names a %s: expected a commit", name, r.store.GetType(location))
+	}
+	return location, err
+}
+
+// resolveTreeish is resolveObject for a name that must resolve to a commit or a tree.
+func (r *request) resolveTreeish(name string) (odb.Location, error) {
+	location, err := r.resolveObject(name)
+	if err == nil && r.store.GetType(location) == object.TypeBlob {
+		err = status.Errorf(status.Invalid, "revision %.100q names a blob: expected a commit or a tree", name)
+	}
+	return location, err
+}
+
+// getRootNode returns the node at the empty path of a commit, tree or blob.
+func (r *request) getRootNode(location odb.Location) node {
+	switch r.store.GetType(location) {
+	case object.TypeCommit:
+		return node{mode: object.ModeTree, id: r.store.ListPacks()[location.Pack].Index.GetID(r.store.GetCommit(location).Tree)}
+	case object.TypeTree:
+		return node{mode: object.ModeTree, id: r.store.GetID(location)}
+	}
+	return node{mode: object.ModeFile, id: r.store.GetID(location)}
+}

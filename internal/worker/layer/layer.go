@@ -1,0 +1,143 @@
+package layer
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"strings"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/support/status"
+)
+
+const maxFormerTips = 8
+
+// Advance returns the summary after effect. It fails with status.Corrupt if effect
+// belongs to another history.
+func (s Summary) Advance(effect *Effect) (Summary, error) {
+	if effect.ParentID != s.EffectID {
+		return s, status.Errorf(status.Corrupt, "effect %d follows effect id %x, but the state at seq %d has effect id %x",
+			s.Seq+1, effect.ParentID, s.Seq, s.EffectID)
+	}
+	s.Seq, s.EffectID, s.Totals = s.Seq+1, effect.ID, effect.Totals
+	for index := range effect.Changes {
+		change := &effect.Changes[index]
+		if !change.Old.IsZero() && strings.HasPrefix(change.Entry.Ref.Name, protocol.BranchPrefix) {
+			// Slot n is overwritten about every 4^n effects.
+			slot := min(bits.TrailingZeros64(s.Seq)/2, maxFormerTips-1)
+			tips := make([]object.ID, max(len(s.FormerTips), slot+1))
+			copy(tips, s.FormerTips)
+			tips[slot], s.FormerTips = change.Old, tips
+			break
+		}
+	}
+	return s, nil
+}
+
+// Layer is what one repository has stored itself at one sequence number.
+// The zero value is the empty layer at sequence number 0.
+type Layer struct {
+	Summary
+	// Packs is sorted by ordinal.
+	Packs []*Pack
+	// InlineBytes and RowBytes are the sums of GetInlineBytes and GetRowBytes over Packs.
+	InlineBytes, RowBytes int64
+	runs                  []run
+}
+
+// New returns the layer with the given contents, which it takes over.
+func New(contents *Contents) *Layer {
+	layer := &Layer{Summary: contents.Summary, Packs: contents.Packs}
+	if len(contents.Refs) > 0 {
+		layer.runs = []run{newRun(contents.Refs)}
+	}
+	for _, pack := range layer.Packs {
+		layer.addPackSizes(pack, 1)
+	}
+	return layer
+}
+
+// GetContents reverses New.
+func (l *Layer) GetContents() *Contents {
+	return &Contents{Summary: l.Summary, Refs: MergeRefEntries(l), Packs: l.Packs}
+}
+
+// MergeRefEntries returns, sorted by name, the newest stored entry of each ref in
+// layers, which are ordered oldest first. The caller must not modify the result.
+func MergeRefEntries(layers ...*Layer) []RefEntry {
+	var merged []RefEntry
+	for _, layer := range layers {
+		var own []RefEntry
+		for index, older := range slices.Backward(layer.runs) {
+			own = mergeEntries(older.entries, own, index == 0)
+		}
+		merged = mergeEntries(merged, own, false)
+	}
+	return merged
+}
+
+// HasRefEntry reports whether the layer overrides what older layers say about name.
+func (l *Layer) HasRefEntry(name string) bool {
+	entry := findEntry(l.runs, name)
+	return entry != nil && entry.IsStored()
+}
+
+// GetRefBytes returns the memory that the layer's ref entries occupy.
+func (l *Layer) GetRefBytes() (size int64) {
+	for _, run := range l.runs {
+		size += int64(cap(run.entries))*EntryBytes + run.nameBytes
+	}
+	return size
+}
+
+// GetUnsharedRefBytes returns the part of GetRefBytes that l does not share with other.
+func (l *Layer) GetUnsharedRefBytes(other *Layer) int64 {
+	return (&Layer{runs: l.runs[l.countSharedRuns(other):]}).GetRefBytes()
+}
+
+// Apply returns the layer after effects. It fails like Summary.Advance.
+func (l *Layer) Apply(effects []Effect) (*Layer, error) {
+	next := *l
+	next.Packs = append(make([]*Pack, 0, len(l.Packs)+len(effects)), l.Packs...)
+	var entries []RefEntry
+	for index := range effects {
+		effect := &effects[index]
+		var err error
+		if next.Summary, err = next.Advance(effect); err != nil {
+			return nil, err
+		}
+		next.applyPacks(effect)
+		entries = effect.AppendRefEntries(entries)
+	}
+	next.runs = appendRun(l.runs, entries)
+	return &next, nil
+}
+
+// applyPacks modifies l.Packs in place.
+func (l *Layer) applyPacks(effect *Effect) {
+	if retired := effect.RetiredPacks; retired.Start < retired.End {
+		start, end := l.SearchPack(retired.Start), l.SearchPack(retired.End)
+		for _, pack := range l.Packs[start:end] {
+			l.addPackSizes(pack, -1)
+		}
+		l.Packs = slices.Delete(l.Packs, start, end)
+	}
+	for _, pack := range effect.AddedPacks {
+		l.Packs = slices.Insert(l.Packs, l.SearchPack(pack.Ordinal), pack)
+		l.addPackSizes(pack, 1)
+	}
+}
+
+func (l *Layer) addPackSizes(pack *Pack, sign int64) {
+	l.InlineBytes += sign * pack.GetInlineBytes()
+	l.RowBytes += sign * pack.GetRowBytes()
+}
+
+// SearchPack returns the index of the first pack whose ordinal is at least ordinal.
+func (l *Layer) SearchPack(ordinal int64) int {
+	index, _ := slices.BinarySearchFunc(l.Packs, ordinal, func(pack *Pack, ordinal int64) int {
+		return cmp.Compare(pack.Ordinal, ordinal)
+	})
+	return index
+}

@@ -1,0 +1,99 @@
+package repodb
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// readLastTrailer returns the trailer at the end of file, if there is one.
+func readLastTrailer(file *os.File, repo model.RepoID) (last trailer, isValid bool) {
+	var encoded [trailerSize]byte
+	size, err := file.Seek(0, unix.SEEK_END)
+	if err == nil {
+		_, err = file.ReadAt(encoded[:], size-trailerSize)
+	}
+	if err != nil {
+		return trailer{}, false
+	}
+	return decodeTrailer(computeChecksumSeed(repo), encoded[:])
+}
+
+// AppendEffects durably adds the effects of request to the journal, without SQLite. It changes
+// nothing and returns false unless the file ends exactly before request.FirstSeq, the journal
+// has space and no effect adds a row blob; the caller then uses Checkpoint. Writes to one
+// repository must not overlap.
+func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (isAppended bool, err error) {
+	if len(request.RowIndexes) > 0 {
+		return false, nil
+	}
+	addedSize := countFrameBytes(request.Effects)
+	file, err := openFile(GetPath(dataDirectory, request.Repo), unix.O_RDWR|unix.O_APPEND)
+	if err != nil {
+		return false, nil //nolint:nilerr // Checkpoint creates the file or reports the failure.
+	}
+	defer file.Close()
+	if err := checkFileVersion(file); err != nil {
+		return false, err
+	}
+	last, isValid := readLastTrailer(file, request.Repo)
+	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > maxJournalBytes {
+		return false, nil
+	}
+	return true, writeDurably(file, appendFrames(make([]byte, 0, addedSize), request.Repo, last, request.Effects))
+}
+
+// CreateWithJournal is like AppendEffects for a database that does not exist: it writes empty
+// tables and a journal from seq 1. The caller syncs the shard's directory. An
+// interrupted call leaves a damaged file, which is then rebuilt from the log.
+func CreateWithJournal(dataDirectory string, request *actorapi.CheckpointRequest) (isCreated bool, err error) {
+	template, err := getTemplate()
+	if err != nil || request.FirstSeq != 1 || len(request.RowIndexes) > 0 || frameOverhead+countFrameBytes(request.Effects) > maxJournalBytes {
+		return false, err
+	}
+	file, err := openFile(GetPath(dataDirectory, request.Repo), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	if err != nil {
+		return false, nil //nolint:nilerr // Checkpoint handles an existing file and a missing directory.
+	}
+	defer file.Close()
+	content := slices.Concat(template, encodeEmptyJournal(request.Repo, 0))
+	return true, writeDurably(file, appendFrames(content, request.Repo, trailer{journalSize: frameOverhead}, request.Effects))
+}
+
+// PreserveEffects durably appends the effects of request to a file that is damaged or missing,
+// so that the log can be truncated without discarding them. The file stays damaged.
+func PreserveEffects(dataDirectory string, request *actorapi.CheckpointRequest) error {
+	path := GetPath(dataDirectory, request.Repo)
+	if err := CreateShardDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := openFile(path, unix.O_WRONLY|unix.O_APPEND|unix.O_CREAT)
+	if err != nil {
+		return err
+	}
+	frames := appendFrames(nil, request.Repo, trailer{seq: request.FirstSeq - 1, journalSize: maxJournalBytes}, request.Effects)
+	return errors.Join(writeDurably(file, frames), file.Close(), durable.SyncDirectory(filepath.Dir(path)))
+}
+
+// openFile omits the system calls with which os.OpenFile tries to add a file to the poller.
+func openFile(path string, flags int) (*os.File, error) {
+	opened, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(opened), path), nil
+}
+
+func writeDurably(file *os.File, data []byte) error {
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(file.Fd())))
+}

@@ -1,0 +1,57 @@
+package repodb
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/repodb/sqlitefile"
+)
+
+// eventCopyCount covers the record, the decoded event and the response.
+const eventCopyCount = 6
+
+// ReadEvents calls visit with the event of each effect in (afterSeq, untilSeq], in order,
+// until visit returns false. An effect without ref updates has an empty event.
+// account, which may be nil, is charged for the events.
+func ReadEvents(account *quota.Account, dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+	return withReader(dataDirectory, repo, untilSeq, func(r *reader) error {
+		if oldestCursor := getOldestCursor(r.getLastSeq()); afterSeq < oldestCursor {
+			return status.Errorf(status.Invalid, "cursor %d has expired: the oldest retained cursor is %d; list the refs and follow events without a cursor",
+				afterSeq, oldestCursor)
+		}
+		return r.readEvents(account, afterSeq, untilSeq, visit)
+	})
+}
+
+func (r *reader) readEvents(account *quota.Account, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
+	visitNext := func(event model.RefEvent) {
+		if afterSeq++; !visit(event) {
+			untilSeq = afterSeq
+		}
+	}
+	err := r.pages.ScanTableFrom(eventsRootPage, int64(afterSeq)+1, func(row *sqlitefile.Row) error {
+		if err := account.Charge(eventCopyCount * row.GetSize()); err != nil {
+			return err
+		}
+		var event model.RefEvent
+		if err := r.decodeRecord(row.ReadBlob(seqRecordColumn), &event); err != nil {
+			return err
+		}
+		if afterSeq >= untilSeq || event.Seq != afterSeq+1 {
+			return sqlitefile.ErrStop
+		}
+		visitNext(event)
+		return nil
+	})
+	if err != nil || afterSeq >= untilSeq {
+		return err
+	}
+	if afterSeq < r.getTableSeq() {
+		return status.Errorf(status.Corrupt, "the event of seq %d is missing", afterSeq+1)
+	}
+	effects, err := r.decodeJournalEffects(untilSeq)
+	for err == nil && afterSeq < untilSeq {
+		visitNext(effects[afterSeq-r.getTableSeq()].GetEvent(afterSeq + 1))
+	}
+	return err
+}

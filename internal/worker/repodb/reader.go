@@ -1,0 +1,138 @@
+package repodb
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/layer"
+	"gitfleet/internal/worker/repodb/sqlitefile"
+)
+
+// prefixBytes of a file are read with one system call. Most files are smaller.
+const prefixBytes = 256 << 10
+
+// buffers holds the prefix of a file and the records that were assembled from its pages.
+type buffers struct{ prefix, records [prefixBytes]byte }
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+
+// reader reads the tables and the journal of one database file without SQLite. It is unaffected
+// by later appends and by the replacement of the file.
+type reader struct {
+	checksumSeed
+	source    descriptor
+	pages     *sqlitefile.File
+	hasChunks bool
+	// tableVersion is the newest version in the tables. The encoded effects in journal follow it.
+	tableVersion version
+	journal      [][]byte
+	journalSize  int
+	// records is the unused space for copyRecord.
+	records []byte
+}
+
+var errUnreadable = errors.New("the device cannot read the file")
+
+// descriptor is an open file. An os.File would add system calls to each activation.
+type descriptor int
+
+func (d descriptor) ReadAt(buffer []byte, offset int64) (total int, err error) {
+	for total < len(buffer) {
+		switch count, err := unix.Pread(int(d), buffer[total:], offset+int64(total)); {
+		case errors.Is(err, unix.EINTR):
+		case errors.Is(err, unix.EIO):
+			return total, errUnreadable
+		case err != nil:
+			return total, os.NewSyscallError("pread", err)
+		case count == 0:
+			return total, io.EOF
+		default:
+			total += count
+		}
+	}
+	return total, nil
+}
+
+// withReader runs use on the database of repo. It fails with status.Corrupt if that has not
+// reached requiredSeq. Slices of the file are valid until use returns.
+func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use func(*reader) error) error {
+	path := GetPath(dataDirectory, repo)
+	opened, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return classifyError(repo, os.NewSyscallError("open", err))
+	}
+	defer func() { _ = unix.Close(opened) }()
+	pooled := bufferPool.Get().(*buffers)
+	defer bufferPool.Put(pooled)
+	r := &reader{checksumSeed: computeChecksumSeed(repo), source: descriptor(opened), records: pooled.records[:]}
+	if err = r.openPages(path, pooled.prefix[:]); err == nil {
+		err = r.readJournal(requiredSeq)
+	}
+	if err == nil {
+		err = use(r)
+	}
+	return classifyError(repo, err)
+}
+
+func (r *reader) openPages(path string, buffer []byte) error {
+	size, err := unix.Seek(int(r.source), 0, io.SeekEnd)
+	if err != nil {
+		return os.NewSyscallError("lseek", err)
+	}
+	count, err := r.source.ReadAt(buffer[:min(size, int64(len(buffer)))], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	version := sqlitefile.ReadUserVersion(buffer[:count])
+	if r.hasChunks = version == chunksSchemaVersion; version != initialSchemaVersion && !r.hasChunks {
+		return cmp.Or(durable.CheckVersion(path, version, SchemaVersion), status.Errorf(status.Corrupt, "the header is invalid or has the schema version %d", version))
+	}
+	if r.pages, err = sqlitefile.Open(r.source, size, buffer[:count]); err != nil {
+		return err
+	}
+	r.journalSize = int(min(size-r.pages.GetSize(), maxJournalBytes))
+	return nil
+}
+
+func (r *reader) readJournal(requiredSeq uint64) error {
+	err := r.pages.ReadLastRow(versionsRootPage, func(row *sqlitefile.Row) error {
+		return r.decodeRecord(row.ReadBlob(seqRecordColumn), &r.tableVersion)
+	})
+	if err != nil {
+		return err
+	}
+	encoded, err := r.pages.ReadRange(r.pages.GetSize(), r.journalSize)
+	if err != nil {
+		return err
+	}
+	if r.journal = decodeJournal(r.checksumSeed, encoded, r.getTableSeq()); r.getLastSeq() < requiredSeq {
+		return status.Errorf(status.Corrupt, "the stored seq %d is before the required seq %d", r.getLastSeq(), requiredSeq)
+	}
+	return nil
+}
+
+// copyRecord returns a copy that is valid for as long as the reader.
+func (r *reader) copyRecord(record []byte) (copied []byte) {
+	if len(record) <= len(r.records) {
+		copied, r.records = r.records[:0], r.records[len(record):]
+	}
+	return append(copied, record...)
+}
+
+func (r *reader) getTableSeq() uint64 { return r.tableVersion.Summary.Seq }
+
+func (r *reader) getLastSeq() uint64 { return r.getTableSeq() + uint64(len(r.journal)) }
+
+// decodeJournalEffects returns the effects of the journal whose seq is at most untilSeq.
+// Their packs are slices of the file.
+func (r *reader) decodeJournalEffects(untilSeq uint64) ([]layer.Effect, error) {
+	return layer.DecodeEffectsInPlace(r.journal[:min(max(untilSeq, r.getTableSeq()), r.getLastSeq())-r.getTableSeq()])
+}

@@ -1,0 +1,31 @@
+package repodb
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/worker/repodb/sqlitefile"
+)
+
+// CheckSchemaVersion returns a *durable.VersionError if the database of repo is of a later
+// release. A missing or damaged file passes.
+func CheckSchemaVersion(dataDirectory string, repo model.RepoID) error {
+	file, err := os.Open(GetPath(dataDirectory, repo))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return checkFileVersion(file)
+}
+
+func checkFileVersion(file *os.File) error {
+	var header [sqlitefile.HeaderSize]byte
+	count, _ := file.ReadAt(header[:], 0) // An unreadable header is damage.
+	return durable.CheckVersion(file.Name(), sqlitefile.ReadUserVersion(header[:count]), SchemaVersion)
+}
