@@ -27,7 +27,7 @@ type Cluster struct {
 	// LeaderlessShards counts the shards that cannot commit a write.
 	LeaderlessShards int `json:"leaderless_shards"`
 	// UnderReplicatedShards counts the shards with fewer than ReplicationFactor full copies.
-	// An unreachable, lagging, recovering or blob-incomplete replica is not a full copy.
+	// An unreachable, lagging, recovering or extent-incomplete replica is not a full copy.
 	UnderReplicatedShards int `json:"under_replicated_shards"`
 	// ReplicationFactor is 3, or the number of nodes in a smaller cluster.
 	ReplicationFactor int      `json:"replication_factor"`

@@ -81,7 +81,7 @@ type Placement struct {
 	Replicas []string `json:"replicas"`
 }
 
-// NamespaceDeletion is the result of one bulk delete request.
+// NamespaceDeletion is the result of one request to delete a namespace's repositories.
 type NamespaceDeletion struct {
 	DeletedCount int `json:"deleted_count"`
 	// HasMore is set if the request must be repeated to delete the remaining repositories.

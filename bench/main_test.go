@@ -99,7 +99,7 @@ func TestSoak_writesItsResults(t *testing.T) {
 	output, err := runBench(t, append(strings.Fields(arguments), "--output-dir", directory,
 		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--binary", testcluster.GetExecutable(t))...)
 	require.NoError(t, err, output)
-	require.Contains(t, output, "Node memory (MiB): witness")
+	require.Contains(t, output, "Node memory (MiB): reference")
 	for _, name := range []string{"samples.csv", "soak.svg", "report.json"} {
 		require.FileExists(t, filepath.Join(directory, name))
 	}

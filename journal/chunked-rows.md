@@ -44,7 +44,7 @@ rows / files, for one pack. Checkpoint is the difference between the two runs, w
 | 614,400 | - / 6,221 | | - / 848 | - / 748 | | - / 454 | - / 3.7 |
 
 From 4,000 KiB the rows runs include the compaction that moves them to files, partly in the fetch column. Rows were not
-measured end to end above 16 MiB, the limit of a log entry. `BenchmarkCheckpoint_rowBlob` measures the part that they
+measured end to end above 16 MiB, the limit of a log entry. `BenchmarkCheckpoint_rowExtent` measures the part that they
 add there, for one replica: 82 ms to write 64 MiB and 750 ms to write 600 MiB, and 72 and 570 ms to copy
 the database at **every** later update of its tables.
 

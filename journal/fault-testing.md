@@ -91,7 +91,7 @@ power losses did drop data. [The latest figures](../docs/guarantees.md#separate-
   every replica, and the checker passed. The workload deleted a repository even if the preceding read
   had failed. It now leaves that repository to the audit, and the same seed gave 6 violations.
 - **`deposed-owner` does not test the read witness.** The isolated owner receives no request from another
-  gateway, so `ignore-witness-term` survived 20 of them. The simulation catches it.
+  gateway, so `ignore-reported-term` survived 20 of them. The simulation catches it.
 - **A patch that applies may not compile.** `early-unpin` called a method that had been renamed.
 - **One gateway took 6.4 s to follow a failover,** a second after a split had healed. That equals the
   transport's silence timeout plus its handshake timeout, so I suspect a stalled handshake with the new

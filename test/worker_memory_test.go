@@ -50,7 +50,7 @@ func retryRefusals(call func() error) (err error) {
 
 func TestWorker_manyInlinePacksStayWithinCgroup(t *testing.T) { pushManyPacks(t, 48, 60<<10) }
 
-func TestWorker_manyRowBlobsStayWithinCgroup(t *testing.T) { pushManyPacks(t, 12, 240<<10) }
+func TestWorker_manyRowExtentsStayWithinCgroup(t *testing.T) { pushManyPacks(t, 12, 240<<10) }
 
 func pushManyPacks(t *testing.T, pushCount, fileBytes int) {
 	cluster := startSingleWorkerCluster(t)

@@ -125,10 +125,10 @@ func parseReport(report []byte, updates []Update) (reasons map[string]string, er
 	for _, update := range updates {
 		var line []byte
 		_, line, rest, _ = pktline.Cut(rest) // After an error, line matches no ref.
-		verdict, text, _ := strings.Cut(string(pktline.TrimNewline(line)), " ")
+		refStatus, text, _ := strings.Cut(string(pktline.TrimNewline(line)), " ")
 		name, reason, _ := strings.Cut(text, " ")
-		isValid = isValid && name == update.Ref && (verdict == "ng" || verdict == "ok" && hasPrefix(unpack, "unpack ok"))
-		if verdict == "ng" {
+		isValid = isValid && name == update.Ref && (refStatus == "ng" || refStatus == "ok" && hasPrefix(unpack, "unpack ok"))
+		if refStatus == "ng" {
 			if reasons == nil {
 				reasons = map[string]string{}
 			}

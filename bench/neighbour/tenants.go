@@ -28,7 +28,7 @@ var Tenants = []Tenant{
 	{"fast-archives", "archive downloads at full speed", 32, prepareDownloads("/archive", fastLink)},
 	{"event-feeds", "ref feeds of a repository that one client pushes to without a pause", 1000, prepareEventFeeds},
 	{"hot-repository", "ls-remote of one repository", 500, prepareHotRepository},
-	{"fork-storm", "forks and deletions of one repository", 200, prepareForkStorm},
+	{"fork-storm", "forks and deletions of one repository", 200, prepareForkBurst},
 	{"huge-fetch-requests", "fetch requests with 50,000 shallow lines", 32, prepareHugeFetchRequests},
 	{"compressible-pushes", "pushes of 1 KB that inflate to 900 KB", 200, prepareInflatingPushes(900_000, 0, 0)},
 	{"delta-bombs", "pushes of 2 KB that inflate to 200 MB", 32, prepareInflatingPushes(1_000_000, 20, 10)},
@@ -167,7 +167,7 @@ func prepareHotRepository(e *environment) (step, error) {
 	}, err
 }
 
-func prepareForkStorm(e *environment) (step, error) {
+func prepareForkBurst(e *environment) (step, error) {
 	parent, _, err := e.createBaseline(tinyHistory)
 	return func(client, serial int) error {
 		name := e.addName("fork", serial)

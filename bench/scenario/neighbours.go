@@ -45,10 +45,10 @@ func (s *Neighbours) SetOutput(output io.Writer) { s.output = output }
 
 // neighbourResult describes the main job and one tenant.
 type neighbourResult struct {
-	alone, disturbed, probed *report.Report
-	slowestProbe             time.Duration
-	deathCount               int
-	progress                 neighbour.Progress
+	isolated, contended, probed *report.Report
+	slowestProbe                time.Duration
+	deathCount                  int
+	progress                    neighbour.Progress
 }
 
 // Execute implements Scenario.
@@ -104,7 +104,7 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 	for _, node := range run.Deployment.Nodes {
 		config.URLs = append(config.URLs, node.URL)
 	}
-	if result.alone, err = measure(ctx, "before "+name, load); err != nil {
+	if result.isolated, err = measure(ctx, "before "+name, load); err != nil {
 		return result, err
 	}
 	deathCount := run.countWorkerDeaths()
@@ -120,7 +120,7 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 	if err := tenant.StartClients(); err != nil {
 		return result, err
 	}
-	if result.disturbed, err = measure(ctx, "beside "+name, load); err != nil {
+	if result.contended, err = measure(ctx, "beside "+name, load); err != nil {
 		return result, err
 	}
 	// The probes have a window of their own, so that they do not raise the p99 that is compared.
@@ -170,13 +170,13 @@ func (r *Run) countWorkerDeaths() (count int) {
 func (s *Neighbours) printResult(name string, result neighbourResult) (isIsolated bool) {
 	var failedCount int64
 	var examples []report.Request
-	for _, window := range []*report.Report{result.disturbed, result.probed} {
+	for _, window := range []*report.Report{result.contended, result.probed} {
 		failedCount += window.RunOutcomes[report.Refused] + window.RunOutcomes[report.Failed] + window.RunOutcomes[report.Wrong]
 		examples = append(append(examples, window.WrongAnswers...), window.Errors...)
 	}
-	alone, disturbed := result.alone.Total.Latency.GetQuantile(0.99).Seconds(), result.disturbed.Total.Latency.GetQuantile(0.99).Seconds()
+	isolated, contended := result.isolated.Total.Latency.GetQuantile(0.99).Seconds(), result.contended.Total.Latency.GetQuantile(0.99).Seconds()
 	format, progress := func(value float64) string { return fmt.Sprintf("%.1f", value) }, result.progress
-	fmt.Fprintf(s.output, neighbourRowFormat, name, failedCount, format(1000*disturbed), format(1000*alone), format(disturbed/alone),
+	fmt.Fprintf(s.output, neighbourRowFormat, name, failedCount, format(1000*contended), format(1000*isolated), format(contended/isolated),
 		format(result.slowestProbe.Seconds()), result.deathCount, progress.CompletedCount, format(float64(progress.TransferredBytes)/1e6),
 		progress.RefusedCount, progress.FailedCount, format(progress.SlowestRefusal.Seconds()))
 	if len(examples) > 0 {
@@ -185,5 +185,5 @@ func (s *Neighbours) printResult(name string, result neighbourResult) (isIsolate
 	if progress.FirstFailure != "" {
 		fmt.Fprintf(s.output, "    tenant: %.200s\n", progress.FirstFailure)
 	}
-	return failedCount == 0 && result.deathCount == 0 && disturbed <= maxSlowdown*alone
+	return failedCount == 0 && result.deathCount == 0 && contended <= maxSlowdown*isolated
 }

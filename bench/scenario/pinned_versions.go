@@ -78,7 +78,7 @@ func (s *PinnedVersions) Execute(ctx context.Context, run *Run) error {
 	fmt.Fprint(table, "step\tcount\tseconds\tserver CPU ms\tneighbor's push p99 ms\tslowest\n")
 	measureStep := func(name string, count int, step func() error) {
 		if err == nil {
-			err = measureBesideNeighbor(ctx, run, neighbor, table, name, count, step)
+			err = measureWithNeighbor(ctx, run, neighbor, table, name, count, step)
 		}
 	}
 	var forks []repository
@@ -113,8 +113,8 @@ func (s *PinnedVersions) Execute(ctx context.Context, run *Run) error {
 	return err
 }
 
-// measureBesideNeighbor prints a row for step. Its CPU time includes the neighbor's pushes.
-func measureBesideNeighbor(ctx context.Context, run *Run, neighbor *pushedBranch, table io.Writer, name string, count int, step func() error) error {
+// measureWithNeighbor prints a row for step. Its CPU time includes the neighbor's pushes.
+func measureWithNeighbor(ctx context.Context, run *Run, neighbor *pushedBranch, table io.Writer, name string, count int, step func() error) error {
 	running, endStep := context.WithCancel(ctx)
 	var latencies []float64
 	var group errgroup.Group

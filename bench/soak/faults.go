@@ -28,7 +28,7 @@ type faultKind struct {
 	name string
 	// weight is the number of faults of this kind in each round.
 	weight int
-	// keepsProcesses is set if the fault may hit the witness.
+	// keepsProcesses is set if the fault may hit the reference node.
 	keepsProcesses bool
 	extraDuration  time.Duration
 	begin          func(*localcluster.Node) error
@@ -52,9 +52,9 @@ type fault struct {
 // drawRound returns every kind of fault, as often as its weight, in random order.
 func drawRound(random *rand.Rand, nodeCount int, meanDelay time.Duration) (round []fault) {
 	for _, kind := range faultKinds {
-		firstIndex := witnessIndex + 1
+		firstIndex := referenceIndex + 1
 		if kind.keepsProcesses {
-			firstIndex = witnessIndex
+			firstIndex = referenceIndex
 		}
 		for range kind.weight {
 			round = append(round, fault{

@@ -16,16 +16,16 @@ const (
 	stallPollInterval = 250 * time.Millisecond
 )
 
-// saveWitnessProfiles saves profiles of the witness and its first worker in the middle of each
+// saveReferenceProfiles saves profiles of the reference node and its first worker in the middle of each
 // window of the summary. `go tool pprof -diff_base` on two of them locates a leak.
-func (s *soak) saveWitnessProfiles(ctx context.Context) error {
-	witness, window, start := s.run.Deployment.Nodes[witnessIndex], s.Session.Duration/summaryWindowCount, time.Now()
+func (s *soak) saveReferenceProfiles(ctx context.Context) error {
+	referenceNode, window, start := s.run.Deployment.Nodes[referenceIndex], s.Session.Duration/summaryWindowCount, time.Now()
 	for elapsed := window / 2; wait.Sleep(ctx, time.Until(start.Add(elapsed))); elapsed += window {
 		suffix := fmt.Sprintf("-%.0fs.pprof", elapsed.Seconds())
-		s.saveProfile(witness, "heap?gc=1", "node-heap"+suffix)
-		s.saveProfile(witness, "goroutine", "node-goroutines"+suffix)
-		s.saveProfile(witness, "heap?gc=1&worker=0", "worker-heap"+suffix)
-		s.saveProfile(witness, "goroutine?worker=0", "worker-goroutines"+suffix)
+		s.saveProfile(referenceNode, "heap?gc=1", "node-heap"+suffix)
+		s.saveProfile(referenceNode, "goroutine", "node-goroutines"+suffix)
+		s.saveProfile(referenceNode, "heap?gc=1&worker=0", "worker-heap"+suffix)
+		s.saveProfile(referenceNode, "goroutine?worker=0", "worker-goroutines"+suffix)
 	}
 	return nil
 }

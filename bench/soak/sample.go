@@ -48,7 +48,7 @@ func (s *soak) recordSamples(ctx context.Context) error {
 		latencies := s.run.Recorder.GetLatencies(end.Add(-s.SampleInterval).Unix(), end.Unix())
 		s.history.addValue(latency, "p50", latencies.GetQuantile(0.5).Seconds()*1e3)
 		s.history.addValue(latency, "p99", latencies.GetQuantile(0.99).Seconds()*1e3)
-		s.sampleWitness()
+		s.sampleReferenceNode()
 		if err := s.writeOutputFile("samples.csv", s.history.encodeCSV()); err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func (s *soak) recordSamples(ctx context.Context) error {
 	return nil
 }
 
-// sampleNodes records the usage of the witness, and the mean usage of the other running nodes.
+// sampleNodes records the usage of the reference node, and the mean usage of the other running nodes.
 func (s *soak) sampleNodes() {
 	usages := make([]nodeUsage, len(s.cluster.Nodes))
 	for index, node := range s.cluster.Nodes {
@@ -69,12 +69,12 @@ func (s *soak) sampleNodes() {
 	}
 	addValues := func(quantity string, getValue func(nodeUsage) float64) {
 		var total, runningCount float64
-		for _, usage := range usages[witnessIndex+1:] {
+		for _, usage := range usages[referenceIndex+1:] {
 			if value := getValue(usage); value > 0 {
 				total, runningCount = total+value, runningCount+1
 			}
 		}
-		s.history.addValue(quantity, "witness", getValue(usages[witnessIndex]))
+		s.history.addValue(quantity, "reference", getValue(usages[referenceIndex]))
 		s.history.addValue(quantity, "mean of others", total/max(runningCount, 1))
 	}
 	addValues(nodeMemory, func(u nodeUsage) float64 { return u.node.mebibytes })
@@ -83,18 +83,18 @@ func (s *soak) sampleNodes() {
 	addValues(diskUse, func(u nodeUsage) float64 { return u.diskMebibytes })
 }
 
-// sampleWitness records the details that locate a leak or explain a change of latency.
-func (s *soak) sampleWitness() {
+// sampleReferenceNode records the details that locate a leak or explain a change of latency.
+func (s *soak) sampleReferenceNode() {
 	readMetric := func(name string) float64 {
-		return s.run.Deployment.SumMetrics(s.run.Deployment.Nodes[witnessIndex], name)
+		return s.run.Deployment.SumMetrics(s.run.Deployment.Nodes[referenceIndex], name)
 	}
-	directory := s.cluster.Nodes[witnessIndex].DataDirectory
+	directory := s.cluster.Nodes[referenceIndex].DataDirectory
 	syncs := syncTotals{readMetric("gitfleet_raft_log_sync_seconds_count"), readMetric("gitfleet_raft_log_sync_seconds_sum")}
-	s.history.addValue(latency, "witness log sync", s.witnessSyncs.advanceTo(syncs))
-	s.history.addValue(nodeMemory, "witness heap goal", readMetric("go_memstats_next_gc_bytes")/mebibyte)
-	s.history.addValue(goroutines, "witness", readMetric("go_goroutines"))
+	s.history.addValue(latency, "reference log sync", s.referenceSyncs.advanceTo(syncs))
+	s.history.addValue(nodeMemory, "reference heap goal", readMetric("go_memstats_next_gc_bytes")/mebibyte)
+	s.history.addValue(goroutines, "reference", readMetric("go_goroutines"))
 	for _, name := range []string{"log", "repos", "catalog", "blobs", "cache"} {
-		s.history.addValue(diskUse, "witness "+name, measureDirectory(filepath.Join(directory, name)))
+		s.history.addValue(diskUse, "reference "+name, measureDirectory(filepath.Join(directory, name)))
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package soak runs sessions, expiring forks and random faults against a local cluster, and
 // records how its memory, descriptors, disk use and latency develop.
 //
-// A restart would hide a leak, so the first node, the witness, and its workers are only ever paused.
+// A restart would hide a leak, so the first node, the reference node, and its workers are only ever paused.
 package soak
 
 import (
@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	witnessIndex = 0
+	referenceIndex = 0
 	// recoveryTimeout limits the start of the cluster, and its recovery from one fault.
 	recoveryTimeout  = 5 * time.Minute
 	operationTimeout = 2 * time.Minute
@@ -50,11 +50,11 @@ type Config struct {
 
 type soak struct {
 	Config
-	cluster      *localcluster.Cluster
-	run          scenario.Run
-	logger       *log.Logger
-	history      history
-	witnessSyncs syncTotals
+	cluster        *localcluster.Cluster
+	run            scenario.Run
+	logger         *log.Logger
+	history        history
+	referenceSyncs syncTotals
 	// processMutex guards the process ids of the nodes, which a restart changes.
 	processMutex sync.Mutex
 }
@@ -94,7 +94,7 @@ func (s *soak) applyLoad(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	runExpiry := func(ctx context.Context) error { return s.Expiry.RunUntilCanceled(ctx, &s.run) }
-	for _, task := range []func(context.Context) error{runExpiry, s.injectFaults, s.recordSamples, s.saveWitnessProfiles, s.watchForStalls} {
+	for _, task := range []func(context.Context) error{runExpiry, s.injectFaults, s.recordSamples, s.saveReferenceProfiles, s.watchForStalls} {
 		s.run.Background = append(s.run.Background, func(ctx context.Context) {
 			if err := task(ctx); err != nil {
 				abort(err)

@@ -9,17 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestDrawRound_onlyPausesTheWitness(t *testing.T) {
-	random, witnessFaults := rand.New(rand.NewPCG(1, 1)), map[string]bool{}
+func TestDrawRound_onlyPausesTheReferenceNode(t *testing.T) {
+	random, referenceFaults := rand.New(rand.NewPCG(1, 1)), map[string]bool{}
 	for range 100 {
 		for _, drawn := range drawRound(random, 3, time.Minute) {
 			require.Less(t, drawn.nodeIndex, 3)
-			if drawn.nodeIndex == witnessIndex {
-				witnessFaults[drawn.name] = true
+			if drawn.nodeIndex == referenceIndex {
+				referenceFaults[drawn.name] = true
 			}
 		}
 	}
-	require.Equal(t, map[string]bool{"pause": true}, witnessFaults)
+	require.Equal(t, map[string]bool{"pause": true}, referenceFaults)
 }
 
 func TestSeries_computeMedians_skipsMissingValues(t *testing.T) {
@@ -32,10 +32,10 @@ func TestHistory_encodesEverySeries(t *testing.T) {
 	h := history{times: []time.Duration{time.Second, 2 * time.Second}}
 	for _, value := range []float64{2, 4} {
 		h.addValue(latency, "p50", value)
-		h.addValue(goroutines, "witness", 0)
+		h.addValue(goroutines, "reference", 0)
 		h.addValue(latency, "p99", 2*value)
 	}
-	require.Equal(t, "seconds,Latency (ms): p50,Latency (ms): p99,Goroutines: witness\n1,2.00,4.00,0.00\n2,4.00,8.00,0.00\n", string(h.encodeCSV()))
+	require.Equal(t, "seconds,Latency (ms): p50,Latency (ms): p99,Goroutines: reference\n1,2.00,4.00,0.00\n2,4.00,8.00,0.00\n", string(h.encodeCSV()))
 
 	type line struct {
 		Points string `xml:"points,attr"`

@@ -29,9 +29,9 @@ func (s *session) printProgress(format string, arguments ...any) {
 	fmt.Fprintf(s.diagnostics, format+"\n", arguments...)
 }
 
-func formatTime(moment *time.Time) string {
-	if moment == nil {
+func formatTime(timestamp *time.Time) string {
+	if timestamp == nil {
 		return "never"
 	}
-	return moment.Format(time.RFC3339)
+	return timestamp.Format(time.RFC3339)
 }

@@ -30,9 +30,9 @@ type call struct {
 	writer  http.ResponseWriter
 	claims  auth.Claims
 	// subject is the validated repository name or namespace in the path, if there is one.
-	subject string
-	query   url.Values
-	ticket  admission.Ticket
+	subject     string
+	query       url.Values
+	reservation admission.Reservation
 	// input is the decoded request body, if there is one.
 	input    any
 	hasBegun bool
@@ -98,10 +98,10 @@ func (s *Server) serveRoute(c *call, route *route) error {
 			return err
 		}
 	}
-	c.ticket = s.admission.NewTicket(c.ctx, key)
-	defer c.ticket.Release()
+	c.reservation = s.admission.NewReservation(c.ctx, key)
+	defer c.reservation.Release()
 	if route.class != nil {
-		if err := c.ticket.Enter(c.ctx, route.class); err != nil {
+		if err := c.reservation.Enter(c.ctx, route.class); err != nil {
 			return err
 		}
 	}
@@ -183,7 +183,7 @@ func (c *call) sendJSON(statusCode int, body any) error {
 		return err
 	}
 	isRead := c.request.Method == http.MethodGet
-	return c.ticket.SendBytes(c.ctx, c.writer, append(encoded, '\n'), isRead, func() { c.beginResponse(statusCode, jsonType) })
+	return c.reservation.SendBytes(c.ctx, c.writer, append(encoded, '\n'), isRead, func() { c.beginResponse(statusCode, jsonType) })
 }
 
 // sendEmpty returns err, or sends statusCode without a body if err is nil.

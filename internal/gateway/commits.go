@@ -28,14 +28,14 @@ func (s *Server) createCommit(c *call) error {
 	if err != nil {
 		return err
 	}
-	commit, found, err := findReceipt[api.Commit](s, c, c.subject)
+	commit, found, err := findIdempotencyRecord[api.Commit](s, c, c.subject)
 	if !found && err == nil {
 		commit, err = s.pushCommit(c, record, &input)
 		// A concurrent request with the same key may have been applied instead of this one.
-		if first, found, receiptErr := findReceipt[api.Commit](s, c, c.subject); found {
+		if first, found, recordErr := findIdempotencyRecord[api.Commit](s, c, c.subject); found {
 			commit, err = first, nil
-		} else if receiptErr != nil {
-			err = status.Errorf(status.OutcomeUnknown, "read the result of the commit: %v", receiptErr)
+		} else if recordErr != nil {
+			err = status.Errorf(status.OutcomeUnknown, "read the result of the commit: %v", recordErr)
 		}
 	}
 	if err != nil {
@@ -59,7 +59,7 @@ func (s *Server) pushCommit(c *call, record *model.Repository, input *api.Commit
 	if update.New, err = record.State.Format.ParseID([]byte(commit.ID)); err != nil {
 		return commit, err
 	}
-	if request.Receipt, err = encodeReceipt(commit); err != nil {
+	if request.IdempotencyRecord, err = encodeIdempotencyRecord(commit); err != nil {
 		return commit, err
 	}
 	request.Updates = []model.RefUpdate{update}
@@ -94,7 +94,7 @@ func (s *Server) buildCommit(c *call, target shardapi.Target, input *api.CommitR
 	if err := encoder.Encode(input); err != nil {
 		return commit, nil, markInvalid(err)
 	}
-	response, err := s.backend.Browse(c.ctx, target, "/build-commit", body.Bytes())
+	response, err := s.backend.RequestContent(c.ctx, target, "/build-commit", body.Bytes())
 	if err != nil {
 		return commit, nil, err
 	}

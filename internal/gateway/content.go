@@ -16,13 +16,13 @@ const binaryProbeBytes = 8000
 
 // openContent passes the call's query to the content handler at handlerPath in the repository's actor.
 func (s *Server) openContent(c *call, handlerPath string) (*http.Response, error) {
-	return s.backend.Browse(c.ctx, c.getTarget(), handlerPath+"?"+c.query.Encode(), nil)
+	return s.backend.RequestContent(c.ctx, c.getTarget(), handlerPath+"?"+c.query.Encode(), nil)
 }
 
 // relayResponse sends and closes body. describe sets the header fields that depend on its first
 // bytes, and returns the content type.
 func (c *call) relayResponse(body io.ReadCloser, describe func(start []byte) string) error {
-	err := c.ticket.RelayResponse(c.ctx, c.writer, body, func(start []byte) { c.beginResponse(http.StatusOK, describe(start)) })
+	err := c.reservation.RelayResponse(c.ctx, c.writer, body, func(start []byte) { c.beginResponse(http.StatusOK, describe(start)) })
 	if err != nil && !c.hasBegun && status.GetCode(err) != status.Overloaded {
 		return newInterruptedError(err)
 	}

@@ -32,7 +32,7 @@ func (s *Server) streamEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.ticket.BeginTransfer(c.ctx, 0); err != nil {
+	if err := c.reservation.BeginTransfer(c.ctx, 0); err != nil {
 		return err
 	}
 	c.writer.Header().Set("X-Accel-Buffering", "no")
@@ -72,7 +72,7 @@ func (s *Server) relayEvents(c *call, target shardapi.Target, seq uint64, epochs
 			output.WriteString(": keepalive\n\n")
 		}
 		seq, epochs = response.LastSeq, response.Epochs
-		if err := c.ticket.SendBytes(ctx, c.writer, output.Bytes(), true, func() {}); err != nil {
+		if err := c.reservation.SendBytes(ctx, c.writer, output.Bytes(), true, func() {}); err != nil {
 			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
 			return
 		}

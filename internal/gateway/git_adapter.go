@@ -75,4 +75,4 @@ func (r *gitResponse) SendFile(file *os.File, offset int64, length int) error {
 	return r.ResponseWriter.(socket.FileSender).SendFile(file, offset, length)
 }
 
-func (r *gitResponse) GetBulkSlot() *pacing.Slot { return r.slot }
+func (r *gitResponse) GetPacingSlot() *pacing.Slot { return r.slot }

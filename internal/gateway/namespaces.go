@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-const bulkDeleteConcurrency = 64
+const namespaceDeletionConcurrency = 64
 
 func (s *Server) listRepositories(c *call) error {
 	limit, err := api.ParseLimit(c.query.Get("limit"))
@@ -85,7 +85,7 @@ func (s *Server) deleteNamespace(c *call) error {
 func (s *Server) deleteRecords(c *call, records []*model.Repository) (deletedCount int, failure error) {
 	var mutex sync.Mutex
 	var group errgroup.Group
-	group.SetLimit(bulkDeleteConcurrency)
+	group.SetLimit(namespaceDeletionConcurrency)
 	for _, record := range records {
 		group.Go(func() error {
 			target := c.claims.NewTarget(record.Name)

@@ -46,7 +46,7 @@ type Cluster interface {
 type Config struct {
 	Backend   shardapi.Backend
 	Secret    []byte
-	Blobs     *filestore.Store
+	Extents   *filestore.Store
 	Streamer  *packstream.Streamer
 	Network   *transport.Network
 	Directory model.Directory
@@ -83,11 +83,11 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.git = &smarthttp.Service{Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: s.admission, Blobs: config.Blobs, Streamer: config.Streamer}
+	s.git = &smarthttp.Service{Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: s.admission, Extents: config.Extents, Streamer: config.Streamer}
 	s.mux = s.newMux()
 	s.http = httpserver.New(httpserver.Config{
 		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout,
-		MaxConnections: connlimit.GetClientLimit(), Screener: screener{s.admission},
+		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.admission},
 	})
 	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
 	getTrafficMethod.Handle(config.Network.Mux(), encodeLocalTraffic)

@@ -26,7 +26,7 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	// The receipt holds the claims, so no token is stored.
+	// The idempotency record holds the claims, so no token is stored.
 	claims, err = recordOnce(s, c, claims.Subject, func() (auth.Claims, error) { return claims, nil })
 	if err != nil {
 		return err

@@ -78,40 +78,40 @@ func newShardedID(shard ShardID) (id [16]byte) {
 	return id
 }
 
-// Stage is the log entry that permits blobs to be written for one large push or compaction.
+// Stage is the log entry that permits extents to be written for one large push or compaction.
 type Stage struct {
 	Shard ShardID
 	Index uint64
-	// Nonce is random. It keeps blob ids unique when a forced recovery lets Index occur again.
+	// Nonce is random. It keeps extent ids unique when a forced recovery lets Index occur again.
 	Nonce uint64
 }
 
-// BlobID names an immutable file. A replicated blob's id is its Stage and an ordinal;
-// a node-local blob's id is SystemShard followed by 16 random bytes.
-type BlobID [20]byte
+// ExtentID names an immutable file. A replicated extent's id is its Stage and an ordinal;
+// a node-local extent's id is SystemShard followed by 16 random bytes.
+type ExtentID [20]byte
 
-// StageBlobCount bounds the ordinals of a stage's blobs.
-const StageBlobCount = 3
+// StageExtentCount bounds the ordinals of a stage's extents.
+const StageExtentCount = 3
 
-// NewBlobID returns the id of the stage's blob with the given ordinal.
-func (s Stage) NewBlobID(ordinal uint64) (id BlobID) {
+// NewExtentID returns the id of the stage's extent with the given ordinal.
+func (s Stage) NewExtentID(ordinal uint64) (id ExtentID) {
 	binary.BigEndian.PutUint32(id[:], uint32(s.Shard))
 	binary.BigEndian.PutUint64(id[4:], s.Index)
 	binary.BigEndian.PutUint64(id[12:], s.Nonce^ordinal)
 	return id
 }
 
-// Stage returns the stage of a replicated blob, without Nonce. Its Shard is SystemShard for a node-local blob.
-func (id BlobID) Stage() Stage {
+// Stage returns the stage of a replicated extent, without Nonce. Its Shard is SystemShard for a node-local extent.
+func (id ExtentID) Stage() Stage {
 	return Stage{Shard: ShardID(binary.BigEndian.Uint32(id[:])), Index: binary.BigEndian.Uint64(id[4:])}
 }
 
-func (id BlobID) String() string { return hex.EncodeToString(id[:]) }
+func (id ExtentID) String() string { return hex.EncodeToString(id[:]) }
 
-// Witness states that a replica had not voted in a term after Term at some moment after a read
+// TermReport states that a replica had not voted in a term after Term at some moment after a read
 // began. The shard's leader counts that as the replica's answer to a ReadIndex round.
 // The zero value states nothing.
-type Witness struct {
+type TermReport struct {
 	Node NodeID `msg:"n"`
 	Term uint64 `msg:"t"`
 }

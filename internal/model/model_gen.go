@@ -51,134 +51,6 @@ func (z Attempt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Blob) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
-	_ = zb0001Mask
-	if z.Node == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Repo.IsZero() {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "i"
-		o = append(o, 0xa1, 0x69)
-		o = msgp.AppendBytes(o, (z.ID)[:])
-		// string "z"
-		o = append(o, 0xa1, 0x7a)
-		o = msgp.AppendInt64(o, z.Size)
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "n"
-			o = append(o, 0xa1, 0x6e)
-			o = msgp.AppendUint64(o, uint64(z.Node))
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "r"
-			o = append(o, 0xa1, 0x72)
-			o = msgp.AppendBytes(o, (z.Repo)[:])
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Blob) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "i":
-			bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "ID")
-				return
-			}
-		case "z":
-			z.Size, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Size")
-				return
-			}
-		case "n":
-			{
-				var zb0002 uint64
-				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Node")
-					return
-				}
-				z.Node = NodeID(zb0002)
-			}
-		case "r":
-			bts, err = msgp.ReadExactBytes(bts, (z.Repo)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Repo")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Blob) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 2 + msgp.Int64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *BlobID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendBytes(o, (z)[:])
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *BlobID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	bts, err = msgp.ReadExactBytes(bts, (z)[:])
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *BlobID) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -189,11 +61,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.AddedBlobs == nil {
+	if z.AddedExtents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.RetiredBlobs == nil {
+	if z.RetiredExtents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
@@ -217,11 +89,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.AddedBlobs)))
-			for za0001 := range z.AddedBlobs {
-				o, err = z.AddedBlobs[za0001].MarshalMsg(o)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AddedExtents)))
+			for za0001 := range z.AddedExtents {
+				o, err = z.AddedExtents[za0001].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AddedBlobs", za0001)
+					err = msgp.WrapError(err, "AddedExtents", za0001)
 					return
 				}
 			}
@@ -229,9 +101,9 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RetiredBlobs)))
-			for za0002 := range z.RetiredBlobs {
-				o = msgp.AppendBytes(o, (z.RetiredBlobs[za0002])[:])
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RetiredExtents)))
+			for za0002 := range z.RetiredExtents {
+				o = msgp.AppendBytes(o, (z.RetiredExtents[za0002])[:])
 			}
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
@@ -285,18 +157,18 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "AddedBlobs")
+				err = msgp.WrapError(err, "AddedExtents")
 				return
 			}
-			if cap(z.AddedBlobs) >= int(zb0002) {
-				z.AddedBlobs = (z.AddedBlobs)[:zb0002]
+			if cap(z.AddedExtents) >= int(zb0002) {
+				z.AddedExtents = (z.AddedExtents)[:zb0002]
 			} else {
-				z.AddedBlobs = make([]Blob, zb0002)
+				z.AddedExtents = make([]Extent, zb0002)
 			}
-			for za0001 := range z.AddedBlobs {
-				bts, err = z.AddedBlobs[za0001].UnmarshalMsg(bts)
+			for za0001 := range z.AddedExtents {
+				bts, err = z.AddedExtents[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AddedBlobs", za0001)
+					err = msgp.WrapError(err, "AddedExtents", za0001)
 					return
 				}
 			}
@@ -304,18 +176,18 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RetiredBlobs")
+				err = msgp.WrapError(err, "RetiredExtents")
 				return
 			}
-			if cap(z.RetiredBlobs) >= int(zb0003) {
-				z.RetiredBlobs = (z.RetiredBlobs)[:zb0003]
+			if cap(z.RetiredExtents) >= int(zb0003) {
+				z.RetiredExtents = (z.RetiredExtents)[:zb0003]
 			} else {
-				z.RetiredBlobs = make([]BlobID, zb0003)
+				z.RetiredExtents = make([]ExtentID, zb0003)
 			}
-			for za0002 := range z.RetiredBlobs {
-				bts, err = msgp.ReadExactBytes(bts, (z.RetiredBlobs[za0002])[:])
+			for za0002 := range z.RetiredExtents {
+				bts, err = msgp.ReadExactBytes(bts, (z.RetiredExtents[za0002])[:])
 				if err != nil {
-					err = msgp.WrapError(err, "RetiredBlobs", za0002)
+					err = msgp.WrapError(err, "RetiredExtents", za0002)
 					return
 				}
 			}
@@ -351,10 +223,10 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize
-	for za0001 := range z.AddedBlobs {
-		s += z.AddedBlobs[za0001].Msgsize()
+	for za0001 := range z.AddedExtents {
+		s += z.AddedExtents[za0001].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.RetiredBlobs) * (20 * (msgp.ByteSize))) + 2
+	s += 2 + msgp.ArrayHeaderSize + (len(z.RetiredExtents) * (20 * (msgp.ByteSize))) + 2
 	if z.Lineage == nil {
 		s += msgp.NilSize
 	} else {
@@ -534,6 +406,134 @@ func (z *EpochStarts) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z EpochStarts) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (len(z) * (5 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Extent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Node == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Repo.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "i"
+		o = append(o, 0xa1, 0x69)
+		o = msgp.AppendBytes(o, (z.ID)[:])
+		// string "z"
+		o = append(o, 0xa1, 0x7a)
+		o = msgp.AppendInt64(o, z.Size)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "n"
+			o = append(o, 0xa1, 0x6e)
+			o = msgp.AppendUint64(o, uint64(z.Node))
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendBytes(o, (z.Repo)[:])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Extent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			bts, err = msgp.ReadExactBytes(bts, (z.ID)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "z":
+			z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Size")
+				return
+			}
+		case "n":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Node")
+					return
+				}
+				z.Node = NodeID(zb0002)
+			}
+		case "r":
+			bts, err = msgp.ReadExactBytes(bts, (z.Repo)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Extent) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (20 * (msgp.ByteSize)) + 2 + msgp.Int64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ExtentID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExtentID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExtentID) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
 	return
 }
 
@@ -894,11 +894,11 @@ func (z *Plan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.ObjectCount)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o, err = z.Blobs[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0001 := range z.Extents {
+		o, err = z.Extents[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Extents", za0001)
 			return
 		}
 	}
@@ -949,18 +949,18 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blobs")
+				err = msgp.WrapError(err, "Extents")
 				return
 			}
-			if cap(z.Blobs) >= int(zb0002) {
-				z.Blobs = (z.Blobs)[:zb0002]
+			if cap(z.Extents) >= int(zb0002) {
+				z.Extents = (z.Extents)[:zb0002]
 			} else {
-				z.Blobs = make([]Blob, zb0002)
+				z.Extents = make([]Extent, zb0002)
 			}
-			for za0001 := range z.Blobs {
-				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+			for za0001 := range z.Extents {
+				bts, err = z.Extents[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0001)
+					err = msgp.WrapError(err, "Extents", za0001)
 					return
 				}
 			}
@@ -998,8 +998,8 @@ func (z *Plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Plan) Msgsize() (s int) {
 	s = 1 + 7 + z.Format.Msgsize() + 12 + msgp.Uint32Size + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Blobs {
-		s += z.Blobs[za0001].Msgsize()
+	for za0001 := range z.Extents {
+		s += z.Extents[za0001].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Segments {
@@ -2214,7 +2214,7 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 4
 	o = append(o, 0x94)
 	o = msgp.AppendBytes(o, z.Inline)
-	o = msgp.AppendInt(o, z.BlobIndex)
+	o = msgp.AppendInt(o, z.ExtentIndex)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendInt64(o, z.Length)
 	return
@@ -2237,9 +2237,9 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Inline")
 		return
 	}
-	z.BlobIndex, bts, err = msgp.ReadIntBytes(bts)
+	z.ExtentIndex, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "BlobIndex")
+		err = msgp.WrapError(err, "ExtentIndex")
 		return
 	}
 	z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
@@ -2450,31 +2450,7 @@ func (z Stage) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *TokenID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendBytes(o, (z)[:])
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *TokenID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	bts, err = msgp.ReadExactBytes(bts, (z)[:])
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *TokenID) Msgsize() (s int) {
-	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Witness) MarshalMsg(b []byte) (o []byte, err error) {
+func (z TermReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
 	// string "n"
@@ -2487,7 +2463,7 @@ func (z Witness) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *TermReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -2533,7 +2509,31 @@ func (z *Witness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Witness) Msgsize() (s int) {
+func (z TermReport) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TokenID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TokenID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TokenID) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }

@@ -88,9 +88,9 @@ type Repository struct {
 type Change struct {
 	EffectID uint64 `msg:"e"`
 	// SizeBytes is Repository.SizeBytes after the effect.
-	SizeBytes    int64    `msg:"z,omitempty"`
-	AddedBlobs   []Blob   `msg:"a,omitempty"`
-	RetiredBlobs []BlobID `msg:"r,omitempty"`
+	SizeBytes      int64      `msg:"z,omitempty"`
+	AddedExtents   []Extent   `msg:"a,omitempty"`
+	RetiredExtents []ExtentID `msg:"r,omitempty"`
 	// Lineage replaces RepoState.Lineage if it is not nil.
 	Lineage *Lineage `msg:"l,omitempty"`
 }

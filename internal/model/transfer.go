@@ -6,12 +6,12 @@ const (
 	// MaxInlinePackBytes is the largest pack that is stored as one row and that an actor keeps in memory.
 	MaxInlinePackBytes = 64 << 10
 	// MaxSmallPushBytes is the largest request that a gateway does not admit as an upload. At cluster
-	// version 1 it also takes the place of the other limits.
+	// version 1 it also replaces the other limits.
 	MaxSmallPushBytes = 256 << 10
 	// MaxRowPackBytes is the largest pushed pack that travels in the log and is stored as chunk rows.
 	// A larger one costs less as a file. See journal/chunked-rows.md.
 	MaxRowPackBytes = 1 << 20
-	// MaxRowMergeBytes is the same limit for the result of a compaction, and the largest row blob.
+	// MaxRowMergeBytes is the same limit for the result of a compaction, and the largest row extent.
 	MaxRowMergeBytes = 3 << 20
 )
 
@@ -26,32 +26,32 @@ func (v ClusterVersion) GetMaxLoggedPackBytes() int {
 // UnknownSize is the Size of a spool that is still being written.
 const UnknownSize = -1
 
-// Blob locates immutable bytes: a pack that is not inline, an index, a derived pack or a spool.
-type Blob struct {
-	ID   BlobID `msg:"i"`
-	Size int64  `msg:"z"`
-	// Node holds a node-local blob. It is 0 for a replicated blob, which the replicas of
+// Extent locates immutable bytes: a pack that is not inline, an index, a derived pack or a spool.
+type Extent struct {
+	ID   ExtentID `msg:"i"`
+	Size int64    `msg:"z"`
+	// Node holds a node-local extent. It is 0 for a replicated extent, which the replicas of
 	// ID.Stage().Shard hold.
 	Node NodeID `msg:"n,omitempty"`
-	// Repo is the repository whose database holds a row blob. It is zero for a file.
+	// Repo is the repository whose database holds a row extent. It is zero for a file.
 	Repo RepoID `msg:"r,omitzero"`
 }
 
-// Segment is a part of a pack: Inline bytes, or Length bytes of Plan.Blobs[BlobIndex] from Offset.
+// Segment is a part of a pack: Inline bytes, or Length bytes of Plan.Extents[ExtentIndex] from Offset.
 //
 //msgp:tuple Segment
 type Segment struct {
-	Inline    []byte
-	BlobIndex int
-	Offset    int64
-	Length    int64
+	Inline      []byte
+	ExtentIndex int
+	Offset      int64
+	Length      int64
 }
 
 // Plan describes the entries of a pack. Whoever streams it adds the header and the checksum.
 type Plan struct {
 	Format      object.Format
 	ObjectCount uint32
-	Blobs       []Blob
+	Extents     []Extent `msg:"Blobs"`
 	Segments    []Segment
 }
 

@@ -33,8 +33,8 @@ import (
 )
 
 const (
-	// After handOverTimeout the remaining shards elect a leader as if the node had failed.
-	handOverTimeout = 3 * time.Second
+	// After leadershipTransferTimeout the remaining shards elect a leader as if the node had failed.
+	leadershipTransferTimeout = 3 * time.Second
 	// voterChangeTimeout covers an election and a demotion, also on a busy machine.
 	voterChangeTimeout = 8 * time.Second
 )
@@ -52,7 +52,7 @@ type node struct {
 	versionGate *versiongate.Gate
 	directory   *placement.Directory
 	network     *transport.Network
-	blobs       *filestore.Store
+	extents     *filestore.Store
 	cache       *chunkcache.Cache
 	workerMux   *transport.Mux
 	workers     *worker.Pool
@@ -142,13 +142,13 @@ func (n *node) openNetwork() (err error) {
 }
 
 func (n *node) openStorage() (err error) {
-	if n.blobs, err = filestore.Open(filepath.Join(n.config.DataDirectory, "blobs"), n.network, n.directory); err != nil {
+	if n.extents, err = filestore.Open(filepath.Join(n.config.DataDirectory, "blobs"), n.network, n.directory); err != nil {
 		return err
 	}
-	n.addCloser(n.blobs.Close)
+	n.addCloser(n.extents.Close)
 	n.cache, err = chunkcache.Open(chunkcache.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "cache"), MaxBytes: n.config.CacheBytes,
-		Store: n.blobs, Network: n.network, Nodes: n.directory,
+		Store: n.extents, Network: n.network, Nodes: n.directory,
 	})
 	if err == nil {
 		n.addCloser(n.cache.Close)
@@ -177,7 +177,7 @@ func (n *node) startWorkers() (err error) {
 func (n *node) startReplicas() (err error) {
 	n.shards, err = shard.Open(shard.Config{
 		DataDirectory: n.config.DataDirectory, Network: n.network, Directory: n.directory,
-		Workers: n.workers, WorkerMux: n.workerMux, Blobs: n.blobs, Cache: n.cache,
+		Workers: n.workers, WorkerMux: n.workerMux, Extents: n.extents, Cache: n.cache,
 	})
 	if err != nil {
 		return err
@@ -218,7 +218,7 @@ func (n *node) openStateMachine(id model.ShardID) (multiraft.StateMachine, error
 
 func (n *node) startGateway() (err error) {
 	n.gateway, err = gateway.New(gateway.Config{
-		Backend: router.New(n.network, n.directory), Secret: n.secret, Blobs: n.blobs, Streamer: packstream.New(n.cache), TemporaryDirectory: n.blobs.GetTemporaryDirectory(),
+		Backend: router.New(n.network, n.directory), Secret: n.secret, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
 		Network: n.network, Directory: n.directory, Cluster: n.placement, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 	})
@@ -255,9 +255,9 @@ func (n *node) finishRequests() {
 	slog.Info("node stopping")
 	n.placement.BeginShutdown()
 	delay := time.After(n.config.ShutdownDelay)
-	handOverContext, cancelHandOver := context.WithTimeout(context.Background(), handOverTimeout)
-	defer cancelHandOver()
-	n.host.HandOver(handOverContext)
+	leadershipTransferContext, cancelLeadershipTransfer := context.WithTimeout(context.Background(), leadershipTransferTimeout)
+	defer cancelLeadershipTransfer()
+	n.host.TransferLeaderships(leadershipTransferContext)
 	<-delay
 	ctx, cancel := context.WithTimeout(context.Background(), n.config.ShutdownTimeout)
 	defer cancel()

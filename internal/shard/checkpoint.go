@@ -110,7 +110,7 @@ func (r *replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpd
 	return r.writeEffectBatches(update, r.preserveEffects)
 }
 
-// preserveEffects appends the effects of request, and then their row blobs, to a damaged database.
+// preserveEffects appends the effects of request, and then their row extents, to a damaged database.
 func (r *replica) preserveEffects(request *actorapi.CheckpointRequest) error {
 	err := repodb.PreserveEffects(r.config.DataDirectory, request)
 	for _, located := range request.RowIndexes {
@@ -154,7 +154,7 @@ func (r *replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*
 	return nil
 }
 
-// readLoggedEffects returns a non-empty prefix of logged, and locates those effects that add row blobs.
+// readLoggedEffects returns a non-empty prefix of logged, and locates those effects that add row extents.
 func (r *replica) readLoggedEffects(logged catalog.LoggedEffects, maxBytes int) (effects [][]byte, rowIndexes []actorapi.SeqIndex, err error) {
 	effects = make([][]byte, 0, min(len(logged.Indexes), 64))
 	for byteCount := 0; len(effects) < len(logged.Indexes) && byteCount < maxBytes; {

@@ -52,7 +52,7 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 		return err
 	}
 	defer permit.Release()
-	if err := l.disk.checkFreeBytes(minFreeBytesForBlobs); err != nil {
+	if err := l.disk.checkFreeBytes(minFreeBytesForExtents); err != nil {
 		return err
 	}
 	s, err := l.openStage(id)
@@ -69,9 +69,9 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 		request.IsMajor = kind == majorCompaction
 		return callActor(l.ctx, l.replica, id, actorapi.Compact, request)
 	})
-	if err != nil || len(response.Staged) == 0 {
+	if err != nil || len(response.PendingPack) == 0 {
 		return err
 	}
-	_, err = l.writes.submit(id, &queuedWrite{stage: s, mergedRows: response.Rows, mutation: actorapi.Mutation{Staged: response.Staged}}, l.runBatch)
+	_, err = l.writes.submit(id, &queuedWrite{stage: s, mergedRows: response.Rows, mutation: actorapi.Mutation{PendingPack: response.PendingPack}}, l.runBatch)
 	return err
 }

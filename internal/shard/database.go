@@ -36,7 +36,7 @@ func callActor[Q, R any](ctx context.Context, r *replica, id model.RepoID, metho
 func runWithRepair[R any](ctx context.Context, r *replica, id model.RepoID, use func() (*R, error)) (*R, error) {
 	result, err := use()
 	if status.GetCode(err) == status.SnapshotLost {
-		return nil, r.explainLostSnapshot(ctx, id, err)
+		return nil, r.classifyLostSnapshot(ctx, id, err)
 	}
 	if status.GetCode(err) != status.Corrupt {
 		return result, err

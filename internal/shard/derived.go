@@ -20,7 +20,7 @@ import (
 const (
 	// derivedIdleTimeout removes the results of deleted repositories, which a builder is not told of.
 	derivedIdleTimeout = 3 * time.Minute
-	// derivedLocationLifetime bounds how long a node hands out blobs that their builder has lost.
+	// derivedLocationLifetime bounds how long a node hands out extents that their builder has lost.
 	derivedLocationLifetime = time.Second
 	maxBuilderCandidates    = 2
 	// builderGenerationSpan consecutive generations of a history have one builder, which then has close neighbors for each.
@@ -53,8 +53,8 @@ func (s *Service) locateDerived(ctx context.Context, request *actorapi.DeriveReq
 		ctx = context.WithoutCancel(ctx) // Other callers share this load.
 		nodes := slices.Clone(s.config.Directory.ListLiveNodes())
 		builderKey := key[:]
-		if vicinity := request.Vicinity; vicinity != (actorapi.Vicinity{}) {
-			builderKey = binary.BigEndian.AppendUint32(vicinity.FirstPack[:], vicinity.Generation/builderGenerationSpan)
+		if historyPosition := request.HistoryPosition; historyPosition != (actorapi.HistoryPosition{}) {
+			builderKey = binary.BigEndian.AppendUint32(historyPosition.FirstPack[:], historyPosition.Generation/builderGenerationSpan)
 		}
 		var builders []model.NodeID
 		for range min(len(nodes), maxBuilderCandidates) {
@@ -80,13 +80,13 @@ func isDerivationRefused(err error) bool {
 
 func (s *Service) buildDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
 	key := request.Key
-	if cached, found := s.derived.built.GetIfPresent(key); found && !s.holdsBlobs(cached) {
+	if cached, found := s.derived.built.GetIfPresent(key); found && !s.holdsExtents(cached) {
 		s.derived.built.Invalidate(key)
 	}
 	return s.derived.built.Get(ctx, key, derivedLoader(func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
 		completed := *request
-		for _, neighbor := range findNeighbors(s.derived.built.Values(), request.Vicinity) {
-			if neighbor != nil && s.holdsBlobs(neighbor) {
+		for _, neighbor := range findNeighbors(s.derived.built.Values(), request.HistoryPosition) {
+			if neighbor != nil && s.holdsExtents(neighbor) {
 				completed.Neighbors = append(completed.Neighbors, neighbor.Data)
 			}
 		}
@@ -95,22 +95,22 @@ func (s *Service) buildDerived(ctx context.Context, request *actorapi.DeriveRequ
 	}))
 }
 
-// holdsBlobs also delays the expiry of the blobs.
-func (s *Service) holdsBlobs(built *actorapi.DeriveResponse) bool {
-	return !slices.ContainsFunc(built.Blobs, func(blob model.Blob) bool { return !s.config.Cache.Holds(blob) })
+// holdsExtents also delays the expiry of the extents.
+func (s *Service) holdsExtents(built *actorapi.DeriveResponse) bool {
+	return !slices.ContainsFunc(built.Extents, func(extent model.Extent) bool { return !s.config.Cache.Holds(extent) })
 }
 
-// findNeighbors returns the results that are nearest before and after vicinity. Either may be nil.
-func findNeighbors(results iter.Seq[*actorapi.DeriveResponse], vicinity actorapi.Vicinity) (nearest [2]*actorapi.DeriveResponse) {
-	if vicinity == (actorapi.Vicinity{}) {
+// findNeighbors returns the results that are nearest before and after historyPosition. Either may be nil.
+func findNeighbors(results iter.Seq[*actorapi.DeriveResponse], historyPosition actorapi.HistoryPosition) (nearest [2]*actorapi.DeriveResponse) {
+	if historyPosition == (actorapi.HistoryPosition{}) {
 		return nearest
 	}
 	for result := range results {
-		switch generation := result.Vicinity.Generation; {
-		case result.Vicinity.FirstPack != vicinity.FirstPack:
-		case generation <= vicinity.Generation && (nearest[0] == nil || generation > nearest[0].Vicinity.Generation):
+		switch generation := result.HistoryPosition.Generation; {
+		case result.HistoryPosition.FirstPack != historyPosition.FirstPack:
+		case generation <= historyPosition.Generation && (nearest[0] == nil || generation > nearest[0].HistoryPosition.Generation):
 			nearest[0] = result
-		case generation > vicinity.Generation && (nearest[1] == nil || generation < nearest[1].Vicinity.Generation):
+		case generation > historyPosition.Generation && (nearest[1] == nil || generation < nearest[1].HistoryPosition.Generation):
 			nearest[1] = result
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // Below a watermark the work is refused, which leaves room for the next more important
 // kind. Deletions are never refused.
 const (
-	minFreeBytesForBlobs       = 1 << 30
+	minFreeBytesForExtents     = 1 << 30
 	minFreeBytesForWrites      = 512 << 20
 	minFreeBytesForCheckpoints = 32 << 20
 	// bytesPerInode makes the watermarks apply to free inodes as well.
@@ -31,7 +31,7 @@ type diskMonitor struct {
 	mutex     sync.Mutex
 	sampledAt time.Time
 	freeBytes int64
-	// fullSince is when freeBytes fell below minFreeBytesForBlobs, or zero.
+	// fullSince is when freeBytes fell below minFreeBytesForExtents, or zero.
 	fullSince time.Time
 }
 
@@ -50,7 +50,7 @@ func (d *diskMonitor) getFreeBytes() (int64, error) {
 		if failpoint.IsSet(failpoint.LowDiskSpace) {
 			d.freeBytes = 300 << 20
 		}
-		if d.freeBytes >= minFreeBytesForBlobs {
+		if d.freeBytes >= minFreeBytesForExtents {
 			d.fullSince = time.Time{}
 		} else if d.fullSince.IsZero() {
 			d.fullSince = d.sampledAt

@@ -8,7 +8,7 @@ import (
 )
 
 // runExpiry deletes repositories and rows whose time has passed, and continues the collection of
-// blobs. Unlike runMaintenance it calls no other shard, so an unavailable one cannot delay it.
+// extents. Unlike runMaintenance it calls no other shard, so an unavailable one cannot delay it.
 func (r *replica) runExpiry() {
 	r.runLeaderLoop(r.expirySignal, func(l leader) (time.Duration, error) {
 		// An expiry that is scheduled after expireRows has read the catalog must signal the loop.

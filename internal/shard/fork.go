@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxPrefetchBlobBytes admits indexes and small packs. Of a larger pack, a fork reads few chunks.
-	maxPrefetchBlobBytes = 128 << 20
-	maxPrefetchBlobCount = 32
+	// maxPrefetchExtentBytes admits indexes and small packs. Of a larger pack, a fork reads few chunks.
+	maxPrefetchExtentBytes = 128 << 20
+	maxPrefetchExtentCount = 32
 )
 
 // createFork takes repository from pending to live. If it stops early, maintenance aborts the
@@ -64,10 +64,10 @@ func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error)
 
 func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinResponse, error) {
 	var ancestorCount int
-	var blobs []model.Blob
+	var extents []model.Extent
 	err := l.viewCatalog(func(c *catalog.Catalog) error {
 		if parent := c.GetRepository(pins.Parent); parent != nil {
-			ancestorCount, blobs = len(parent.State.Lineage.Ancestors), c.ListVisibleBlobs(pins.Parent, maxPrefetchBlobCount)
+			ancestorCount, extents = len(parent.State.Lineage.Ancestors), c.ListVisibleExtents(pins.Parent, maxPrefetchExtentCount)
 		}
 		return nil
 	})
@@ -85,10 +85,10 @@ func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinRes
 	if err != nil {
 		return nil, err
 	}
-	blobs = slices.DeleteFunc(blobs, func(blob model.Blob) bool { return blob.Size > maxPrefetchBlobBytes })
+	extents = slices.DeleteFunc(extents, func(extent model.Extent) bool { return extent.Size > maxPrefetchExtentBytes })
 	responses := make([]pinResponse, len(outcome.Pins))
 	for index, pin := range outcome.Pins {
-		responses[index] = pinResponse{Pin: *pin, Prefetch: blobs}
+		responses[index] = pinResponse{Pin: *pin, Prefetch: extents}
 	}
 	return responses, nil
 }

@@ -108,9 +108,9 @@ func (s *Service) exportRetainedLayer(ctx context.Context, snapshot model.Snapsh
 	return nil, exportError
 }
 
-// explainLostSnapshot returns the error of a request whose repository could not load an inherited
+// classifyLostSnapshot returns the error of a request whose repository could not load an inherited
 // layer. A released repository has no pin, so its request is repeated and finds it deleted.
-func (r *replica) explainLostSnapshot(ctx context.Context, id model.RepoID, cause error) error {
+func (r *replica) classifyLostSnapshot(ctx context.Context, id model.RepoID, cause error) error {
 	l, err := r.getLeader()
 	if err != nil {
 		return err

@@ -17,8 +17,8 @@ type leader struct {
 	*replica
 	group *multiraft.Group
 	term  uint64
-	// witness is what the gateway of the request verifies before it uses the response.
-	witness model.Witness
+	// termReport is what the gateway of the request verifies before it uses the response.
+	termReport model.TermReport
 }
 
 func (r *replica) getLeader() (leader, error) {
@@ -36,7 +36,7 @@ func (r *replica) getLeader() (leader, error) {
 
 // viewConfirmedCatalog calls read with a state that contains every write acknowledged before the call.
 func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Catalog) error) error {
-	if _, err := l.group.ConfirmWithWitness(ctx, l.witness); err != nil {
+	if _, err := l.group.ConfirmWithTermReport(ctx, l.termReport); err != nil {
 		return err
 	}
 	return l.viewCatalog(read)

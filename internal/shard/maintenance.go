@@ -19,7 +19,7 @@ const (
 	maintenanceInterval = 30 * time.Second
 	maintenanceDelay    = 20 * time.Millisecond
 	retryInterval       = time.Second
-	settleBatchSize     = 256
+	finalizeBatchSize   = 256
 	pinsPerReconcile    = 32
 
 	// maintenanceRowsPerSecond paces the shards that one node leads, so that forks that expire together
@@ -50,7 +50,7 @@ func (r *replica) runMaintenance() {
 	var pinCursor catalog.PinKey
 	reconciledAt := time.Now()
 	r.runLeaderLoop(r.maintenanceSignal, func(l leader) (time.Duration, error) {
-		err := errors.Join(l.discardStages(), l.settleRepositories())
+		err := errors.Join(l.discardStages(), l.finalizeRepositories())
 		if time.Since(reconciledAt) >= maintenanceInterval {
 			reconciledAt = time.Now()
 			err = errors.Join(err, l.reconcilePins(&pinCursor))
@@ -59,20 +59,20 @@ func (r *replica) runMaintenance() {
 	})
 }
 
-// settleRepositories visits every unsettled repository once. After a failure it skips the other
+// finalizeRepositories visits every unfinalized repository once. After a failure it skips the other
 // forks of the same parent shard, so an unavailable shard costs a round one timeout.
-func (l leader) settleRepositories() (failure error) {
+func (l leader) finalizeRepositories() (failure error) {
 	var failedShards sync.Map // model.ShardID -> nil
 	for cursor := (model.RepoID{}); ; {
-		batch, err := queryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return c.ListUnsettled(cursor, settleBatchSize) })
-		if failure = cmp.Or(failure, err, l.settleBatch(batch, &failedShards)); len(batch) < settleBatchSize {
+		batch, err := queryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return c.ListUnfinalized(cursor, finalizeBatchSize) })
+		if failure = cmp.Or(failure, err, l.finalizeBatch(batch, &failedShards)); len(batch) < finalizeBatchSize {
 			return failure
 		}
 		cursor = batch[len(batch)-1].State.ID
 	}
 }
 
-func (l leader) settleBatch(batch []*model.Repository, failedShards *sync.Map) error {
+func (l leader) finalizeBatch(batch []*model.Repository, failedShards *sync.Map) error {
 	var group errgroup.Group
 	for _, repository := range batch {
 		_, isSkipped := failedShards.Load(repository.ParentID.Shard())
@@ -83,18 +83,18 @@ func (l leader) settleBatch(batch []*model.Repository, failedShards *sync.Map) e
 			continue
 		}
 		group.Go(func() error {
-			err := l.settleRepository(repository)
+			err := l.finalizeRepository(repository)
 			if err != nil {
 				failedShards.Store(repository.ParentID.Shard(), nil)
 			}
-			settleCounter.WithLabelValues(getResultLabel(err)).Inc()
+			finalizationCounter.WithLabelValues(getResultLabel(err)).Inc()
 			return err
 		})
 	}
 	return group.Wait()
 }
 
-func (l leader) settleRepository(repository *model.Repository) error {
+func (l leader) finalizeRepository(repository *model.Repository) error {
 	id := repository.State.ID
 	if repository.Phase == model.PendingFork {
 		_, err := l.propose(&catalog.Command{AbortFork: &id})

@@ -39,13 +39,13 @@ func startLeader(t *testing.T, handleUnpin func(context.Context, *pinCall) (*act
 	network := cluster.StartNetwork(t, 1)
 	unpinMethod.Handle(network.Mux(), handleUnpin)
 	clockMethod.Handle(network.Mux(), readWallClock)
-	blobs, err := filestore.Open(filepath.Join(directory, "blobs"), network, cluster)
+	extents, err := filestore.Open(filepath.Join(directory, "blobs"), network, cluster)
 	require.NoError(t, err)
-	t.Cleanup(blobs.Close)
+	t.Cleanup(extents.Close)
 	workers, err := worker.NewPool(worker.Config{DataDirectory: directory, Mux: transport.NewMux(), Counts: worker.ComputeCounts(8<<30, 2, 1, 0)})
 	require.NoError(t, err)
 	t.Cleanup(workers.Close)
-	s, err := Open(Config{DataDirectory: directory, Network: network, Directory: cluster, Workers: workers, Blobs: blobs})
+	s, err := Open(Config{DataDirectory: directory, Network: network, Directory: cluster, Workers: workers, Extents: extents})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	s.host, err = multiraft.Open(multiraft.Config{
@@ -106,7 +106,7 @@ func TestMaintenance_collectsForkBehindFullBatchOfFailures(t *testing.T) {
 		return nil, nil
 	})
 	var proposals errgroup.Group
-	for range settleBatchSize {
+	for range finalizeBatchSize {
 		proposals.Go(func() error { return addDeletedFork(l, model.NewRepoID(1), failingShard) })
 	}
 	require.NoError(t, proposals.Wait())

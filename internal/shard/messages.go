@@ -16,7 +16,7 @@ var (
 	checkForkMethod     = transport.NewMethod[checkForkCall, checkForkResponse](112).WithTimeout(transport.ShortTimeout)
 	replicaStatusMethod = transport.NewMethod[model.ShardID, replicaStatus](113).WithTimeout(transport.ShortTimeout)
 	clockMethod         = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
-	pullBlobMethod      = transport.NewMethod[pullBlobCall, actorapi.Empty](115)
+	pullExtentMethod    = transport.NewMethod[pullExtentCall, actorapi.Empty](115)
 	exportLayerMethod   = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](116).WithTimeout(transport.WorkTimeout)
 	buildDerivedMethod  = transport.NewMethod[actorapi.DeriveRequest, actorapi.DeriveResponse](117)
 
@@ -29,8 +29,8 @@ func (c *pinCall) FindShard(int) model.ShardID { return c.Key.Parent.Shard() }
 
 type pinResponse struct {
 	Pin catalog.Pin
-	// Prefetch lists the parent's blobs that the fork's actor is likely to read.
-	Prefetch []model.Blob
+	// Prefetch lists the parent's extents that the fork's actor is likely to read.
+	Prefetch []model.Extent
 }
 
 type checkForkCall struct{ Fork model.RepoID }
@@ -41,7 +41,7 @@ type checkForkResponse struct{ Released bool }
 
 type replicaStatus struct {
 	AppliedIndex uint64
-	// Complete is set if the replica holds every blob that is published at AppliedIndex.
+	// Complete is set if the replica holds every extent that is published at AppliedIndex.
 	Complete bool
 	// IsDiskFull is set if the replica may lack the space to become complete.
 	IsDiskFull bool
@@ -49,9 +49,9 @@ type replicaStatus struct {
 
 type unixMilliseconds int64
 
-type pullBlobCall struct {
-	ID     model.BlobID
-	Source model.Blob
+type pullExtentCall struct {
+	ID     model.ExtentID
+	Source model.Extent
 	// Repo is the repository of the stage. Release 0b2bdf3 omits it.
 	Repo model.RepoID
 }

@@ -230,7 +230,7 @@ func (z *pinResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Prefetch) >= int(zb0002) {
 				z.Prefetch = (z.Prefetch)[:zb0002]
 			} else {
-				z.Prefetch = make([]model.Blob, zb0002)
+				z.Prefetch = make([]model.Extent, zb0002)
 			}
 			for za0001 := range z.Prefetch {
 				bts, err = z.Prefetch[za0001].UnmarshalMsg(bts)
@@ -261,7 +261,7 @@ func (z *pinResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *pullBlobCall) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *pullExtentCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
 	// string "ID"
@@ -289,7 +289,7 @@ func (z *pullBlobCall) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *pullBlobCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *pullExtentCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -337,7 +337,7 @@ func (z *pullBlobCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *pullBlobCall) Msgsize() (s int) {
+func (z *pullExtentCall) Msgsize() (s int) {
 	s = 1 + 3 + z.ID.Msgsize() + 7 + z.Source.Msgsize() + 5 + z.Repo.Msgsize()
 	return
 }

@@ -8,12 +8,12 @@ import (
 )
 
 var (
-	compactionCounter = newResultCounter("gitfleet_shard_compactions_total", "Compactions of repositories that this node owns.")
-	checkpointCounter = newResultCounter("gitfleet_shard_checkpoints_total", "Checkpoints of data shard replicas.")
-	databaseCounter   = newResultCounter("gitfleet_shard_database_updates_total", "Repository databases written by checkpoints.")
-	repairCounter     = newResultCounter("gitfleet_shard_database_repairs_total", "Damaged repository databases replaced from a peer.")
-	settleCounter     = newResultCounter("gitfleet_shard_collections_total", "Deleted repositories collected and abandoned forks aborted.")
-	freeBytesGauge    = promauto.NewGauge(prometheus.GaugeOpts{Name: "gitfleet_disk_free_bytes", Help: "Free space in the data directory."})
+	compactionCounter   = newResultCounter("gitfleet_shard_compactions_total", "Compactions of repositories that this node owns.")
+	checkpointCounter   = newResultCounter("gitfleet_shard_checkpoints_total", "Checkpoints of data shard replicas.")
+	databaseCounter     = newResultCounter("gitfleet_shard_database_updates_total", "Repository databases written by checkpoints.")
+	repairCounter       = newResultCounter("gitfleet_shard_database_repairs_total", "Damaged repository databases replaced from a peer.")
+	finalizationCounter = newResultCounter("gitfleet_shard_collections_total", "Deleted repositories collected and abandoned forks aborted.")
+	freeBytesGauge      = promauto.NewGauge(prometheus.GaugeOpts{Name: "gitfleet_disk_free_bytes", Help: "Free space in the data directory."})
 )
 
 var (

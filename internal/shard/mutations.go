@@ -58,13 +58,13 @@ func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall)
 // changeRepository commits the command that newCommand returns for the target of call.
 // A repeated request gets its first result even if the repository is gone.
 func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall, newCommand func(model.RepoID) *catalog.Command) (*shardapi.WriteResponse, error) {
-	var receipt []byte
+	var idempotencyRecord []byte
 	var repository *model.Repository
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
 		if err := checkToken(c, call.Target.TokenID); err != nil {
 			return err
 		}
-		if receipt, err = c.GetReceipt(call.Idempotency); receipt != nil || err != nil {
+		if idempotencyRecord, err = c.GetIdempotencyRecord(call.Idempotency); idempotencyRecord != nil || err != nil {
 			return err
 		}
 		if repository, err = findTarget(c, &call.Target); err != nil {
@@ -75,8 +75,8 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	if err != nil {
 		return nil, err
 	}
-	if receipt != nil {
-		return &shardapi.WriteResponse{Result: receipt, Index: call.Attempt.BaseIndex}, nil
+	if idempotencyRecord != nil {
+		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex}, nil
 	}
 	command := newCommand(repository.State.ID)
 	if command.Time, err = l.readExpiryBase(*cmp.Or(call.Settings.TTLSeconds, new(int64))); err != nil {
@@ -109,15 +109,15 @@ func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*acto
 	return nil, err
 }
 
-func (l leader) exchangeReceipt(ctx context.Context, call *shardapi.ReceiptCall) (*shardapi.ReceiptResponse, error) {
+func (l leader) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
 	if call.Put {
-		outcome, err := l.propose(&catalog.Command{Time: l.readClock().latest, Idempotency: &call.Idempotency, PutReceipt: call.Receipt})
-		return &shardapi.ReceiptResponse{Found: true, Receipt: outcome.Result}, err
+		outcome, err := l.propose(&catalog.Command{Time: l.readClock().latest, Idempotency: &call.Idempotency, PutIdempotencyRecord: call.IdempotencyRecord})
+		return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err
 	}
-	var receipt []byte
+	var idempotencyRecord []byte
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
-		receipt, err = c.GetReceipt(&call.Idempotency)
+		idempotencyRecord, err = c.GetIdempotencyRecord(&call.Idempotency)
 		return err
 	})
-	return &shardapi.ReceiptResponse{Found: receipt != nil, Receipt: receipt}, err
+	return &shardapi.IdempotencyRecordResponse{Found: idempotencyRecord != nil, IdempotencyRecord: idempotencyRecord}, err
 }

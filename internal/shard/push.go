@@ -148,7 +148,7 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 		if isApplied && write.call != nil {
 			request := &write.call.Request
 			command.Attempts = append(command.Attempts, write.call.Attempt)
-			commit.Pushes = append(commit.Pushes, catalog.Push{Result: write.response.Result, Idempotency: request.Idempotency, Receipt: request.Receipt})
+			commit.Pushes = append(commit.Pushes, catalog.Push{Result: write.response.Result, Idempotency: request.Idempotency, IdempotencyRecord: request.IdempotencyRecord})
 		}
 	}
 	return command, nil

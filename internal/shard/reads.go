@@ -26,7 +26,7 @@ func newRefCache() *otter.Cache[model.RepoID, cachedRefs] {
 }
 
 func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
-	l.witness = call.Witness
+	l.termReport = call.TermReport
 	repository, err := l.readRepository(ctx, &call.Target)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (l leader) listRefs(ctx context.Context, state *model.RepoState, limit int)
 }
 
 func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-	l.witness = call.Witness
+	l.termReport = call.TermReport
 	repository, err := l.readRepository(ctx, &call.Target)
 	if err != nil {
 		return nil, err

@@ -59,8 +59,8 @@ func (r *replica) runRecovery() {
 			if err = l.router.CallEachShard(l.ctx, l.copyRevocations); errors.Is(err, errRevocationsComplete) {
 				err = nil
 			}
-		case catalog.FindingLostBlobs:
-			err = l.markLostBlobs()
+		case catalog.FindingLostExtents:
+			err = l.markLostExtents()
 		case catalog.RestoringPins:
 			err = l.router.CallEachShard(l.ctx, l.requestPinClaims)
 		case catalog.AwaitingShards:

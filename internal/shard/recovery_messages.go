@@ -15,7 +15,7 @@ var (
 	claimPinsMethod       = transport.NewMethod[claimPinsCall, claimPinsResponse](182)
 	restorePinsMethod     = transport.NewMethod[restorePinsCall, restorePinsResponse](183)
 
-	findMissingBlobsMethod = transport.NewMethod[blobList, blobList](184)
+	findMissingExtentsMethod = transport.NewMethod[extentList, extentList](184)
 )
 
 type shardCall struct{ Shard model.ShardID }
@@ -60,4 +60,6 @@ type restorePinsResponse struct {
 	WithoutAncestors []model.RepoID
 }
 
-type blobList struct{ Blobs []catalog.BlobKey }
+type extentList struct {
+	Extents []catalog.ExtentKey `msg:"Blobs"`
+}

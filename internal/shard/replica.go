@@ -42,8 +42,8 @@ type replica struct {
 	repairs          singleflight.Group
 	checkpointSignal wait.Signal
 
-	blobs                  pendingBlobs
-	blobSignal, scanSignal wait.Signal
+	extents                  pendingExtents
+	extentSignal, scanSignal wait.Signal
 
 	// The remaining fields are used while the replica leads.
 	maintenanceSignal, expirySignal, recoverySignal wait.Signal
@@ -60,7 +60,7 @@ type replica struct {
 	// Maintenance aborts any other pending fork or open stage.
 	activeForks  sync.Map // model.RepoID -> nil
 	activeStages sync.Map // nonce -> *stage
-	// membershipMutex is shared while blobs are published and exclusive while voters change.
+	// membershipMutex is shared while extents are published and exclusive while voters change.
 	membershipMutex sync.RWMutex
 }
 
@@ -72,15 +72,15 @@ func (s *Service) OpenStateMachine(shard model.ShardID) (multiraft.StateMachine,
 	r := &replica{
 		Service: s, id: shard, rows: s.store.GetShard(shard),
 		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(),
-		blobSignal: wait.NewSignal(), scanSignal: wait.NewSignal(), unpinSlots: semaphore.NewWeighted(maxConcurrentUnpins),
+		extentSignal: wait.NewSignal(), scanSignal: wait.NewSignal(), unpinSlots: semaphore.NewWeighted(maxConcurrentUnpins),
 		maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), recoverySignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
 		return nil, err
 	}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.background.Go(r.runBlobSync)
-	r.background.Go(r.runBlobScans)
+	r.background.Go(r.runExtentSync)
+	r.background.Go(r.runExtentScans)
 	r.background.Go(r.runMaintenance)
 	r.background.Go(r.runExpiry)
 	r.background.Go(r.runRecovery)
@@ -97,7 +97,7 @@ func (r *replica) loadCheckpoint() error {
 		return err
 	}
 	r.checkpoint, r.catalog = position, catalog.New(r.rows, position.Index, r)
-	r.blobs.reset()
+	r.extents.reset()
 	r.scanSignal.Notify()
 	return nil
 }
@@ -120,7 +120,7 @@ func (r *replica) Destroy() error {
 	if err == nil {
 		err = r.rows.Remove()
 	}
-	return errors.Join(err, os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Blobs.RemoveShard(r.id))
+	return errors.Join(err, os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Extents.RemoveShard(r.id))
 }
 
 // dropCachedRefs is called when the replica skips entries, which may delete repositories.

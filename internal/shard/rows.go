@@ -10,40 +10,40 @@ import (
 	"gitfleet/internal/worker/repodb"
 )
 
-// readRows serves a part of a row blob from the log or, after a checkpoint, from the database.
+// readRows serves a part of a row extent from the log or, after a checkpoint, from the database.
 func (s *Service) readRows(ctx context.Context, request *chunkcache.RowsRequest) (*chunkcache.RowsResponse, error) {
-	blob := request.Blob
-	r, err := s.getReplica(blob.Repo.Shard())
+	extent := request.Extent
+	r, err := s.getReplica(extent.Repo.Shard())
 	if err != nil {
 		return nil, err
 	}
-	seq, _ := blob.GetRowKey()
-	logged, err := r.getLoggedEffects(blob.Repo)
+	seq, _ := extent.GetRowKey()
+	logged, err := r.getLoggedEffects(extent.Repo)
 	if err != nil {
 		return nil, err
 	}
 	if seq < logged.FirstSeq {
-		return runWithRepair(ctx, r, blob.Repo, func() (*chunkcache.RowsResponse, error) {
-			data, err := repodb.ReadChunks(s.config.DataDirectory, blob, request.Start, request.End)
+		return runWithRepair(ctx, r, extent.Repo, func() (*chunkcache.RowsResponse, error) {
+			data, err := repodb.ReadChunks(s.config.DataDirectory, extent, request.Start, request.End)
 			return &chunkcache.RowsResponse{Data: data}, err
 		})
 	}
 	if seq-logged.FirstSeq >= uint64(len(logged.Indexes)) {
-		return nil, status.Errorf(status.Unavailable, "the replica has not applied seq %d of repository %s", seq, blob.Repo)
+		return nil, status.Errorf(status.Unavailable, "the replica has not applied seq %d of repository %s", seq, extent.Repo)
 	}
-	content, err := s.readLoggedRows(ctx, &actorapi.LoggedRowsRequest{Blob: blob, Index: logged.Indexes[seq-logged.FirstSeq]})
+	content, err := s.readLoggedRows(ctx, &actorapi.LoggedRowsRequest{Extent: extent, Index: logged.Indexes[seq-logged.FirstSeq]})
 	if err == nil {
 		return &chunkcache.RowsResponse{Data: content.Data[request.Start:request.End]}, nil
 	}
-	if current, _ := r.getLoggedEffects(blob.Repo); current.FirstSeq > seq {
+	if current, _ := r.getLoggedEffects(extent.Repo); current.FirstSeq > seq {
 		return s.readRows(ctx, request) // A checkpoint has truncated the log meanwhile.
 	}
 	return nil, err
 }
 
 func (s *Service) readLoggedRows(_ context.Context, request *actorapi.LoggedRowsRequest) (*actorapi.Payload, error) {
-	blob := request.Blob
-	r, err := s.getReplica(blob.Repo.Shard())
+	extent := request.Extent
+	r, err := s.getReplica(extent.Repo.Shard())
 	if err != nil {
 		return nil, err
 	}
@@ -51,12 +51,12 @@ func (s *Service) readLoggedRows(_ context.Context, request *actorapi.LoggedRows
 	if err != nil {
 		return nil, err
 	}
-	seq, position := blob.GetRowKey()
+	seq, position := extent.GetRowKey()
 	if int(position) < len(effect.Rows) {
 		data := effect.Rows[position].Data
-		if model.NewRowBlob(model.Snapshot{Repo: blob.Repo, Seq: seq, EffectID: effect.Change.EffectID}, position, int64(len(data))) == blob {
+		if model.NewRowExtent(model.Snapshot{Repo: extent.Repo, Seq: seq, EffectID: effect.Change.EffectID}, position, int64(len(data))) == extent {
 			return &actorapi.Payload{Data: data}, nil
 		}
 	}
-	return nil, status.Errorf(status.Unavailable, "effect %x at seq %d did not add blob %s", effect.Change.EffectID, seq, blob.ID)
+	return nil, status.Errorf(status.Unavailable, "effect %x at seq %d did not add extent %s", effect.Change.EffectID, seq, extent.ID)
 }

@@ -1,7 +1,7 @@
 // Package shard runs a node's replicas of the data shards.
 //
 // Every replica applies the log to its catalog, checkpoints effects into the
-// repositories' databases and holds the published blobs. The leader also owns the shard's
+// repositories' databases and holds the published extents. The leader also owns the shard's
 // actors: it answers reads, sequences each repository's writes, drives forks and
 // collects garbage.
 //
@@ -41,7 +41,7 @@ import (
 const (
 	maxConcurrentCompactions    = 4
 	maxConcurrentDatabaseWrites = 16
-	// maxPendingRowBytes bounds the row blobs that a node is committing as the owner. A small push
+	// maxPendingRowBytes bounds the row extents that a node is committing as the owner. A small push
 	// waits behind them in the workers, on the connections and in the log. See journal/chunked-rows.md.
 	maxPendingRowBytes = 2 * model.MaxRowPackBytes
 	rowBytesTimeout    = 30 * time.Second
@@ -57,7 +57,7 @@ type Config struct {
 	Workers       *worker.Pool
 	// WorkerMux serves the calls that workers make to their node.
 	WorkerMux *transport.Mux
-	Blobs     *filestore.Store
+	Extents   *filestore.Store
 	Cache     *chunkcache.Cache
 }
 
@@ -128,7 +128,7 @@ func (s *Service) Start(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.Resolve, leader.resolveAttempt)
 	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
-	handleOnLeader(s, shardapi.Receipt, leader.exchangeReceipt)
+	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)
 	handleOnLeader(s, pinMethod, leader.addPin)
 	handleOnLeader(s, unpinMethod, leader.removePin)
 	handleOnLeader(s, checkForkMethod, leader.checkFork)
@@ -138,16 +138,16 @@ func (s *Service) Start(host *multiraft.Host) {
 	handleOnLeader(s, restorePinsMethod, leader.restorePins)
 
 	network := s.config.Network
-	shardapi.GetWitness.HandleInline(network.Mux(), func(call *shardapi.WitnessCall) *model.Witness { return new(host.GetWitness(call.Shard)) })
+	shardapi.GetTermReport.HandleInline(network.Mux(), func(call *shardapi.TermReportCall) *model.TermReport { return new(host.GetTermReport(call.Shard)) })
 	shardapi.List.Handle(network.Mux(), s.listRepositories)
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	replicaStatusMethod.Handle(network.Mux(), s.getReplicaStatus)
-	findMissingBlobsMethod.Handle(network.Mux(), s.findMissingBlobs)
+	findMissingExtentsMethod.Handle(network.Mux(), s.findMissingExtents)
 	clockMethod.Handle(network.Mux(), readWallClock)
-	pullBlobMethod.Handle(network.Mux(), s.pullBlob)
+	pullExtentMethod.Handle(network.Mux(), s.pullExtent)
 	chunkcache.ReadRows.Handle(network.Mux(), s.readRows)
 	buildDerivedMethod.Handle(network.Mux(), s.buildDerived)
-	network.HandleHTTP("POST "+shardapi.BrowsePath, streamHandler(s.serveBrowse))
+	network.HandleHTTP("POST "+shardapi.ContentPath, streamHandler(s.serveContent))
 	network.HandleHTTP("GET "+catalogPath+"{shard}", streamHandler(s.serveCatalog))
 	network.HandleHTTP("POST "+databasePath, streamHandler(s.serveDatabase))
 
@@ -202,7 +202,7 @@ func newNoReplicaError(shard model.ShardID) error {
 // ListStoredShards returns the shards that have rows or files on this node, with repetitions.
 func (s *Service) ListStoredShards() []model.ShardID {
 	shards := s.store.ListShards()
-	for _, sibling := range []string{repodb.GetShardDirectory(s.config.DataDirectory, 0), s.config.Blobs.GetTemporaryDirectory()} {
+	for _, sibling := range []string{repodb.GetShardDirectory(s.config.DataDirectory, 0), s.config.Extents.GetTemporaryDirectory()} {
 		entries, _ := os.ReadDir(filepath.Dir(sibling)) // A directory is created with its first file.
 		for _, entry := range entries {
 			if shard, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {

@@ -50,7 +50,7 @@ func (s *Service) serveCatalog(w http.ResponseWriter, request *http.Request) err
 // FetchSnapshot implements multiraft.StateMachine. It copies the catalog checkpoint of
 // source and each database at that checkpoint or later. A database that is ahead of the
 // catalog is harmless, so files are replaced at once and a repeated call skips them.
-// Blobs follow after the installation.
+// Extents follow after the installation.
 func (r *replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multiraft.Position, func() error, error) {
 	var databases []model.Snapshot
 	imported, err := r.importCatalog(ctx, source, func(key string, value []byte) {
@@ -132,7 +132,7 @@ func (r *replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	size, err := r.copyDatabase(ctx, source, snapshot)
 	switch status.GetCode(err) {
 	case "":
-		for limiter := r.config.Blobs.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {
+		for limiter := r.config.Extents.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {
 			err = limiter.WaitN(ctx, min(int(size), limiter.Burst()))
 		}
 	case status.NotFound:

@@ -16,10 +16,10 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// minBlobCopyCount members store a blob before it is published.
-const minBlobCopyCount = 2
+// minExtentCopyCount members store an extent before it is published.
+const minExtentCopyCount = 2
 
-// stage is a large push or compaction whose blobs are written and replicated outside the log.
+// stage is a large push or compaction whose extents are written and replicated outside the log.
 type stage struct {
 	leader   leader
 	nonce    uint64
@@ -27,11 +27,11 @@ type stage struct {
 	repo     model.RepoID
 	released chan struct{}
 
-	// built is closed once blobs and staged are set.
-	built  chan struct{}
-	blobs  []model.Blob
-	staged []byte
-	// holders has a key for each node on which every blob is durable.
+	// built is closed once extents and pendingPack are set.
+	built       chan struct{}
+	extents     []model.Extent
+	pendingPack []byte
+	// holders has a key for each node on which every extent is durable.
 	holders sync.Map
 	// awaitingPush is set between the end of an upload and the push that claims it.
 	awaitingPush atomic.Bool
@@ -61,9 +61,9 @@ func (s *stage) release() {
 	s.leader.maintenanceSignal.Notify()
 }
 
-// buildAndReplicate runs build, which writes the stage's blobs on this node, and returns
+// buildAndReplicate runs build, which writes the stage's extents on this node, and returns
 // once a quorum holds them. The other replicas copy spool, if it is set, while build runs.
-func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build func() (*actorapi.StageResponse, error)) (*actorapi.StageResponse, error) {
+func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Extent, build func() (*actorapi.StageResponse, error)) (*actorapi.StageResponse, error) {
 	self, membership := s.leader.config.Network.Self(), s.leader.group.GetStatus()
 	peers := slices.DeleteFunc(slices.Concat(membership.Voters, membership.Learners), func(node model.NodeID) bool { return node == self })
 	copyErrors := make(chan error, len(peers))
@@ -77,11 +77,11 @@ func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build 
 		copies.Wait()
 	}()
 	response, err := build()
-	if err != nil || len(response.Staged) == 0 {
+	if err != nil || len(response.PendingPack) == 0 {
 		stopCopying() // The spool may still grow for long.
 		return response, err
 	}
-	s.blobs, s.staged = response.Blobs, response.Staged
+	s.extents, s.pendingPack = response.Extents, response.PendingPack
 	s.holders.Store(self, nil)
 	failpoint.WaitIfHeld(failpoint.Replicating)
 	close(s.built)
@@ -101,21 +101,21 @@ func (s *stage) buildAndReplicate(ctx context.Context, spool *model.Blob, build 
 	return response, nil
 }
 
-// copyTo stores the blobs on node. It may outlive the request, which needs only a quorum.
-func (s *stage) copyTo(ctx context.Context, node model.NodeID, spool *model.Blob) error {
+// copyTo stores the extents on node. It may outlive the request, which needs only a quorum.
+func (s *stage) copyTo(ctx context.Context, node model.NodeID, spool *model.Extent) error {
 	network := s.leader.config.Network
 	if spool != nil {
 		// After a failure, the loop below copies the pack from this node instead.
-		_, _ = pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: s.id.NewBlobID(0), Source: *spool, Repo: s.repo})
+		_, _ = pullExtentMethod.Call(ctx, network.Peer(node), &pullExtentCall{ID: s.id.NewExtentID(0), Source: *spool, Repo: s.repo})
 	}
 	select {
 	case <-s.built:
 	case <-s.released:
-		return nil // If the blobs were published, the replica fetches what it lacks.
+		return nil // If the extents were published, the replica fetches what it lacks.
 	}
-	for _, blob := range s.blobs {
-		blob.Node = network.Self()
-		if _, err := pullBlobMethod.Call(ctx, network.Peer(node), &pullBlobCall{ID: blob.ID, Source: blob, Repo: s.repo}); err != nil {
+	for _, extent := range s.extents {
+		extent.Node = network.Self()
+		if _, err := pullExtentMethod.Call(ctx, network.Peer(node), &pullExtentCall{ID: extent.ID, Source: extent, Repo: s.repo}); err != nil {
 			return err
 		}
 	}
@@ -123,7 +123,7 @@ func (s *stage) copyTo(ctx context.Context, node model.NodeID, spool *model.Blob
 	return nil
 }
 
-// hasQuorum reports whether enough members hold the blobs. Learners count, because GuardMembership
+// hasQuorum reports whether enough members hold the extents. Learners count, because GuardMembership
 // precedes their removal too. So the replacement of a dead voter stands in for a full one.
 func (s *stage) hasQuorum(membership multiraft.Status) bool {
 	holderCount := 0
@@ -132,5 +132,5 @@ func (s *stage) hasQuorum(membership multiraft.Status) bool {
 			holderCount++
 		}
 	}
-	return holderCount >= min(minBlobCopyCount, len(membership.Voters))
+	return holderCount >= min(minExtentCopyCount, len(membership.Voters))
 }

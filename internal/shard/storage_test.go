@@ -25,28 +25,28 @@ func TestOpen_removesUnfinishedDatabaseCopies(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
-func TestIsComplete_isFalseOnceBlobIsFoundDamaged(t *testing.T) {
+func TestIsComplete_isFalseOnceExtentIsFoundDamaged(t *testing.T) {
 	cluster, directory := new(transporttest.Cluster), t.TempDir()
-	blobs, err := filestore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
+	extents, err := filestore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
 	require.NoError(t, err)
-	defer blobs.Close()
-	blob, damagedPath := model.Blob{ID: model.Stage{Shard: 1, Index: 1}.NewBlobID(0)}, filepath.Join(directory, "damaged")
+	defer extents.Close()
+	extent, damagedPath := model.Extent{ID: model.Stage{Shard: 1, Index: 1}.NewExtentID(0)}, filepath.Join(directory, "damaged")
 	require.NoError(t, os.WriteFile(damagedPath, []byte("no trailer"), 0o600))
-	require.NoError(t, blobs.Install(blob.ID, damagedPath))
+	require.NoError(t, extents.Install(extent.ID, damagedPath))
 
-	r := &replica{Service: &Service{config: Config{Blobs: blobs}}, id: 1, ctx: t.Context()}
+	r := &replica{Service: &Service{config: Config{Extents: extents}}, id: 1, ctx: t.Context()}
 	r.replicas.Store(r.id, r)
-	r.blobs.reset()
+	r.extents.reset()
 	r.catalog = catalog.New(catalog.MemoryStore{}, 0, r)
-	effect := catalog.Effect{Change: model.Change{AddedBlobs: []model.Blob{blob}}}
+	effect := catalog.Effect{Change: model.Change{AddedExtents: []model.Extent{extent}}}
 	require.NoError(t, r.catalog.Apply(1, &catalog.Command{Create: &model.Repository{Name: "a/b"}}).Err)
 	require.NoError(t, r.catalog.Apply(2, &catalog.Command{Commit: &catalog.Commit{Effect: effect}}).Err)
 	require.False(t, r.IsComplete(r.id), "before the first scan")
-	require.NoError(t, errors.Join(r.scanBlobs(), r.syncBlobs()))
+	require.NoError(t, errors.Join(r.scanExtents(), r.syncExtents()))
 	require.True(t, r.IsComplete(r.id))
 
-	_, err = blobs.Acquire(blob.ID)
+	_, err = extents.Acquire(extent.ID)
 	require.Error(t, err)
-	require.Equal(t, []model.BlobID{blob.ID}, blobs.ListUnreliable(r.id))
+	require.Equal(t, []model.ExtentID{extent.ID}, extents.ListUnreliable(r.id))
 	require.False(t, r.IsComplete(r.id))
 }

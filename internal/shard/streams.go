@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 )
 
-// streamHandler serves a bulk request of another node. It returns an error only before
+// streamHandler serves a stream request of another node. It returns an error only before
 // it has started the response.
 type streamHandler func(http.ResponseWriter, *http.Request) error
 

@@ -22,7 +22,7 @@ func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 	if err != nil {
 		return nil, err
 	}
-	if err := l.checkPushAllowed(repository, minFreeBytesForBlobs); err != nil {
+	if err := l.checkPushAllowed(repository, minFreeBytesForExtents); err != nil {
 		return nil, err
 	}
 	s, err := l.openStage(repository.State.ID)
@@ -52,14 +52,14 @@ func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 	return &shardapi.UploadResponse{Upload: s.nonce}, nil
 }
 
-// ingestSpool copies spool to the stage's blob 0 while a worker indexes it.
-func (l leader) ingestSpool(ctx context.Context, spool model.Blob, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
+// ingestSpool copies spool to the stage's extent 0 while a worker indexes it.
+func (l leader) ingestSpool(ctx context.Context, spool model.Extent, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	pulled := make(chan struct{})
 	go func() {
 		defer close(pulled)
-		if _, err := l.pullBlob(ctx, &pullBlobCall{ID: request.Stage.NewBlobID(0), Source: spool, Repo: request.Repo.ID}); err != nil {
+		if _, err := l.pullExtent(ctx, &pullExtentCall{ID: request.Stage.NewExtentID(0), Source: spool, Repo: request.Repo.ID}); err != nil {
 			cancel(err)
 		}
 	}()
@@ -81,7 +81,7 @@ func (l leader) publishUpload(repo model.RepoID, write *queuedWrite) (response *
 		return nil, err
 	}
 	defer write.stage.release()
-	write.mutation.Staged = write.stage.staged
+	write.mutation.PendingPack = write.stage.pendingPack
 	if response, err = l.writes.submit(repo, write, l.runBatch); err == nil {
 		failpoint.WaitIfHeld(failpoint.Published)
 	}

@@ -24,7 +24,7 @@ type queuedWrite struct {
 	// stage is nil for a small push.
 	stage *stage
 
-	// mergedRows is the result of a compaction that becomes a row blob.
+	// mergedRows is the result of a compaction that becomes a row extent.
 	mergedRows []byte
 	// finished is closed once response or err is final. It is nil if the write did not wait.
 	finished chan struct{}

@@ -158,17 +158,17 @@ func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*proc
 		if err == nil {
 			return acquired, nil
 		}
-		hasDied := !acquired.process.isConnected()
-		acquired.end(!hasDied && ctx.Err() == nil)
-		if hasDied {
+		hasExited := !acquired.process.isConnected()
+		acquired.end(!hasExited && ctx.Err() == nil)
+		if hasExited {
 			<-acquired.process.exited
 			deathCount++
 		}
 		switch code := status.GetCode(err); {
 		case p.moveCall(&chosen, code):
-		case hasDied && deathCount < maxDeathCount && ctx.Err() == nil:
+		case hasExited && deathCount < maxDeathCount && ctx.Err() == nil:
 			chosen.isExclusive = chosen.isExclusive || deathCount >= isolationDeathCount
-		case hasDied || code == status.OutcomeUnknown:
+		case hasExited || code == status.OutcomeUnknown:
 			return lease{}, status.Errorf(status.Unavailable, "worker %d did not answer: %v", acquired.process.getPID(), err)
 		default:
 			return lease{}, err

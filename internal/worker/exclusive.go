@@ -34,8 +34,8 @@ type exclusiveWorkers struct {
 
 	mutex sync.Mutex
 	idle  []*idleWorker // in order of last use
-	// lentCount includes the workers that are starting for a call.
-	lentCount       int
+	// acquiredCount includes the workers that are starting for a call.
+	acquiredCount   int
 	isStartingSpare bool
 }
 
@@ -61,7 +61,7 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	if err != nil {
 		return lease{}, err
 	}
-	borrowed, err := e.borrowProcess(ctx, chosen.affinity)
+	acquiredProcess, err := e.acquireProcess(ctx, chosen.affinity)
 	if err != nil {
 		e.returnProcess(nil, affinity{})
 		permit.Release()
@@ -76,16 +76,16 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	if hasBacklog(chosen.queue) || pacing.Writes.IsBusy() {
 		delay = 0 // A stream of short calls takes as much CPU time as a long one.
 	}
-	keepPriority := time.AfterFunc(delay, borrowed.lowerPriority).Stop
-	acquired.process, acquired.release = borrowed, func(isFinished bool) {
+	keepPriority := time.AfterFunc(delay, acquiredProcess.lowerPriority).Stop
+	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
 		if !keepPriority() {
-			borrowed.lowerPriority() // The timer's call may not have begun.
+			acquiredProcess.lowerPriority() // The timer's call may not have begun.
 		}
 		// An abandoned call would share the memory with the next one.
-		if !isFinished || borrowed.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !pacing.Writes.IsBusy() && !chosen.affinity.isMoved {
-			borrowed.stop()
+		if !isFinished || acquiredProcess.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !pacing.Writes.IsBusy() && !chosen.affinity.isMoved {
+			acquiredProcess.stop()
 		}
-		e.returnProcess(borrowed, chosen.affinity)
+		e.returnProcess(acquiredProcess, chosen.affinity)
 		if !isPaced {
 			permit.Release()
 			return
@@ -104,8 +104,8 @@ func hasBacklog(queue *scheduler.Queue) bool {
 	return waitingCount > 0
 }
 
-// borrowProcess returns a worker that holds no state other than that of requested.
-func (e *exclusiveWorkers) borrowProcess(ctx context.Context, requested affinity) (*process, error) {
+// acquireProcess returns a worker that holds no state other than that of requested.
+func (e *exclusiveWorkers) acquireProcess(ctx context.Context, requested affinity) (*process, error) {
 	taken := e.takeIdle(requested)
 	e.startSpare()
 	if taken == nil {
@@ -127,7 +127,7 @@ func (e *exclusiveWorkers) takeIdle(requested affinity) *idleWorker {
 	defer e.mutex.Unlock()
 	e.idle = slices.DeleteFunc(e.idle, func(w *idleWorker) bool { return !w.process.isConnected() })
 	index := e.chooseIdle(requested)
-	if e.lentCount++; index < 0 {
+	if e.acquiredCount++; index < 0 {
 		return nil
 	}
 	taken := e.idle[index]
@@ -151,7 +151,7 @@ func (e *exclusiveWorkers) chooseIdle(requested affinity) int {
 
 func isUnreserved(w *idleWorker) bool { return !w.affinity.isMoved }
 
-func (e *exclusiveWorkers) isFull() bool { return e.lentCount+len(e.idle) >= e.maxCount }
+func (e *exclusiveWorkers) isFull() bool { return e.acquiredCount+len(e.idle) >= e.maxCount }
 
 // startSpare starts a worker ahead of demand, unless an unreserved one is idle.
 func (e *exclusiveWorkers) startSpare() {
@@ -178,7 +178,7 @@ func (e *exclusiveWorkers) startSpare() {
 func (e *exclusiveWorkers) returnProcess(returned *process, last affinity) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.lentCount--; returned.isConnected() {
+	if e.acquiredCount--; returned.isConnected() {
 		w := &idleWorker{process: returned, affinity: last}
 		w.timer = time.AfterFunc(trimDelay, func() { e.trimIdle(w) })
 		e.idle = append(e.idle, w)

@@ -231,13 +231,13 @@ func TestPool_placesEachWorkerInOwnCgroup(t *testing.T) {
 
 func TestPool_forwardsHTTP(t *testing.T) {
 	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0)}, nil)
-	response, err := pool.Browse(t.Context(), newForkState(), "/refs", nil)
+	response, err := pool.RequestContent(t.Context(), newForkState(), "/refs", nil)
 	require.NoError(t, err)
 	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Contains(t, string(body), testRef.ID.String())
-	_, err = pool.Browse(t.Context(), newForkState(), "/log?ref=absent", nil)
+	_, err = pool.RequestContent(t.Context(), newForkState(), "/log?ref=absent", nil)
 	require.Equal(t, status.NotFound, status.GetCode(err))
 	callCount, _ := pool.shared.workers[0].actorCalls.calls.GetUsage()
 	require.Zero(t, callCount)

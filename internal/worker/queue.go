@@ -18,13 +18,13 @@ const (
 // exclusiveQueues separates the calls that need an exclusive worker. A call waits only for calls
 // of a queue further down, on any node, so the queues cannot deadlock.
 type exclusiveQueues struct {
-	upload, browse, fetch, write, derive, deriveLeaf, database *scheduler.Queue
+	upload, content, fetch, write, derive, deriveLeaf, database *scheduler.Queue
 }
 
 func newExclusiveQueues(heavyCallCount int) exclusiveQueues {
 	return exclusiveQueues{
 		upload:     newExclusiveQueue("upload", 2*heavyCallCount),
-		browse:     newExclusiveQueue("browse", heavyCallCount),
+		content:    newExclusiveQueue("browse", heavyCallCount),
 		fetch:      newExclusiveQueue("fetch", heavyCallCount),
 		write:      newExclusiveQueue("write", heavyCallCount),
 		derive:     newExclusiveQueue("derive", heavyCallCount),

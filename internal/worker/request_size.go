@@ -32,7 +32,7 @@ func estimateRequestBytes(methodID uint8, request any) (size int) {
 			mutation := &request.Mutations[index]
 			size += requestCopyCount*mutation.Msgsize() + len(mutation.Updates)*refUpdateBytes
 			if request.ClusterVersion >= model.ClusterVersion2 && len(mutation.Pack) > model.MaxInlinePackBytes {
-				size -= len(mutation.Pack) // A row blob is not part of the effect.
+				size -= len(mutation.Pack) // A row extent is not part of the effect.
 			}
 		}
 	case *actorapi.CheckpointRequest:
@@ -42,7 +42,7 @@ func estimateRequestBytes(methodID uint8, request any) (size int) {
 		}
 		size += sqliteBytes + decodedEffectFactor*maxEffectBytes
 		if len(request.RowIndexes) > 0 {
-			size += 2 * model.MaxRowMergeBytes // The worker asks for one row blob at a time.
+			size += 2 * model.MaxRowMergeBytes // The worker asks for one row extent at a time.
 		}
 	case *actorapi.DeriveRequest:
 		return requestCopyCount * request.Msgsize()

@@ -17,7 +17,7 @@ import (
 	"gitfleet/internal/worker/content"
 )
 
-// serveHTTP answers the requests of Pool.Browse and Pool.ServeProfile. It ends the
+// serveHTTP answers the requests of Pool.RequestContent and Pool.ServeProfile. It ends the
 // process if listener fails, so that the node replaces the worker.
 func serveHTTP(listener net.Listener, host *actor.Host) {
 	err := http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

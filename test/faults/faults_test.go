@@ -50,7 +50,7 @@ var faults = map[string]func(*harness){
 	"hung-workers":        (*harness).stopWorkers,
 	"no-workers":          (*harness).stopEveryWorker,
 	"hung-disk":           (*harness).freezeDisk,
-	"lost-response":       (*harness).withholdResponses,
+	"lost-response":       (*harness).dropResponses,
 	"random-links":        (*harness).cutRandomLinks,
 	"slow-disk":           (*harness).delaySyncs,
 	"full-disk":           (*harness).failWrites,

@@ -56,9 +56,9 @@ func (h *harness) cutOneLink() {
 	})
 }
 
-// withholdResponses lets an owner commit a push whose response does not reach the gateway. The
+// dropResponses lets an owner commit a push whose response does not reach the gateway. The
 // link stays cut for longer than the transport's timeout, so the gateway must resolve the attempt.
-func (h *harness) withholdResponses() {
+func (h *harness) dropResponses() {
 	name := pickElement(h, h.load.ListPermanentNames())
 	replicas := h.getReplicas(name)
 	gateway := h.pickNode(replicas...)

@@ -75,7 +75,7 @@ func (h *harness) restartGracefully() {
 	h.startNodes(node)
 }
 
-// interruptHugePush kills the gateway, a replica or the owner's workers at a random stage of a push.
+// interruptHugePush kills the gateway, a replica or the owner's workers at a random step of a push.
 func (h *harness) interruptHugePush() {
 	gateway := h.pickNode()
 	name, push, err := h.load.PrepareHugePush(h.t.Context(), gateway.URL)

@@ -13,10 +13,10 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// damageBlob flips a bit of the node's blob that starts with signature, and returns a check
-// that fails until the blob has been repaired.
-func damageBlob(t *testing.T, node *testcluster.Node, signature string) (checkRepaired func() error) {
-	for _, path := range listBlobPaths(node) {
+// damageExtent flips a bit of the node's extent that starts with signature, and returns a check
+// that fails until the extent has been repaired.
+func damageExtent(t *testing.T, node *testcluster.Node, signature string) (checkRepaired func() error) {
+	for _, path := range listExtentPaths(node) {
 		expected, err := os.ReadFile(path)
 		if err != nil || !bytes.HasPrefix(expected, []byte(signature)) {
 			continue
@@ -29,11 +29,11 @@ func damageBlob(t *testing.T, node *testcluster.Node, signature string) (checkRe
 			return nil
 		}
 	}
-	require.FailNow(t, "no blob has the signature", signature)
+	require.FailNow(t, "no extent has the signature", signature)
 	return nil
 }
 
-func TestDamageToBlobsInUse_isRepaired(t *testing.T) {
+func TestDamageToExtentsInUse_isRepaired(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	cluster.Nodes[0].CreateRepository(repositoryName)
@@ -46,12 +46,12 @@ func TestDamageToBlobsInUse_isRepaired(t *testing.T) {
 	owner := cluster.GetOwner(repositoryName)
 	require.Contains(t, cloneAndListRefs(t, owner, repositoryName), id.String())
 
-	checkPack := damageBlob(t, owner, "PACK")
+	checkPack := damageExtent(t, owner, "PACK")
 	require.Contains(t, cloneAndListRefs(t, owner, repositoryName), id.String())
 	require.NoError(t, checkPack())
 
 	// The owner's worker has mapped the index. If the owner changes, the scrub finds the damage.
-	checkIndex := damageBlob(t, owner, "GFIX")
+	checkIndex := damageExtent(t, owner, "GFIX")
 	testcluster.WaitUntil(t, func() error {
 		_, err := testcluster.NewEmptyDirectory(t).TryGit("clone", "--mirror", owner.GetRemote(repositoryName), ".")
 		return errors.Join(err, checkIndex())

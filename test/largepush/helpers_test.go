@@ -77,7 +77,7 @@ func waitForOnePack(t *testing.T, cluster *testcluster.Cluster) {
 	t.Helper()
 	for _, node := range cluster.Nodes {
 		testcluster.WaitUntil(t, func() error {
-			if files := node.ListFiles("blobs", "spill"); len(files) != 2 || len(listBlobPaths(node)) != 2 {
+			if files := node.ListFiles("blobs", "spill"); len(files) != 2 || len(listExtentPaths(node)) != 2 {
 				return fmt.Errorf("node %d has the files %v, expected one pack and one index", node.Index, files)
 			}
 			return nil
@@ -85,7 +85,7 @@ func waitForOnePack(t *testing.T, cluster *testcluster.Cluster) {
 	}
 }
 
-func listBlobPaths(node *testcluster.Node) []string {
+func listExtentPaths(node *testcluster.Node) []string {
 	paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "blobs", "[0-9]*", "*")) // The pattern is valid.
 	return paths
 }

@@ -152,7 +152,7 @@ func (d *dataLoss) waitForLogLine(pattern string) {
 	})
 }
 
-func TestForceRecover_doesNotReuseBlobIDs(t *testing.T) {
+func TestForceRecover_doesNotReuseExtentIDs(t *testing.T) {
 	const pushCount = 8
 	d := startDataLoss(t)
 	d.dropWrites(func() {

@@ -85,7 +85,7 @@ func verifySlowClones(t *testing.T, restart func(gateway, other *testcluster.Nod
 	// At least one of the two gateways is not the builder.
 	for _, gateway := range c.Nodes[:2] {
 		response := startShallowClone(t, gateway.GetRemote(name), tip)
-		// The stalled response must not hold the node's only bulk slot.
+		// The stalled response must not hold the node's only pacing slot.
 		_, err := io.Copy(io.Discard, startShallowClone(t, gateway.GetRemote(name), tip))
 		require.NoError(t, err)
 		for _, node := range c.Nodes {

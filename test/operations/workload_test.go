@@ -17,7 +17,7 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// largeFileBytes makes a push that is replicated as a blob, outside the log.
+// largeFileBytes makes a push that is replicated as an extent, outside the log.
 const largeFileBytes = model.MaxRowPackBytes
 
 // rowFileBytes makes a push that is stored as chunk rows.

@@ -20,19 +20,19 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// pushCutter is a TCP proxy that can close a connection at the POST of a push.
-type pushCutter struct {
+// disconnectingProxy is a TCP proxy that can close a connection at the POST of a push.
+type disconnectingProxy struct {
 	address         string
 	connectionCount atomic.Int32
 	// dropsRequest and dropsResponse apply to the next push.
 	dropsRequest, dropsResponse atomic.Bool
 }
 
-func startPushCutter(t *testing.T, target string) *pushCutter {
+func startDisconnectingProxy(t *testing.T, target string) *disconnectingProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
-	p := &pushCutter{address: listener.Addr().String()}
+	p := &disconnectingProxy{address: listener.Addr().String()}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
 			p.connectionCount.Add(1)
@@ -55,7 +55,7 @@ func (w filterWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-func (p *pushCutter) relayConnection(client net.Conn, target string) {
+func (p *disconnectingProxy) relayConnection(client net.Conn, target string) {
 	defer client.Close()
 	server, err := net.Dial("tcp", target)
 	if err != nil {
@@ -83,7 +83,7 @@ func TestPush_resentByGitIsNeverReportedAsRejected(t *testing.T) {
 	node := startFixture(t).Nodes[0]
 	node.CreateRepository("team/app")
 	_, address, _ := strings.Cut(node.URL, "://")
-	proxy := startPushCutter(t, address)
+	proxy := startDisconnectingProxy(t, address)
 	remote := strings.Replace(node.GetRemote("team/app"), address, proxy.address, 1)
 	workTree := testcluster.NewWorkTree(t)
 	workTree.RunGit("config", "http.postBuffer", "8m") // Git does not resend a push that exceeds it.

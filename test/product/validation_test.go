@@ -148,9 +148,9 @@ func TestAdmittedObjectsWorkEverywhere(t *testing.T) {
 		require.Equal(t, "2", string(node.Send(http.MethodGet, "/v1/repos/"+name+"/raw?path=a&ref="+first, nil).Body))
 		_, err := f.admin.CreateCommit(t.Context(), name+"-fork", newCommitRequest("", head, "a", "text"))
 		require.NoError(t, err)
-		besideDuplicates := newCommitRequest("topic", first, "c", "text")
-		besideDuplicates.CreateBranch = true
-		f.createCommit(name+"-fork", besideDuplicates)
+		withDuplicates := newCommitRequest("topic", first, "c", "text")
+		withDuplicates.CreateBranch = true
+		f.createCommit(name+"-fork", withDuplicates)
 		require.Equal(t, "2", string(node.Send(http.MethodGet, "/v1/repos/"+name+"-fork/raw?path=a&ref=topic", nil).Body))
 
 		// A push to a repository without refs sends every object again. The packs of 200 KiB start a compaction.

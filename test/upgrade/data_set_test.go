@@ -25,7 +25,7 @@ const (
 	inlinePushBytes = 62 << 10
 	// fillerPushBytes travels in the log at every cluster version.
 	fillerPushBytes = 230 << 10
-	// rowPushBytes is a blob at cluster version 1, and chunk rows at version 2.
+	// rowPushBytes is an extent at cluster version 1, and chunk rows at version 2.
 	rowPushBytes   = 600 << 10
 	largePushBytes = model.MaxRowPackBytes
 	// compactionPushCount pushes of inlinePushBytes start a compaction.

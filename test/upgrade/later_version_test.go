@@ -28,7 +28,7 @@ func TestLaterFormatVersion_fileIsReportedAndKept(t *testing.T) {
 	cluster.WaitUntilBalanced()
 	owner := cluster.GetOwner(stored.Name)
 
-	// The version of a database is at offset 63, and that of a blob is its last byte.
+	// The version of a database is at offset 63, and that of an extent is its last byte.
 	for subdirectory, getOffset := range map[string]func(size int64) int64{
 		"repos": func(int64) int64 { return 63 }, "blobs": func(size int64) int64 { return size - 1 },
 	} {

@@ -39,7 +39,7 @@ func rewriteFile(path string) error {
 	}
 	block := make([]byte, probeBytes)
 	_, writeErr := file.WriteAt(block, 0)
-	adviceErr := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	fadviseErr := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 	_, readErr := file.ReadAt(block, 0)
-	return errors.Join(writeErr, adviceErr, readErr, file.Close())
+	return errors.Join(writeErr, fadviseErr, readErr, file.Close())
 }

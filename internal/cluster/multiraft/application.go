@@ -116,7 +116,7 @@ func (a *application) StartCheckpoint(position Position) {
 			startTime := time.Now()
 			err := save(ctx)
 			checkpointSeconds.Observe(time.Since(startTime).Seconds())
-			a.forgetTruncatedLocations()
+			a.dropTruncatedLocations()
 			a.host.executor.submit(func() { a.replica.ReportCheckpoint(err) })
 		})
 	})
@@ -162,7 +162,7 @@ func (a *application) resetLocations(applied uint64) {
 	a.firstIndex, a.locations = applied+1, nil
 }
 
-func (a *application) forgetTruncatedLocations() {
+func (a *application) dropTruncatedLocations() {
 	start, _ := a.host.log.GetRange()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

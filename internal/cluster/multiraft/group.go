@@ -61,13 +61,13 @@ func (g *Group) GetLeaderTerm() (uint64, error) {
 // ConfirmLeadership returns once a quorum has confirmed, after the call, that this node leads in
 // term, and the state machine has applied every entry that was committed before the call.
 func (g *Group) ConfirmLeadership(ctx context.Context) (term uint64, err error) {
-	return g.ConfirmWithWitness(ctx, model.Witness{})
+	return g.ConfirmWithTermReport(ctx, model.TermReport{})
 }
 
-// ConfirmWithWitness is ConfirmLeadership for a read whose result is used only if witness holds.
-func (g *Group) ConfirmWithWitness(ctx context.Context, witness model.Witness) (term uint64, err error) {
+// ConfirmWithTermReport is ConfirmLeadership for a read whose result is used only if termReport holds.
+func (g *Group) ConfirmWithTermReport(ctx context.Context, termReport model.TermReport) (term uint64, err error) {
 	done := readFutures.Get().(future[uint64])
-	g.host.executor.submit(func() { g.replica.ConfirmWithWitness(witness, done) })
+	g.host.executor.submit(func() { g.replica.ConfirmWithTermReport(termReport, done) })
 	select {
 	case result := <-done:
 		readFutures.Put(done)
@@ -148,10 +148,10 @@ func (g *Group) waitForOutcome(ctx context.Context, done future[any]) error {
 	}
 }
 
-// ExcuseVoter lets a leaderless replica proceed without node, which the operator has removed;
-// see core.Replica.ExcuseVoter.
-func (g *Group) ExcuseVoter(node model.NodeID) {
-	g.host.executor.submit(func() { g.replica.ExcuseVoter(node) })
+// ExemptVoter lets a leaderless replica proceed without node, which the operator has removed;
+// see core.Replica.ExemptVoter.
+func (g *Group) ExemptVoter(node model.NodeID) {
+	g.host.executor.submit(func() { g.replica.ExemptVoter(node) })
 }
 
 // TransferLeadership returns once the caught-up voter node leads, or fails within about a second.

@@ -225,16 +225,16 @@ func (h *Host) ForceRecover(shard model.ShardID) error {
 	return nil
 }
 
-// HandOver transfers every leadership that has a caught-up voter, and returns when that is done
+// TransferLeaderships transfers every leadership that has a caught-up voter, and returns when that is done
 // or ctx ends. The node leads again only where no other voter does.
-func (h *Host) HandOver(ctx context.Context) {
-	h.executor.submit(h.node.StartHandOver)
-	if err := h.waitUntil(ctx, h.node.IsHandOverComplete); err != nil {
+func (h *Host) TransferLeaderships(ctx context.Context) {
+	h.executor.submit(h.node.StartLeadershipTransfer)
+	if err := h.waitUntil(ctx, h.node.IsLeadershipTransferComplete); err != nil {
 		slog.Warn("leadership hand-over is incomplete", "error", err)
 	}
 }
 
-// WaitForVoterChanges follows HandOver. It returns when no local group is about to demote a lost
+// WaitForVoterChanges follows TransferLeaderships. It returns when no local group is about to demote a lost
 // voter or to promote a returned one, or when ctx ends. A restart then waits for no lost node.
 func (h *Host) WaitForVoterChanges(ctx context.Context) {
 	if err := h.waitUntil(ctx, func() bool { return !h.node.HasPendingVoterChanges() }); err != nil {

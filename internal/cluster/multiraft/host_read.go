@@ -28,10 +28,10 @@ func (h *Host) ConfirmLeaderships(ctx context.Context, groups []*Group) error {
 	return nil
 }
 
-// GetWitness returns the witness of this node's replica of shard, or zero if there is none.
-func (h *Host) GetWitness(shard model.ShardID) model.Witness {
+// GetTermReport returns the term report of this node's replica of shard, or zero if there is none.
+func (h *Host) GetTermReport(shard model.ShardID) model.TermReport {
 	if group := h.GetGroup(shard); group != nil {
-		return group.replica.GetWitness()
+		return group.replica.GetTermReport()
 	}
-	return model.Witness{}
+	return model.TermReport{}
 }

@@ -156,10 +156,10 @@ func TestGroup_replacesDeadVoterAndReusesItsID(t *testing.T) {
 	require.Equal(t, []model.NodeID{2, 3, 4}, c.hosts[3].GetGroup(testShard).GetStatus().Voters)
 }
 
-func TestHost_HandOver_movesLeadership(t *testing.T) {
+func TestHost_LeadershipTransfer_movesLeadership(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.requireCompleteState(1)
-	c.hosts[1].HandOver(t.Context())
+	c.hosts[1].TransferLeaderships(t.Context())
 	require.Contains(t, []model.NodeID{2, 3}, c.hosts[1].GetGroup(testShard).GetStatus().Leader)
 }
 

@@ -12,8 +12,8 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// stagedMap is an initial map that has not been activated.
-type stagedMap struct {
+// preparedMap is an initial map that has not been activated.
+type preparedMap struct {
 	// mutex is held while the groups are bootstrapped.
 	mutex   sync.Mutex
 	initial *plan.Map
@@ -21,40 +21,40 @@ type stagedMap struct {
 
 // waitForActivation returns when no activation is running, so that a group that is about to
 // be bootstrapped is not joined as an empty replica instead.
-func (m *stagedMap) waitForActivation() {
+func (m *preparedMap) waitForActivation() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 }
 
-func (s *Service) handleStageMap(_ context.Context, initial *plan.Map) (*empty, error) {
-	s.staged.mutex.Lock()
-	defer s.staged.mutex.Unlock()
+func (s *Service) handlePrepareMap(_ context.Context, initial *plan.Map) (*empty, error) {
+	s.prepared.mutex.Lock()
+	defer s.prepared.mutex.Unlock()
 	if err := s.describeNode().checkEmpty(); err != nil {
 		return nil, status.Errorf(status.Conflict, "%v", err)
 	}
-	s.staged.initial = initial
+	s.prepared.initial = initial
 	return &empty{}, nil
 }
 
 func (s *Service) handleActivateMap(_ context.Context, request *activateRequest) (*empty, error) {
-	if err := s.activateStagedMap(request.ClusterID); err != nil {
+	if err := s.activatePreparedMap(request.ClusterID); err != nil {
 		return nil, err
 	}
 	if s.getMap().ClusterID != request.ClusterID {
-		return nil, status.Errorf(status.Conflict, "node %s has not staged cluster %s", s.Identity.Name, request.ClusterID)
+		return nil, status.Errorf(status.Conflict, "node %s has not prepared cluster %s", s.Identity.Name, request.ClusterID)
 	}
 	return &empty{}, nil
 }
 
-// activateStagedMap bootstraps the local groups if the staged map is that of clusterID.
-func (s *Service) activateStagedMap(clusterID string) error {
-	s.staged.mutex.Lock()
-	defer s.staged.mutex.Unlock()
-	initial := s.staged.initial
+// activatePreparedMap bootstraps the local groups if the prepared map is that of clusterID.
+func (s *Service) activatePreparedMap(clusterID string) error {
+	s.prepared.mutex.Lock()
+	defer s.prepared.mutex.Unlock()
+	initial := s.prepared.initial
 	if initial == nil || initial.ClusterID != clusterID || s.getMap().Version != 0 {
 		return nil
 	}
-	s.staged.initial = nil
+	s.prepared.initial = nil
 	slog.Info("bootstrapping", "cluster_id", clusterID, "shard_count", len(initial.Shards)-1)
 	s.applyUpdate(initial.GetChanges(0))
 	var bootstraps errgroup.Group

@@ -56,7 +56,7 @@ func (c *Client) Close() { c.network.Close() }
 // Initialize creates a cluster with shardCount data shards from the client's nodes, which must
 // be empty, and returns its id. It waits for the nodes until ctx ends.
 //
-// It has two phases. Every node first stages the map in memory. A node then bootstraps its
+// It has two phases. Every node first prepares the map in memory. A node then bootstraps its
 // groups when it is told to, or when it sees that a seed has. A node therefore bootstraps only
 // in a process that was empty before the cluster existed, never after losing its disk.
 func (c *Client) Initialize(ctx context.Context, shardCount int) (clusterID string, err error) {
@@ -71,7 +71,7 @@ func (c *Client) Initialize(ctx context.Context, shardCount int) (clusterID stri
 	}
 	initial := plan.NewMap(clusterID, nodes, shardCount)
 	initial.ClusterVersion = version
-	if err := callAll(ctx, c, stageMapMethod, initial); err != nil {
+	if err := callAll(ctx, c, prepareMapMethod, initial); err != nil {
 		return "", err
 	}
 	return clusterID, callAll(ctx, c, activateMapMethod, &activateRequest{clusterID})
@@ -89,13 +89,13 @@ func (c *Client) listEmptyNodes(ctx context.Context) (nodes []plan.Node, version
 		if err := described.checkEmpty(); err != nil {
 			return nil, 0, err
 		}
-		identity := described.Greeting.Identity
+		identity := described.CallerInfo.Identity
 		if other, found := addressByName[identity.Name]; found {
 			return nil, 0, status.Errorf(status.Invalid, "the nodes at %s and %s are both named %s", other, address, identity.Name)
 		}
 		addressByName[identity.Name] = address
 		nodes = append(nodes, plan.NewNode(identity))
-		version = min(version, described.Greeting.SupportedVersion)
+		version = min(version, described.CallerInfo.SupportedVersion)
 	}
 	return nodes, version, nil
 }
@@ -123,7 +123,7 @@ func (c *Client) checkServing(ctx context.Context) error {
 			return err
 		}
 		if !described.IsReady {
-			return fmt.Errorf("node %s is not ready", described.Greeting.Identity.Name)
+			return fmt.Errorf("node %s is not ready", described.CallerInfo.Identity.Name)
 		}
 		shardCount = described.ShardCount
 		for _, replica := range described.Replicas {
@@ -181,8 +181,8 @@ func callAll[Q any](ctx context.Context, c *Client, method transport.Method[Q, e
 }
 
 func (d *description) checkEmpty() error {
-	if d.Greeting.ClusterID != "" || len(d.Replicas) > 0 {
-		return fmt.Errorf("%w: node %s belongs to cluster %q", ErrInitialized, d.Greeting.Identity.Name, d.Greeting.ClusterID)
+	if d.CallerInfo.ClusterID != "" || len(d.Replicas) > 0 {
+		return fmt.Errorf("%w: node %s belongs to cluster %q", ErrInitialized, d.CallerInfo.Identity.Name, d.CallerInfo.ClusterID)
 	}
 	return nil
 }

@@ -17,9 +17,9 @@ func computeClusterVersion(current *plan.Map, reports map[model.NodeID]*report) 
 		}
 	}
 	for id, received := range reports {
-		stored = max(stored, received.Greeting.ClusterVersion)
-		if node := current.GetNode(id); node == nil || !node.Removed || node.Identity != received.Greeting.Identity {
-			supported = min(supported, received.Greeting.SupportedVersion)
+		stored = max(stored, received.CallerInfo.ClusterVersion)
+		if node := current.GetNode(id); node == nil || !node.Removed || node.Identity != received.CallerInfo.Identity {
+			supported = min(supported, received.CallerInfo.SupportedVersion)
 		}
 	}
 	return max(stored, supported)
@@ -27,7 +27,7 @@ func computeClusterVersion(current *plan.Map, reports map[model.NodeID]*report) 
 
 // checkVersions refuses a caller that cannot read what this node may already have written.
 // status.NameExists is the code on which a node of any release stops.
-func (s *Service) checkVersions(caller *greeting) error {
+func (s *Service) checkVersions(caller *callerInfo) error {
 	if version, supported := s.Directory.GetClusterVersion(), caller.SupportedVersion.Normalize(); supported < version {
 		return status.Errorf(status.NameExists, "the cluster is at version %d, but the release on node %s supports only version %d; upgrade that node",
 			version, caller.Identity.Name, supported)

@@ -16,18 +16,18 @@ func TestComputeClusterVersion_risesOnlyWithEveryMember(t *testing.T) {
 		expected model.ClusterVersion
 	}{
 		"all support 2":     {func(*plan.Node, reportMap) {}, 2},
-		"one supports 1":    {func(last *plan.Node, reports reportMap) { reports[last.ID].Greeting.SupportedVersion = 0 }, 1},
+		"one supports 1":    {func(last *plan.Node, reports reportMap) { reports[last.ID].CallerInfo.SupportedVersion = 0 }, 1},
 		"one has no report": {func(last *plan.Node, reports reportMap) { last.Liveness = plan.Dead; delete(reports, last.ID) }, 1},
 		"one is removed":    {func(last *plan.Node, reports reportMap) { last.Removed = true; delete(reports, last.ID) }, 2},
 		"joiner supports 1": {func(_ *plan.Node, reports reportMap) { reports[model.NewNodeID("joiner")] = &report{} }, 1},
 		"rise is not in log": {func(last *plan.Node, reports reportMap) {
 			clear(reports)
-			reports[last.ID] = &report{Greeting: greeting{ClusterVersion: 2}}
+			reports[last.ID] = &report{CallerInfo: callerInfo{ClusterVersion: 2}}
 		}, 2},
 	} {
 		m, reports := createMap(3), reportMap{}
 		for _, node := range m.Nodes {
-			reports[node.ID] = &report{Greeting: greeting{Identity: node.Identity, SupportedVersion: 2}}
+			reports[node.ID] = &report{CallerInfo: callerInfo{Identity: node.Identity, SupportedVersion: 2}}
 		}
 		testCase.change(&m.Nodes[2], reports)
 		require.Equal(t, testCase.expected, computeClusterVersion(m, reports), name)

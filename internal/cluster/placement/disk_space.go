@@ -39,14 +39,14 @@ func (c *spaceClassifier) classify(freeBytes int64, now time.Time, minLimitedDur
 	case freeBytes < minLeaderFreeBytes || c.space == plan.Full && freeBytes < minLeaderFreeBytes+freeBytesHysteresis:
 		if now.Sub(c.lastFullTime) > 2*maxLimitedDuration {
 			c.limitedDuration = minLimitedDuration
-		} else if c.space == plan.Ample {
+		} else if c.space == plan.Sufficient {
 			c.limitedDuration = min(2*c.limitedDuration, maxLimitedDuration)
 		}
 		c.space, c.lastFullTime = plan.Full, now
 	case now.Sub(c.lastFullTime) < c.limitedDuration:
 		c.space = plan.Limited
 	default:
-		c.space = plan.Ample
+		c.space = plan.Sufficient
 	}
 	return c.space
 }
@@ -74,7 +74,7 @@ func (s *Service) getRequiredFreeBytes(shard *plan.Shard) int64 {
 	return min(s.Shards.GetFreeBytes(), minLeaderFreeBytes+freeBytesHysteresis)
 }
 
-// transferLeadership makes node the leader of shard if it has every blob and minFreeBytes of space.
+// transferLeadership makes node the leader of shard if it has every extent and minFreeBytes of space.
 func (s *Service) transferLeadership(ctx context.Context, shard model.ShardID, group *multiraft.Group, node model.NodeID, minFreeBytes int64) error {
 	request := s.newReplicaRequest(shard)
 	request.WillLead, request.MinFreeBytes = true, minFreeBytes

@@ -41,16 +41,16 @@ func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
 }
 
 func TestSpaceClassifier_limitsADiskLongerEachTimeItFills(t *testing.T) {
-	const ampleBytes = minLeaderFreeBytes + freeBytesHysteresis
+	const sufficientBytes = minLeaderFreeBytes + freeBytesHysteresis
 	var classifier spaceClassifier
 	now := time.Now()
-	require.Equal(t, plan.Ample, classifier.classify(minLeaderFreeBytes, now, time.Minute))
+	require.Equal(t, plan.Sufficient, classifier.classify(minLeaderFreeBytes, now, time.Minute))
 	for _, limitedDuration := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
 		require.Equal(t, plan.Full, classifier.classify(minLeaderFreeBytes-1, now, time.Minute))
-		require.Equal(t, plan.Full, classifier.classify(ampleBytes-1, now, time.Minute))
+		require.Equal(t, plan.Full, classifier.classify(sufficientBytes-1, now, time.Minute))
 		now = now.Add(limitedDuration)
-		require.Equal(t, plan.Limited, classifier.classify(ampleBytes, now.Add(-time.Second), time.Minute))
-		require.Equal(t, plan.Ample, classifier.classify(ampleBytes, now, time.Minute))
+		require.Equal(t, plan.Limited, classifier.classify(sufficientBytes, now.Add(-time.Second), time.Minute))
+		require.Equal(t, plan.Sufficient, classifier.classify(sufficientBytes, now, time.Minute))
 	}
 }
 

@@ -36,7 +36,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 	votes := map[model.NodeID]int{}
 	for id, received := range reports {
 		if current.GetNode(id) == nil {
-			changed = append(changed, plan.NewNode(received.Greeting.Identity))
+			changed = append(changed, plan.NewNode(received.CallerInfo.Identity))
 		}
 		for _, peer := range received.Reachable {
 			votes[peer]++
@@ -48,8 +48,8 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 	for _, previous := range current.Nodes {
 		node := previous
 		received, hasReported := reports[node.ID]
-		if hasReported && received.Greeting.Identity != node.Identity {
-			node.Identity = received.Greeting.Identity
+		if hasReported && received.CallerInfo.Identity != node.Identity {
+			node.Identity = received.CallerInfo.Identity
 			if node.Removed {
 				// A process started after the removal joins as a new member.
 				node = plan.NewNode(node.Identity)

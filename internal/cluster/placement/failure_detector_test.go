@@ -28,7 +28,7 @@ func createMap(nodeCount int) *plan.Map {
 func createReports(nodes []plan.Node) map[model.NodeID]*report {
 	reports := map[model.NodeID]*report{}
 	for _, node := range nodes {
-		reports[node.ID] = &report{Greeting: greeting{Identity: node.Identity}}
+		reports[node.ID] = &report{CallerInfo: callerInfo{Identity: node.Identity}}
 	}
 	return reports
 }

@@ -42,7 +42,7 @@ func (l *leaderState) storeReport(term uint64, received *report) (previous *repo
 	if term > l.reportTerm {
 		l.reportTerm, l.reports = term, map[model.NodeID]receivedReport{}
 	}
-	node := model.NewNodeID(received.Greeting.Identity.Name)
+	node := model.NewNodeID(received.CallerInfo.Identity.Name)
 	previous = l.reports[node].report
 	l.reports[node] = receivedReport{received, time.Now()}
 	return previous
@@ -67,16 +67,16 @@ func (s *Service) handleReport(ctx context.Context, received *report) (*reportRe
 	if err != nil {
 		return nil, err
 	}
-	if err := s.admitNode(ctx, &received.Greeting); err != nil {
+	if err := s.admitNode(ctx, &received.CallerInfo); err != nil {
 		return nil, err
 	}
 	reportCounter.Inc()
 	previous := s.leader.storeReport(term, received)
-	if previous == nil || previous.Greeting.Identity != received.Greeting.Identity ||
+	if previous == nil || previous.CallerInfo.Identity != received.CallerInfo.Identity ||
 		len(previous.Unreachable) != len(received.Unreachable) || len(received.CompletedMoves) > 0 || previous.Space != received.Space {
 		s.leaderSignal.Notify()
 	}
-	return &reportResponse{Update: s.getMap().GetChanges(received.Greeting.MapVersion)}, nil
+	return &reportResponse{Update: s.getMap().GetChanges(received.CallerInfo.MapVersion)}, nil
 }
 
 // runLeaderRound commits what the reports imply, and then the next moves.

@@ -16,13 +16,13 @@ import (
 // Methods that any node serves.
 var (
 	describeMethod        = transport.NewMethod[empty, description](20)
-	discoverMethod        = transport.NewMethod[greeting, discoverResponse](21)
-	stageMapMethod        = transport.NewMethod[plan.Map, empty](22)
+	discoverMethod        = transport.NewMethod[callerInfo, discoverResponse](21)
+	prepareMapMethod      = transport.NewMethod[plan.Map, empty](22)
 	activateMapMethod     = transport.NewMethod[activateRequest, empty](23)
 	prepareReplicaMethod  = transport.NewMethod[replicaRequest, empty](24)
 	forceRecoverMethod    = transport.NewMethod[replicaRequest, empty](25)
 	getCheckpointMethod   = transport.NewMethod[empty, storedMap](31)
-	excuseVoterMethod     = transport.NewMethod[nodeRequest, empty](33)
+	exemptVoterMethod     = transport.NewMethod[nodeRequest, empty](33)
 	recreateReplicaMethod = transport.NewMethod[recreateRequest, empty](34)
 )
 
@@ -40,8 +40,8 @@ var (
 
 type empty struct{}
 
-// greeting identifies a caller and the map that it has cached.
-type greeting struct {
+// callerInfo identifies a caller and the map that it has cached.
+type callerInfo struct {
 	Identity   plan.Identity `msg:"i"`
 	ClusterID  string        `msg:"c"`
 	MapVersion uint64        `msg:"v"`
@@ -60,7 +60,7 @@ type discoverResponse struct {
 // report is a node's whole input to the placement leader. Each replaces the previous one, so
 // a new leader needs no state from the old one.
 type report struct {
-	Greeting    greeting       `msg:"g"`
+	CallerInfo  callerInfo     `msg:"g"`
 	Reachable   []model.NodeID `msg:"r"`
 	Unreachable []model.NodeID `msg:"u"`
 	// CompletedMoves lists the moving shards that the node, as their leader, has found to match their record.
@@ -112,21 +112,21 @@ type statusResponse struct {
 
 // description is the current state of one node.
 type description struct {
-	Greeting greeting       `msg:"g"`
-	Replicas []replicaState `msg:"r"`
-	IsReady  bool           `msg:"y"`
+	CallerInfo callerInfo     `msg:"g"`
+	Replicas   []replicaState `msg:"r"`
+	IsReady    bool           `msg:"y"`
 	// ShardCount includes the system shard.
 	ShardCount int `msg:"n"`
 }
 
 type replicaState struct {
-	Shard        model.ShardID `msg:"s"`
-	Node         model.NodeID  `msg:"n"`
-	Term         uint64        `msg:"t"`
-	IsRecovering bool          `msg:"r,omitempty"`
-	HasData      bool          `msg:"d,omitempty"`
-	HasAllBlobs  bool          `msg:"b,omitempty"`
-	IsLeader     bool          `msg:"l,omitempty"`
+	Shard         model.ShardID `msg:"s"`
+	Node          model.NodeID  `msg:"n"`
+	Term          uint64        `msg:"t"`
+	IsRecovering  bool          `msg:"r,omitempty"`
+	HasData       bool          `msg:"d,omitempty"`
+	HasAllExtents bool          `msg:"b,omitempty"`
+	IsLeader      bool          `msg:"l,omitempty"`
 	// Only a leader reports Voters and CaughtUp.
 	Voters   []model.NodeID `msg:"v,omitempty"`
 	CaughtUp []model.NodeID `msg:"c,omitempty"`

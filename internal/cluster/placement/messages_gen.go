@@ -62,14 +62,114 @@ func (z activateRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *callerInfo) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "i"
+	o = append(o, 0x85, 0xa1, 0x69)
+	o, err = z.Identity.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Identity")
+		return
+	}
+	// string "c"
+	o = append(o, 0xa1, 0x63)
+	o = msgp.AppendString(o, z.ClusterID)
+	// string "v"
+	o = append(o, 0xa1, 0x76)
+	o = msgp.AppendUint64(o, z.MapVersion)
+	// string "cv"
+	o = append(o, 0xa2, 0x63, 0x76)
+	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+	// string "sv"
+	o = append(o, 0xa2, 0x73, 0x76)
+	o = msgp.AppendUint8(o, uint8(z.SupportedVersion))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *callerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			bts, err = z.Identity.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Identity")
+				return
+			}
+		case "c":
+			z.ClusterID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterID")
+				return
+			}
+		case "v":
+			z.MapVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MapVersion")
+				return
+			}
+		case "cv":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClusterVersion")
+					return
+				}
+				z.ClusterVersion = model.ClusterVersion(zb0002)
+			}
+		case "sv":
+			{
+				var zb0003 uint8
+				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SupportedVersion")
+					return
+				}
+				z.SupportedVersion = model.ClusterVersion(zb0003)
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *callerInfo) Msgsize() (s int) {
+	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
 	// string "g"
 	o = append(o, 0x84, 0xa1, 0x67)
-	o, err = z.Greeting.MarshalMsg(o)
+	o, err = z.CallerInfo.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Greeting")
+		err = msgp.WrapError(err, "CallerInfo")
 		return
 	}
 	// string "r"
@@ -110,9 +210,9 @@ func (z *description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "g":
-			bts, err = z.Greeting.UnmarshalMsg(bts)
+			bts, err = z.CallerInfo.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Greeting")
+				err = msgp.WrapError(err, "CallerInfo")
 				return
 			}
 		case "r":
@@ -160,7 +260,7 @@ func (z *description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *description) Msgsize() (s int) {
-	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + z.CallerInfo.Msgsize() + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
@@ -319,106 +419,6 @@ func (z *empty) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z empty) Msgsize() (s int) {
 	s = 1
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *greeting) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "i"
-	o = append(o, 0x85, 0xa1, 0x69)
-	o, err = z.Identity.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Identity")
-		return
-	}
-	// string "c"
-	o = append(o, 0xa1, 0x63)
-	o = msgp.AppendString(o, z.ClusterID)
-	// string "v"
-	o = append(o, 0xa1, 0x76)
-	o = msgp.AppendUint64(o, z.MapVersion)
-	// string "cv"
-	o = append(o, 0xa2, 0x63, 0x76)
-	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
-	// string "sv"
-	o = append(o, 0xa2, 0x73, 0x76)
-	o = msgp.AppendUint8(o, uint8(z.SupportedVersion))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *greeting) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "i":
-			bts, err = z.Identity.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Identity")
-				return
-			}
-		case "c":
-			z.ClusterID, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ClusterID")
-				return
-			}
-		case "v":
-			z.MapVersion, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "MapVersion")
-				return
-			}
-		case "cv":
-			{
-				var zb0002 uint8
-				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "ClusterVersion")
-					return
-				}
-				z.ClusterVersion = model.ClusterVersion(zb0002)
-			}
-		case "sv":
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "SupportedVersion")
-					return
-				}
-				z.SupportedVersion = model.ClusterVersion(zb0003)
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *greeting) Msgsize() (s int) {
-	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size
 	return
 }
 
@@ -670,7 +670,7 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.HasAllBlobs == false {
+	if z.HasAllExtents == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
@@ -713,7 +713,7 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "b"
 			o = append(o, 0xa1, 0x62)
-			o = msgp.AppendBool(o, z.HasAllBlobs)
+			o = msgp.AppendBool(o, z.HasAllExtents)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "l"
@@ -797,9 +797,9 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "b":
-			z.HasAllBlobs, bts, err = msgp.ReadBoolBytes(bts)
+			z.HasAllExtents, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "HasAllBlobs")
+				err = msgp.WrapError(err, "HasAllExtents")
 				return
 			}
 		case "l":
@@ -898,9 +898,9 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	if zb0001Len != 0 {
 		// string "g"
 		o = append(o, 0xa1, 0x67)
-		o, err = z.Greeting.MarshalMsg(o)
+		o, err = z.CallerInfo.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Greeting")
+			err = msgp.WrapError(err, "CallerInfo")
 			return
 		}
 		// string "r"
@@ -968,9 +968,9 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "g":
-			bts, err = z.Greeting.UnmarshalMsg(bts)
+			bts, err = z.CallerInfo.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Greeting")
+				err = msgp.WrapError(err, "CallerInfo")
 				return
 			}
 		case "r":
@@ -1124,7 +1124,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + z.Greeting.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size + 2 + msgp.BoolSize
+	s = 1 + 2 + z.CallerInfo.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size + 2 + msgp.BoolSize
 	return
 }
 

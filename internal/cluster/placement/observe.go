@@ -53,11 +53,11 @@ func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.N
 			if err != nil && status.Convert(err).IsNodeFault {
 				observed.faults[node] = err.Error()
 			}
-			if err != nil || described.Greeting.ClusterID != m.ClusterID {
+			if err != nil || described.CallerInfo.ClusterID != m.ClusterID {
 				return
 			}
 			observed.responded[node] = true
-			observed.supportedVersions[node] = described.Greeting.SupportedVersion.Normalize()
+			observed.supportedVersions[node] = described.CallerInfo.SupportedVersion.Normalize()
 			for _, replica := range described.Replicas {
 				observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
 			}
@@ -89,12 +89,12 @@ func (s *Service) handleDescribe(context.Context, *empty) (*description, error) 
 }
 
 func (s *Service) describeNode() *description {
-	described := &description{Greeting: s.getGreeting(), IsReady: s.IsReady(), ShardCount: len(s.getMap().Shards)}
+	described := &description{CallerInfo: s.getCallerInfo(), IsReady: s.IsReady(), ShardCount: len(s.getMap().Shards)}
 	for shard, group := range s.iterateGroups {
 		state := group.GetStatus()
 		replica := replicaState{
 			Shard: shard, Node: s.self, Term: state.Term, HasData: state.Applied > 0,
-			IsRecovering: state.Recovering, HasAllBlobs: s.hasAllBlobs(shard),
+			IsRecovering: state.Recovering, HasAllExtents: s.hasAllExtents(shard),
 		}
 		if term, err := group.GetLeaderTerm(); err == nil && term == state.Term {
 			replica.IsLeader, replica.Voters, replica.CaughtUp = true, state.Voters, state.CaughtUp
@@ -126,6 +126,6 @@ func (r *replicaState) isVoterOf(leader *replicaState) bool {
 
 // isFullCopy reports whether the replica votes and has all the data of leader.
 func (r *replicaState) isFullCopy(leader *replicaState) bool {
-	return r.isVoterOf(leader) && r.HasAllBlobs &&
+	return r.isVoterOf(leader) && r.HasAllExtents &&
 		(r.Node == leader.Node || slices.Contains(leader.CaughtUp, r.Node))
 }

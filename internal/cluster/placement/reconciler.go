@@ -65,7 +65,7 @@ func (s *Service) joinReplicas(ctx context.Context, view *mapView) {
 
 // openOrphanedShards creates a group for each shard that has files but none, so that
 // reconcileGroups destroys them with its usual checks. Such files are left when a damaged log
-// no longer mentions a shard, or when a blob arrives after its replica was destroyed.
+// no longer mentions a shard, or when an extent arrives after its replica was destroyed.
 func (s *Service) openOrphanedShards(ctx context.Context, view *mapView) {
 	const checkInterval = 15 * time.Second
 	if time.Since(s.orphanCheckTime) < checkInterval {
@@ -88,7 +88,7 @@ func (s *Service) startJoin(ctx context.Context, shard model.ShardID) {
 }
 
 func (s *Service) joinReplica(shard model.ShardID) error {
-	s.staged.waitForActivation()
+	s.prepared.waitForActivation()
 	return s.host.Join(shard)
 }
 
@@ -98,7 +98,7 @@ func (s *Service) joinReplica(shard model.ShardID) error {
 func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 	for id, group := range s.iterateGroups {
 		shard := &view.Shards[id]
-		excuseRemovedVoters(view, shard, group)
+		exemptRemovedVoters(view, shard, group)
 		if isServingLeader(group) {
 			s.startNextStep(ctx, shard, group)
 		} else if !shard.HasHolder(s.self) {
@@ -203,7 +203,7 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 	case plan.Promote:
 		changeVoters = group.Promote
 	}
-	// A promotion loses no copy, so a group that lacks a voter does not wait for blobs.
+	// A promotion loses no copy, so a group that lacks a voter does not wait for extents.
 	if shard == model.SystemShard || step.Action == plan.Promote && len(state.Voters) < len(record.Replicas) {
 		return changeVoters(ctx, step.Node)
 	}
@@ -239,8 +239,8 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 		return nil, status.Errorf(status.Unavailable, "node %s is stopping", s.Identity.Name)
 	case !slices.Contains(s.getMap().localShards, request.Shard):
 		return nil, status.Errorf(status.Conflict, "shard %d is not assigned to node %s", request.Shard, s.Identity.Name)
-	case request.WillLead && !s.hasAllBlobs(request.Shard):
-		return nil, status.Errorf(status.Unavailable, "node %s lacks blobs of shard %d", s.Identity.Name, request.Shard)
+	case request.WillLead && !s.hasAllExtents(request.Shard):
+		return nil, status.Errorf(status.Unavailable, "node %s lacks extents of shard %d", s.Identity.Name, request.Shard)
 	case s.Shards.GetFreeBytes() < request.MinFreeBytes:
 		return nil, status.Errorf(status.Unavailable, "node %s has less than %d free bytes", s.Identity.Name, request.MinFreeBytes)
 	}

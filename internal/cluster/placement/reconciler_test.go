@@ -59,7 +59,7 @@ func startSystemShard(t *testing.T) []*Service {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, callAll(ctx, client, stageMapMethod, plan.NewMap("test", nodes, 0)))
+	require.NoError(t, callAll(ctx, client, prepareMapMethod, plan.NewMap("test", nodes, 0)))
 	require.NoError(t, callAll(ctx, client, activateMapMethod, &activateRequest{"test"}))
 	require.NoError(t, client.WaitUntilServing(ctx))
 	return services
@@ -81,7 +81,7 @@ func TestService_DestroyReplica_keepsCommittedMember(t *testing.T) {
 
 func TestService_AdmitNode_refusesAnotherCluster(t *testing.T) {
 	s := startSystemShard(t)[0]
-	caller := &greeting{Identity: plan.Identity{Name: "other", Address: "other:1", StartedAt: 1}, ClusterID: "other"}
+	caller := &callerInfo{Identity: plan.Identity{Name: "other", Address: "other:1", StartedAt: 1}, ClusterID: "other"}
 	require.Equal(t, status.Conflict, status.GetCode(s.admitNode(t.Context(), caller)))
 	_, isKnown := s.Directory.ResolveAddress(model.NewNodeID("other"))
 	require.False(t, isKnown)

@@ -27,7 +27,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 			view.Version > 0 && view.Shards[model.SystemShard].HasHolder(node) && !s.isAnswering(ctx, node) {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
-			excuseVoterMethod.CallEach(ctx, s.Network, view.Shards[model.SystemShard].ListHolders(), request)
+			exemptVoterMethod.CallEach(ctx, s.Network, view.Shards[model.SystemShard].ListHolders(), request)
 		}
 		return err
 	})
@@ -38,9 +38,9 @@ func (s *Service) isAnswering(ctx context.Context, node model.NodeID) bool {
 	return view.GetNode(node) != nil && s.observeNodes(ctx, view.Map, []model.NodeID{node}).responded[node]
 }
 
-func (s *Service) handleExcuseVoter(_ context.Context, request *nodeRequest) (*empty, error) {
+func (s *Service) handleExemptVoter(_ context.Context, request *nodeRequest) (*empty, error) {
 	if group := s.host.GetGroup(model.SystemShard); group != nil {
-		group.ExcuseVoter(model.NewNodeID(request.Name))
+		group.ExemptVoter(model.NewNodeID(request.Name))
 	}
 	return &empty{}, nil
 }
@@ -63,14 +63,14 @@ func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*
 	})
 }
 
-// excuseRemovedVoters passes the operator's removals to the local replicas of shard. view must come
+// exemptRemovedVoters passes the operator's removals to the local replicas of shard. view must come
 // from the placement leader in this round: an old disk has an old map, and a removed node may have
-// joined again. A node that has left the shard is not excused, because only its tombstone tells a
+// joined again. A node that has left the shard is not exempted, because only its tombstone tells a
 // rolled-back replica that its membership is outdated.
-func excuseRemovedVoters(view *mapView, shard *plan.Shard, group *multiraft.Group) {
+func exemptRemovedVoters(view *mapView, shard *plan.Shard, group *multiraft.Group) {
 	for _, holder := range shard.ListHolders() {
 		if view.GetNode(holder).Removed {
-			group.ExcuseVoter(holder)
+			group.ExemptVoter(holder)
 		}
 	}
 }

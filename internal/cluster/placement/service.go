@@ -22,10 +22,10 @@ import (
 
 // DataShards is the part of the shard service that membership changes depend on.
 type DataShards interface {
-	// GuardMembership runs change if a majority of resultingVoters has every published blob, and
+	// GuardMembership runs change if a majority of resultingVoters has every published extent, and
 	// no other one is still copying them.
 	GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
-	// IsComplete reports whether the local replica has every published blob.
+	// IsComplete reports whether the local replica has every published extent.
 	IsComplete(shard model.ShardID) bool
 	// ListStoredShards returns the shards that occupy disk space, with or without a replica.
 	ListStoredShards() []model.ShardID
@@ -59,7 +59,7 @@ type Service struct {
 
 	leader      leaderState
 	statusCache statusCache
-	staged      stagedMap
+	prepared    preparedMap
 	// peerLiveness maps a model.NodeID to the last bool that multiraft reported.
 	peerLiveness sync.Map
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
@@ -89,11 +89,11 @@ func (s *Service) Start(host *multiraft.Host) {
 	mux := s.Network.Mux()
 	describeMethod.Handle(mux, s.handleDescribe)
 	discoverMethod.Handle(mux, s.handleDiscover)
-	stageMapMethod.Handle(mux, s.handleStageMap)
+	prepareMapMethod.Handle(mux, s.handlePrepareMap)
 	activateMapMethod.Handle(mux, s.handleActivateMap)
 	prepareReplicaMethod.Handle(mux, s.handlePrepareReplica)
 	forceRecoverMethod.Handle(mux, s.handleForceRecover)
-	excuseVoterMethod.Handle(mux, s.handleExcuseVoter)
+	exemptVoterMethod.Handle(mux, s.handleExemptVoter)
 	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)
 	getCheckpointMethod.Handle(mux, s.handleGetCheckpoint)
 	confirmRemovalMethod.Handle(mux, s.handleConfirmRemoval)
@@ -128,9 +128,9 @@ func (s *Service) Close() error {
 
 func (s *Service) getMap() *mapView { return s.Directory.view.Load() }
 
-func (s *Service) getGreeting() greeting {
+func (s *Service) getCallerInfo() callerInfo {
 	view := s.getMap()
-	return greeting{
+	return callerInfo{
 		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version,
 		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion,
 	}
@@ -142,6 +142,6 @@ func (s *Service) applyUpdate(update *plan.Update) {
 	}
 }
 
-func (s *Service) hasAllBlobs(shard model.ShardID) bool {
+func (s *Service) hasAllExtents(shard model.ShardID) bool {
 	return shard == model.SystemShard || s.Shards.IsComplete(shard)
 }

@@ -18,7 +18,7 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 		"unreachable follower":  {func(r []replicaState) { clear(r[2:]) }, 0, 1},
 		"lagging follower":      {func(r []replicaState) { r[0].CaughtUp = r[0].CaughtUp[:1] }, 0, 1},
 		"recovering follower":   {func(r []replicaState) { r[1].IsRecovering = true }, 0, 1},
-		"missing blob":          {func(r []replicaState) { r[0].HasAllBlobs = false }, 0, 1},
+		"missing extent":        {func(r []replicaState) { r[0].HasAllExtents = false }, 0, 1},
 		"learner":               {func(r []replicaState) { r[0].Voters = r[0].Voters[:2] }, 0, 1},
 		"unreachable leader":    {func(r []replicaState) { clear(r[:1]) }, 1, 1},
 		"leader without quorum": {func(r []replicaState) { clear(r[1:]) }, 1, 1},
@@ -29,7 +29,7 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 			for _, shard := range m.Shards {
 				var replicas []replicaState
 				for _, node := range shard.Replicas {
-					replicas = append(replicas, replicaState{Shard: shard.ID, Node: node, Term: 5, HasAllBlobs: true})
+					replicas = append(replicas, replicaState{Shard: shard.ID, Node: node, Term: 5, HasAllExtents: true})
 				}
 				replicas[0].IsLeader, replicas[0].Voters, replicas[0].CaughtUp = true, shard.Replicas, shard.Replicas[1:]
 				observed.replicas = append(observed.replicas, replicas)

@@ -63,7 +63,7 @@ func (s *Service) buildReport() *report {
 	freeBytes := s.Shards.GetFreeBytes()
 	s.isOutOfSpace.Store(freeBytes < minReadyFreeBytes)
 	built := &report{
-		Greeting: s.getGreeting(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod),
+		CallerInfo: s.getCallerInfo(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod),
 		IsFaulty: s.Network.GetFault() != nil || s.host.IsLogFailing(),
 	}
 	var peers []model.NodeID
@@ -136,7 +136,7 @@ func (s *Service) discoverMap(ctx context.Context) {
 
 // fetchMap announces this node to endpoint and adopts what it knows.
 func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) error {
-	response, err := discoverMethod.Call(ctx, endpoint, new(s.getGreeting()))
+	response, err := discoverMethod.Call(ctx, endpoint, new(s.getCallerInfo()))
 	if err != nil {
 		s.stopIfRejected(err)
 		return err
@@ -147,7 +147,7 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 	if response.Update == nil {
 		return nil
 	}
-	if err := s.activateStagedMap(response.Update.ClusterID); err != nil {
+	if err := s.activatePreparedMap(response.Update.ClusterID); err != nil {
 		return err
 	}
 	s.applyUpdate(response.Update)
@@ -155,7 +155,7 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 	return nil
 }
 
-func (s *Service) handleDiscover(ctx context.Context, caller *greeting) (*discoverResponse, error) {
+func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*discoverResponse, error) {
 	if err := s.admitNode(ctx, caller); err != nil {
 		return nil, err
 	}
@@ -168,7 +168,7 @@ func (s *Service) handleDiscover(ctx context.Context, caller *greeting) (*discov
 
 // admitNode records the address of caller. It refuses a member of another cluster, and with
 // status.NameExists a second process of one name, which could vote twice in a Raft term.
-func (s *Service) admitNode(ctx context.Context, caller *greeting) error {
+func (s *Service) admitNode(ctx context.Context, caller *callerInfo) error {
 	identity := caller.Identity
 	if clusterID := s.getMap().ClusterID; clusterID != "" && caller.ClusterID != "" && clusterID != caller.ClusterID {
 		return status.Errorf(status.Conflict, "node %s belongs to cluster %s, but node %s belongs to cluster %s",
@@ -185,7 +185,7 @@ func (s *Service) admitNode(ctx context.Context, caller *greeting) error {
 		if err != nil && status.Convert(err).IsNodeFault {
 			return status.Errorf(status.Unavailable, "node name %s may be in use at %s, which still votes: %v", identity.Name, known.Address, err)
 		}
-		if err == nil && other.Greeting.Identity.Name == identity.Name && other.Greeting.Identity != identity {
+		if err == nil && other.CallerInfo.Identity.Name == identity.Name && other.CallerInfo.Identity != identity {
 			return status.Errorf(status.NameExists, "node name %s is in use by the running node at %s", identity.Name, known.Address)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 
 // Advertise implements shardapi.Backend.
 func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
-	response, err := readWithWitness(r, &target, func(witness model.Witness) (*shardapi.AdvertiseResponse, error) {
-		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, Witness: witness})
+	response, err := readWithTermReport(r, &target, func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
+		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, TermReport: termReport})
 	})
 	if err != nil {
 		r.overloaded.recordFailure(target.Name, err)
@@ -27,8 +27,8 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 
 // Fetch implements shardapi.Backend.
 func (r *Router) Fetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-	return readWithWitness(r, &call.Target, func(witness model.Witness) (*actorapi.FetchResponse, error) {
-		call.Witness = witness
+	return readWithTermReport(r, &call.Target, func(termReport model.TermReport) (*actorapi.FetchResponse, error) {
+		call.TermReport = termReport
 		return Call(ctx, r, shardapi.Fetch, &call)
 	})
 }

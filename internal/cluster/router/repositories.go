@@ -35,11 +35,11 @@ func (r *Router) findEarlierFork(ctx context.Context, request *shardapi.CreateRe
 	if request.Idempotency == nil || code != status.NotFound && code != status.Forbidden {
 		return nil, parentError
 	}
-	receipt, err := r.GetReceipt(ctx, request.Target.Name, *request.Idempotency)
-	if err == nil && receipt == nil {
+	idempotencyRecord, err := r.GetIdempotencyRecord(ctx, request.Target.Name, *request.Idempotency)
+	if err == nil && idempotencyRecord == nil {
 		return nil, parentError
 	}
-	return decodeResult[model.Repository](receipt, err)
+	return decodeResult[model.Repository](idempotencyRecord, err)
 }
 
 // Get implements shardapi.Backend.
@@ -71,22 +71,22 @@ func (r *Router) changeRepository(ctx context.Context, method transport.Method[s
 	})
 }
 
-// GetReceipt implements shardapi.Backend.
-func (r *Router) GetReceipt(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error) {
-	return r.exchangeReceipt(ctx, &shardapi.ReceiptCall{Name: name, Idempotency: idempotency})
+// GetIdempotencyRecord implements shardapi.Backend.
+func (r *Router) GetIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error) {
+	return r.exchangeIdempotencyRecord(ctx, &shardapi.IdempotencyRecordCall{Name: name, Idempotency: idempotency})
 }
 
-// PutReceipt implements shardapi.Backend.
-func (r *Router) PutReceipt(ctx context.Context, name string, idempotency model.Idempotency, receipt []byte) ([]byte, error) {
-	return r.exchangeReceipt(ctx, &shardapi.ReceiptCall{Name: name, Idempotency: idempotency, Put: true, Receipt: receipt})
+// PutIdempotencyRecord implements shardapi.Backend.
+func (r *Router) PutIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error) {
+	return r.exchangeIdempotencyRecord(ctx, &shardapi.IdempotencyRecordCall{Name: name, Idempotency: idempotency, Put: true, IdempotencyRecord: idempotencyRecord})
 }
 
-func (r *Router) exchangeReceipt(ctx context.Context, call *shardapi.ReceiptCall) ([]byte, error) {
-	response, err := Call(ctx, r, shardapi.Receipt, call)
+func (r *Router) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) ([]byte, error) {
+	response, err := Call(ctx, r, shardapi.IdempotencyRecord, call)
 	if err != nil || !response.Found {
 		return nil, err
 	}
-	return append([]byte{}, response.Receipt...), nil
+	return append([]byte{}, response.IdempotencyRecord...), nil
 }
 
 // decodeResult converts the result of a write. An empty result is the zero value.

@@ -49,9 +49,9 @@ type Router struct {
 type route struct {
 	leader         atomic.Uint64
 	committedIndex atomic.Uint64
-	// witness is the last answer of a follower, or nil.
-	witness            atomic.Pointer[model.Witness]
-	isSearchingWitness atomic.Bool
+	// termReport is the last answer of a follower, or nil.
+	termReport          atomic.Pointer[model.TermReport]
+	isSearchingReporter atomic.Bool
 }
 
 // New returns a router that finds replicas in directory.

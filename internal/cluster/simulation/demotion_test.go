@@ -64,7 +64,7 @@ func TestDemotion_sparesVotersWhenAllAreAffected(t *testing.T) {
 	}
 }
 
-func TestUnhealthyVoters_electALeaderAsLastResort(t *testing.T) {
+func TestUnhealthyVoters_electALeaderAsFallback(t *testing.T) {
 	s := startScenario(t, 1)
 	s.first.process.core.SetHealthy(false)
 	s.second.process.core.SetHealthy(false)
@@ -150,26 +150,26 @@ func TestRecreate_outranksAReturningReplica(t *testing.T) {
 	s.commitEntry()
 }
 
-func (s *scenario) excuseVoterFor(duration time.Duration, removed *node) {
-	for deadline := s.now + duration; s.now < deadline; s.runFor(excuseInterval) {
-		s.excuseVoter(removed)
+func (s *scenario) exemptVoterFor(duration time.Duration, removed *node) {
+	for deadline := s.now + duration; s.now < deadline; s.runFor(exemptionInterval) {
+		s.exemptVoter(removed)
 	}
 }
 
-func TestExcuseVoter_isIgnoredBesideAnEmptyDisk(t *testing.T) {
+func TestExemptVoter_isIgnoredBesideAnEmptyDisk(t *testing.T) {
 	s := startScenario(t, 1)
 	s.dropLinks(s.leader, s.second)
 	s.commitEntry()
 	s.leader.process = nil
 	s.restartNode(s.first, newDisk())
 	s.first.process.openReplica(scenarioShard, nil)
-	s.excuseVoterFor(10*time.Second, s.leader)
+	s.exemptVoterFor(10*time.Second, s.leader)
 	require.False(t, s.isLeader(s.first) || s.isLeader(s.second))
 }
 
 // The removed voter is only paused. It has applied the promotion of the learner, and those two
 // commit an entry after the survivor has had the learner's report.
-func TestExcuseVoter_keepsEntriesThatFollowAPendingPromotion(t *testing.T) {
+func TestExemptVoter_keepsEntriesThatFollowAPendingPromotion(t *testing.T) {
 	s := startScenario(t, 1)
 	removed, survivor, learner := s.leader, s.first, s.second
 	learner.process.pausedUntil = s.now + 3*time.Second
@@ -185,25 +185,25 @@ func TestExcuseVoter_keepsEntriesThatFollowAPendingPromotion(t *testing.T) {
 	removed.process.pausedUntil = resumeTime
 	s.dropLinks(removed, survivor)
 
-	s.excuseVoterFor(2*time.Second, removed)
+	s.exemptVoterFor(2*time.Second, removed)
 	s.dropLinks(survivor, learner)
-	s.excuseVoterFor(2*time.Second, removed)
+	s.exemptVoterFor(2*time.Second, removed)
 	s.waitUntil(func() bool { return isCommitted })
 	applied := s.getStatus(removed).Applied
 	removed.process = nil
 	clear(s.network.droppedUntil)
-	s.excuseVoterFor(5*time.Second, removed)
+	s.exemptVoterFor(5*time.Second, removed)
 	s.commitEntry()
 	s.waitUntil(func() bool { return s.getStatus(survivor).Applied > applied })
 }
 
-func TestExcuseVoter_usesNoRewriteThatACrashCanLose(t *testing.T) {
+func TestExemptVoter_usesNoRewriteThatACrashCanLose(t *testing.T) {
 	s := startScenario(t, 1)
 	removed, survivor, learner := s.leader, s.first, s.second
 	learner.process.pausedUntil = s.now + 3*time.Second
 	s.runFor(4 * time.Second)
 	removed.process, survivor.diskFailsUntil = nil, s.now+5*time.Second
-	s.excuseVoterFor(4*time.Second, removed)
+	s.exemptVoterFor(4*time.Second, removed)
 	s.restartNode(survivor, survivor.disk.copyImage())
 	s.startProcess(removed)
 	s.commitEntry()

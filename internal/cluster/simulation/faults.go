@@ -58,8 +58,8 @@ func (s *simulation) injectFault() {
 	}
 }
 
-// injectFaultSoon aims faults at the short transitions that evenly spread faults would miss.
-func (s *simulation) injectFaultSoon() {
+// scheduleFault aims faults at the short transitions that evenly spread faults would miss.
+func (s *simulation) scheduleFault() {
 	for s.drawFault(s.faults.triggerRate) {
 		s.schedule(s.drawDelay(2*s.network.meanLatency+s.nodes[0].meanSyncLatency), s.injectFault)
 	}
@@ -115,7 +115,7 @@ func (s *simulation) stopProcess(n *node, timeout time.Duration) {
 		s.crashNode(n)
 	}
 	p.runTask(func() {
-		p.core.StartHandOver()
+		p.core.StartLeadershipTransfer()
 		p.scheduleTask(min(timeout, s.drawDelay(200*time.Millisecond)), poll)
 	})
 }

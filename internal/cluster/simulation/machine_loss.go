@@ -14,8 +14,8 @@ const (
 	demotionDuration = 6 * time.Second
 	// voterChangeTimeout is how long a stopping node waits for changes of voters.
 	voterChangeTimeout = 8 * time.Second
-	// excuseInterval stands for the rounds in which a node passes a removal to its replicas.
-	excuseInterval = 300 * time.Millisecond
+	// exemptionInterval stands for the rounds in which a node passes a removal to its replicas.
+	exemptionInterval = 300 * time.Millisecond
 )
 
 // loseMachine ends a process, which does not start again until restoreMachine. If a disk is
@@ -72,7 +72,7 @@ func (s *simulation) checkRemovalAfterLoss() {
 	record := *s.placement.GetNode(lost.id)
 	record.Removed = true
 	s.updatePlacement([]plan.Node{record}, nil)
-	s.waitForWrites("the removal of a lost machine", func() { s.excuseVoter(lost) })
+	s.waitForWrites("the removal of a lost machine", func() { s.exemptVoter(lost) })
 	record.Removed = false
 	s.updatePlacement([]plan.Node{record}, nil)
 	s.restoreMachine(lost)
@@ -99,8 +99,8 @@ func (s *simulation) removeUnreachableNode(n *node) {
 	for _, other := range s.drawSurvivors(n) {
 		s.crashNode(other)
 	}
-	for delay := excuseInterval; s.now+delay < deadline; delay += excuseInterval {
-		s.schedule(delay, func() { s.excuseVoter(n) })
+	for delay := exemptionInterval; s.now+delay < deadline; delay += exemptionInterval {
+		s.schedule(delay, func() { s.exemptVoter(n) })
 	}
 }
 
@@ -126,23 +126,23 @@ func (s *simulation) lacksCommonLeader(shard plan.Shard) bool {
 	return servingTerm == 0 || servingTerm < highestTerm
 }
 
-// excuseVoter tells the running nodes that removed is gone from the shards that the map lists it in.
-func (s *simulation) excuseVoter(removed *node) {
+// exemptVoter tells the running nodes that removed is gone from the shards that the map lists it in.
+func (s *simulation) exemptVoter(removed *node) {
 	for _, shard := range s.placement.Shards {
 		for _, n := range s.nodes {
 			if r := n.getReplica(shard.ID); r != nil && n != removed && shard.HasHolder(removed.id) && s.now >= r.pausedUntil {
-				r.runTask(func() { r.raft.ExcuseVoter(removed.id) })
+				r.runTask(func() { r.raft.ExemptVoter(removed.id) })
 			}
 		}
 	}
 }
 
-// excuseEveryPeer plants ExcuseSilentVoter: a timeout takes the place of the operator's word.
-func (p *process) excuseEveryPeer() {
+// exemptEveryPeer plants ExemptSilentVoter: a timeout replaces the operator's removal.
+func (p *process) exemptEveryPeer() {
 	for _, r := range p.replicas {
 		for _, peer := range p.nodes {
 			if r != nil {
-				r.raft.ExcuseVoter(peer.id)
+				r.raft.ExemptVoter(peer.id)
 			}
 		}
 	}

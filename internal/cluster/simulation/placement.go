@@ -54,8 +54,8 @@ func (p *process) scheduleReconciliation() {
 		if !p.drawFault(0.5) {
 			p.node.placement = p.placement
 		}
-		if p.Bug == ExcuseSilentVoter {
-			p.excuseEveryPeer()
+		if p.Bug == ExemptSilentVoter {
+			p.exemptEveryPeer()
 		}
 		for _, shard := range p.node.placement.Shards {
 			switch r := p.replicas[shard.ID]; {
@@ -95,7 +95,7 @@ func (r *replica) takeNextStep(shard plan.Shard) {
 	if other := target.getReplica(r.shard); step.Action != plan.RemoveReplica && (other == nil || other.isRemovalPending) {
 		return
 	}
-	r.injectFaultSoon()
+	r.scheduleFault()
 	recordStep := func(_ any, err error) {
 		if err == nil {
 			r.recordEvent(string(step.Action), target, "shard", r.shard, "leader", r.node)

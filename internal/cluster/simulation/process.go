@@ -18,8 +18,8 @@ type node struct {
 	placement *plan.Map
 	// process is nil while the node is down.
 	process *process
-	// witnesses holds the answers of this node that each gateway has seen last.
-	witnesses [dataShardCount + 1][gatewayCount]model.Witness
+	// termReports holds the answers of this node that each gateway has seen last.
+	termReports [dataShardCount + 1][gatewayCount]model.TermReport
 	// isLost keeps the node down.
 	isLost bool
 	// tickInterval deviates from core.TickInterval, because clocks run at different rates.
@@ -154,10 +154,10 @@ func (p *process) ReportLiveness(model.NodeID, bool) {}
 
 func (p *process) ReportDemotion(shard model.ShardID, node model.NodeID) {
 	p.recordEvent("demote", p.nodesByID[node], "shard", shard, "leader", p.node)
-	p.injectFaultSoon()
+	p.scheduleFault()
 }
 
-// reportForger plants TrustStaleDisk. It takes the place of a peer just after a start and answers
+// reportForger plants TrustStaleDisk. It impersonates a peer just after a start and answers
 // like a node that knows nothing, so the process concludes that its disk is current.
 type reportForger struct {
 	*process

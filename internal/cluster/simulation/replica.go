@@ -87,7 +87,7 @@ func (r *replica) SetLeader(_ model.NodeID, servingTerm uint64) {
 	if servingTerm != 0 && servingTerm != r.servingTerm {
 		r.recordEvent("election", r.node, "shard", r.shard, "term", servingTerm)
 		r.checker.checkLeader(r.shard, servingTerm, r.process)
-		r.injectFaultSoon()
+		r.scheduleFault()
 	}
 	r.servingTerm = servingTerm
 }
@@ -214,16 +214,16 @@ func (r *replica) StartInstall() {
 		r.recordEvent("snapshot", r.node, "shard", r.shard, "index", r.fetched.position.Index)
 		r.node.disk.checkpoints[r.shard] = r.fetched
 		r.loadCheckpoint(r.fetched)
-		r.injectFaultSoon()
+		r.scheduleFault()
 		r.scheduleWork(10*time.Millisecond, func() { r.raft.ReportInstall(nil) })
 	})
 }
 
 type ignoringObserver struct{}
 
-func (ignoringObserver) OnRepositoryChange(*model.Repository)      {}
-func (ignoringObserver) OnBlobChange(catalog.PublishedBlob)        {}
-func (ignoringObserver) OnBlobDrop(catalog.BlobKey)                {}
-func (ignoringObserver) OnStageClose(uint64, uint64, []model.Blob) {}
-func (ignoringObserver) OnCollectionDue()                          {}
-func (ignoringObserver) OnExpiryChange(int64)                      {}
+func (ignoringObserver) OnRepositoryChange(*model.Repository)        {}
+func (ignoringObserver) OnExtentChange(catalog.PublishedExtent)      {}
+func (ignoringObserver) OnExtentDrop(catalog.ExtentKey)              {}
+func (ignoringObserver) OnStageClose(uint64, uint64, []model.Extent) {}
+func (ignoringObserver) OnCollectionDue()                            {}
+func (ignoringObserver) OnExpiryChange(int64)                        {}

@@ -295,7 +295,7 @@ func TestStaleDisk_fencesElectionOfRemovedVoter(t *testing.T) {
 	removed.process.pausedUntil = releaseTime
 
 	// second reports to first, but cannot lead.
-	s.second.process.core.StartHandOver()
+	s.second.process.core.StartLeadershipTransfer()
 	delete(s.network.droppedUntil, link{s.first, s.second})
 	delete(s.network.droppedUntil, link{s.second, s.first})
 	s.restartNode(s.first, image)

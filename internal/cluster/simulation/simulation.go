@@ -31,15 +31,15 @@ type Bug string
 
 // The bugs.
 const (
-	AcknowledgeBeforeSync Bug = "acknowledge_before_sync"
-	ReadWithoutReadIndex  Bug = "read_without_read_index"
-	DropExpectedSeq       Bug = "drop_expected_seq"
-	TrustStaleDisk        Bug = "trust_stale_disk"
-	ReleasePinEarly       Bug = "release_pin_early"
-	TrustExpectedWitness  Bug = "trust_expected_witness"
-	ExcuseSilentVoter     Bug = "excuse_silent_voter"
-	StopBeforeDemotion    Bug = "stop_before_demotion"
-	NeverRelay            Bug = "never_relay"
+	AcknowledgeBeforeSync   Bug = "acknowledge_before_sync"
+	ReadWithoutReadIndex    Bug = "read_without_read_index"
+	DropExpectedSeq         Bug = "drop_expected_seq"
+	TrustStaleDisk          Bug = "trust_stale_disk"
+	ReleasePinEarly         Bug = "release_pin_early"
+	TrustExpectedTermReport Bug = "trust_expected_term_report"
+	ExemptSilentVoter       Bug = "exempt_silent_voter"
+	StopBeforeDemotion      Bug = "stop_before_demotion"
+	NeverRelay              Bug = "never_relay"
 )
 
 // Options selects a history.

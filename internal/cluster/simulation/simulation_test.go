@@ -70,7 +70,7 @@ func TestRun_detectsPlantedBugs(t *testing.T) {
 	const maxHistoryCount = 2000
 	for bug, promise := range map[Bug]string{
 		AcknowledgeBeforeSync: "P1", DropExpectedSeq: "P2", ReadWithoutReadIndex: "P3", ReleasePinEarly: "P5", TrustStaleDisk: "P1",
-		TrustExpectedWitness: "P3", ExcuseSilentVoter: "P1", StopBeforeDemotion: "P10", NeverRelay: "P10",
+		TrustExpectedTermReport: "P3", ExemptSilentVoter: "P1", StopBeforeDemotion: "P10", NeverRelay: "P10",
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()

@@ -69,32 +69,32 @@ func (s *simulation) callLeader(shard model.ShardID, request func(*replica)) {
 }
 
 // readShard runs read on a replica whose leadership was confirmed after the call, or drops it.
-// Like a gateway, it names the answer that it expects from a witness, asks that witness at the same
+// Like a gateway, it names the term report that it expects from a follower, asks that follower at the same
 // time, and uses the read only if it gets that answer.
 func (s *simulation) readShard(shard model.ShardID, read func(*replica)) {
-	witnessNode := drawElement(s, s.nodes...)
-	var expected model.Witness
+	reportingNode := drawElement(s, s.nodes...)
+	var expected model.TermReport
 	if s.drawFault(0.8) {
-		expected = drawElement(s, witnessNode.witnesses[shard][:]...)
+		expected = drawElement(s, reportingNode.termReports[shard][:]...)
 	}
 	var leader *replica
-	isWitnessConfirmed := expected.Term == 0 || s.Bug == TrustExpectedWitness
+	isTermReportConfirmed := expected.Term == 0 || s.Bug == TrustExpectedTermReport
 	readIfConfirmed := func() {
-		if r := leader; r != nil && isWitnessConfirmed {
+		if r := leader; r != nil && isTermReportConfirmed {
 			leader = nil
 			r.scheduleWork(0, func() { read(r) })
 		}
 	}
-	if witness := witnessNode.getReplica(shard); witness != nil {
-		witness.scheduleWork(s.network.meanLatency, func() {
-			actual := witness.raft.GetWitness()
-			witnessNode.witnesses[shard][s.random.IntN(gatewayCount)] = actual
-			isWitnessConfirmed = isWitnessConfirmed || actual == expected
+	if termReport := reportingNode.getReplica(shard); termReport != nil {
+		termReport.scheduleWork(s.network.meanLatency, func() {
+			actual := termReport.raft.GetTermReport()
+			reportingNode.termReports[shard][s.random.IntN(gatewayCount)] = actual
+			isTermReportConfirmed = isTermReportConfirmed || actual == expected
 			readIfConfirmed()
 		})
 	}
 	s.callLeader(shard, func(r *replica) {
-		r.raft.ConfirmWithWitness(expected, callback[uint64](func(_ uint64, err error) {
+		r.raft.ConfirmWithTermReport(expected, callback[uint64](func(_ uint64, err error) {
 			if err == nil {
 				leader = r
 				readIfConfirmed()
@@ -215,8 +215,8 @@ func (s *simulation) acknowledgeDeletion(id model.RepoID) {
 // purges released repositories, and releases the pins of forks that are gone.
 func (s *simulation) collectGarbage(shard model.ShardID) {
 	s.callLeader(shard, func(r *replica) {
-		for _, repository := range r.catalog.ListUnsettled(model.RepoID{}, maxRepositoryCount) {
-			s.settleRepository(repository)
+		for _, repository := range r.catalog.ListUnfinalized(model.RepoID{}, maxRepositoryCount) {
+			s.finalizeRepository(repository)
 		}
 		for _, key := range r.catalog.ListPins(catalog.PinKey{}, -1) {
 			s.readShard(key.Fork.Shard(), func(forkLeader *replica) {
@@ -229,7 +229,7 @@ func (s *simulation) collectGarbage(shard model.ShardID) {
 	})
 }
 
-func (s *simulation) settleRepository(repository *model.Repository) {
+func (s *simulation) finalizeRepository(repository *model.Repository) {
 	id, parent := repository.State.ID, repository.ParentID
 	purge := func(catalog.Outcome) {
 		s.submitCommand(id.Shard(), &catalog.Command{Purge: &id}, func(catalog.Outcome) { s.counters["purge"]++ })

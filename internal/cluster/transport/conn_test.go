@@ -14,7 +14,7 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-var testMethod = NewMethod[model.Blob, model.Blob](1)
+var testMethod = NewMethod[model.Extent, model.Extent](1)
 
 func TestConn_closesOnMalformedInput(t *testing.T) {
 	for expected, input := range map[string][]byte{
@@ -33,7 +33,7 @@ func TestConn_closesOnMalformedInput(t *testing.T) {
 
 func TestConn_staysOpenAfterArbitraryPayloads(t *testing.T) {
 	mux := NewMux()
-	testMethod.Handle(mux, func(_ context.Context, blob *model.Blob) (*model.Blob, error) { return blob, nil })
+	testMethod.Handle(mux, func(_ context.Context, extent *model.Extent) (*model.Extent, error) { return extent, nil })
 	propertytest.Check(t, func(t *rapid.T) {
 		input := []byte(preamble)
 		for _, payload := range rapid.SliceOf(rapid.SliceOf(rapid.Byte())).Draw(t, "payloads") {
@@ -59,7 +59,7 @@ func TestConn_fullQueueRefusesCallsAndMessages(t *testing.T) {
 	defer conn.Close()
 	require.True(t, conn.enqueueMessage(make([]byte, maxQueuedBytes)))
 	require.False(t, conn.enqueueMessage(nil))
-	_, err := testMethod.Call(t.Context(), conn, &model.Blob{})
+	_, err := testMethod.Call(t.Context(), conn, &model.Extent{})
 	require.Equal(t, status.Overloaded, status.GetCode(err))
 }
 

@@ -29,7 +29,7 @@ type (
 	connKey        struct{}
 )
 
-// streamService carries HTTP/1.1 on connections of its own, so bulk data never delays a frame.
+// streamService carries HTTP/1.1 on connections of its own, so a large transfer never delays a frame.
 type streamService struct {
 	mux      *http.ServeMux
 	server   *http.Server

@@ -1,4 +1,4 @@
-// Package transport carries calls, one-way messages and bulk HTTP streams between
+// Package transport carries calls, one-way messages and HTTP streams between
 // nodes, and calls between a node and its workers.
 //
 // A failed call has a status code. Unavailable and Overloaded mean that the

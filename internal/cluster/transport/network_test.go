@@ -193,12 +193,12 @@ func TestNetwork_rejectsWrongSecretAndWrongNode(t *testing.T) {
 	cluster.SetAddress(3, server.Address())
 	require.ErrorContains(t, callEcho(t, client.Peer(3)), "certificate is valid for 2.")
 
-	outsider, err := transport.NewNetwork(transport.Config{
+	nonMember, err := transport.NewNetwork(transport.Config{
 		Self: 4, Secret: []byte("another secret"), ListenAddress: "127.0.0.1:0", Resolve: cluster.Resolve,
 	})
 	require.NoError(t, err)
-	defer outsider.Close()
-	require.ErrorContains(t, callEcho(t, outsider.Peer(2)), "unknown authority")
+	defer nonMember.Close()
+	require.ErrorContains(t, callEcho(t, nonMember.Peer(2)), "unknown authority")
 }
 
 func TestSend_deliversInOrderWithAuthenticatedSender(t *testing.T) {

@@ -110,11 +110,11 @@ func (c *Conn) advanceWatchdog() (failed bool) {
 	w := c.watchdog
 	w.expectsTraffic = w.expectsTraffic && !received
 	// The peer's Raft heartbeats are less than two intervals apart, and make a ping unnecessary.
-	isExcused := !received && !isInUse && !w.wasSilent
-	if w.wasSilent = !received; !isExcused && w.recordTick(received) {
+	isExempted := !received && !isInUse && !w.wasSilent
+	if w.wasSilent = !received; !isExempted && w.recordTick(received) {
 		return true
 	}
-	if !received && !isExcused {
+	if !received && !isExempted {
 		_ = c.enqueueLocked(frameHeader{kind: kindPing}, nil) // A frame without a body always encodes.
 	}
 	time.AfterFunc(watchdogInterval, c.checkLiveness)

@@ -45,7 +45,7 @@ func newControllerWithSlots(slots int) *Controller {
 func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := newControllerWithSlots(1)
-		first, second := controller.NewTicket(t.Context(), "a"), controller.NewTicket(t.Context(), "b")
+		first, second := controller.NewReservation(t.Context(), "a"), controller.NewReservation(t.Context(), "b")
 		require.NoError(t, first.Enter(t.Context(), controller.Initial))
 		admitted := make(chan string)
 		enqueueWaiter(t.Context(), controller.Initial, "c", admitted)
@@ -86,10 +86,10 @@ func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 	})
 }
 
-func TestTicket_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
+func TestReservation_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := NewController("")
-		first, second := controller.NewTicket(t.Context(), "a"), controller.NewTicket(t.Context(), "b")
+		first, second := controller.NewReservation(t.Context(), "a"), controller.NewReservation(t.Context(), "b")
 		require.NoError(t, first.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
 		require.Equal(t, status.Overloaded, status.GetCode(second.reserveBytes(t.Context(), smallBodyBytes+1)))
 		require.NoError(t, second.reserveBytes(t.Context(), smallBodyBytes))
@@ -110,24 +110,24 @@ func requireIdle(t require.TestingT, c *Controller) {
 	require.Zero(t, getHeldUnits(c.Initial, c.Continuation, c.Content, c.bodyBytes, c.transfers, c.buffers.memory, c.buffers.fileBytes))
 }
 
-func TestTicket_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
+func TestReservation_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
 	source, directory := bytes.Repeat([]byte("0123456789abcdefg"), 1<<16), t.TempDir()
 	propertytest.Check(t, func(t *rapid.T) {
 		body := source[:rapid.IntRange(0, len(source)).Draw(t, "size")]
 		limit := rapid.IntRange(0, len(source)).Draw(t, "limit")
 		sizeHint := rapid.SampledFrom([]int{-1, 0, len(body), len(source)}).Draw(t, "size hint")
 		controller := NewController(directory)
-		ticket := controller.NewTicket(t.Context(), "a")
-		buffered, err := ticket.ReadBody(t.Context(), iotest.HalfReader(bytes.NewReader(body)), int64(sizeHint), int64(limit))
+		reservation := controller.NewReservation(t.Context(), "a")
+		buffered, err := reservation.ReadBody(t.Context(), iotest.HalfReader(bytes.NewReader(body)), int64(sizeHint), int64(limit))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(body[:min(len(body), limit+1)], buffered))
 		require.LessOrEqual(t, int64(cap(buffered)), max(getHeldUnits(controller.bodyBytes), unreservedBytes+1))
-		ticket.Release()
+		reservation.Release()
 		requireIdle(t, controller)
 	})
 }
 
-func TestTicket_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
+func TestReservation_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, size, memoryBytes = 20, 250 << 10, 16 * blockBytes
 		controller := NewController("")
@@ -139,13 +139,13 @@ func TestTicket_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
 			body, client := io.Pipe()
 			clients = append(clients, client)
 			requests.Go(func() {
-				ticket := controller.NewTicket(t.Context(), fmt.Sprint("a/", index))
-				defer ticket.Release()
-				assert.NoError(t, ticket.Enter(t.Context(), controller.Content))
-				received, err := ticket.ReadBody(t.Context(), body, size, size)
+				reservation := controller.NewReservation(t.Context(), fmt.Sprint("a/", index))
+				defer reservation.Release()
+				assert.NoError(t, reservation.Enter(t.Context(), controller.Content))
+				received, err := reservation.ReadBody(t.Context(), body, size, size)
 				assert.NoError(t, err)
 				assert.True(t, bytes.Equal(expected, received))
-				assert.True(t, ticket.slot.IsHeld())
+				assert.True(t, reservation.slot.IsHeld())
 			})
 			_, _ = client.Write(expected[:size-1])
 		}
@@ -161,7 +161,7 @@ func TestTicket_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
 	})
 }
 
-func TestTicket_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(t *testing.T) {
+func TestReservation_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxTransferUnits = int(quota.Transfers / transferUnitBytes)
 		controller, limiter := NewController(""), connlimit.NewLimiter("test", 2*maxTransferUnits)
@@ -169,10 +169,10 @@ func TestTicket_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(
 		capacity := min(connlimit.GetClientLimit()/2, maxTransferUnits)
 		for range capacity {
 			conn := newWorkerResponse()
-			ticket := controller.NewTicket(connlimit.NewContext(t.Context(), limiter.Add(func() { conn.Close() })), "a/hot")
-			require.NoError(t, ticket.BeginTransfer(t.Context(), 0))
+			reservation := controller.NewReservation(connlimit.NewContext(t.Context(), limiter.Add(func() { conn.Close() })), "a/hot")
+			require.NoError(t, reservation.BeginTransfer(t.Context(), 0))
 			go func() {
-				defer ticket.Release()
+				defer reservation.Release()
 				select {
 				case <-conn.closed:
 					closedCount.Add(1)
@@ -180,7 +180,7 @@ func TestTicket_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(
 				}
 			}()
 		}
-		hot, other := controller.NewTicket(t.Context(), "a/hot"), controller.NewTicket(t.Context(), "a/other")
+		hot, other := controller.NewReservation(t.Context(), "a/hot"), controller.NewReservation(t.Context(), "a/other")
 		require.Equal(t, status.Overloaded, status.GetCode(hot.BeginTransfer(t.Context(), 0)))
 		require.Zero(t, closedCount.Load())
 		require.NoError(t, other.BeginTransfer(t.Context(), 0))

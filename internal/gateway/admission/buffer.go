@@ -61,7 +61,7 @@ type Buffer struct {
 }
 
 // NewBuffer returns an empty buffer. The caller closes it.
-func (t *Ticket) NewBuffer() *Buffer { return &Buffer{pool: t.controller.buffers, key: t.key} }
+func (t *Reservation) NewBuffer() *Buffer { return &Buffer{pool: t.controller.buffers, key: t.key} }
 
 // Size returns the number of appended bytes.
 func (b *Buffer) Size() int64 {

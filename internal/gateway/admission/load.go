@@ -67,8 +67,8 @@ type loadController struct {
 	// shortBacklog is how many operations start within overloadWait.
 	shortBacklog atomic.Int64
 	isOverloaded atomic.Bool
-	// isHandshakeScreened is set by the first call of admitHandshake.
-	isHandshakeScreened atomic.Bool
+	// isHandshakeFiltered is set by the first call of admitHandshake.
+	isHandshakeFiltered atomic.Bool
 	// shedFraction holds the bits of the fraction of connections that AdmitHandshake refuses.
 	shedFraction atomic.Uint64
 
@@ -124,7 +124,7 @@ func (l *loadController) addArriving(key scheduler.Key, delta int64) {
 }
 
 func (l *loadController) admitHandshake() bool {
-	l.isHandshakeScreened.Store(true)
+	l.isHandshakeFiltered.Store(true)
 	if l.advanceWindow(); rand.Float64() >= math.Float64frombits(l.shedFraction.Load()) {
 		return true
 	}
@@ -158,7 +158,7 @@ func (l *loadController) advanceWindow() {
 	}
 	isOverloaded := now-l.lastShortBacklog > burstDuration || l.lastRefusal > 0 && now-l.lastRefusal < recoveryDuration
 	shedFraction := 0.0
-	if l.isHandshakeScreened.Load() && !wasIdle && (isOverloaded || l.shedFraction.Load() != 0) {
+	if l.isHandshakeFiltered.Load() && !wasIdle && (isOverloaded || l.shedFraction.Load() != 0) {
 		shedFraction = l.adaptShedFraction(admitted, refused, delay)
 	}
 	l.shedFraction.Store(math.Float64bits(shedFraction))

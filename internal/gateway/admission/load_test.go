@@ -63,11 +63,11 @@ func (n *simulatedNode) offerLoad(t *testing.T, namespace string, interval, warm
 			isAdmitted := !isShed && n.CheckCapacity(name) == nil
 			if isAdmitted {
 				time.Sleep(challengeRoundTrip)
-				ticket := n.NewTicket(t.Context(), name)
-				if isAdmitted = ticket.Enter(t.Context(), n.Initial) == nil; isAdmitted {
+				reservation := n.NewReservation(t.Context(), name)
+				if isAdmitted = reservation.Enter(t.Context(), n.Initial) == nil; isAdmitted {
 					time.Sleep(n.useProcessor(n.serviceTime) + n.getBackendLatency(index))
 				}
-				ticket.Release()
+				reservation.Release()
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -106,10 +106,10 @@ func TestController_overloadKeepsGoodputAndLatency(t *testing.T) {
 func TestController_overloadByOneNamespaceRefusesNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newSimulatedNode()
-		var abusers sync.WaitGroup
-		abusers.Go(func() { node.offerLoad(t, "a", node.serviceTime/3, 0, 4*time.Second) })
+		var heavyClients sync.WaitGroup
+		heavyClients.Go(func() { node.offerLoad(t, "a", node.serviceTime/3, 0, 4*time.Second) })
 		result := node.offerLoad(t, "b", 4*node.serviceTime, 0, 4*time.Second)
-		abusers.Wait()
+		heavyClients.Wait()
 		require.Zero(t, result.refusedCount)
 	})
 }
@@ -123,13 +123,13 @@ func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T)
 		for index := range 200 {
 			busyClients.Go(func() {
 				for name := fmt.Sprint("a/busy-", index); time.Now().Before(end); {
-					ticket := node.NewTicket(t.Context(), name)
-					if node.CheckCapacity(name) != nil || ticket.Enter(t.Context(), node.Initial) != nil {
+					reservation := node.NewReservation(t.Context(), name)
+					if node.CheckCapacity(name) != nil || reservation.Enter(t.Context(), node.Initial) != nil {
 						time.Sleep(time.Second)
 						continue
 					}
 					time.Sleep(node.useProcessor(node.serviceTime))
-					ticket.Release()
+					reservation.Release()
 					busyRequestCount.Add(1)
 				}
 			})

@@ -51,7 +51,7 @@ type OwnerLoad struct {
 
 type latencyCounts struct{ total, slow int }
 
-func (c latencyCounts) isMostlySlow() bool { return 2*c.slow > max(c.total, windowRequestCount/2) }
+func (c latencyCounts) isMajoritySlow() bool { return 2*c.slow > max(c.total, windowRequestCount/2) }
 
 // NewOwnerLoad returns the load of an idle node.
 func NewOwnerLoad() *OwnerLoad {
@@ -97,7 +97,7 @@ func (o *OwnerLoad) EndRequest(name string, step Step, start time.Time) {
 }
 
 func (o *OwnerLoad) endWindow(now time.Time) {
-	isSlow := slices.ContainsFunc(o.latencies[:], latencyCounts.isMostlySlow)
+	isSlow := slices.ContainsFunc(o.latencies[:], latencyCounts.isMajoritySlow)
 	if !isSlow || now.Sub(o.windowStart) > maxSlowDuration {
 		o.slots, o.lastFast = min(o.slots*9/8, maxSlots), now
 	} else if o.slots < maxSlots || now.Sub(o.lastFast) > maxSlowDuration {

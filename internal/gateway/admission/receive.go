@@ -11,8 +11,8 @@ const initialBufferBytes = 4 << 10
 
 // ReadBody returns a request body in reserved memory. It stops at EOF or after limit+1 bytes, so
 // a result longer than limit means that the body exceeds limit. sizeHint is the expected size,
-// or negative if it is unknown. The ticket gives up its slot until the client has sent the body.
-func (t *Ticket) ReadBody(ctx context.Context, reader io.Reader, sizeHint, limit int64) (body []byte, err error) {
+// or negative if it is unknown. The reservation gives up its slot until the client has sent the body.
+func (t *Reservation) ReadBody(ctx context.Context, reader io.Reader, sizeHint, limit int64) (body []byte, err error) {
 	class := t.class
 	t.Leave()
 	body, isComplete, err := readPrefix(reader, sizeHint, min(limit, unreservedBytes))
@@ -47,7 +47,7 @@ func readPrefix(reader io.Reader, sizeHint, limit int64) (prefix []byte, isCompl
 	return prefix, false, nil
 }
 
-func (t *Ticket) readLargeBody(ctx context.Context, prefix []byte, rest io.Reader) ([]byte, error) {
+func (t *Reservation) readLargeBody(ctx context.Context, prefix []byte, rest io.Reader) ([]byte, error) {
 	buffer, err := t.HoldBytes(ctx, prefix)
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func NewReadError(offset int64, err error) error {
 
 // HoldBytes begins a transfer and returns a copy of data that needs no reserved memory.
 // The caller closes it.
-func (t *Ticket) HoldBytes(ctx context.Context, data []byte) (*Buffer, error) {
+func (t *Reservation) HoldBytes(ctx context.Context, data []byte) (*Buffer, error) {
 	buffer := t.NewBuffer()
 	_, err := buffer.Write(data)
 	if err == nil {
@@ -84,7 +84,7 @@ func (t *Ticket) HoldBytes(ctx context.Context, data []byte) (*Buffer, error) {
 }
 
 // LoadBytes returns the content of buffer in reserved memory, which replaces the last reservation.
-func (t *Ticket) LoadBytes(ctx context.Context, buffer *Buffer) ([]byte, error) {
+func (t *Reservation) LoadBytes(ctx context.Context, buffer *Buffer) ([]byte, error) {
 	if err := t.reserveBytes(ctx, buffer.Size()); err != nil {
 		return nil, err
 	}

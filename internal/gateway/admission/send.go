@@ -15,7 +15,7 @@ const SmallResponseBytes = 64 << 10
 
 // SendBytes calls begin and writes data, which the caller must not keep if it is large. It refuses
 // for lack of a buffer only before begin, and only if isRefusable: not after a write was applied.
-func (t *Ticket) SendBytes(ctx context.Context, output io.Writer, data []byte, isRefusable bool, begin func()) error {
+func (t *Reservation) SendBytes(ctx context.Context, output io.Writer, data []byte, isRefusable bool, begin func()) error {
 	if len(data) > SmallResponseBytes {
 		buffer, err := t.HoldBytes(ctx, data)
 		if err == nil {
@@ -38,7 +38,7 @@ func (t *Ticket) SendBytes(ctx context.Context, output io.Writer, data []byte, i
 // and closes it then, so a slow client holds neither a worker nor anything of the owner. What finds
 // no room in a Buffer is read at the speed of output. begin receives the first bytes before any is
 // written; if it is not called, nothing was written.
-func (t *Ticket) RelayResponse(ctx context.Context, output io.Writer, body io.ReadCloser, begin func(start []byte)) error {
+func (t *Reservation) RelayResponse(ctx context.Context, output io.Writer, body io.ReadCloser, begin func(start []byte)) error {
 	defer body.Close()
 	source := &closingReader{body: body}
 	var start bytes.Buffer

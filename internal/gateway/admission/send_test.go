@@ -39,17 +39,17 @@ func (r *workerResponse) Close() error {
 func relayResponse(t require.TestingT, buffers *bufferPool, output io.Writer, body io.ReadCloser) error {
 	controller := NewController("")
 	controller.buffers = buffers
-	ticket := controller.NewTicket(context.Background(), "a")
+	reservation := controller.NewReservation(context.Background(), "a")
 	defer requireIdle(t, controller)
-	defer ticket.Release()
-	return ticket.RelayResponse(context.Background(), output, body, func([]byte) {})
+	defer reservation.Release()
+	return reservation.RelayResponse(context.Background(), output, body, func([]byte) {})
 }
 
 func newTestPool(t *testing.T) *bufferPool {
 	return newBufferPool(t.TempDir(), int64(quota.SpooledBlocks), maxBufferFileBytes)
 }
 
-func TestTicket_RelayResponse_releasesWorkerBeforeClientReads(t *testing.T) {
+func TestReservation_RelayResponse_releasesWorkerBeforeClientReads(t *testing.T) {
 	for _, size := range []int{10, 3 << 20} {
 		expected := filetest.GenerateContent(size)
 		body, buffers := newWorkerResponse(bytes.NewReader(expected)), newTestPool(t)
@@ -62,7 +62,7 @@ func TestTicket_RelayResponse_releasesWorkerBeforeClientReads(t *testing.T) {
 	}
 }
 
-func TestTicket_RelayResponse_keepsContentAndErrorWithAnySpace(t *testing.T) {
+func TestReservation_RelayResponse_keepsContentAndErrorWithAnySpace(t *testing.T) {
 	directory := t.TempDir()
 	propertytest.Check(t, func(t *rapid.T) {
 		sizes := rapid.Custom(func(t *rapid.T) int {
@@ -83,7 +83,7 @@ func TestTicket_RelayResponse_keepsContentAndErrorWithAnySpace(t *testing.T) {
 	})
 }
 
-func TestTicket_RelayResponse_stopsWorkerWhenClientDisconnects(t *testing.T) {
+func TestReservation_RelayResponse_stopsWorkerWhenClientDisconnects(t *testing.T) {
 	body, worker := io.Pipe()
 	go func() { _, _ = worker.Write(filetest.GenerateContent(2 * blockBytes)) }() // The response never ends.
 	client, output := io.Pipe()
@@ -92,14 +92,14 @@ func TestTicket_RelayResponse_stopsWorkerWhenClientDisconnects(t *testing.T) {
 	require.Equal(t, expectedErr, relayResponse(t, newTestPool(t), output, body))
 }
 
-func TestTicket_SendBytes_refusesOnlyReadsForLackOfABuffer(t *testing.T) {
+func TestReservation_SendBytes_refusesOnlyReadsForLackOfABuffer(t *testing.T) {
 	controller := NewController("")
 	controller.buffers = newBufferPool("/dev/null/missing", blockBytes, blockBytes)
 	expected := filetest.GenerateContent(2 * SmallResponseBytes)
-	ticket := controller.NewTicket(t.Context(), "a")
+	reservation := controller.NewReservation(t.Context(), "a")
 	var output bytes.Buffer
-	err := ticket.SendBytes(t.Context(), &output, expected, true, func() { t.Error("the response began") })
+	err := reservation.SendBytes(t.Context(), &output, expected, true, func() { t.Error("the response began") })
 	require.Equal(t, status.Overloaded, status.GetCode(err))
-	require.NoError(t, ticket.SendBytes(t.Context(), &output, expected, false, func() {}))
+	require.NoError(t, reservation.SendBytes(t.Context(), &output, expected, false, func() {}))
 	require.True(t, bytes.Equal(expected, output.Bytes()))
 }

@@ -57,13 +57,13 @@ type Permission struct {
 
 // The permissions.
 var (
-	// Read covers fetching, browsing and the ref feed.
+	// Read covers fetching, content reads and the ref feed.
 	Read = Permission{RepositoryScope, ReadAccess, "a token"}
 	// Write covers pushing, committing, forking and deleting.
 	Write = Permission{RepositoryScope, WriteAccess, "a write token"}
 	// List covers listing a namespace.
 	List = Permission{NamespaceScope, ReadAccess, "a namespace token or the admin token"}
-	// Manage covers creating, changing settings, minting repository tokens and bulk deletion.
+	// Manage covers creating, changing settings, minting repository tokens and namespace deletion.
 	Manage = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token"}
 	// Administer covers cluster operations and namespace tokens.
 	Administer = Permission{AdminScope, WriteAccess, "the admin token"}

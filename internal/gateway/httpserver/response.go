@@ -188,8 +188,8 @@ func (r *response) SetReadDeadline(deadline time.Time) error {
 	return r.state.conn.setReadDeadline(deadline)
 }
 
-// GetBulkSlot implements pacing.Writer.
-func (r *response) GetBulkSlot() *pacing.Slot { return r.state.conn.socket.GetBulkSlot() }
+// GetPacingSlot implements pacing.Writer.
+func (r *response) GetPacingSlot() *pacing.Slot { return r.state.conn.socket.GetPacingSlot() }
 
 // StartsConnection reports whether writer answers the first request of a connection of a Server.
 func StartsConnection(writer http.ResponseWriter) bool {

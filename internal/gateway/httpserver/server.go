@@ -50,8 +50,8 @@ type Config struct {
 	// MaxConnections are open at a time. A further one replaces one that the handler has not marked
 	// as busy, through the connlimit.Entry in the context of its request.
 	MaxConnections int
-	// Screener may be nil.
-	Screener Screener
+	// ConnectionFilter may be nil.
+	ConnectionFilter ConnectionFilter
 }
 
 // Server serves the connections of one listener.
@@ -98,7 +98,7 @@ func (s *Server) Serve(listener net.Listener) {
 
 func (s *Server) startConnection(accepted net.Conn) {
 	c := newConnection(s, accepted)
-	if screener := s.config.Screener; screener != nil && screener.IsOverloaded() && !c.screen(screener) {
+	if connectionFilter := s.config.ConnectionFilter; connectionFilter != nil && connectionFilter.IsOverloaded() && !c.filterConnection(connectionFilter) {
 		c.socket.Close()
 		return
 	}

@@ -20,7 +20,7 @@ const (
 
 type planKey [sha256.Size]byte
 
-// checksumCache maps a pack's header and its segments up to the last blob segment to the
+// checksumCache maps a pack's header and its segments up to the last extent segment to the
 // hash state after them. Forks that append different inline entries to the same inherited
 // part share a state if their object counts are equal.
 type checksumCache struct {
@@ -68,7 +68,7 @@ func (s *Stream) computeKey(segments []model.Segment) (key planKey) {
 		segment := &segments[index]
 		fields := [3]uint64{0, 0, uint64(len(segment.Inline))} // No generation is 0.
 		if !isInline(segment) {
-			fields = [3]uint64{s.files[segment.BlobIndex].GetGeneration(), uint64(segment.Offset), uint64(segment.Length)}
+			fields = [3]uint64{s.files[segment.ExtentIndex].GetGeneration(), uint64(segment.Offset), uint64(segment.Length)}
 		}
 		record = record[:0]
 		for _, field := range fields {

@@ -33,9 +33,9 @@ type hotPackKey struct {
 // hotPack either counts the requests for a pack or names its file.
 type hotPack struct {
 	requestCount atomic.Int64
-	// blob has the bytes that Send writes. Its size is 0 while requests are counted.
-	blob model.Blob
-	// digests has one element for each multiple of bufferBytes below blob.Size: the digest up to there.
+	// extent has the bytes that Send writes. Its size is 0 while requests are counted.
+	extent model.Extent
+	// digests has one element for each multiple of bufferBytes below extent.Size: the digest up to there.
 	digests []digest
 }
 
@@ -49,11 +49,11 @@ type hotPackCache struct {
 func newHotPackCache(files *chunkcache.Cache) *hotPackCache {
 	return &hotPackCache{packs: otter.Must(&otter.Options[hotPackKey, *hotPack]{
 		MaximumWeight:    uint64(max(1, min(hotPackCacheBytes, files.GetMaxBytes()/4))),
-		Weigher:          func(_ hotPackKey, pack *hotPack) uint32 { return uint32(hotPackOverheadBytes + pack.blob.Size) },
+		Weigher:          func(_ hotPackKey, pack *hotPack) uint32 { return uint32(hotPackOverheadBytes + pack.extent.Size) },
 		ExpiryCalculator: otter.ExpiryAccessing[hotPackKey, *hotPack](hotPackIdleTimeout),
 		OnDeletion: func(deleted otter.DeletionEvent[hotPackKey, *hotPack]) {
-			if deleted.Value.blob.Size > 0 {
-				files.Remove(deleted.Value.blob)
+			if deleted.Value.extent.Size > 0 {
+				files.Remove(deleted.Value.extent)
 			}
 		},
 	})}
@@ -68,7 +68,7 @@ func (s *Stream) sendHotPack(out *output, sideBand bool) (isFinished bool) {
 	}
 	key := hotPackKey{s.computeKey(s.plan.Segments), sideBand}
 	cached, _ := cache.packs.ComputeIfAbsent(key, func() (*hotPack, bool) { return new(hotPack), false })
-	if cached.blob.Size == 0 {
+	if cached.extent.Size == 0 {
 		if cached.requestCount.Add(1)%hotRequestCount == 0 && cache.isWriting.CompareAndSwap(false, true) {
 			s.streamer.startHotPack(key, s.plan)
 		}
@@ -83,7 +83,7 @@ func (s *Stream) sendHotPack(out *output, sideBand bool) (isFinished bool) {
 
 // send fails if the file is lost or damaged. It leaves a failure of the client in out.writer.err.
 func (p *hotPack) send(files *chunkcache.Cache, out *output) error {
-	file, err := files.Acquire(p.blob)
+	file, err := files.Acquire(p.extent)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (p *hotPack) send(files *chunkcache.Cache, out *output) error {
 	}
 	for index := 0; index < len(p.digests) && writer.err == nil; index++ {
 		writer.sent = p.digests[index]
-		offset, length := writer.sent.size, int(min(bufferBytes, p.blob.Size-writer.sent.size))
+		offset, length := writer.sent.size, int(min(bufferBytes, p.extent.Size-writer.sent.size))
 		out.slot.Acquire()
 		verified, err := file.VerifyIfDue(out.buffer[:length], offset)
 		switch {
@@ -128,9 +128,9 @@ func (s *Streamer) startHotPack(key hotPackKey, plan *model.Plan) {
 		out := newOutput(&recorder, 0) // It holds no pacing.Slot, because it waits for the disk.
 		defer out.release()
 		return stream.sendPack(out, key.sideBand)
-	}, func(blob model.Blob, err error) {
+	}, func(extent model.Extent, err error) {
 		if err == nil {
-			s.hotPacks.packs.Set(key, &hotPack{blob: blob, digests: recorder.digests})
+			s.hotPacks.packs.Set(key, &hotPack{extent: extent, digests: recorder.digests})
 		}
 		s.hotPacks.isWriting.Store(false)
 	})

@@ -85,7 +85,7 @@ func TestStream_Send_continuesAfterDamageInHotPack(t *testing.T) {
 			f.writeHotPack(t, plan, true)
 			expected, _ := f.receivePack(t, plan, true, usesSendFile)
 			for cached := range f.hotPacks.packs.Values() {
-				hotFile, err := f.cache.Acquire(cached.blob)
+				hotFile, err := f.cache.Acquire(cached.extent)
 				require.NoError(t, err)
 				hotFile.Release()
 				file, err := os.OpenFile(hotFile.Path(), os.O_WRONLY, 0)

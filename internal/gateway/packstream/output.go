@@ -115,7 +115,7 @@ func (o *output) writeRange(file *chunkfile.File, offset int64, length int, chec
 		o.slot.Acquire()
 		data := o.extendBuffer(count)
 		if err := file.ReadLoaded(data, offset, o.slot); err != nil {
-			return fmt.Errorf("read %d bytes of a blob at offset %d: %w", len(data), offset, err)
+			return fmt.Errorf("read %d bytes of an extent at offset %d: %w", len(data), offset, err)
 		}
 		if checksum != nil {
 			checksum.Write(data)

@@ -15,25 +15,25 @@ import (
 )
 
 // The delays between attempts that send no new byte add up to about five seconds. That exceeds
-// the time for which an owner keeps naming a lost blob in its plans.
+// the time for which an owner keeps naming a lost extent in its plans.
 const (
 	initialResumeBackoff = 80 * time.Millisecond
 	maxResumeBackoff     = 3 * time.Second
 )
 
 var resumeCounter = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "gitfleet_pack_resumes_total", Help: "New plans that replaced one whose blob was lost while its pack was sent.",
+	Name: "gitfleet_pack_resumes_total", Help: "New plans that replaced one whose extent was lost while its pack was sent.",
 })
 
 // ErrPlanChanged reports that a response cannot continue, because the new plan yields other bytes.
 var ErrPlanChanged = status.Errorf(status.Unavailable, "the new plan yields a different response")
 
-// ReplanFunc opens a new plan for the request of a stream whose blob has become unreadable.
+// ReplanFunc opens a new plan for the request of a stream whose extent has become unreadable.
 // Planning is deterministic, so it yields the same pack unless the repository was compacted.
 type ReplanFunc func() (*Stream, error)
 
 // Send writes the pack to w, in band-1 frames if sideBand is set, without a final flush
-// packet. A pack below 256 KB takes one Write. If a blob is lost and replan is not nil, Send
+// packet. A pack below 256 KB takes one Write. If an extent is lost and replan is not nil, Send
 // continues at the same byte of the new plan's pack.
 func (s *Stream) Send(w io.Writer, sideBand bool, replan ReplanFunc) error {
 	out := newOutput(w, s.size)

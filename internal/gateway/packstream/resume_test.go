@@ -13,7 +13,7 @@ import (
 
 const resumedPackBytes = 4 * chunkfile.ReadaheadChunks * chunkfile.ChunkBytes
 
-// openDamagedStream returns a stream that fails near its end, because its blob has no other copy.
+// openDamagedStream returns a stream that fails near its end, because its extent has no other copy.
 func (f *fixture) openDamagedStream(t *testing.T, content []byte) *Stream {
 	stream, err := New(f.origin).Open(t.Context(), f.writePlan(t, content, true))
 	require.NoError(t, err)

@@ -14,7 +14,7 @@ type chunkLocation struct {
 
 func (c chunkLocation) startLoad() { c.file.StartReadahead(c.index, c.index+1) }
 
-// loadSchedule reads ahead exactly the chunks that a plan needs, across segments and blobs.
+// loadSchedule reads ahead exactly the chunks that a plan needs, across segments and extents.
 type loadSchedule struct {
 	// pending lists the chunks in the order of use, without consecutive repeats.
 	pending []chunkLocation

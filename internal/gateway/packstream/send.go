@@ -27,7 +27,7 @@ func (s *Stream) sendPack(out *output, sideBand bool) error {
 	return out.flush()
 }
 
-// sendPrefix sends the header and the segments up to the last blob segment, and returns
+// sendPrefix sends the header and the segments up to the last extent segment, and returns
 // the hash state after them.
 func (s *Stream) sendPrefix(out *output) (hash.Hash, error) {
 	header, segments := pack.AppendHeader(out.scratch[:0], s.plan.ObjectCount), s.plan.Segments[:s.prefixLength]
@@ -84,7 +84,7 @@ func (s *Stream) sendSegments(out *output, segments []model.Segment, checksum ha
 	for index := 0; index < len(segments) && err == nil; index++ {
 		segment := &segments[index]
 		if !isInline(segment) {
-			err = s.sendBlobSegment(out, segment, checksum)
+			err = s.sendExtentSegment(out, segment, checksum)
 			continue
 		}
 		if checksum != nil {
@@ -95,8 +95,8 @@ func (s *Stream) sendSegments(out *output, segments []model.Segment, checksum ha
 	return err
 }
 
-func (s *Stream) sendBlobSegment(out *output, segment *model.Segment, checksum hash.Hash) error {
-	file := s.files[segment.BlobIndex]
+func (s *Stream) sendExtentSegment(out *output, segment *model.Segment, checksum hash.Hash) error {
+	file := s.files[segment.ExtentIndex]
 	for offset, end := segment.Offset, segment.Offset+segment.Length; offset < end; {
 		index := offset / chunkfile.ChunkBytes
 		if err := s.schedule.waitForChunk(s.ctx, chunkLocation{file, int(index)}, out.slot); err != nil {

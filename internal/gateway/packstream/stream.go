@@ -20,7 +20,7 @@ type Streamer struct {
 	hotPacks  *hotPackCache
 }
 
-// New returns a Streamer that reads blobs through cache.
+// New returns a Streamer that reads extents through cache.
 func New(cache *chunkcache.Cache) *Streamer {
 	return &Streamer{cache: cache, checksums: newChecksumCache(), hotPacks: newHotPackCache(cache)}
 }
@@ -30,21 +30,21 @@ type Stream struct {
 	streamer *Streamer
 	ctx      context.Context
 	plan     *model.Plan
-	// files parallels plan.Blobs. It is nil for a blob that no segment reads.
+	// files parallels plan.Extents. It is nil for an extent that no segment reads.
 	files []*chunkfile.File
 	size  int64
-	// prefixLength is the number of segments up to the last one that reads a blob.
+	// prefixLength is the number of segments up to the last one that reads an extent.
 	prefixLength int
 	schedule     loadSchedule
 }
 
-// Open acquires the plan's blobs and loads the first needed chunk of each, so that an
-// unreachable blob fails before the response starts. Send also uses ctx. The plan must not
+// Open acquires the plan's extents and loads the first needed chunk of each, so that an
+// unreachable extent fails before the response starts. Send also uses ctx. The plan must not
 // change until Close.
 func (s *Streamer) Open(ctx context.Context, plan *model.Plan) (*Stream, error) {
 	stream := &Stream{
 		streamer: s, ctx: ctx, plan: plan,
-		files: make([]*chunkfile.File, len(plan.Blobs)), size: int64(pack.HeaderSize + plan.Format.Size()),
+		files: make([]*chunkfile.File, len(plan.Extents)), size: int64(pack.HeaderSize + plan.Format.Size()),
 	}
 	err := stream.addSegments()
 	if err == nil {
@@ -66,7 +66,7 @@ func (s *Stream) addSegments() error {
 			s.size += int64(len(segment.Inline))
 			continue
 		}
-		if err := s.addBlobSegment(segment); err != nil {
+		if err := s.addExtentSegment(segment); err != nil {
 			return err
 		}
 		s.size += segment.Length
@@ -75,24 +75,24 @@ func (s *Stream) addSegments() error {
 	return nil
 }
 
-func (s *Stream) addBlobSegment(segment *model.Segment) (err error) {
-	index := segment.BlobIndex
+func (s *Stream) addExtentSegment(segment *model.Segment) (err error) {
+	index := segment.ExtentIndex
 	if index < 0 || index >= len(s.files) {
-		return status.Errorf(status.Internal, "segment has blob index %d, but the plan has %d blobs", index, len(s.files))
+		return status.Errorf(status.Internal, "segment has extent index %d, but the plan has %d extents", index, len(s.files))
 	}
-	blob := s.plan.Blobs[index]
-	if segment.Offset < 0 || segment.Length < 0 || segment.Length > blob.Size-segment.Offset {
-		return status.Errorf(status.Internal, "segment of %d bytes at offset %d is outside blob %s of %d bytes",
-			segment.Length, segment.Offset, blob.ID, blob.Size)
+	extent := s.plan.Extents[index]
+	if segment.Offset < 0 || segment.Length < 0 || segment.Length > extent.Size-segment.Offset {
+		return status.Errorf(status.Internal, "segment of %d bytes at offset %d is outside extent %s of %d bytes",
+			segment.Length, segment.Offset, extent.ID, extent.Size)
 	}
 	isFirst := s.files[index] == nil
 	if isFirst {
-		if s.files[index], err = s.streamer.cache.Acquire(blob); err != nil {
+		if s.files[index], err = s.streamer.cache.Acquire(extent); err != nil {
 			return err
 		}
 	}
-	if blob.IsRows() {
-		// A slow client may outlast the version that has the blob.
+	if extent.IsRows() {
+		// A slow client may outlast the version that has the extent.
 		s.files[index].StartReadahead(chunkfile.FindChunks(segment.Offset, segment.Length))
 	}
 	s.schedule.addRange(s.files[index], segment.Offset, segment.Length, isFirst)
@@ -108,14 +108,14 @@ func (s *Stream) Size(sideBand bool) int64 {
 	return s.size + frameCount*bandHeaderBytes
 }
 
-// Close releases the plan's blobs and removes the one-off blobs. It is idempotent.
+// Close releases the plan's extents and removes the one-off extents. It is idempotent.
 func (s *Stream) Close() {
 	for index, file := range s.files {
 		if file != nil {
 			file.Release()
 		}
-		if blob := s.plan.Blobs[index]; chunkcache.IsOneOff(blob.ID) {
-			s.streamer.cache.Discard(blob)
+		if extent := s.plan.Extents[index]; chunkcache.IsOneOff(extent.ID) {
+			s.streamer.cache.Discard(extent)
 		}
 	}
 	s.files = nil

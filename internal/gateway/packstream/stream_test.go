@@ -24,7 +24,7 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// fixture is a gateway node and the origin node of its blobs.
+// fixture is a gateway node and the origin node of its extents.
 type fixture struct {
 	*Streamer
 	origin *chunkcache.Cache
@@ -49,15 +49,15 @@ func newFixture(t testing.TB) *fixture {
 	return &fixture{Streamer: New(gateway), origin: origin, client: client}
 }
 
-// writePlan returns the plan of a new blob's whole content.
+// writePlan returns the plan of a new extent's whole content.
 func (f *fixture) writePlan(t testing.TB, content []byte, shared bool) *model.Plan {
 	writer, err := f.client.CreateLocal(t.Context(), shared)
 	require.NoError(t, err)
 	_, err = writer.Write(content)
 	require.NoError(t, err)
-	blob, err := writer.Commit()
+	extent, err := writer.Commit()
 	require.NoError(t, err)
-	return &model.Plan{Blobs: []model.Blob{blob}, Segments: []model.Segment{{Length: blob.Size}}}
+	return &model.Plan{Extents: []model.Extent{extent}, Segments: []model.Segment{{Length: extent.Size}}}
 }
 
 func (f *fixture) sendPlan(plan *model.Plan, w io.Writer, sideBand bool) (size int64, err error) {
@@ -93,7 +93,7 @@ func connectSocket(t testing.TB, output io.Writer) (writer io.Writer, finish fun
 func encodePlan(plan *model.Plan, contents [][]byte, sideBand bool) (encoded []byte) {
 	data := pack.AppendHeader(nil, plan.ObjectCount)
 	for _, segment := range plan.Segments {
-		data = append(append(data, segment.Inline...), contents[segment.BlobIndex][segment.Offset:][:segment.Length]...)
+		data = append(append(data, segment.Inline...), contents[segment.ExtentIndex][segment.Offset:][:segment.Length]...)
 	}
 	data = pack.AppendChecksum(data, plan.Format)
 	if !sideBand {
@@ -114,15 +114,15 @@ func drawSegment(t *rapid.T) model.Segment {
 	if rapid.Bool().Draw(t, "inline") {
 		return model.Segment{Inline: bytes.Repeat([]byte{rapid.Byte().Draw(t, "value")}, int(drawSize("length")))}
 	}
-	return model.Segment{BlobIndex: rapid.IntRange(0, 1).Draw(t, "blob"), Offset: drawSize("offset"), Length: drawSize("length")}
+	return model.Segment{ExtentIndex: rapid.IntRange(0, 1).Draw(t, "extent"), Offset: drawSize("offset"), Length: drawSize("length")}
 }
 
 func TestStream_Send_matchesReferenceEncoding(t *testing.T) {
 	f := newFixture(t)
 	contents := [][]byte{filetest.GenerateContent(2<<20 + 1), filetest.GenerateContent(2 << 20)}
-	blobs := append(f.writePlan(t, contents[0], true).Blobs, f.writePlan(t, contents[1], true).Blobs...)
+	extents := append(f.writePlan(t, contents[0], true).Extents, f.writePlan(t, contents[1], true).Extents...)
 	propertytest.Check(t, func(t *rapid.T) {
-		plan := &model.Plan{Blobs: blobs, Segments: rapid.SliceOfN(rapid.Custom(drawSegment), 1, 12).Draw(t, "segments")}
+		plan := &model.Plan{Extents: extents, Segments: rapid.SliceOfN(rapid.Custom(drawSegment), 1, 12).Draw(t, "segments")}
 		// Plans that differ in one field must not share a cached checksum.
 		for range 3 {
 			switch rapid.IntRange(0, 2).Draw(t, "changed field") {
@@ -147,22 +147,22 @@ func TestStream_Send_matchesReferenceEncoding(t *testing.T) {
 	})
 }
 
-func TestStreamer_Open_rejectsSegmentOutsideBlob(t *testing.T) {
+func TestStreamer_Open_rejectsSegmentOutsideExtent(t *testing.T) {
 	f := newFixture(t)
 	plan := f.writePlan(t, []byte("content"), true)
-	for _, segment := range []model.Segment{{BlobIndex: 1, Length: 1}, {Offset: 7, Length: 1}, {Offset: -1, Length: 1}, {Length: -1}} {
+	for _, segment := range []model.Segment{{ExtentIndex: 1, Length: 1}, {Offset: 7, Length: 1}, {Offset: -1, Length: 1}, {Length: -1}} {
 		plan.Segments[0] = segment
 		_, err := f.Open(t.Context(), plan)
 		require.Equal(t, status.Internal, status.GetCode(err))
 	}
 }
 
-func TestStream_Close_removesOneOffBlob(t *testing.T) {
+func TestStream_Close_removesOneOffExtent(t *testing.T) {
 	f := newFixture(t)
 	plan := f.writePlan(t, []byte("content"), false)
 	_, err := f.sendPlan(plan, io.Discard, true)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return !f.origin.Holds(plan.Blobs[0]) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return !f.origin.Holds(plan.Extents[0]) }, time.Minute, time.Millisecond)
 	_, err = f.Open(t.Context(), plan)
 	require.Equal(t, status.Unavailable, status.GetCode(err))
 }
@@ -183,7 +183,7 @@ func BenchmarkSend_repeatedClone(b *testing.B) {
 	plan := f.writePlan(b, filetest.GenerateContent(8<<20), true)
 	socket, finish := connectSocket(b, io.Discard)
 	defer finish()
-	b.SetBytes(plan.Blobs[0].Size)
+	b.SetBytes(plan.Extents[0].Size)
 	for b.Loop() {
 		_, err := f.sendPlan(plan, socket, true)
 		require.NoError(b, err)

@@ -44,7 +44,7 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 }
 
 func (e *exchange) getAdvertisement(ctx context.Context, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
-	if err := e.ticket.Enter(ctx, e.Admission.Initial); err != nil {
+	if err := e.reservation.Enter(ctx, e.Admission.Initial); err != nil {
 		return nil, err
 	}
 	return e.Backend.Advertise(ctx, e.target, forPush, refLimit)

@@ -34,7 +34,7 @@ func allowLongPause(body io.Reader, isAllowed bool) {
 
 // serveLargePush serves a push whose commands or pack exceed model.MaxSmallPushBytes. Its body is prefix followed by rest.
 func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Reader) error {
-	received, err := e.ticket.HoldBytes(ctx, prefix)
+	received, err := e.reservation.HoldBytes(ctx, prefix)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 		return admission.NewReadError(received.Size(), err)
 	}
 	allowLongPause(e.request.Body, false)
-	data, err := e.ticket.LoadBytes(ctx, received)
+	data, err := e.reservation.LoadBytes(ctx, received)
 	if err != nil {
 		return err
 	}
@@ -87,8 +87,8 @@ func skipToLargePack(body io.Reader, maxLoggedBytes int) (err error) {
 	return err
 }
 
-func loadPush(ctx context.Context, ticket *admission.Ticket, received *admission.Buffer) (commands *protocol.PushRequest, rest []byte, err error) {
-	data, err := ticket.LoadBytes(ctx, received)
+func loadPush(ctx context.Context, reservation *admission.Reservation, received *admission.Buffer) (commands *protocol.PushRequest, rest []byte, err error) {
+	data, err := reservation.LoadBytes(ctx, received)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -103,7 +103,7 @@ func (e *exchange) rejectPush(ctx context.Context, received *admission.Buffer, b
 	if !e.discardBody(body) {
 		return status.Errorf(status.Invalid, "the push was rejected and its body is incomplete: %s", result.UnpackError)
 	}
-	commands, _, err := loadPush(ctx, &e.ticket, received)
+	commands, _, err := loadPush(ctx, &e.reservation, received)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (e *exchange) rejectPush(ctx context.Context, received *admission.Buffer, b
 // discardBody reports whether it reached the end of body. Git reads a report only after it
 // has sent its whole request.
 func (e *exchange) discardBody(body io.Reader) bool {
-	e.ticket.Leave()
+	e.reservation.Leave()
 	_, err := io.CopyN(io.Discard, body, pack.MaxPackBytes)
 	return errors.Is(err, io.EOF)
 }
@@ -129,26 +129,26 @@ type pendingPush struct {
 }
 
 // startPush pushes the commands in received, with the pack in spool or, if that is nil, the one that
-// follows them. The push has its own ticket, which it returns while the request may be blocked on the client.
-func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, spool *model.Blob, isLong bool) *pendingPush {
+// follows them. The push has its own reservation, which it returns while the request may be blocked on the client.
+func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, spool *model.Extent, isLong bool) *pendingPush {
 	push := &pendingPush{done: make(chan struct{})}
 	ctx, push.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(push.done)
 		defer push.cancel()
 		defer panics.Recover(&push.err, status.OutcomeUnknown)
-		ticket := e.Admission.NewTicket(context.Background(), e.target.Name)
-		defer ticket.Release()
+		reservation := e.Admission.NewReservation(context.Background(), e.target.Name)
+		defer reservation.Release()
 		if spool == nil {
 			var endUpload func()
-			if endUpload, push.err = ticket.EnterLoggedUpload(ctx, received.Size()); push.err != nil {
+			if endUpload, push.err = reservation.EnterLoggedUpload(ctx, received.Size()); push.err != nil {
 				return
 			}
 			defer endUpload()
 		}
 		var rest []byte
-		if push.err = ticket.EnterUpload(ctx, isLong); push.err == nil {
-			push.commands, rest, push.err = loadPush(ctx, &ticket, received)
+		if push.err = reservation.EnterUpload(ctx, isLong); push.err == nil {
+			push.commands, rest, push.err = loadPush(ctx, &reservation, received)
 		}
 		if push.err != nil {
 			return
@@ -176,7 +176,7 @@ func (p *pendingPush) isDone() bool {
 // awaitPush sends the report of push, whose request body has been read completely.
 // The first keepalive commits the status to 200, so it is sent only for a slow push.
 func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand bool) error {
-	e.ticket.WaitForBackend()
+	e.reservation.WaitForBackend()
 	var keepalives <-chan time.Time
 	if hasSideBand {
 		keepalives = time.Tick(keepaliveInterval)
@@ -205,7 +205,7 @@ func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
 	result, err := e.convertRejection(push.result, push.err)
 	switch status.GetCode(err) {
 	case "":
-		err = e.ticket.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
+		err = e.reservation.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	case status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated:
 		if !e.resend.hasMarker() {
 			err = e.sendFatalError(err)
@@ -225,7 +225,7 @@ func (s *Service) PushBuffer(ctx context.Context, request *shardapi.PushRequest)
 	if len(request.Pack) <= s.Directory.GetClusterVersion().GetMaxLoggedPackBytes() {
 		return s.Backend.Push(ctx, request)
 	}
-	spool, err := s.Blobs.CreateSpool()
+	spool, err := s.Extents.CreateSpool()
 	if err != nil {
 		return nil, newSpoolError(err)
 	}
@@ -235,6 +235,6 @@ func (s *Service) PushBuffer(ctx context.Context, request *shardapi.PushRequest)
 	if err != nil {
 		return nil, newSpoolError(err)
 	}
-	request.Pack, request.Spool = nil, new(spool.Blob())
+	request.Pack, request.Spool = nil, new(spool.Extent())
 	return s.Backend.Push(ctx, request)
 }

@@ -36,14 +36,14 @@ func (e *exchange) servePush(ctx context.Context) error {
 		return err
 	}
 	defer decoded.release()
-	body, err := e.ticket.ReadBody(ctx, decoded.reader, decoded.size, model.MaxSmallPushBytes)
+	body, err := e.reservation.ReadBody(ctx, decoded.reader, decoded.size, model.MaxSmallPushBytes)
 	if err != nil {
 		return err
 	}
 	if len(body) > model.MaxSmallPushBytes {
 		return e.serveLargePush(ctx, body, decoded.reader)
 	}
-	if err := e.ticket.Enter(ctx, e.Admission.Continuation); err != nil {
+	if err := e.reservation.Enter(ctx, e.Admission.Continuation); err != nil {
 		return err
 	}
 	commands, rest, err := parsePush(body)

@@ -39,7 +39,7 @@ type Service struct {
 	Directory model.Directory
 	Authority *auth.Authority
 	Admission *admission.Controller
-	Blobs     *filestore.Store
+	Extents   *filestore.Store
 	Streamer  *packstream.Streamer
 }
 
@@ -75,10 +75,10 @@ func MatchRoute(method, path, query string) (operation Operation, name string, o
 // exchange is one authorized request.
 type exchange struct {
 	*Service
-	request  *Request
-	response ResponseWriter
-	target   shardapi.Target
-	ticket   admission.Ticket
+	request     *Request
+	response    ResponseWriter
+	target      shardapi.Target
+	reservation admission.Reservation
 	// resend is nil unless the request may be a copy of a push.
 	resend *resendDetector
 }
@@ -114,8 +114,8 @@ func (s *Service) serveOperation(ctx context.Context, request *Request, response
 		s.Admission.PaceRejection(ctx)
 		return err
 	}
-	e := exchange{Service: s, request: request, response: response, target: target, ticket: s.Admission.NewTicket(ctx, target.Name), resend: resend}
-	defer e.ticket.Release()
+	e := exchange{Service: s, request: request, response: response, target: target, reservation: s.Admission.NewReservation(ctx, target.Name), resend: resend}
+	defer e.reservation.Release()
 	switch request.Operation {
 	case AdvertiseFetch:
 		return e.advertiseFetch(ctx)
@@ -177,5 +177,5 @@ func (e *exchange) sendBuffer(ctx context.Context, header Header, buffer *respon
 // sendBytes sends data as the complete response.
 func (e *exchange) sendBytes(ctx context.Context, header Header, data []byte) error {
 	header.ContentLength = int64(len(data))
-	return e.ticket.SendBytes(ctx, e.response, data, e.request.Operation != Push, func() { e.response.Begin(header) })
+	return e.reservation.SendBytes(ctx, e.response, data, e.request.Operation != Push, func() { e.response.Begin(header) })
 }

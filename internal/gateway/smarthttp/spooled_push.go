@@ -47,14 +47,14 @@ type spooledPush struct {
 // serveSpooledPush serves a push whose commands are head, and whose pack is packStart followed by body.
 func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte, body io.Reader, hasSideBand bool) (err error) {
 	p := &spooledPush{exchange: e}
-	if p.spool, err = e.Blobs.CreateSpool(); err != nil {
+	if p.spool, err = e.Extents.CreateSpool(); err != nil {
 		return newSpoolError(err)
 	}
 	defer p.spool.Remove()
 	if err := p.appendBytes(packStart); err != nil {
 		return err
 	}
-	if p.head, err = e.ticket.HoldBytes(ctx, head); err != nil {
+	if p.head, err = e.reservation.HoldBytes(ctx, head); err != nil {
 		return err
 	}
 	defer p.head.Close()
@@ -77,7 +77,7 @@ func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte,
 }
 
 func (p *spooledPush) startPush(ctx context.Context, isLong bool) {
-	p.push = p.exchange.startPush(ctx, p.head, new(p.spool.Blob()), isLong)
+	p.push = p.exchange.startPush(ctx, p.head, new(p.spool.Extent()), isLong)
 }
 
 // cancelPush cannot interrupt a write before the spool is complete.

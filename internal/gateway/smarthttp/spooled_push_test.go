@@ -49,9 +49,9 @@ type uploadPhase struct {
 }
 
 func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
-	blobs, err := filestore.Open(t.TempDir(), new(transporttest.Cluster).StartNetwork(t, 1), nil)
+	extents, err := filestore.Open(t.TempDir(), new(transporttest.Cluster).StartNetwork(t, 1), nil)
 	require.NoError(t, err)
-	defer blobs.Close()
+	defer extents.Close()
 	fast := uploadPhase{chunkCount: 3, chunkBytes: 1 << 20, pause: 10 * time.Millisecond, expectedRunningCount: 1}
 	for name, test := range map[string]struct {
 		phases            []uploadPhase
@@ -65,7 +65,7 @@ func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			backend := &uploadBackend{uploaded: make(chan struct{})}
-			service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Blobs: blobs}
+			service := Service{Backend: backend, Directory: new(transporttest.Cluster), Authority: auth.NewAuthority(nil), Admission: admission.NewController(t.TempDir()), Extents: extents}
 			body, client := io.Pipe()
 			go func() {
 				defer close(backend.uploaded)

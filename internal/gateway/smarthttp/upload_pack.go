@@ -47,7 +47,7 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 		defer stream.Close()
 		if header.ContentLength = measureFetchResult(result, stream); header.ContentLength > maxPooledBytes {
 			pacing.FindSlot(e.response).BeginTransfer(scheduler.NewKey(e.target.Name))
-			err = e.ticket.BeginTransfer(ctx, int64(len(call.Body)+result.Msgsize()))
+			err = e.reservation.BeginTransfer(ctx, int64(len(call.Body)+result.Msgsize()))
 		}
 	}
 	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, call, result) }
@@ -76,14 +76,14 @@ func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	defer decoded.release()
-	body, err := e.ticket.ReadBody(ctx, decoded.reader, decoded.size, protocol.MaxUploadRequestBytes)
+	body, err := e.reservation.ReadBody(ctx, decoded.reader, decoded.size, protocol.MaxUploadRequestBytes)
 	if len(body) > protocol.MaxUploadRequestBytes {
 		return nil, status.Errorf(status.LimitExceeded, "the fetch request exceeds the limit of %d bytes", protocol.MaxUploadRequestBytes)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return body, e.ticket.Enter(ctx, e.Admission.Continuation)
+	return body, e.reservation.Enter(ctx, e.Admission.Continuation)
 }
 
 // planFetch returns the owner's response and its pack, if it has one. A plan may name a derived

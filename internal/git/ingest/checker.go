@@ -18,7 +18,7 @@ type checker struct {
 	store      *odb.Store
 	config     *pack.IndexerConfig
 	violations violations
-	// links has one buffer per worker. A record is the expected type, the position of the
+	// links has one buffer per thread. A record is the expected type, the position of the
 	// object that has the link, and a binary id.
 	links []*spill.Buffer
 	// linked has a bit for each position that a commit or a tree of the pack names.
@@ -48,9 +48,9 @@ func (s positionSet) contains(position uint32) bool { return s[position/64]>>(po
 func newChecker(store *odb.Store, config *pack.IndexerConfig, admitted []object.ID) *checker {
 	admitted = slices.Clone(admitted)
 	slices.SortFunc(admitted, object.ID.Compare)
-	c := &checker{store: store, config: config, violations: violations{admitted: admitted}, links: make([]*spill.Buffer, config.WorkerCount)}
-	for worker := range c.links {
-		c.links[worker] = config.Space.NewBuffer(0)
+	c := &checker{store: store, config: config, violations: violations{admitted: admitted}, links: make([]*spill.Buffer, config.ThreadCount)}
+	for thread := range c.links {
+		c.links[thread] = config.Space.NewBuffer(0)
 	}
 	return c
 }
@@ -61,8 +61,8 @@ func (c *checker) release() {
 	}
 }
 
-func (c *checker) visitObject(worker int, visited pack.Object) error {
-	violation, err := c.collectLinks(c.links[worker], &visited)
+func (c *checker) visitObject(thread int, visited pack.Object) error {
+	violation, err := c.collectLinks(c.links[thread], &visited)
 	if err != nil {
 		return fmt.Errorf("%w: %s %s: %w", pack.ErrInvalid, visited.Type, visited.ID, err)
 	}

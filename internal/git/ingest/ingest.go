@@ -30,7 +30,7 @@ import (
 const (
 	// memoryBytes leaves most of a 128 MB cgroup to the page cache of the spill files.
 	memoryBytes    = 24 << 20
-	maxWorkerCount = 4
+	maxThreadCount = 4
 	// maxCachedBytes limits what one push adds to the object cache.
 	maxCachedBytes   = 256 << 10
 	usualObjectCount = 12
@@ -42,7 +42,7 @@ const (
 // with the pack. It caches the pack's trees and blobs, the likely bases of the next push.
 func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
 	candidates := cacheCandidates{objects: make([]cacheCandidate, 0, usualObjectCount)}
-	input := packInput{stream: bytes.NewReader(data), stored: pack.Bytes(data), admitted: admitted, workerCount: 1, candidates: &candidates}
+	input := packInput{stream: bytes.NewReader(data), stored: pack.Bytes(data), admitted: admitted, threadCount: 1, candidates: &candidates}
 	err = checkPack(ctx, store, input, func(index *pack.Index) error {
 		if err := store.GetAccount().Charge(int64(index.Len()) * indexEntryBytes); err != nil {
 			return err
@@ -77,7 +77,7 @@ func addSmallPack(store *odb.Store, data, encodedIndex []byte, candidates []cach
 // IndexLargePack admits a pack of any size in bounded memory and writes its index. It reads
 // stream to the end while the pack is arriving, and then the same bytes from stored.
 func IndexLargePack(ctx context.Context, store *odb.Store, stream io.Reader, stored io.ReaderAt, indexOutput io.Writer, admitted ...object.ID) error {
-	input := packInput{stream: stream, stored: stored, admitted: admitted, workerCount: min(maxWorkerCount, runtime.GOMAXPROCS(0))}
+	input := packInput{stream: stream, stored: stored, admitted: admitted, threadCount: min(maxThreadCount, runtime.GOMAXPROCS(0))}
 	return classifyError(checkPack(ctx, store, input, func(index *pack.Index) error {
 		_, err := index.WriteTo(indexOutput)
 		return err
@@ -89,7 +89,7 @@ type packInput struct {
 	stream      io.Reader
 	stored      io.ReaderAt
 	admitted    []object.ID
-	workerCount int
+	threadCount int
 	// candidates may be nil.
 	candidates *cacheCandidates
 }
@@ -102,15 +102,15 @@ func (p packInput) buildIndex(ctx context.Context, store *odb.Store, useIndex fu
 		Stored:      p.stored,
 		Repository:  store,
 		Space:       store.NewSpace(memoryBytes),
-		WorkerCount: p.workerCount,
+		ThreadCount: p.threadCount,
 	}
 	checker := newChecker(store, &config, p.admitted)
 	defer checker.release()
-	config.VisitObject = func(worker int, visited pack.Object) error {
+	config.VisitObject = func(thread int, visited pack.Object) error {
 		if p.candidates != nil {
 			p.candidates.collectObject(&visited)
 		}
-		return checker.visitObject(worker, visited)
+		return checker.visitObject(thread, visited)
 	}
 	return pack.BuildIndex(ctx, config, func(index *pack.Index) error {
 		if err := checker.verifyPack(ctx, index); err != nil {

@@ -13,9 +13,9 @@ import (
 const (
 	// MaxTreeDepth is Git's default core.maxTreeDepth: the number of directories above a file.
 	MaxTreeDepth = 2048
-	// unusualDepth is the depth from which trees are read again. Above it, only the links
+	// recheckDepth is the depth from which trees are read again. Above it, only the links
 	// that the pack adds are followed, so an ordinary push reads no stored tree.
-	unusualDepth = 64
+	recheckDepth = 64
 
 	positionBytes = 4
 	edgeBytes     = 2 * positionBytes
@@ -25,12 +25,12 @@ const (
 type depthChecker struct {
 	*objectLoader
 	// edges holds the positions of a tree and a subtree for each link within the pack. It is nil
-	// if the pack has too few objects to reach unusualDepth.
+	// if the pack has too few objects to reach recheckDepth.
 	edges *spill.Buffer
 }
 
 func newDepthChecker(loader *objectLoader) depthChecker {
-	if loader.index.Len() <= unusualDepth {
+	if loader.index.Len() <= recheckDepth {
 		return depthChecker{}
 	}
 	return depthChecker{objectLoader: loader, edges: loader.config.Space.NewBuffer(0)}
@@ -54,7 +54,7 @@ func (c *depthChecker) checkDepth(ctx context.Context) error {
 	}
 	// After each pass, the target of every remaining edge is at least at that depth.
 	targets := newPositionSet(c.index)
-	for depth := 2; depth <= unusualDepth && len(edges) > 0; depth++ {
+	for depth := 2; depth <= recheckDepth && len(edges) > 0; depth++ {
 		clear(targets)
 		for offset := 0; offset < len(edges); offset += edgeBytes {
 			targets.add(binary.LittleEndian.Uint32(edges[offset+positionBytes:]))
@@ -69,7 +69,7 @@ func (c *depthChecker) checkDepth(ctx context.Context) error {
 	}
 	search := heightSearch{objectLoader: c.objectLoader, heights: map[object.ID]int{}}
 	for offset := 0; offset < len(edges) && err == nil; offset += edgeBytes {
-		_, err = search.measureHeight(ctx, c.index.GetID(binary.LittleEndian.Uint32(edges[offset+positionBytes:])), unusualDepth)
+		_, err = search.measureHeight(ctx, c.index.GetID(binary.LittleEndian.Uint32(edges[offset+positionBytes:])), recheckDepth)
 	}
 	return err
 }

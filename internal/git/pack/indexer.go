@@ -47,10 +47,10 @@ type IndexerConfig struct {
 	Repository Repository
 	Space      *spill.Space
 	// WorkerCount is the number of goroutines that resolve deltas, at least 1.
-	WorkerCount int
+	ThreadCount int
 	// VisitObject is called for every commit, tree and tag, and for every blob of at most
-	// MaxVisitedBlobBytes. Calls with different worker numbers run concurrently.
-	VisitObject func(worker int, visited Object) error
+	// MaxVisitedBlobBytes. Calls with different thread numbers run concurrently.
+	VisitObject func(thread int, visited Object) error
 }
 
 // MaxVisitedBlobBytes is the size above which a blob is hashed as a stream.
@@ -117,7 +117,7 @@ func (x *indexer) chargeInflation(size, packBytes int64) error {
 }
 
 // acceptObject adds a commit to the graph and passes the object to the visitor.
-func (x *indexer) acceptObject(worker int, resolved Object) error {
+func (x *indexer) acceptObject(thread int, resolved Object) error {
 	if resolved.Type == object.TypeBlob && len(resolved.Content) > MaxVisitedBlobBytes {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (x *indexer) acceptObject(worker int, resolved Object) error {
 		}
 		x.builder.AddCommit(resolved.Position, commit.Committer.GetTime(), linkHashes)
 	}
-	return x.VisitObject(worker, resolved)
+	return x.VisitObject(thread, resolved)
 }
 
 func finishHash(hasher *object.Hasher) (object.ID, error) {

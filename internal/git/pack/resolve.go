@@ -38,11 +38,11 @@ func (x *indexer) resolveDeltas(ctx context.Context) error {
 	if err := x.deltas.buildLists(); err != nil {
 		return err
 	}
-	if err := x.runWorkers(ctx, x.builder.index.count, x.resolveFromEntry); err != nil {
+	if err := x.runThreads(ctx, x.builder.index.count, x.resolveFromEntry); err != nil {
 		return err
 	}
 	if x.resolvedCount.Load() < x.deltas.count {
-		if err := x.runWorkers(ctx, x.deltas.count, x.resolveFromRepository); err != nil {
+		if err := x.runThreads(ctx, x.deltas.count, x.resolveFromRepository); err != nil {
 			return err
 		}
 	}
@@ -57,34 +57,34 @@ func (x *indexer) resolveDeltas(ctx context.Context) error {
 	}
 }
 
-// runWorkers calls runTask for every task below taskCount.
-func (x *indexer) runWorkers(ctx context.Context, taskCount uint32, runTask func(ctx context.Context, worker int, task uint32) error) error {
+// runThreads calls runTask for every task below taskCount.
+func (x *indexer) runThreads(ctx context.Context, taskCount uint32, runTask func(ctx context.Context, thread int, task uint32) error) error {
 	var nextTask atomic.Uint32
 	batchSize := min(taskCount/1024+1, 64)
-	runWorker := func(ctx context.Context, worker int) error {
+	runThread := func(ctx context.Context, thread int) error {
 		for end := nextTask.Add(batchSize); end-batchSize < taskCount; end = nextTask.Add(batchSize) {
 			for task := end - batchSize; task < min(end, taskCount); task++ {
-				if err := runTask(ctx, worker, task); err != nil {
+				if err := runTask(ctx, thread, task); err != nil {
 					return err
 				}
 			}
 		}
 		return nil
 	}
-	if x.WorkerCount == 1 {
-		return runWorker(ctx, 0)
+	if x.ThreadCount == 1 {
+		return runThread(ctx, 0)
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	for worker := range x.WorkerCount {
+	for thread := range x.ThreadCount {
 		group.Go(func() (err error) {
 			defer panics.Recover(&err, status.Internal)
-			return runWorker(groupCtx, worker)
+			return runThread(groupCtx, thread)
 		})
 	}
 	return group.Wait()
 }
 
-func (x *indexer) resolveFromEntry(ctx context.Context, worker int, position uint32) (err error) {
+func (x *indexer) resolveFromEntry(ctx context.Context, thread int, position uint32) (err error) {
 	index := &x.builder.index
 	if index.getDeltaKind(position) != 0 {
 		return nil
@@ -98,10 +98,10 @@ func (x *indexer) resolveFromEntry(ctx context.Context, worker int, position uin
 	if root.Content, root.Buffer, err = LoadEntry(x.Space, x.Stored, entry, nil); err != nil {
 		return err
 	}
-	return x.resolveTree(ctx, worker, root)
+	return x.resolveTree(ctx, thread, root)
 }
 
-// getUnresolvedBase returns the base id of a RefDelta that no worker has claimed, or nil.
+// getUnresolvedBase returns the base id of a RefDelta that no thread has claimed, or nil.
 func (x *indexer) getUnresolvedBase(number uint32) []byte {
 	position, hash := x.deltas.getRecord(number)
 	if x.builder.index.getDeltaKind(position) != RefDelta || x.deltas.isClaimed(number) {
@@ -110,7 +110,7 @@ func (x *indexer) getUnresolvedBase(number uint32) []byte {
 	return hash
 }
 
-func (x *indexer) resolveFromRepository(ctx context.Context, worker int, task uint32) error {
+func (x *indexer) resolveFromRepository(ctx context.Context, thread int, task uint32) error {
 	hash := x.getUnresolvedBase(task + 1)
 	if hash == nil {
 		return nil
@@ -127,7 +127,7 @@ func (x *indexer) resolveFromRepository(ctx context.Context, worker int, task ui
 		base.Buffer.Release()
 		return nil
 	}
-	return x.resolveTree(ctx, worker, root)
+	return x.resolveTree(ctx, thread, root)
 }
 
 func (x *indexer) advanceFrame(current *frame) bool {
@@ -136,14 +136,14 @@ func (x *indexer) advanceFrame(current *frame) bool {
 }
 
 // resolveTree resolves the descendants of root depth first and releases root.
-func (x *indexer) resolveTree(ctx context.Context, worker int, root frame) (err error) {
+func (x *indexer) resolveTree(ctx context.Context, thread int, root frame) (err error) {
 	stack := append(make([]frame, 0, 8), root)
 	resolvedCount := uint32(0)
 	for ; len(stack) > 0 && err == nil; resolvedCount++ {
 		parent := &stack[len(stack)-1]
 		child := frame{link: parent.nextChild, packDepth: parent.packDepth + 1}
 		if err = ctx.Err(); err == nil {
-			err = x.resolveChild(worker, parent, &child)
+			err = x.resolveChild(thread, parent, &child)
 		}
 		if !x.advanceFrame(parent) {
 			parent.Buffer.Release()
@@ -163,7 +163,7 @@ func (x *indexer) resolveTree(ctx context.Context, worker int, root frame) (err 
 }
 
 // resolveChild applies the delta at child.link to parent and completes child.
-func (x *indexer) resolveChild(worker int, parent, child *frame) (err error) {
+func (x *indexer) resolveChild(thread int, parent, child *frame) (err error) {
 	index := &x.builder.index
 	child.Type, child.Depth = parent.Type, parent.Depth+1
 	entry := index.GetEntry(child.link)
@@ -194,7 +194,7 @@ func (x *indexer) resolveChild(worker int, parent, child *frame) (err error) {
 	entry.Base = parent.link
 	encodeResolution(index.getRecord(child.link), &entry)
 	child.children = x.deltas.listChildren(child.link, hash)
-	return x.acceptObject(worker, Object{Position: child.link, ID: id, Type: child.Type, Content: child.Content, BaseContent: parent.Content})
+	return x.acceptObject(thread, Object{Position: child.link, ID: id, Type: child.Type, Content: child.Content, BaseContent: parent.Content})
 }
 
 // loadDelta is loadEntry for an unresolved delta.

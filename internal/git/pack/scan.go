@@ -44,8 +44,8 @@ func newScanner(format object.Format, stream io.Reader) *scanner {
 	return s
 }
 
-// explainError returns the stream's failure if there was one, and otherwise err.
-func (s *scanner) explainError(err error) error {
+// selectError returns the stream's failure if there was one, and otherwise err.
+func (s *scanner) selectError(err error) error {
 	if s.input.Err() != nil {
 		return fmt.Errorf("read pack after offset %d: %w", s.input.GetOffset(), s.input.Err())
 	}
@@ -54,7 +54,7 @@ func (s *scanner) explainError(err error) error {
 
 func (s *scanner) readHeader() (objectCount uint32, err error) {
 	if objectCount, err = ParseHeader(s.input.Peek(HeaderSize)); err != nil {
-		return 0, s.explainError(err)
+		return 0, s.selectError(err)
 	}
 	s.input.Discard(HeaderSize)
 	return objectCount, checkLimit("object count", int64(objectCount), MaxObjectCount)
@@ -109,10 +109,10 @@ func (x *indexer) scanEntries(ctx context.Context, source *scanner) (endOffset i
 		}
 		offset := source.input.GetOffset()
 		if err := x.scanEntry(source, position); err != nil {
-			return 0, source.explainError(fmt.Errorf("%w (entry at offset %d)", err, offset))
+			return 0, source.selectError(fmt.Errorf("%w (entry at offset %d)", err, offset))
 		}
 	}
-	return source.input.GetOffset(), source.explainError(source.verifyTrailer())
+	return source.input.GetOffset(), source.selectError(source.verifyTrailer())
 }
 
 func (x *indexer) scanEntry(source *scanner, position uint32) error {

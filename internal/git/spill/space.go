@@ -70,7 +70,7 @@ func (s *Space) reserveDisk(size int64) error {
 
 func (s *Space) releaseDisk(size int64) {
 	s.diskBytes.Add(-size)
-	s.Account.Refund(size)
+	s.Account.Uncharge(size)
 }
 
 func (s *Space) reserveMemory(size int64) bool {
@@ -86,7 +86,7 @@ func (s *Space) reserveMemory(size int64) bool {
 
 func (s *Space) releaseMemory(size int64) {
 	s.memoryBytes.Add(-size)
-	s.Account.Refund(size)
+	s.Account.Uncharge(size)
 }
 
 func (s *Space) createFile() (*os.File, error) {

@@ -30,13 +30,13 @@ type Derivation struct {
 type DerivedPack struct {
 	// Objects and Repeated are the encoded results of revwalk.Walker.SelectHistory.
 	Objects, Repeated []byte
-	// The BlobIndex of a segment is the index of a pack in the store, -1 for Spool, or -2-i for SharedSpools[i].
+	// The ExtentIndex of a segment is the index of a pack in the store, -1 for Spool, or -2-i for SharedSpools[i].
 	Segments []model.Segment
 	Size     int64
 	// Spool has Size 0 if no segment needs it.
-	Spool model.Blob
+	Spool model.Extent
 	// SharedSpools are the spools of other results.
-	SharedSpools []model.Blob
+	SharedSpools []model.Extent
 	// RowBytes is the size of a row of the table that Spool has at TableOffset. It is 0 if
 	// every entry is a stored one, unchanged.
 	RowBytes    int
@@ -110,7 +110,7 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPa
 	limits := derivedLimits
 	limits.sharedBytes = maxSharedSizeFactor * neighbors.getMaxSize()
 	writer := &entryWriter{
-		segmentWriter:      segmentWriter{walker: walker, packs: store.ListPacks(), shared: shared, limits: limits, createSpool: environment.CreateBlob},
+		segmentWriter:      segmentWriter{walker: walker, packs: store.ListPacks(), shared: shared, limits: limits, createSpool: environment.CreateExtent},
 		store:              store,
 		encoder:            encoder,
 		neighbors:          neighbors,

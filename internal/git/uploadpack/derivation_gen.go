@@ -254,7 +254,7 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.SharedSpools) >= int(zb0003) {
 				z.SharedSpools = (z.SharedSpools)[:zb0003]
 			} else {
-				z.SharedSpools = make([]model.Blob, zb0003)
+				z.SharedSpools = make([]model.Extent, zb0003)
 			}
 			for za0002 := range z.SharedSpools {
 				bts, err = z.SharedSpools[za0002].UnmarshalMsg(bts)

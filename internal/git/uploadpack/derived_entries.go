@@ -67,7 +67,7 @@ func (d *derivedEntries) release() { d.rowsBuffer.Release() }
 func (d *derivedEntries) readTable(buffer []byte, offset int64) error {
 	spool := d.shared.getSpool(d.shared.getSource(d.Spool))
 	if _, err := io.ReadFull(io.NewSectionReader(spool, d.TableOffset+offset, int64(len(buffer))), buffer); err != nil {
-		return fmt.Errorf("read the table of derived blob %s: %w", d.Spool.ID, err)
+		return fmt.Errorf("read the table of derived extent %s: %w", d.Spool.ID, err)
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (d *derivedEntries) findOffset(store *odb.Store, location odb.Location) (in
 	}
 	offset := store.GetEntry(location).Offset
 	for index, segment := range d.Segments {
-		if remaining := segment.Offset + segment.Length - offset; segment.BlobIndex == location.Pack && offset >= segment.Offset && remaining > 0 {
+		if remaining := segment.Offset + segment.Length - offset; segment.ExtentIndex == location.Pack && offset >= segment.Offset && remaining > 0 {
 			return d.segmentEnds[index] - remaining, nil
 		}
 	}
@@ -141,7 +141,7 @@ func (d *derivedEntries) iterateRange(start, end int64) iter.Seq[model.Segment] 
 			if len(part.Inline) > 0 {
 				part.Inline = part.Inline[skipped:][:length]
 			} else {
-				part = model.Segment{BlobIndex: part.BlobIndex, Offset: part.Offset + skipped, Length: length}
+				part = model.Segment{ExtentIndex: part.ExtentIndex, Offset: part.Offset + skipped, Length: length}
 			}
 			if start += length; !yield(part) {
 				return
@@ -156,12 +156,12 @@ func (d *derivedEntries) copyRange(writer *segmentWriter, start, end int64) (err
 		switch {
 		case part.Inline != nil:
 			_, err = writer.Write(part.Inline)
-		case part.BlobIndex == spoolSource:
+		case part.ExtentIndex == spoolSource:
 			err = writer.addRange(d.shared.getSource(d.Spool), part.Offset, part.Length)
-		case part.BlobIndex <= firstSharedSource:
-			err = writer.addRange(d.shared.getSource(d.SharedSpools[firstSharedSource-part.BlobIndex]), part.Offset, part.Length)
+		case part.ExtentIndex <= firstSharedSource:
+			err = writer.addRange(d.shared.getSource(d.SharedSpools[firstSharedSource-part.ExtentIndex]), part.Offset, part.Length)
 		default:
-			err = writer.addRange(part.BlobIndex, part.Offset, part.Length)
+			err = writer.addRange(part.ExtentIndex, part.Offset, part.Length)
 		}
 		if err != nil {
 			return err

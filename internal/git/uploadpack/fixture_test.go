@@ -37,7 +37,7 @@ func (l refList) Iterate(prefix string) iter.Seq[model.Ref] {
 	return slices.Values(slices.DeleteFunc(slices.Clone(l), func(ref model.Ref) bool { return !strings.HasPrefix(ref.Name, prefix) }))
 }
 
-// server is a store filled from a real repository, and an Environment with blobs in memory.
+// server is a store filled from a real repository, and an Environment with extents in memory.
 type server struct {
 	t              testing.TB
 	source         *gittest.Repository
@@ -45,7 +45,7 @@ type server struct {
 	refs           refList
 	rebuiltEntries *odb.Cache
 
-	blobs     []*memoryBlob
+	extents   []*memoryExtent
 	derived   map[string][]byte
 	neighbors []*uploadpack.DerivedPack
 	readCount int
@@ -62,32 +62,36 @@ func newServer(t testing.TB) *server {
 	}
 }
 
-type memoryBlob struct {
+type memoryExtent struct {
 	bytes.Buffer
 	server *server
-	blob   model.Blob
+	extent model.Extent
 }
 
-func (b *memoryBlob) ReadAt(buffer []byte, offset int64) (int, error) {
+func (b *memoryExtent) ReadAt(buffer []byte, offset int64) (int, error) {
 	b.server.readCount++
 	return bytes.NewReader(b.Bytes()).ReadAt(buffer, offset)
 }
 
-func (b *memoryBlob) Commit() (model.Blob, error) {
-	b.server.blobs = append(b.server.blobs, b)
-	b.blob = model.Blob{Node: model.NodeID(len(b.server.blobs)), Size: int64(b.Len())}
-	return b.blob, nil
+func (b *memoryExtent) Commit() (model.Extent, error) {
+	b.server.extents = append(b.server.extents, b)
+	b.extent = model.Extent{Node: model.NodeID(len(b.server.extents)), Size: int64(b.Len())}
+	return b.extent, nil
 }
 
-func (b *memoryBlob) Abort()       {}
-func (b *memoryBlob) Close() error { return nil }
+func (b *memoryExtent) Abort()       {}
+func (b *memoryExtent) Close() error { return nil }
 
-func (s *server) CheckCost(revwalk.Cost) error               { return s.costErr }
-func (s *server) GetPackBlob(source *odb.Pack) model.Blob    { return source.Data.(*memoryBlob).blob }
-func (s *server) CreateBlob() (uploadpack.BlobWriter, error) { return &memoryBlob{server: s}, nil }
+func (s *server) CheckCost(revwalk.Cost) error { return s.costErr }
+func (s *server) GetPackExtent(source *odb.Pack) model.Extent {
+	return source.Data.(*memoryExtent).extent
+}
+func (s *server) CreateExtent() (uploadpack.ExtentWriter, error) {
+	return &memoryExtent{server: s}, nil
+}
 
-func (s *server) OpenBlob(blob model.Blob) (uploadpack.BlobReader, error) {
-	return s.blobs[blob.Node-1], nil
+func (s *server) OpenExtent(extent model.Extent) (uploadpack.ExtentReader, error) {
+	return s.extents[extent.Node-1], nil
 }
 
 func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedPack, error) {
@@ -106,16 +110,16 @@ func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedP
 	return &derived, err
 }
 
-// storePack adds a pack as a blob, so that readCount counts the reads of it.
+// storePack adds a pack as an extent, so that readCount counts the reads of it.
 func (s *server) storePack(data []byte) {
 	encodedIndex, _, err := ingest.IndexSmallPack(s.t.Context(), s.store, data)
 	require.NoError(s.t, err)
 	index, err := pack.ParseIndex(encodedIndex)
 	require.NoError(s.t, err)
-	blob := &memoryBlob{Buffer: *bytes.NewBuffer(data), server: s}
-	_, err = blob.Commit()
+	extent := &memoryExtent{Buffer: *bytes.NewBuffer(data), server: s}
+	_, err = extent.Commit()
 	require.NoError(s.t, err)
-	s.store = s.store.WithPack(odb.NewPack(index, blob))
+	s.store = s.store.WithPack(odb.NewPack(index, extent))
 }
 
 // pushMain stores the commits of main that the server lacks, and returns the tip.
@@ -174,8 +178,8 @@ func (s *server) encodePack(plan *model.Plan) []byte {
 	for _, segment := range plan.Segments {
 		data.Write(segment.Inline)
 		if segment.Inline == nil {
-			blob := s.blobs[plan.Blobs[segment.BlobIndex].Node-1]
-			_, err := io.CopyN(&data, bytes.NewReader(blob.Bytes()[segment.Offset:]), segment.Length)
+			extent := s.extents[plan.Extents[segment.ExtentIndex].Node-1]
+			_, err := io.CopyN(&data, bytes.NewReader(extent.Bytes()[segment.Offset:]), segment.Length)
 			require.NoError(s.t, err)
 		}
 	}

@@ -17,7 +17,7 @@ var responseLimits = planLimits{inlineBytes: 1 << 20, segmentCount: 1024, shared
 func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartLog) (*model.Plan, error) {
 	writer := &entryWriter{
 		segmentWriter: segmentWriter{
-			walker: e.walker, packs: e.Store.ListPacks(), shared: &e.shared, limits: responseLimits, createSpool: e.environment.CreateBlob,
+			walker: e.walker, packs: e.Store.ListPacks(), shared: &e.shared, limits: responseLimits, createSpool: e.environment.CreateExtent,
 		},
 		store:              e.Store,
 		derived:            derived,
@@ -54,21 +54,21 @@ func newThinBaseTest(selection *revwalk.Selection, allowsThin bool) func(odb.Loc
 	return func(base odb.Location) bool { return base != noBase && selection.Bases.Contains(base) }
 }
 
-// resolveSources replaces the sources of segments with indexes into the plan's blobs.
-func (e *exchange) resolveSources(segments []model.Segment, spool model.Blob) *model.Plan {
+// resolveSources replaces the sources of segments with indexes into the plan's extents.
+func (e *exchange) resolveSources(segments []model.Segment, spool model.Extent) *model.Plan {
 	plan := &model.Plan{Format: e.request.Format, ObjectCount: uint32(e.selection.Objects.Len()), Segments: segments}
 	for index := range segments {
-		segment, blob := &segments[index], spool
+		segment, extent := &segments[index], spool
 		switch {
 		case segment.Inline != nil:
 			continue
-		case segment.BlobIndex <= firstSharedSource:
-			blob = e.shared.getSpool(segment.BlobIndex).blob
-		case segment.BlobIndex != spoolSource:
-			blob = e.environment.GetPackBlob(e.Store.ListPacks()[segment.BlobIndex])
+		case segment.ExtentIndex <= firstSharedSource:
+			extent = e.shared.getSpool(segment.ExtentIndex).extent
+		case segment.ExtentIndex != spoolSource:
+			extent = e.environment.GetPackExtent(e.Store.ListPacks()[segment.ExtentIndex])
 		}
-		if segment.BlobIndex = slices.Index(plan.Blobs, blob); segment.BlobIndex < 0 {
-			segment.BlobIndex, plan.Blobs = len(plan.Blobs), append(plan.Blobs, blob)
+		if segment.ExtentIndex = slices.Index(plan.Extents, extent); segment.ExtentIndex < 0 {
+			segment.ExtentIndex, plan.Extents = len(plan.Extents), append(plan.Extents, extent)
 		}
 	}
 	return plan

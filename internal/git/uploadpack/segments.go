@@ -9,7 +9,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-// Until a plan is complete, the BlobIndex of a segment is a source: the index of a pack
+// Until a plan is complete, the ExtentIndex of a segment is a source: the index of a pack
 // in the store, or one of these.
 const (
 	spoolSource = -1
@@ -42,7 +42,7 @@ type segmentWriter struct {
 	packs       []*odb.Pack
 	shared      *sharedSpools
 	limits      planLimits
-	createSpool func() (BlobWriter, error)
+	createSpool func() (ExtentWriter, error)
 
 	segments []model.Segment
 	// size is the number of bytes added so far.
@@ -52,7 +52,7 @@ type segmentWriter struct {
 	inlineBytes int
 	sharedBytes int64
 
-	spool          BlobWriter
+	spool          ExtentWriter
 	spoolSize      int64
 	keptRangeBytes int64
 	window         pack.Window
@@ -62,12 +62,12 @@ type segmentWriter struct {
 // addRange adds length bytes of source, starting at offset.
 func (w *segmentWriter) addRange(source int, offset, length int64) error {
 	w.size += length
-	if w.pending.BlobIndex == source && w.pending.Offset+w.pending.Length == offset {
+	if w.pending.ExtentIndex == source && w.pending.Offset+w.pending.Length == offset {
 		w.pending.Length += length
 		return nil
 	}
 	err := w.flushRange()
-	w.pending = model.Segment{BlobIndex: source, Offset: offset, Length: length}
+	w.pending = model.Segment{ExtentIndex: source, Offset: offset, Length: length}
 	return err
 }
 
@@ -93,10 +93,10 @@ func (w *segmentWriter) flushRange() error {
 	}
 	var source io.ReaderAt
 	var spool *sharedSpool
-	if pending.BlobIndex >= 0 {
-		source = w.packs[pending.BlobIndex].Data
+	if pending.ExtentIndex >= 0 {
+		source = w.packs[pending.ExtentIndex].Data
 	} else {
-		spool = w.shared.getSpool(pending.BlobIndex)
+		spool = w.shared.getSpool(pending.ExtentIndex)
 		source = spool
 	}
 	if inMemory, ok := source.(pack.Bytes); ok {
@@ -119,10 +119,10 @@ func (w *segmentWriter) tryKeepRange(length int64, spool *sharedSpool) bool {
 	if !isKept || spool == nil || spool.isReferenced {
 		return isKept
 	}
-	if spool.blob.Size > w.limits.sharedBytes-w.sharedBytes {
+	if spool.extent.Size > w.limits.sharedBytes-w.sharedBytes {
 		return false
 	}
-	spool.isReferenced, w.sharedBytes = true, w.sharedBytes+spool.blob.Size
+	spool.isReferenced, w.sharedBytes = true, w.sharedBytes+spool.extent.Size
 	return true
 }
 
@@ -151,8 +151,8 @@ func (w *segmentWriter) addLiteral(data []byte) error {
 		w.inlineBytes += len(data)
 		return nil
 	}
-	if last < 0 || w.segments[last].BlobIndex != spoolSource {
-		w.segments, last = append(w.segments, model.Segment{BlobIndex: spoolSource, Offset: w.spoolSize}), last+1
+	if last < 0 || w.segments[last].ExtentIndex != spoolSource {
+		w.segments, last = append(w.segments, model.Segment{ExtentIndex: spoolSource, Offset: w.spoolSize}), last+1
 	}
 	w.segments[last].Length += int64(len(data))
 	return w.appendToSpool(data)
@@ -173,9 +173,9 @@ func (w *segmentWriter) appendToSpool(data []byte) (err error) {
 }
 
 // finishSegments completes the segments and returns the spool, which is zero if none was needed.
-func (w *segmentWriter) finishSegments() (model.Blob, error) {
+func (w *segmentWriter) finishSegments() (model.Extent, error) {
 	if err := w.flushRange(); err != nil || w.spool == nil {
-		return model.Blob{}, err
+		return model.Extent{}, err
 	}
 	spool := w.spool
 	w.spool = nil

@@ -8,16 +8,16 @@ import (
 
 // sharedSpool is a spool of a DerivedPack. It is opened at its first read.
 type sharedSpool struct {
-	blob        model.Blob
+	extent      model.Extent
 	environment Environment
-	reader      BlobReader
+	reader      ExtentReader
 	// isReferenced is set once a segment names the spool.
 	isReferenced bool
 }
 
 func (s *sharedSpool) ReadAt(buffer []byte, offset int64) (int, error) {
 	if s.reader == nil {
-		reader, err := s.environment.OpenBlob(s.blob)
+		reader, err := s.environment.OpenExtent(s.extent)
 		if err != nil {
 			return 0, err
 		}
@@ -32,11 +32,11 @@ type sharedSpools struct {
 	spools      []*sharedSpool
 }
 
-// getSource returns the source of blob, and adds blob if it has none.
-func (s *sharedSpools) getSource(blob model.Blob) int {
-	index := slices.IndexFunc(s.spools, func(spool *sharedSpool) bool { return spool.blob == blob })
+// getSource returns the source of extent, and adds extent if it has none.
+func (s *sharedSpools) getSource(extent model.Extent) int {
+	index := slices.IndexFunc(s.spools, func(spool *sharedSpool) bool { return spool.extent == extent })
 	if index < 0 {
-		index, s.spools = len(s.spools), append(s.spools, &sharedSpool{blob: blob, environment: s.environment})
+		index, s.spools = len(s.spools), append(s.spools, &sharedSpool{extent: extent, environment: s.environment})
 	}
 	return firstSharedSource - index
 }
@@ -44,23 +44,23 @@ func (s *sharedSpools) getSource(blob model.Blob) int {
 func (s *sharedSpools) getSpool(source int) *sharedSpool { return s.spools[firstSharedSource-source] }
 
 // listReferenced returns the spools that segments name, and renumbers their sources to match.
-func (s *sharedSpools) listReferenced(segments []model.Segment) (blobs []model.Blob) {
+func (s *sharedSpools) listReferenced(segments []model.Segment) (extents []model.Extent) {
 	for index := range segments {
-		if segment := &segments[index]; segment.BlobIndex <= firstSharedSource {
-			blob := s.getSpool(segment.BlobIndex).blob
-			if !slices.Contains(blobs, blob) {
-				blobs = append(blobs, blob)
+		if segment := &segments[index]; segment.ExtentIndex <= firstSharedSource {
+			extent := s.getSpool(segment.ExtentIndex).extent
+			if !slices.Contains(extents, extent) {
+				extents = append(extents, extent)
 			}
-			segment.BlobIndex = firstSharedSource - slices.Index(blobs, blob)
+			segment.ExtentIndex = firstSharedSource - slices.Index(extents, extent)
 		}
 	}
-	return blobs
+	return extents
 }
 
 func (s *sharedSpools) release() {
 	for _, spool := range s.spools {
 		if spool.reader != nil {
-			_ = spool.reader.Close() // The blob was only read.
+			_ = spool.reader.Close() // The extent was only read.
 		}
 	}
 	*s = sharedSpools{}

@@ -27,7 +27,7 @@ func newPushedServer(t testing.TB) (s *server, pushes []uploadpack.StoredPush) {
 		s.pushMain()
 		index := s.store.ListPacks()[len(pushes)+1].Index
 		require.True(t, index.IsCommitDiff())
-		pushes = append(pushes, uploadpack.StoredPush{Commit: s.refs[0].ID, Parent: parent, Pack: s.blobs[len(s.blobs)-1].Bytes(), Index: index.Encode()})
+		pushes = append(pushes, uploadpack.StoredPush{Commit: s.refs[0].ID, Parent: parent, Pack: s.extents[len(s.extents)-1].Bytes(), Index: index.Encode()})
 	}
 	return s, pushes
 }
@@ -105,7 +105,7 @@ func TestServeStoredPushes_convertsRefDeltasWithinOnePush(t *testing.T) {
 	commitChanges(s.source, addFile("first"), addFile("second"))
 	s.storePack(s.reverseEntries(s.source.CreatePack("main ^main~1")))
 	push := uploadpack.StoredPush{
-		Commit: s.source.ResolveID("main"), Parent: s.refs[0].ID, Pack: s.blobs[len(s.blobs)-1].Bytes(), Index: s.store.ListPacks()[1].Index.Encode(),
+		Commit: s.source.ResolveID("main"), Parent: s.refs[0].ID, Pack: s.extents[len(s.extents)-1].Bytes(), Index: s.store.ListPacks()[1].Index.Encode(),
 	}
 	arguments := []string{"thin-pack", "ofs-delta", "want " + push.Commit.String(), "have " + push.Parent.String()}
 	response, isServed := uploadpack.ServeStoredPushes([]uploadpack.StoredPush{push}, object.SHA1, encodeFetch(arguments...), true)

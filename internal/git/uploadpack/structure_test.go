@@ -86,7 +86,7 @@ func (s *server) pushInRandomEncoding(random *rand.Rand) {
 
 // compactFrom merges the packs from index first onwards, and ends any restriction.
 func (s *server) compactFrom(first int) {
-	store, merged := s.store, &memoryBlob{server: s}
+	store, merged := s.store, &memoryExtent{server: s}
 	var encodedIndex bytes.Buffer
 	require.NoError(s.t, repack.Merge(s.t.Context(), store, first, len(store.ListPacks()), merged, &encodedIndex))
 	index, err := pack.ParseIndex(encodedIndex.Bytes())

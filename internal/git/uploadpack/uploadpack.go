@@ -41,15 +41,15 @@ type Repository struct {
 	RebuiltEntries *odb.Cache
 }
 
-// BlobWriter writes a node-local blob.
-type BlobWriter interface {
+// ExtentWriter writes a node-local extent.
+type ExtentWriter interface {
 	io.Writer
-	Commit() (model.Blob, error)
+	Commit() (model.Extent, error)
 	Abort()
 }
 
-// BlobReader reads a blob.
-type BlobReader interface {
+// ExtentReader reads an extent.
+type ExtentReader interface {
 	io.ReaderAt
 	io.Closer
 }
@@ -58,11 +58,11 @@ type BlobReader interface {
 type Environment interface {
 	// CheckCost is the request's revwalk.Monitor.
 	CheckCost(spent revwalk.Cost) error
-	// GetPackBlob returns the blob of a pack that is not in memory.
-	GetPackBlob(source *odb.Pack) model.Blob
-	// CreateBlob starts a blob for the bytes that do not fit in a plan.
-	CreateBlob() (BlobWriter, error)
-	OpenBlob(blob model.Blob) (BlobReader, error)
+	// GetPackExtent returns the extent of a pack that is not in memory.
+	GetPackExtent(source *odb.Pack) model.Extent
+	// CreateExtent starts an extent for the bytes that do not fit in a plan.
+	CreateExtent() (ExtentWriter, error)
+	OpenExtent(extent model.Extent) (ExtentReader, error)
 	// Derive returns the result of derivation.Build, or nil if the request has to do without.
 	Derive(derivation *Derivation) (*DerivedPack, error)
 }

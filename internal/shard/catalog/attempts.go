@@ -15,9 +15,9 @@ const (
 	maxAdmissionAge = 1024
 	// A record is also dropped once it is older than attemptRetention and minAttemptRecords
 	// follow it. A wrong clock therefore cannot expire an attempt that was just admitted.
-	attemptRetention  = time.Minute
-	minAttemptRecords = maxAdmissionAge + maxAdmissionAge/4
-	receiptRetention  = 24 * time.Hour
+	attemptRetention           = time.Minute
+	minAttemptRecords          = maxAdmissionAge + maxAdmissionAge/4
+	idempotencyRecordRetention = 24 * time.Hour
 )
 
 func (l *attemptLog) addRecord(record attemptRecord, result []byte) {
@@ -93,27 +93,27 @@ func (c *Catalog) recordResult(command *Command, result []byte) Outcome {
 	for _, attempt := range command.Attempts {
 		c.attempts.addRecord(attemptRecord{Nonce: attempt.Nonce, Index: c.applied}, result)
 	}
-	c.putReceipt(command.Idempotency, result, command.Time)
+	c.putIdempotencyRecord(command.Idempotency, result, command.Time)
 	return Outcome{Result: result}
 }
 
-func (c *Catalog) putReceipt(idempotency *model.Idempotency, data []byte, now int64) {
+func (c *Catalog) putIdempotencyRecord(idempotency *model.Idempotency, data []byte, now int64) {
 	if idempotency == nil {
 		return
 	}
-	if key := receiptTable + string(idempotency.Key[:]); getRow[receiptRow](&c.overlay, key) == nil {
-		c.insertRow(key, &receiptRow{Fingerprint: idempotency.Fingerprint, Data: data})
-		c.scheduleExpiry(now+receiptRetention.Milliseconds(), key)
+	if key := idempotencyRecordTable + string(idempotency.Key[:]); getRow[idempotencyRecordRow](&c.overlay, key) == nil {
+		c.insertRow(key, &idempotencyRecordRow{Fingerprint: idempotency.Fingerprint, Data: data})
+		c.scheduleExpiry(now+idempotencyRecordRetention.Milliseconds(), key)
 	}
 }
 
-// GetReceipt returns the result recorded under idempotency, which may be empty. It returns
+// GetIdempotencyRecord returns the result recorded under idempotency, which may be empty. It returns
 // nil if there is none or idempotency is nil.
-func (c *Catalog) GetReceipt(idempotency *model.Idempotency) ([]byte, error) {
+func (c *Catalog) GetIdempotencyRecord(idempotency *model.Idempotency) ([]byte, error) {
 	if idempotency == nil {
 		return nil, nil
 	}
-	row := getRow[receiptRow](&c.overlay, receiptTable+string(idempotency.Key[:]))
+	row := getRow[idempotencyRecordRow](&c.overlay, idempotencyRecordTable+string(idempotency.Key[:]))
 	if row == nil {
 		return nil, nil
 	}

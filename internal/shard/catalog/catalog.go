@@ -1,5 +1,5 @@
 // Package catalog is the replicated state machine of a data shard: names, sequence
-// numbers, pins, published blobs, expiry times, revocations and request results.
+// numbers, pins, published extents, expiry times, revocations and request results.
 //
 // It is deterministic, reads no clock and does no I/O beyond its Store. A Catalog is not
 // safe for concurrent use, except that its read methods may run together. The records it
@@ -43,12 +43,12 @@ type Catalog struct {
 type Observer interface {
 	// OnRepositoryChange reports a new effect or a deletion.
 	OnRepositoryChange(repository *model.Repository)
-	// OnBlobChange reports a blob that was published or marked as lost.
-	OnBlobChange(blob PublishedBlob)
-	// OnBlobDrop reports a blob that is no longer published.
-	OnBlobDrop(key BlobKey)
-	// OnStageClose reports that those blobs of a stage that are not in published are garbage.
-	OnStageClose(index, nonce uint64, published []model.Blob)
+	// OnExtentChange reports an extent that was published or marked as lost.
+	OnExtentChange(extent PublishedExtent)
+	// OnExtentDrop reports an extent that is no longer published.
+	OnExtentDrop(key ExtentKey)
+	// OnStageClose reports that those extents of a stage that are not in published are garbage.
+	OnStageClose(index, nonce uint64, published []model.Extent)
 	// OnCollectionDue reports that NeedsCollection is true.
 	OnCollectionDue()
 	// OnExpiryChange reports a row that expires at expiresAt.
@@ -58,8 +58,8 @@ type Observer interface {
 // Outcome is the result of one command. With Err, the command changed nothing.
 type Outcome struct {
 	Err error
-	// Result is the encoded model.Repository of a Create, FinishFork or Update, a
-	// receipt, or the result of the attempt that Resolve found.
+	// Result is the encoded model.Repository of a Create, FinishFork or Update, an
+	// idempotency record, or the result of the attempt that Resolve found.
 	Result []byte
 	// Repeated is set if an earlier command produced Result.
 	Repeated bool
@@ -106,8 +106,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 			return Outcome{Err: err}
 		}
 	}
-	if receipt, err := c.GetReceipt(command.Idempotency); err != nil || receipt != nil {
-		return Outcome{Err: err, Result: receipt, Repeated: true}
+	if idempotencyRecord, err := c.GetIdempotencyRecord(command.Idempotency); err != nil || idempotencyRecord != nil {
+		return Outcome{Err: err, Result: idempotencyRecord, Repeated: true}
 	}
 	switch {
 	case command.Commit != nil:
@@ -124,8 +124,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return c.deleteRepository(command)
 	case command.Resolve != nil:
 		return c.resolveAttempt(*command.Resolve)
-	case command.PutReceipt != nil:
-		return c.recordResult(command, command.PutReceipt)
+	case command.PutIdempotencyRecord != nil:
+		return c.recordResult(command, command.PutIdempotencyRecord)
 	case command.AbortFork != nil:
 		c.abortFork(*command.AbortFork)
 	case command.Unpin != nil:
@@ -145,7 +145,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.RecordPins != nil:
 		c.recordPinnedAncestors(command.RecordPins)
 	case command.MarkLost != nil:
-		c.markBlobsLost(command.MarkLost)
+		c.markExtentsLost(command.MarkLost)
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:

@@ -12,12 +12,12 @@ import (
 
 type nullObserver struct{}
 
-func (nullObserver) OnRepositoryChange(*model.Repository)      {}
-func (nullObserver) OnBlobChange(PublishedBlob)                {}
-func (nullObserver) OnBlobDrop(BlobKey)                        {}
-func (nullObserver) OnStageClose(uint64, uint64, []model.Blob) {}
-func (nullObserver) OnCollectionDue()                          {}
-func (nullObserver) OnExpiryChange(int64)                      {}
+func (nullObserver) OnRepositoryChange(*model.Repository)        {}
+func (nullObserver) OnExtentChange(PublishedExtent)              {}
+func (nullObserver) OnExtentDrop(ExtentKey)                      {}
+func (nullObserver) OnStageClose(uint64, uint64, []model.Extent) {}
+func (nullObserver) OnCollectionDue()                            {}
+func (nullObserver) OnExpiryChange(int64)                        {}
 
 // applyNext applies command through its encoding, as a replica does.
 func applyNext(t require.TestingT, c *Catalog, command Command) Outcome {
@@ -26,11 +26,11 @@ func applyNext(t require.TestingT, c *Catalog, command Command) Outcome {
 	return c.Apply(c.GetAppliedIndex()+1, decoded)
 }
 
-func listBlobs(c *Catalog) (blobs []model.Blob) {
-	for _, published := range c.ListBlobs(BlobKey{}, math.MaxInt) {
-		blobs = append(blobs, published.Blob)
+func listExtents(c *Catalog) (extents []model.Extent) {
+	for _, published := range c.ListExtents(ExtentKey{}, math.MaxInt) {
+		extents = append(extents, published.Extent)
 	}
-	return blobs
+	return extents
 }
 
 func newCreateCommand(id byte, name string, phase model.Phase) Command {
@@ -76,28 +76,28 @@ func TestCommit_requiresOpenStage(t *testing.T) {
 	require.ErrorIs(t, applyNext(t, c, Command{Commit: &Commit{Repo: id, Stages: []uint64{stage}}}).Err, ErrStale)
 }
 
-func TestPin_retainsBlobsOfItsSnapshotOnly(t *testing.T) {
+func TestPin_retainsExtentsOfItsSnapshotOnly(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
-	first, second := model.Blob{ID: model.BlobID{1}}, model.Blob{ID: model.BlobID{2}}
+	first, second := model.Extent{ID: model.ExtentID{1}}, model.Extent{ID: model.ExtentID{2}}
 	key := PinKey{Parent: id, Fork: model.RepoID{2}}
-	applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{AddedBlobs: []model.Blob{first}}}}})
+	applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: Effect{Change: model.Change{AddedExtents: []model.Extent{first}}}}})
 	addPins := &AddPins{Parent: key.Parent, Forks: []model.RepoID{key.Fork}}
 	pin := applyNext(t, c, Command{Pin: addPins}).Pins[0]
 	require.Equal(t, []model.Snapshot{{Repo: id, Seq: 1}}, pin.Lineage.Ancestors)
 
-	compaction := model.Change{AddedBlobs: []model.Blob{second}, RetiredBlobs: []model.BlobID{first.ID}}
+	compaction := model.Change{AddedExtents: []model.Extent{second}, RetiredExtents: []model.ExtentID{first.ID}}
 	applyNext(t, c, Command{Commit: &Commit{Repo: id, ExpectedSeq: 1, Effect: Effect{Change: compaction}}})
-	require.Equal(t, []model.Blob{first, second}, listBlobs(c))
+	require.Equal(t, []model.Extent{first, second}, listExtents(c))
 
 	applyNext(t, c, Command{Delete: &id})
 	require.Nil(t, c.FindRepository("a/parent"))
 	require.Equal(t, pin, applyNext(t, c, Command{Pin: addPins}).Pins[0])
-	require.Equal(t, []model.Blob{first}, listBlobs(c))
+	require.Equal(t, []model.Extent{first}, listExtents(c))
 	applyNext(t, c, Command{Purge: &id})
 	require.False(t, IsReleased(c.GetRepository(id)))
 
 	applyNext(t, c, Command{Unpin: &key})
-	require.Empty(t, listBlobs(c))
+	require.Empty(t, listExtents(c))
 	require.Equal(t, []model.RepoID{id}, c.BeginCheckpoint().Released)
 }
 
@@ -127,7 +127,7 @@ func TestAttempts_areDroppedByAge(t *testing.T) {
 	recordAttempts := func(count int, now int64) (last model.Attempt) {
 		for range count {
 			last = model.Attempt{Nonce: c.GetAppliedIndex(), BaseIndex: c.GetAppliedIndex()}
-			require.NoError(t, applyNext(t, c, Command{Time: now, Attempts: []model.Attempt{last}, PutReceipt: []byte("result")}).Err)
+			require.NoError(t, applyNext(t, c, Command{Time: now, Attempts: []model.Attempt{last}, PutIdempotencyRecord: []byte("result")}).Err)
 		}
 		return last
 	}
@@ -157,7 +157,7 @@ func TestIdempotency_repeatsFirstResultUntilExpiry(t *testing.T) {
 	require.NotEmpty(t, first.Result)
 	require.Equal(t, first.Result, create(2, 0).Result)
 	require.Equal(t, status.Conflict, status.GetCode(create(3, 1).Err))
-	applyNext(t, c, Command{Time: receiptRetention.Milliseconds(), Expire: true})
+	applyNext(t, c, Command{Time: idempotencyRecordRetention.Milliseconds(), Expire: true})
 	require.Equal(t, status.NameExists, status.GetCode(create(4, 0).Err))
 }
 

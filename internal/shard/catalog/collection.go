@@ -6,7 +6,7 @@ import (
 	"gitfleet/internal/model"
 )
 
-// A blob is dropped once neither its live repository nor a pin can see it. No command takes more
+// An extent is dropped once neither its live repository nor a pin can see it. No command takes more
 // than maxCollectionSteps for that, each a few seeks. It leaves the rest as a row of
 // collectionTable, which Collect commands continue. See journal/bounded-apply.md.
 //
@@ -16,7 +16,7 @@ const maxCollectionSteps = 256
 
 // The kinds of rows in collectionTable.
 const (
-	// sweepTask is followed by a key prefix of blobTable. Its value is the next key after that prefix.
+	// sweepTask is followed by a key prefix of extentTable. Its value is the next key after that prefix.
 	sweepTask = collectionTable + "s"
 	// unpinTask is followed by a repository id and a seq, the argument of collectRetiredAfter.
 	unpinTask = collectionTable + "u"
@@ -31,7 +31,7 @@ func (c *Catalog) beginCollection(version model.ClusterVersion) {
 	if !c.hasRetiredIndex && version >= model.ClusterVersion2 {
 		c.hasRetiredIndex = true
 		c.putRow(retiredIndexKey, new(numberRow))
-		c.sweepBlobs("", "")
+		c.sweepExtents("", "")
 	}
 }
 
@@ -49,7 +49,7 @@ func (c *Catalog) continueCollection() {
 		}
 		c.removeRow(collectionTable + suffix)
 		if kind, argument := collectionTable+suffix[:1], suffix[1:]; kind == sweepTask {
-			c.sweepBlobs(argument, string(*cursor))
+			c.sweepExtents(argument, string(*cursor))
 		} else {
 			c.collectRetiredAfter(parseRepoID(argument), parseNumber(argument[len(model.RepoID{}):]))
 		}
@@ -62,12 +62,12 @@ func (c *Catalog) deferCollection(task, cursor string) {
 	c.observer.OnCollectionDue()
 }
 
-// sweepBlobs reviews the blobs whose key has prefix, from the suffix start.
-func (c *Catalog) sweepBlobs(prefix, start string) {
+// sweepExtents reviews the extents whose key has prefix, from the suffix start.
+func (c *Catalog) sweepExtents(prefix, start string) {
 	var ids []model.RepoID
-	var rows []*blobRow
+	var rows []*extentRow
 	next := ""
-	for suffix, row := range scanRows[blobRow](&c.overlay, blobTable+prefix, start) {
+	for suffix, row := range scanRows[extentRow](&c.overlay, extentTable+prefix, start) {
 		if len(rows) >= c.remainingSteps {
 			next = suffix
 			break
@@ -76,19 +76,19 @@ func (c *Catalog) sweepBlobs(prefix, start string) {
 	}
 	c.remainingSteps -= len(rows)
 	for index, row := range rows {
-		c.reviewBlob(ids[index], *row)
+		c.checkExtentRetention(ids[index], *row)
 	}
 	if next != "" {
 		c.deferCollection(sweepTask+prefix, next)
 	}
 }
 
-// reviewBlob drops a blob that nothing can see, and indexes one that only pins can see.
-// A deletion counts as an effect that retires every blob.
-func (c *Catalog) reviewBlob(id model.RepoID, row blobRow) {
+// checkExtentRetention drops an extent that nothing can see, and indexes one that only pins can see.
+// A deletion counts as an effect that retires every extent.
+func (c *Catalog) checkExtentRetention(id model.RepoID, row extentRow) {
 	repository := c.GetRepository(id)
 	if IsReleased(repository) {
-		c.dropBlob(id, &row)
+		c.dropExtent(id, &row)
 		return
 	}
 	reviewed := row
@@ -99,19 +99,19 @@ func (c *Catalog) reviewBlob(id model.RepoID, row blobRow) {
 		reviewed.RetiredSeq = repository.State.Seq + 1
 	}
 	if repository.PinCount == 0 || c.findPinnedSeq(id, row.AddedSeq) >= reviewed.RetiredSeq {
-		c.dropBlob(id, &row)
+		c.dropExtent(id, &row)
 	} else if key := makeRetiredKey(id, &reviewed); c.hasRetiredIndex && getRow[numberRow](&c.overlay, key) == nil {
-		c.putRow(makeBlobKey(id, row.Blob.ID), &reviewed)
+		c.putRow(makeExtentKey(id, row.Extent.ID), &reviewed)
 		c.insertRow(key, new(numberRow))
 	}
 }
 
-func (c *Catalog) dropBlob(id model.RepoID, row *blobRow) {
-	c.removeRow(makeBlobKey(id, row.Blob.ID))
+func (c *Catalog) dropExtent(id model.RepoID, row *extentRow) {
+	c.removeRow(makeExtentKey(id, row.Extent.ID))
 	if key := makeRetiredKey(id, row); row.RetiredSeq != 0 && getRow[numberRow](&c.overlay, key) != nil {
 		c.removeRow(key)
 	}
-	c.observer.OnBlobDrop(BlobKey{Repo: id, Blob: row.Blob.ID})
+	c.observer.OnExtentDrop(ExtentKey{Repo: id, Extent: row.Extent.ID})
 }
 
 // collectUnpinned follows the removal of the last pin at seq.
@@ -119,11 +119,11 @@ func (c *Catalog) collectUnpinned(id model.RepoID, seq uint64) {
 	if c.hasRetiredIndex {
 		c.collectRetiredAfter(id, seq)
 	} else {
-		c.sweepBlobs(string(id[:]), "")
+		c.sweepExtents(string(id[:]), "")
 	}
 }
 
-// collectRetiredAfter drops the unpinned blobs that were retired after seq and by the next pin. Of
+// collectRetiredAfter drops the unpinned extents that were retired after seq and by the next pin. Of
 // those with one RetiredSeq it reads the newest first, since a pin that sees one sees the older ones.
 func (c *Catalog) collectRetiredAfter(id model.RepoID, seq uint64) {
 	// This seek also adds the removed row to the shadowed ranges, so no later one steps over many.
@@ -133,14 +133,14 @@ func (c *Catalog) collectRetiredAfter(id model.RepoID, seq uint64) {
 		if found == nil {
 			return
 		}
-		row := getRow[blobRow](&c.overlay, makeBlobKey(id, parseRetiredBlob(suffix)))
+		row := getRow[extentRow](&c.overlay, makeExtentKey(id, parseRetiredExtent(suffix)))
 		switch {
 		case row.RetiredSeq > nextPinnedSeq:
 			return
 		case c.findPinnedSeq(id, row.AddedSeq) < row.RetiredSeq:
 			seq = row.RetiredSeq
 		default:
-			c.dropBlob(id, row)
+			c.dropExtent(id, row)
 		}
 	}
 	c.deferCollection(appendNumber(makeRepoKey(unpinTask, id), seq), "")

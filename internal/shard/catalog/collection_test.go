@@ -46,10 +46,10 @@ func (s *countingStore) Scan(prefix, start string) iter.Seq2[string, []byte] {
 	}
 }
 
-// lifetime is the range of sequence numbers at which a blob is visible.
+// lifetime is the range of sequence numbers at which an extent is visible.
 type lifetime struct{ addedSeq, retiredSeq uint64 }
 
-// parentFixture is a catalog with one parent, and a model of that parent's pins and blobs.
+// parentFixture is a catalog with one parent, and a model of that parent's pins and extents.
 type parentFixture struct {
 	*Catalog
 	t       *testing.T
@@ -58,8 +58,8 @@ type parentFixture struct {
 	parent  model.RepoID
 	seq     uint64
 	pins    map[model.RepoID]uint64
-	blobs   map[model.BlobID]*lifetime
-	visible []model.BlobID
+	extents map[model.ExtentID]*lifetime
+	visible []model.ExtentID
 	// maxReadCount is the highest number of stored rows that one command has read.
 	maxReadCount int
 }
@@ -67,7 +67,7 @@ type parentFixture struct {
 func newParentFixture(t *testing.T, version model.ClusterVersion) *parentFixture {
 	f := &parentFixture{
 		t: t, store: &countingStore{rows: btree.NewG(16, func(a, b storedRow) bool { return a.key < b.key })}, version: version,
-		parent: model.RepoID{1}, pins: map[model.RepoID]uint64{}, blobs: map[model.BlobID]*lifetime{},
+		parent: model.RepoID{1}, pins: map[model.RepoID]uint64{}, extents: map[model.ExtentID]*lifetime{},
 	}
 	f.Catalog = New(f.store, 0, nullObserver{})
 	f.applyCommand(newCreateCommand(1, "a/parent", model.Live))
@@ -93,18 +93,18 @@ func (f *parentFixture) restart() {
 	f.Catalog = New(f.store, f.GetAppliedIndex(), nullObserver{})
 }
 
-// commitBlobs adds addedCount blobs and retires the newest retiredCount.
-func (f *parentFixture) commitBlobs(addedCount, retiredCount int) {
+// commitExtents adds addedCount extents and retires the newest retiredCount.
+func (f *parentFixture) commitExtents(addedCount, retiredCount int) {
 	keptCount := max(len(f.visible)-retiredCount, 0)
-	change := model.Change{RetiredBlobs: slices.Clone(f.visible[keptCount:])}
-	for _, id := range change.RetiredBlobs {
-		f.blobs[id].retiredSeq = f.seq + 1
+	change := model.Change{RetiredExtents: slices.Clone(f.visible[keptCount:])}
+	for _, id := range change.RetiredExtents {
+		f.extents[id].retiredSeq = f.seq + 1
 	}
 	f.visible = f.visible[:keptCount]
 	for ordinal := range uint64(addedCount) {
-		id := model.Stage{Index: f.GetAppliedIndex()}.NewBlobID(ordinal)
-		f.blobs[id], f.visible = &lifetime{f.seq + 1, math.MaxUint64}, append(f.visible, id)
-		change.AddedBlobs = append(change.AddedBlobs, model.Blob{ID: id})
+		id := model.Stage{Index: f.GetAppliedIndex()}.NewExtentID(ordinal)
+		f.extents[id], f.visible = &lifetime{f.seq + 1, math.MaxUint64}, append(f.visible, id)
+		change.AddedExtents = append(change.AddedExtents, model.Extent{ID: id})
 	}
 	f.applyCommand(Command{Commit: &Commit{Repo: f.parent, ExpectedSeq: f.seq, Effect: Effect{Change: change}}})
 	f.seq++
@@ -130,8 +130,8 @@ func (f *parentFixture) finishCollection() {
 	}
 }
 
-// listExpectedBlobs returns, sorted, the blobs that the live parent or a pin can see.
-func (f *parentFixture) listExpectedBlobs() (expected []model.Blob) {
+// listExpectedExtents returns, sorted, the extents that the live parent or a pin can see.
+func (f *parentFixture) listExpectedExtents() (expected []model.Extent) {
 	var seqs []uint64
 	for _, seq := range f.pins {
 		seqs = append(seqs, seq)
@@ -140,17 +140,17 @@ func (f *parentFixture) listExpectedBlobs() (expected []model.Blob) {
 		seqs = append(seqs, f.seq)
 	}
 	slices.Sort(seqs)
-	for id, visible := range f.blobs {
+	for id, visible := range f.extents {
 		if index, _ := slices.BinarySearch(seqs, visible.addedSeq); index < len(seqs) && seqs[index] < visible.retiredSeq {
-			expected = append(expected, model.Blob{ID: id})
+			expected = append(expected, model.Extent{ID: id})
 		}
 	}
-	slices.SortFunc(expected, func(a, b model.Blob) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	slices.SortFunc(expected, func(a, b model.Extent) int { return slices.Compare(a.ID[:], b.ID[:]) })
 	return expected
 }
 
 // Until the upgrade the result must be exact after each command, as on a replica of release 0b2bdf3.
-func TestCollection_dropsExactlyTheUnreadableBlobs(t *testing.T) {
+func TestCollection_dropsExactlyTheUnreadableExtents(t *testing.T) {
 	for seed := range uint64(24) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), newParentFixture(t, model.ClusterVersion1)
 		var forks []model.RepoID
@@ -164,7 +164,7 @@ func TestCollection_dropsExactlyTheUnreadableBlobs(t *testing.T) {
 			case step == deletionStep:
 				f.applyCommand(Command{Delete: &f.parent})
 			case choice < 4 && step < deletionStep:
-				f.commitBlobs(drawCount(), drawCount())
+				f.commitExtents(drawCount(), drawCount())
 			case choice < 7 && step < min(deletionStep, 150):
 				forks = append(forks, f.addFork(0))
 			case choice < 9 && len(forks) > 0:
@@ -176,30 +176,30 @@ func TestCollection_dropsExactlyTheUnreadableBlobs(t *testing.T) {
 			case f.NeedsCollection():
 				f.applyCommand(Command{Collect: true})
 			}
-			expected, actual := f.listExpectedBlobs(), listBlobs(f.Catalog)
+			expected, actual := f.listExpectedExtents(), listExtents(f.Catalog)
 			if !f.NeedsCollection() {
-				require.True(t, slices.Equal(expected, actual), "seed %d, step %d: %d blobs, expected %d", seed, step, len(actual), len(expected))
+				require.True(t, slices.Equal(expected, actual), "seed %d, step %d: %d extents, expected %d", seed, step, len(actual), len(expected))
 			}
 			require.False(t, step < upgradeStep && f.NeedsCollection(), "seed %d, step %d", seed, step)
-			for _, blob := range expected {
-				if f.IsGarbage(BlobKey{Repo: f.parent, Blob: blob.ID}) {
-					t.Fatalf("seed %d, step %d: readable blob %s was dropped", seed, step, blob.ID)
+			for _, extent := range expected {
+				if f.IsGarbage(ExtentKey{Repo: f.parent, Extent: extent.ID}) {
+					t.Fatalf("seed %d, step %d: readable extent %s was dropped", seed, step, extent.ID)
 				}
 			}
 		}
 		f.finishCollection()
-		require.Equal(t, f.listExpectedBlobs(), listBlobs(f.Catalog), "seed %d", seed)
+		require.Equal(t, f.listExpectedExtents(), listExtents(f.Catalog), "seed %d", seed)
 		_, indexed := findFirstRow[numberRow](&f.overlay, retiredTable, "")
 		require.Nil(t, indexed, "seed %d", seed)
 	}
 }
 
 // expireForks returns the stored rows that are read for each fork, from its expiry until it is purged.
-// Each fork pins another version, and the parent has a blob for every tenth one, half of them retired.
+// Each fork pins another version, and the parent has an extent for every tenth one, half of them retired.
 func expireForks(t *testing.T, forkCount int, getExpiry func(index, count int) int64, deletesParent bool) (meanReadCount float64, maxReadCount int) {
 	f := newParentFixture(t, model.ClusterVersion2)
 	for index := range forkCount {
-		f.commitBlobs((index%10+1)/10, (index%20+1)/20)
+		f.commitExtents((index%10+1)/10, (index%20+1)/20)
 		f.addFork(getExpiry(index, forkCount))
 	}
 	f.restart()
@@ -209,14 +209,14 @@ func expireForks(t *testing.T, forkCount int, getExpiry func(index, count int) i
 	}
 	for now := f.GetNextExpiry(); now != 0; now = f.GetNextExpiry() {
 		f.applyCommand(Command{Time: now + 50, Expire: true})
-		for _, released := range f.ListUnsettled(model.RepoID{}, math.MaxInt) {
+		for _, released := range f.ListUnfinalized(model.RepoID{}, math.MaxInt) {
 			f.removePin(released.State.ID)
 			f.applyCommand(Command{Purge: &released.State.ID})
 		}
 		f.finishCollection()
 	}
 	meanReadCount = float64(f.store.readCount) / float64(forkCount)
-	require.Equal(t, f.listExpectedBlobs(), listBlobs(f.Catalog))
+	require.Equal(t, f.listExpectedExtents(), listExtents(f.Catalog))
 	return meanReadCount, f.maxReadCount
 }
 
@@ -241,12 +241,12 @@ func TestCatalog_rowsReadPerForkAreIndependentOfTheNumberOfForks(t *testing.T) {
 	}
 }
 
-func TestCatalog_rowsReadByOneCallAreBoundedBesideManyBlobsAndPins(t *testing.T) {
+func TestCatalog_rowsReadByOneCallAreBoundedBesideManyExtentsAndPins(t *testing.T) {
 	const count = 50_000
 	f := newParentFixture(t, model.ClusterVersion1)
 	var forks []model.RepoID
 	for range count {
-		f.commitBlobs(1, 0)
+		f.commitExtents(1, 0)
 		forks = append(forks, f.addFork(0))
 	}
 	f.restart()
@@ -257,9 +257,9 @@ func TestCatalog_rowsReadByOneCallAreBoundedBesideManyBlobsAndPins(t *testing.T)
 		run          func()
 	}{
 		{"the first command after an upgrade", 2 * maxCollectionSteps, func() { f.applyCommand(Command{OpenStage: 1}) }},
-		{"a push", 5, func() { f.commitBlobs(2, 0) }},
-		{"a compaction", 100, func() { f.commitBlobs(2, 16) }},
-		{"a fork", 50, func() { f.ListVisibleBlobs(f.parent, 32); f.addFork(0) }},
+		{"a push", 5, func() { f.commitExtents(2, 0) }},
+		{"a compaction", 100, func() { f.commitExtents(2, 16) }},
+		{"a fork", 50, func() { f.ListVisibleExtents(f.parent, 32); f.addFork(0) }},
 		{"an unpin", 20, func() { f.removePin(forks[count/2]) }},
 		{"the start of a checkpoint", 5, func() { f.BeginCheckpoint() }},
 		{"a page of names", 30, func() {
@@ -275,7 +275,7 @@ func TestCatalog_rowsReadByOneCallAreBoundedBesideManyBlobsAndPins(t *testing.T)
 		require.LessOrEqual(t, f.store.readCount, call.maxReadCount, call.name)
 	}
 	f.finishCollection()
-	require.Equal(t, f.listExpectedBlobs(), listBlobs(f.Catalog))
+	require.Equal(t, f.listExpectedExtents(), listExtents(f.Catalog))
 }
 
 func TestScanRows_equalsAMapAfterRunsOfDeletions(t *testing.T) {

@@ -47,13 +47,13 @@ type Command struct {
 	RestorePins []PinClaim `msg:"rp,omitempty"`
 	// RecordPins adds each Parent to the PinnedAncestors of its Fork.
 	RecordPins []PinClaim `msg:"ra,omitempty"`
-	// MarkLost lists published blobs that no replica holds after a forced recovery.
-	MarkLost []BlobKey `msg:"ml,omitempty"`
-	// PutReceipt is recorded under Idempotency.
-	PutReceipt []byte `msg:"pr,omitempty"`
-	// Collect continues the search for unreadable blobs that earlier commands left unfinished.
+	// MarkLost lists published extents that no replica holds after a forced recovery.
+	MarkLost []ExtentKey `msg:"ml,omitempty"`
+	// PutIdempotencyRecord is recorded under Idempotency.
+	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
+	// Collect continues the search for unreadable extents that earlier commands left unfinished.
 	Collect bool `msg:"cl,omitempty"`
-	// Expire removes a batch of repositories, receipts and revocations that expired by Time.
+	// Expire removes a batch of repositories, idempotency records and revocations that expired by Time.
 	Expire bool `msg:"ex,omitempty"`
 }
 
@@ -90,11 +90,11 @@ type Effect struct {
 	Change model.Change `msg:"c"`
 	// Data aliases the decoded entry.
 	Data []byte `msg:"d,zerocopy"`
-	// Rows has the bytes of each row blob that the effect adds.
+	// Rows has the bytes of each row extent that the effect adds.
 	Rows []RowBytes `msg:"r,omitempty"`
 }
 
-// RowBytes is the content of a row blob. Data aliases the decoded entry.
+// RowBytes is the content of a row extent. Data aliases the decoded entry.
 type RowBytes struct {
 	Data []byte `msg:"d,zerocopy"`
 }
@@ -120,9 +120,9 @@ type Commit struct {
 
 // Push is what the catalog records of an applied push.
 type Push struct {
-	Result      []byte             `msg:"r,omitempty"`
-	Idempotency *model.Idempotency `msg:"i,omitempty"`
-	Receipt     []byte             `msg:"c,omitempty"`
+	Result            []byte             `msg:"r,omitempty"`
+	Idempotency       *model.Idempotency `msg:"i,omitempty"`
+	IdempotencyRecord []byte             `msg:"c,omitempty"`
 }
 
 // Revocation rejects Token until it expires by itself.
@@ -138,8 +138,8 @@ type RecoveryPhase uint8
 const (
 	// RestoringRevocations refuses namespace tokens, whose revocations are being copied from other shards.
 	RestoringRevocations RecoveryPhase = iota
-	// FindingLostBlobs marks the blobs whose entry a survivor had, but not their file.
-	FindingLostBlobs
+	// FindingLostExtents marks the extents whose entry a survivor had, but not their file.
+	FindingLostExtents
 	// RestoringPins has every shard claim the pins of its forks.
 	RestoringPins
 	// AwaitingShards waits for the other recovered shards, whose claims may also concern this one.
@@ -158,10 +158,10 @@ type Recovery struct {
 // MayLackPins reports whether a fork may still claim a pin, or depend on a lost repository's pin.
 func (r Recovery) MayLackPins() bool { return r.Phase < ReleasingPins }
 
-// BlobKey names a blob that Repo has published.
-type BlobKey struct {
-	Repo model.RepoID `msg:"r"`
-	Blob model.BlobID `msg:"b"`
+// ExtentKey names an extent that Repo has published.
+type ExtentKey struct {
+	Repo   model.RepoID   `msg:"r"`
+	Extent model.ExtentID `msg:"b"`
 }
 
 // PinClaim states that Key.Fork depends on Key.Parent at Seq. With Seq 0 it reads no layer of the

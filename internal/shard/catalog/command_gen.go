@@ -97,75 +97,6 @@ func (z *AddPins) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *BlobKey) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "r"
-	o = append(o, 0x82, 0xa1, 0x72)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
-	}
-	// string "b"
-	o = append(o, 0xa1, 0x62)
-	o, err = z.Blob.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Blob")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *BlobKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "r":
-			bts, err = z.Repo.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Repo")
-				return
-			}
-		case "b":
-			bts, err = z.Blob.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Blob")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *BlobKey) Msgsize() (s int) {
-	s = 1 + 2 + z.Repo.Msgsize() + 2 + z.Blob.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -256,7 +187,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.PutReceipt == nil {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
@@ -558,9 +489,9 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 				// string "b"
 				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0005].Blob.MarshalMsg(o)
+				o, err = z.MarkLost[za0005].Extent.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0005, "Blob")
+					err = msgp.WrapError(err, "MarkLost", za0005, "Extent")
 					return
 				}
 			}
@@ -568,7 +499,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
-			o = msgp.AppendBytes(o, z.PutReceipt)
+			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "cl"
@@ -1076,7 +1007,7 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.MarkLost) >= int(zb0012) {
 				z.MarkLost = (z.MarkLost)[:zb0012]
 			} else {
-				z.MarkLost = make([]BlobKey, zb0012)
+				z.MarkLost = make([]ExtentKey, zb0012)
 			}
 			for za0005 := range z.MarkLost {
 				var zb0013 uint32
@@ -1100,9 +1031,9 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					case "b":
-						bts, err = z.MarkLost[za0005].Blob.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0005].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0005, "Blob")
+							err = msgp.WrapError(err, "MarkLost", za0005, "Extent")
 							return
 						}
 					default:
@@ -1115,9 +1046,9 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "pr":
-			z.PutReceipt, bts, err = msgp.ReadBytesBytes(bts, z.PutReceipt)
+			z.PutIdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.PutIdempotencyRecord)
 			if err != nil {
-				err = msgp.WrapError(err, "PutReceipt")
+				err = msgp.WrapError(err, "PutIdempotencyRecord")
 				return
 			}
 		case "cl":
@@ -1241,9 +1172,9 @@ func (z *Command) Msgsize() (s int) {
 	}
 	s += 3 + msgp.ArrayHeaderSize
 	for za0005 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0005].Repo.Msgsize() + 2 + z.MarkLost[za0005].Blob.Msgsize()
+		s += 1 + 2 + z.MarkLost[za0005].Repo.Msgsize() + 2 + z.MarkLost[za0005].Extent.Msgsize()
 	}
-	s += 3 + msgp.BytesPrefixSize + len(z.PutReceipt) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
+	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
 }
 
@@ -1559,6 +1490,75 @@ func (z *Effect) Msgsize() (s int) {
 	for za0001 := range z.Rows {
 		s += 1 + 2 + msgp.BytesPrefixSize + len(z.Rows[za0001].Data)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ExtentKey) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "r"
+	o = append(o, 0x82, 0xa1, 0x72)
+	o, err = z.Repo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Repo")
+		return
+	}
+	// string "b"
+	o = append(o, 0xa1, 0x62)
+	o, err = z.Extent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Extent")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ExtentKey) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			bts, err = z.Repo.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
+		case "b":
+			bts, err = z.Extent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Extent")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ExtentKey) Msgsize() (s int) {
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + z.Extent.Msgsize()
 	return
 }
 
@@ -1963,7 +1963,7 @@ func (z *Push) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Receipt == nil {
+	if z.IdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
@@ -1993,7 +1993,7 @@ func (z *Push) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
-			o = msgp.AppendBytes(o, z.Receipt)
+			o = msgp.AppendBytes(o, z.IdempotencyRecord)
 		}
 	}
 	return
@@ -2041,9 +2041,9 @@ func (z *Push) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "c":
-			z.Receipt, bts, err = msgp.ReadBytesBytes(bts, z.Receipt)
+			z.IdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.IdempotencyRecord)
 			if err != nil {
-				err = msgp.WrapError(err, "Receipt")
+				err = msgp.WrapError(err, "IdempotencyRecord")
 				return
 			}
 		default:
@@ -2066,7 +2066,7 @@ func (z *Push) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
-	s += 2 + msgp.BytesPrefixSize + len(z.Receipt)
+	s += 2 + msgp.BytesPrefixSize + len(z.IdempotencyRecord)
 	return
 }
 

@@ -51,12 +51,12 @@ func (c *Catalog) applyCommit(command *Command) error {
 	repository := *current
 	c.appendEffect(&repository, &commit.Effect)
 	for _, stage := range commit.Stages {
-		c.closeStage(stage, commit.Effect.Change.AddedBlobs)
+		c.closeStage(stage, commit.Effect.Change.AddedExtents)
 	}
 	for i, push := range commit.Pushes {
 		repository.LastPushAt = command.Time
 		c.attempts.addRecord(attemptRecord{Nonce: command.Attempts[i].Nonce, Index: c.applied}, push.Result)
-		c.putReceipt(push.Idempotency, push.Receipt, command.Time)
+		c.putIdempotencyRecord(push.Idempotency, push.IdempotencyRecord, command.Time)
 	}
 	c.putRepository(&repository)
 	c.observer.OnRepositoryChange(&repository)
@@ -101,7 +101,7 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	state.EffectID = change.EffectID
 	repository.SizeBytes = change.SizeBytes
 	assignIfSet(&state.Lineage, change.Lineage)
-	c.publishBlobs(repository, change)
+	c.publishExtents(repository, change)
 }
 
 // GetLoggedEffects returns the effects of an unreleased repository after the last checkpoint.

@@ -99,7 +99,7 @@ func (c *Catalog) finishFork(command *Command) Outcome {
 		c.appendEffect(&fork, finish.Effect)
 	}
 	c.putRepository(&fork)
-	c.removeRow(makeRepoKey(unsettledTable, finish.Repo))
+	c.removeRow(makeRepoKey(unfinalizedTable, finish.Repo))
 	return c.recordResult(command, appendValue(nil, &fork))
 }
 

@@ -22,7 +22,7 @@ func (c *Catalog) createRepository(command *Command) Outcome {
 	c.insertRow(makeRepoKey(repositoryTable, id), repository)
 	c.scheduleExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, id))
 	if repository.Phase == model.PendingFork {
-		c.insertRow(makeRepoKey(unsettledTable, id), new(numberRow))
+		c.insertRow(makeRepoKey(unfinalizedTable, id), new(numberRow))
 		return Outcome{}
 	}
 	return c.recordResult(command, appendValue(nil, repository))
@@ -74,7 +74,7 @@ func (c *Catalog) markDeleted(repository model.Repository) {
 	repository.Phase = model.Deleted
 	c.putRepository(&repository)
 	if repository.State.Seq > 0 {
-		c.sweepBlobs(string(repository.State.ID[:]), "")
+		c.sweepExtents(string(repository.State.ID[:]), "")
 	}
 	c.releaseIfUnused(&repository)
 	c.observer.OnRepositoryChange(&repository)
@@ -86,23 +86,23 @@ func (c *Catalog) releaseIfUnused(repository *model.Repository) {
 		delete(c.effects, id)
 		delete(c.unpinned, id)
 		c.released = append(c.released, id)
-		c.putRow(makeRepoKey(unsettledTable, id), new(numberRow))
+		c.putRow(makeRepoKey(unfinalizedTable, id), new(numberRow))
 	}
 }
 
 func (c *Catalog) purgeRepository(id model.RepoID) {
 	if repository := c.GetRepository(id); repository != nil && IsReleased(repository) {
-		c.removeRow(makeRepoKey(unsettledTable, id))
+		c.removeRow(makeRepoKey(unfinalizedTable, id))
 		c.removeRow(makeRepoKey(repositoryTable, id))
 	}
 }
 
-// ListUnsettled returns up to limit repositories after afterID that need a step from the shard's leader.
+// ListUnfinalized returns up to limit repositories after afterID that need a step from the shard's leader.
 // A pending fork that nobody is creating needs AbortFork. A released repository needs
 // Unpin in the shard of its parent, if it has one, and then Purge.
-func (c *Catalog) ListUnsettled(afterID model.RepoID, limit int) []*model.Repository {
+func (c *Catalog) ListUnfinalized(afterID model.RepoID, limit int) []*model.Repository {
 	var repositories []*model.Repository
-	for id := range scanRows[numberRow](&c.overlay, unsettledTable, string(afterID[:])+"\x00") {
+	for id := range scanRows[numberRow](&c.overlay, unfinalizedTable, string(afterID[:])+"\x00") {
 		if repositories = append(repositories, c.GetRepository(parseRepoID(id))); len(repositories) == limit {
 			break
 		}

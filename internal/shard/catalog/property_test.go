@@ -41,9 +41,9 @@ func generateCommand(random *rand.Rand, c *Catalog) Command {
 			command.Commit.ExpectedSeq = repository.State.Seq
 		}
 		change := &command.Commit.Effect.Change
-		change.AddedBlobs = []model.Blob{{ID: model.Stage{Index: c.GetAppliedIndex()}.NewBlobID(0)}}
-		if visible := c.ListVisibleBlobs(id, math.MaxInt); len(visible) > 1 {
-			change.RetiredBlobs = []model.BlobID{visible[0].ID}
+		change.AddedExtents = []model.Extent{{ID: model.Stage{Index: c.GetAppliedIndex()}.NewExtentID(0)}}
+		if visible := c.ListVisibleExtents(id, math.MaxInt); len(visible) > 1 {
+			change.RetiredExtents = []model.ExtentID{visible[0].ID}
 		}
 	}
 	return command
@@ -67,7 +67,7 @@ func TestCatalog_checkpointsAreInvisible(t *testing.T) {
 				command.Version = model.ClusterVersion2
 			}
 			require.Equal(t, applyNext(t, expected, command), applyNext(t, actual, command), "seed %d", seed)
-			require.Equal(t, listBlobs(expected), listBlobs(actual), "seed %d", seed)
+			require.Equal(t, listExtents(expected), listExtents(actual), "seed %d", seed)
 		}
 		var running *Checkpoint
 		for range 200 {

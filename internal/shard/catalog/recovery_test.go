@@ -9,10 +9,10 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// replaceBlob commits a compaction that leaves the blob numbered by the new seq.
-func replaceBlob(t *testing.T, c *Catalog, id model.RepoID) {
+// replaceExtent commits a compaction that leaves the extent numbered by the new seq.
+func replaceExtent(t *testing.T, c *Catalog, id model.RepoID) {
 	seq := c.GetRepository(id).State.Seq
-	change := model.Change{AddedBlobs: []model.Blob{{ID: model.BlobID{byte(seq + 1)}}}, RetiredBlobs: []model.BlobID{{byte(seq)}}}
+	change := model.Change{AddedExtents: []model.Extent{{ID: model.ExtentID{byte(seq + 1)}}}, RetiredExtents: []model.ExtentID{{byte(seq)}}}
 	require.NoError(t, applyNext(t, c, Command{Commit: &Commit{Repo: id, ExpectedSeq: seq, Effect: Effect{Change: change}}}).Err)
 }
 
@@ -27,11 +27,11 @@ func releaseRecoveryPins(t *testing.T, c *Catalog) {
 
 func TestRecovery_retainsVersionOfEachEpochUntilItIsClaimed(t *testing.T) {
 	c, id := newCatalogWithRepository(t)
-	replaceBlob(t, c, id)
+	replaceExtent(t, c, id)
 	for epoch := range model.RecoveryEpoch(2) {
 		applyNext(t, c, Command{Recovery: &Recovery{Epoch: epoch + 1}})
-		replaceBlob(t, c, id)
-		replaceBlob(t, c, id)
+		replaceExtent(t, c, id)
+		replaceExtent(t, c, id)
 	}
 	applyNext(t, c, Command{Delete: &id})
 	require.Equal(t, []uint64{1, 3}, c.ListPinnedSeqs(id, 0, 10))
@@ -41,12 +41,12 @@ func TestRecovery_retainsVersionOfEachEpochUntilItIsClaimed(t *testing.T) {
 	applyNext(t, c, Command{RestorePins: []PinClaim{{kept, 1}, {kept, 1}, {dropped, 4}}})
 	releaseRecoveryPins(t, c)
 	require.Equal(t, []uint64{0, 1}, c.ListPinnedSeqs(id, 0, 10))
-	require.Equal(t, []model.Blob{{ID: model.BlobID{1}}}, listBlobs(c))
+	require.Equal(t, []model.Extent{{ID: model.ExtentID{1}}}, listExtents(c))
 
 	applyNext(t, c, Command{Unpin: &kept})
 	applyNext(t, c, Command{Unpin: &dropped})
 	require.True(t, IsReleased(c.GetRepository(id)))
-	require.Empty(t, listBlobs(c))
+	require.Empty(t, listExtents(c))
 }
 
 func TestRecovery_survivesCheckpointAndNeverGoesBack(t *testing.T) {

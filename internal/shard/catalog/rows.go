@@ -10,37 +10,37 @@ import (
 
 // The first byte of a key names its table. Numbers in keys are big-endian.
 const (
-	recoveryKey     = "E" // -> Recovery
-	retiredIndexKey = "V" // -> numberRow (unused); present once retiredTable is maintained
-	attemptLogKey   = "a" // -> attemptLog
-	blobTable       = "b" // repository id, blob id -> blobRow
-	collectionTable = "c" // kind of task, its arguments -> cursorRow
-	retiredTable    = "d" // repository id, RetiredSeq, ^AddedSeq, blob id -> numberRow (unused)
-	receiptTable    = "i" // idempotency key -> receiptRow
-	nameTable       = "n" // name -> model.RepoID
-	pinTable        = "p" // parent id, fork id -> Pin
-	pinnedSeqTable  = "q" // repository id, seq -> numberRow (pin count)
-	repositoryTable = "r" // repository id -> model.Repository
-	stageTable      = "s" // log index -> numberRow (nonce)
-	revocationTable = "t" // token id -> numberRow (unused)
-	unsettledTable  = "u" // id of a pending or released repository -> numberRow (unused)
-	expiryTable     = "x" // time, key of the expiring row -> numberRow (unused)
+	recoveryKey            = "E" // -> Recovery
+	retiredIndexKey        = "V" // -> numberRow (unused); present once retiredTable is maintained
+	attemptLogKey          = "a" // -> attemptLog
+	extentTable            = "b" // repository id, extent id -> extentRow
+	collectionTable        = "c" // kind of task, its arguments -> cursorRow
+	retiredTable           = "d" // repository id, RetiredSeq, ^AddedSeq, extent id -> numberRow (unused)
+	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
+	nameTable              = "n" // name -> model.RepoID
+	pinTable               = "p" // parent id, fork id -> Pin
+	pinnedSeqTable         = "q" // repository id, seq -> numberRow (pin count)
+	repositoryTable        = "r" // repository id -> model.Repository
+	stageTable             = "s" // log index -> numberRow (nonce)
+	revocationTable        = "t" // token id -> numberRow (unused)
+	unfinalizedTable       = "u" // id of a pending or released repository -> numberRow (unused)
+	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)
 )
 
 type numberRow uint64
 
 type cursorRow []byte
 
-// blobRow is a published blob, visible for AddedSeq <= seq < RetiredSeq. RetiredSeq is 0 until then.
-type blobRow struct {
-	Blob       model.Blob `msg:"b"`
-	AddedSeq   uint64     `msg:"a"`
-	RetiredSeq uint64     `msg:"r,omitempty"`
-	// IsLost lets a replica count as complete without the blob.
+// extentRow is a published extent, visible for AddedSeq <= seq < RetiredSeq. RetiredSeq is 0 until then.
+type extentRow struct {
+	Extent     model.Extent `msg:"b"`
+	AddedSeq   uint64       `msg:"a"`
+	RetiredSeq uint64       `msg:"r,omitempty"`
+	// IsLost lets a replica count as complete without the extent.
 	IsLost bool `msg:"l,omitempty"`
 }
 
-type receiptRow struct {
+type idempotencyRecordRow struct {
 	Fingerprint [16]byte `msg:"f"`
 	Data        []byte   `msg:"d"`
 }
@@ -71,17 +71,17 @@ func makeRepoKey(table string, id model.RepoID) string { return table + string(i
 
 func makePinKey(key PinKey) string { return makeRepoKey(pinTable, key.Parent) + string(key.Fork[:]) }
 
-func makeBlobKey(repo model.RepoID, blob model.BlobID) string {
-	return makeRepoKey(blobTable, repo) + string(blob[:])
+func makeExtentKey(repo model.RepoID, extent model.ExtentID) string {
+	return makeRepoKey(extentTable, repo) + string(extent[:])
 }
 
-func makeRetiredKey(repo model.RepoID, row *blobRow) string {
-	return appendNumber(appendNumber(makeRepoKey(retiredTable, repo), row.RetiredSeq), ^row.AddedSeq) + string(row.Blob.ID[:])
+func makeRetiredKey(repo model.RepoID, row *extentRow) string {
+	return appendNumber(appendNumber(makeRepoKey(retiredTable, repo), row.RetiredSeq), ^row.AddedSeq) + string(row.Extent.ID[:])
 }
 
-// parseRetiredBlob returns the blob id at the end of a key of retiredTable.
-func parseRetiredBlob(key string) model.BlobID {
-	return model.BlobID([]byte(key[len(key)-len(model.BlobID{}):]))
+// parseRetiredExtent returns the extent id at the end of a key of retiredTable.
+func parseRetiredExtent(key string) model.ExtentID {
+	return model.ExtentID([]byte(key[len(key)-len(model.ExtentID{}):]))
 }
 
 func makeExpiryKey(expiresAt int64, key string) string {

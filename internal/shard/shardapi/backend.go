@@ -24,22 +24,22 @@ type Backend interface {
 	// Advertise lists the refs. A refLimit of 0 means no limit. With forPush it refuses a
 	// read-only repository and a full disk.
 	Advertise(ctx context.Context, target Target, forPush bool, refLimit int) (*Advertisement, error)
-	// Fetch answers a git-upload-pack request. It sets call.Witness itself.
+	// Fetch answers a git-upload-pack request. It sets call.TermReport itself.
 	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)
 	// ReadEvents returns the ref events after afterSeq, waiting a few seconds for the first.
 	ReadEvents(ctx context.Context, target Target, afterSeq uint64) (*actorapi.EventsResponse, error)
-	// Browse sends an HTTP request to the content handler of the repository's actor and
+	// RequestContent sends an HTTP request to the content handler of the repository's actor and
 	// returns its streamed response. requestURI is a path and query, such as "/log?ref=main".
-	Browse(ctx context.Context, target Target, requestURI string, body []byte) (*http.Response, error)
+	RequestContent(ctx context.Context, target Target, requestURI string, body []byte) (*http.Response, error)
 
 	// RevokeToken returns once no node accepts token. The record is kept until expiresAt,
 	// in Unix milliseconds.
 	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error
-	// GetReceipt returns the receipt recorded under idempotency in the shard of name, or nil.
-	GetReceipt(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error)
-	// PutReceipt records receipt unless one exists, and returns the recorded one.
-	PutReceipt(ctx context.Context, name string, idempotency model.Idempotency, receipt []byte) ([]byte, error)
+	// GetIdempotencyRecord returns the record stored under idempotency in the shard of name, or nil.
+	GetIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error)
+	// PutIdempotencyRecord records idempotencyRecord unless one exists, and returns the recorded one.
+	PutIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error)
 	// ListHotRepositories returns the cluster's busiest repositories, busiest first.
 	ListHotRepositories(ctx context.Context) []RepoRate
 }

@@ -52,16 +52,16 @@ type UploadResponse struct {
 
 // AdvertiseCall holds the arguments of Backend.Advertise.
 type AdvertiseCall struct {
-	Target   Target
-	ForPush  bool
-	RefLimit int
-	Witness  model.Witness
+	Target     Target
+	ForPush    bool
+	RefLimit   int
+	TermReport model.TermReport `msg:"Witness"`
 }
 
-// WitnessCall names the shard of GetWitness.
+// TermReportCall names the shard of GetTermReport.
 //
-//msgp:tuple WitnessCall
-type WitnessCall struct {
+//msgp:tuple TermReportCall
+type TermReportCall struct {
 	Shard model.ShardID
 }
 
@@ -77,12 +77,12 @@ type FetchCall struct {
 	ProtocolV2 bool
 	Body       []byte
 	// OmitsPack is that of actorapi.FetchRequest.
-	OmitsPack bool `msg:",omitempty"`
-	Witness   model.Witness
+	OmitsPack  bool             `msg:",omitempty"`
+	TermReport model.TermReport `msg:"Witness"`
 }
 
-// BrowseCall holds the arguments of Backend.Browse.
-type BrowseCall struct {
+// ContentCall holds the arguments of Backend.RequestContent.
+type ContentCall struct {
 	Target     Target
 	RequestURI string
 	Body       []byte
@@ -116,18 +116,18 @@ type RevokeCall struct {
 	ExpiresAt int64
 }
 
-// ReceiptCall reads the receipt under Idempotency, after recording Receipt if Put is set.
-type ReceiptCall struct {
-	Name        string
-	Idempotency model.Idempotency
-	Put         bool
-	Receipt     []byte
+// IdempotencyRecordCall reads the idempotency record under Idempotency, after recording IdempotencyRecord if Put is set.
+type IdempotencyRecordCall struct {
+	Name              string
+	Idempotency       model.Idempotency
+	Put               bool
+	IdempotencyRecord []byte `msg:"Receipt"`
 }
 
-// ReceiptResponse is a receipt, if Found.
-type ReceiptResponse struct {
-	Found   bool
-	Receipt []byte
+// IdempotencyRecordResponse is an idempotency record, if Found.
+type IdempotencyRecordResponse struct {
+	Found             bool
+	IdempotencyRecord []byte `msg:"Receipt"`
 }
 
 const maxRepoRates = 10

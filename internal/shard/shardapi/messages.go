@@ -58,10 +58,10 @@ type PushRequest struct {
 	// Pack is a complete pack that travels in the log. A larger one is in
 	// Spool, which the gateway may still be writing.
 	Pack  []byte
-	Spool *model.Blob
-	// With Idempotency, an applied push records Receipt for Backend.GetReceipt.
-	Idempotency *model.Idempotency
-	Receipt     []byte
+	Spool *model.Extent
+	// With Idempotency, an applied push records IdempotencyRecord for Backend.GetIdempotencyRecord.
+	Idempotency       *model.Idempotency
+	IdempotencyRecord []byte `msg:"Receipt"`
 }
 
 // Placement lists the nodes of a repository's shard.

@@ -28,9 +28,9 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.RefLimit)
 	// string "Witness"
 	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
-	o, err = z.Witness.MarshalMsg(o)
+	o, err = z.TermReport.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Witness")
+		err = msgp.WrapError(err, "TermReport")
 		return
 	}
 	return
@@ -73,9 +73,9 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Witness":
-			bts, err = z.Witness.UnmarshalMsg(bts)
+			bts, err = z.TermReport.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Witness")
+				err = msgp.WrapError(err, "TermReport")
 				return
 			}
 		default:
@@ -92,7 +92,7 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.Witness.Msgsize()
+	s = 1 + 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
 	return
 }
 
@@ -288,80 +288,6 @@ func (z *Advertisement) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *BrowseCall) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Target"
-	o = append(o, 0x83, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	// string "RequestURI"
-	o = append(o, 0xaa, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x55, 0x52, 0x49)
-	o = msgp.AppendString(o, z.RequestURI)
-	// string "Body"
-	o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
-	o = msgp.AppendBytes(o, z.Body)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *BrowseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Target":
-			bts, err = z.Target.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Target")
-				return
-			}
-		case "RequestURI":
-			z.RequestURI, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "RequestURI")
-				return
-			}
-		case "Body":
-			z.Body, bts, err = msgp.ReadBytesBytes(bts, z.Body)
-			if err != nil {
-				err = msgp.WrapError(err, "Body")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *BrowseCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.StringPrefixSize + len(z.RequestURI) + 5 + msgp.BytesPrefixSize + len(z.Body)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -474,6 +400,80 @@ func (z *ChangeCall) Msgsize() (s int) {
 		s += z.Idempotency.Msgsize()
 	}
 	s += 9 + z.Settings.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ContentCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Target"
+	o = append(o, 0x83, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+	o, err = z.Target.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Target")
+		return
+	}
+	// string "RequestURI"
+	o = append(o, 0xaa, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x55, 0x52, 0x49)
+	o = msgp.AppendString(o, z.RequestURI)
+	// string "Body"
+	o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
+	o = msgp.AppendBytes(o, z.Body)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ContentCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Target":
+			bts, err = z.Target.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Target")
+				return
+			}
+		case "RequestURI":
+			z.RequestURI, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequestURI")
+				return
+			}
+		case "Body":
+			z.Body, bts, err = msgp.ReadBytesBytes(bts, z.Body)
+			if err != nil {
+				err = msgp.WrapError(err, "Body")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ContentCall) Msgsize() (s int) {
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.StringPrefixSize + len(z.RequestURI) + 5 + msgp.BytesPrefixSize + len(z.Body)
 	return
 }
 
@@ -862,9 +862,9 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "Witness"
 		o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
-		o, err = z.Witness.MarshalMsg(o)
+		o, err = z.TermReport.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Witness")
+			err = msgp.WrapError(err, "TermReport")
 			return
 		}
 	}
@@ -914,9 +914,9 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Witness":
-			bts, err = z.Witness.UnmarshalMsg(bts)
+			bts, err = z.TermReport.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Witness")
+				err = msgp.WrapError(err, "TermReport")
 				return
 			}
 		default:
@@ -933,7 +933,151 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 8 + z.Witness.Msgsize()
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 8 + z.TermReport.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IdempotencyRecordCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "Name"
+	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Idempotency"
+	o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
+	o, err = z.Idempotency.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Idempotency")
+		return
+	}
+	// string "Put"
+	o = append(o, 0xa3, 0x50, 0x75, 0x74)
+	o = msgp.AppendBool(o, z.Put)
+	// string "Receipt"
+	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
+	o = msgp.AppendBytes(o, z.IdempotencyRecord)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IdempotencyRecordCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Idempotency":
+			bts, err = z.Idempotency.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Idempotency")
+				return
+			}
+		case "Put":
+			z.Put, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Put")
+				return
+			}
+		case "Receipt":
+			z.IdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.IdempotencyRecord)
+			if err != nil {
+				err = msgp.WrapError(err, "IdempotencyRecord")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IdempotencyRecordCall) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 12 + z.Idempotency.Msgsize() + 4 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.IdempotencyRecord)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *IdempotencyRecordResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Found"
+	o = append(o, 0x82, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
+	o = msgp.AppendBool(o, z.Found)
+	// string "Receipt"
+	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
+	o = msgp.AppendBytes(o, z.IdempotencyRecord)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IdempotencyRecordResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Found":
+			z.Found, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Found")
+				return
+			}
+		case "Receipt":
+			z.IdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.IdempotencyRecord)
+			if err != nil {
+				err = msgp.WrapError(err, "IdempotencyRecord")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *IdempotencyRecordResponse) Msgsize() (s int) {
+	s = 1 + 6 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.IdempotencyRecord)
 	return
 }
 
@@ -1525,7 +1669,7 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		// string "Receipt"
 		o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
-		o = msgp.AppendBytes(o, z.Receipt)
+		o = msgp.AppendBytes(o, z.IdempotencyRecord)
 	}
 	return
 }
@@ -1625,7 +1769,7 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Spool = nil
 			} else {
 				if z.Spool == nil {
-					z.Spool = new(model.Blob)
+					z.Spool = new(model.Extent)
 				}
 				bts, err = z.Spool.UnmarshalMsg(bts)
 				if err != nil {
@@ -1651,9 +1795,9 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Receipt":
-			z.Receipt, bts, err = msgp.ReadBytesBytes(bts, z.Receipt)
+			z.IdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.IdempotencyRecord)
 			if err != nil {
-				err = msgp.WrapError(err, "Receipt")
+				err = msgp.WrapError(err, "IdempotencyRecord")
 				return
 			}
 		default:
@@ -1690,151 +1834,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
-	s += 8 + msgp.BytesPrefixSize + len(z.Receipt)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ReceiptCall) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Name"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Idempotency"
-	o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
-	o, err = z.Idempotency.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Idempotency")
-		return
-	}
-	// string "Put"
-	o = append(o, 0xa3, 0x50, 0x75, 0x74)
-	o = msgp.AppendBool(o, z.Put)
-	// string "Receipt"
-	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
-	o = msgp.AppendBytes(o, z.Receipt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReceiptCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Name":
-			z.Name, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Name")
-				return
-			}
-		case "Idempotency":
-			bts, err = z.Idempotency.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Idempotency")
-				return
-			}
-		case "Put":
-			z.Put, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Put")
-				return
-			}
-		case "Receipt":
-			z.Receipt, bts, err = msgp.ReadBytesBytes(bts, z.Receipt)
-			if err != nil {
-				err = msgp.WrapError(err, "Receipt")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ReceiptCall) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 12 + z.Idempotency.Msgsize() + 4 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Receipt)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *ReceiptResponse) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Found"
-	o = append(o, 0x82, 0xa5, 0x46, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendBool(o, z.Found)
-	// string "Receipt"
-	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
-	o = msgp.AppendBytes(o, z.Receipt)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ReceiptResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "Found":
-			z.Found, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Found")
-				return
-			}
-		case "Receipt":
-			z.Receipt, bts, err = msgp.ReadBytesBytes(bts, z.Receipt)
-			if err != nil {
-				err = msgp.WrapError(err, "Receipt")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *ReceiptResponse) Msgsize() (s int) {
-	s = 1 + 6 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.Receipt)
+	s += 8 + msgp.BytesPrefixSize + len(z.IdempotencyRecord)
 	return
 }
 
@@ -2284,6 +2284,46 @@ func (z *Target) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *TermReportCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TermReportCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	bts, err = z.Shard.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TermReportCall) Msgsize() (s int) {
+	s = 1 + z.Shard.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z UploadResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -2341,46 +2381,6 @@ func (z *UploadResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z UploadResponse) Msgsize() (s int) {
 	s = 1 + 7 + msgp.Uint64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *WitnessCall) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o, err = z.Shard.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *WitnessCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	bts, err = z.Shard.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *WitnessCall) Msgsize() (s int) {
-	s = 1 + z.Shard.Msgsize()
 	return
 }
 

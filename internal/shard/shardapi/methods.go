@@ -8,30 +8,30 @@ import (
 
 // The methods that a shard's leader serves to gateways.
 var (
-	Create       = transport.NewMethod[CreateCall, WriteResponse](90).WithTimeout(transport.WorkTimeout)
-	Get          = transport.NewMethod[Target, model.Repository](91).WithTimeout(transport.ShortTimeout)
-	GetPlacement = transport.NewMethod[Target, Placement](92).WithTimeout(transport.ShortTimeout)
-	Update       = transport.NewMethod[ChangeCall, WriteResponse](93).WithTimeout(transport.ShortTimeout)
-	Delete       = transport.NewMethod[ChangeCall, WriteResponse](94).WithTimeout(transport.ShortTimeout)
-	List         = transport.NewMethod[ListCall, Repositories](95).WithTimeout(transport.ShortTimeout)
-	Advertise    = transport.NewMethod[AdvertiseCall, AdvertiseResponse](96).WithTimeout(transport.WorkTimeout)
-	Fetch        = transport.NewMethod[FetchCall, actorapi.FetchResponse](97)
-	Upload       = transport.NewMethod[PushCall, UploadResponse](98)
-	Push         = transport.NewMethod[PushCall, WriteResponse](99).WithTimeout(transport.WorkTimeout)
-	Resolve      = transport.NewMethod[ResolveCall, WriteResponse](100).WithTimeout(transport.ShortTimeout)
-	ReadEvents   = transport.NewMethod[EventsCall, actorapi.EventsResponse](101).WithTimeout(transport.WorkTimeout)
-	RevokeToken  = transport.NewMethod[RevokeCall, actorapi.Empty](102).WithTimeout(transport.ShortTimeout)
-	Receipt      = transport.NewMethod[ReceiptCall, ReceiptResponse](103).WithTimeout(transport.ShortTimeout)
+	Create            = transport.NewMethod[CreateCall, WriteResponse](90).WithTimeout(transport.WorkTimeout)
+	Get               = transport.NewMethod[Target, model.Repository](91).WithTimeout(transport.ShortTimeout)
+	GetPlacement      = transport.NewMethod[Target, Placement](92).WithTimeout(transport.ShortTimeout)
+	Update            = transport.NewMethod[ChangeCall, WriteResponse](93).WithTimeout(transport.ShortTimeout)
+	Delete            = transport.NewMethod[ChangeCall, WriteResponse](94).WithTimeout(transport.ShortTimeout)
+	List              = transport.NewMethod[ListCall, Repositories](95).WithTimeout(transport.ShortTimeout)
+	Advertise         = transport.NewMethod[AdvertiseCall, AdvertiseResponse](96).WithTimeout(transport.WorkTimeout)
+	Fetch             = transport.NewMethod[FetchCall, actorapi.FetchResponse](97)
+	Upload            = transport.NewMethod[PushCall, UploadResponse](98)
+	Push              = transport.NewMethod[PushCall, WriteResponse](99).WithTimeout(transport.WorkTimeout)
+	Resolve           = transport.NewMethod[ResolveCall, WriteResponse](100).WithTimeout(transport.ShortTimeout)
+	ReadEvents        = transport.NewMethod[EventsCall, actorapi.EventsResponse](101).WithTimeout(transport.WorkTimeout)
+	RevokeToken       = transport.NewMethod[RevokeCall, actorapi.Empty](102).WithTimeout(transport.ShortTimeout)
+	IdempotencyRecord = transport.NewMethod[IdempotencyRecordCall, IdempotencyRecordResponse](103).WithTimeout(transport.ShortTimeout)
 )
 
 // ListHotRepositories returns the busiest repositories that one node owns.
 var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104).WithTimeout(transport.ShortTimeout)
 
-// GetWitness returns the term of any replica, or zero if it may not answer a ReadIndex round.
-var GetWitness = transport.NewMethod[WitnessCall, model.Witness](105)
+// GetTermReport returns the term of any replica, or zero if it may not answer a ReadIndex round.
+var GetTermReport = transport.NewMethod[TermReportCall, model.TermReport](105)
 
-// BrowsePath is the internal HTTP path that takes an encoded BrowseCall.
-const BrowsePath = "/browse"
+// ContentPath is the internal HTTP path that takes an encoded ContentCall.
+const ContentPath = "/browse"
 
 // Routable is a pointer to a request that belongs to one shard.
 type Routable[Request any] interface {
@@ -68,7 +68,7 @@ func (c *FetchCall) FindShard(shardCount int) model.ShardID { return c.Target.Fi
 func (c *EventsCall) FindShard(shardCount int) model.ShardID { return c.Target.FindShard(shardCount) }
 
 // FindShard implements Routable.
-func (c *ReceiptCall) FindShard(shardCount int) model.ShardID {
+func (c *IdempotencyRecordCall) FindShard(shardCount int) model.ShardID {
 	return model.FindShard(c.Name, shardCount)
 }
 

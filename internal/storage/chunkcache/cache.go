@@ -1,6 +1,6 @@
-// Package chunkcache makes any blob of the cluster readable as a local file. A replica's
-// own file is used in place; any other blob is a sparse file whose chunks are fetched on demand.
-// The cache also holds the node-local blobs that this node's workers create.
+// Package chunkcache makes any extent of the cluster readable as a local file. A replica's
+// own file is used in place; any other extent is a sparse file whose chunks are fetched on demand.
+// The cache also holds the node-local extents that this node's workers create.
 //
 // Cache runs in the node. Client runs in a worker and reads the same files directly.
 package chunkcache
@@ -30,14 +30,14 @@ type Config struct {
 	// Directory belongs to the cache. Its content does not survive a restart.
 	Directory string
 	// MaxBytes limits disk use. It is exceeded only by files that are being read and by
-	// this node's own blobs that were used within the last minute.
+	// this node's own extents that were used within the last minute.
 	MaxBytes int64
 	Store    *filestore.Store
 	Network  *transport.Network
 	Nodes    model.Directory
 }
 
-// Cache is a node's set of cached and node-local blobs. It is safe for concurrent use.
+// Cache is a node's set of cached and node-local extents. It is safe for concurrent use.
 type Cache struct {
 	config      Config
 	lifetime    context.Context
@@ -47,11 +47,11 @@ type Cache struct {
 	estimatedBytes atomic.Int64
 	evictionSignal wait.Signal
 	prefetcher     prefetcher
-	// lastOriginRead is when a chunk of one of this node's own blobs was last sent.
+	// lastOriginRead is when a chunk of one of this node's own extents was last sent.
 	lastOriginRead atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
-	files map[model.Blob]*chunkfile.File
+	files map[model.Extent]*chunkfile.File
 }
 
 // Open empties config.Directory and serves the cache to the other nodes.
@@ -66,8 +66,8 @@ func Open(config Config) (*Cache, error) {
 	c := &Cache{
 		config:         config,
 		evictionSignal: wait.NewSignal(),
-		prefetcher:     prefetcher{callCounts: map[model.Blob]int{}, queue: make(chan model.Blob, maxQueuedPrefetches)},
-		files:          map[model.Blob]*chunkfile.File{},
+		prefetcher:     prefetcher{callCounts: map[model.Extent]int{}, queue: make(chan model.Extent, maxQueuedPrefetches)},
+		files:          map[model.Extent]*chunkfile.File{},
 	}
 	for _, directory := range []string{c.getFileDirectory(), c.getTemporaryDirectory()} {
 		if err := os.RemoveAll(directory); err != nil {
@@ -86,7 +86,7 @@ func (c *Cache) Close() {
 	c.endLifetime()
 	c.background.Wait()
 	for _, entry := range c.listEntries() {
-		c.removeFile(entry.blob, entry.file)
+		c.removeFile(entry.extent, entry.file)
 	}
 }
 
@@ -94,33 +94,33 @@ func (c *Cache) getFileDirectory() string { return filepath.Join(c.config.Direct
 
 func (c *Cache) getTemporaryDirectory() string { return filepath.Join(c.config.Directory, "tmp") }
 
-// Acquire returns the local file of blob. The caller loads the chunks it needs and
-// releases the file. The blob's holders keep it until then, even if it is retired.
-func (c *Cache) Acquire(blob model.Blob) (*chunkfile.File, error) {
-	if file := c.acquireExisting(blob); file != nil {
+// Acquire returns the local file of extent. The caller loads the chunks it needs and
+// releases the file. The extent's holders keep it until then, even if it is retired.
+func (c *Cache) Acquire(extent model.Extent) (*chunkfile.File, error) {
+	if file := c.acquireExisting(extent); file != nil {
 		return file, nil
 	}
-	if c.isOwn(blob) {
-		return nil, status.Errorf(status.Unavailable, "node-local blob %s has expired on node %d", blob.ID, blob.Node)
+	if c.isOwn(extent) {
+		return nil, status.Errorf(status.Unavailable, "node-local extent %s has expired on node %d", extent.ID, extent.Node)
 	}
 	fetch := func(ctx context.Context, index int, store func(chunkfile.Chunk) error) error {
-		return c.fillChunk(ctx, blob, index, store)
+		return c.fillChunk(ctx, extent, index, store)
 	}
-	created, err := chunkfile.CreateSparse(c.getFileDirectory(), blob.Size, fetch)
+	created, err := chunkfile.CreateSparse(c.getFileDirectory(), extent.Size, fetch)
 	if err != nil {
-		return nil, status.Errorf(status.Unavailable, "create cache file of %d bytes for blob %s: %v", blob.Size, blob.ID, err)
+		return nil, status.Errorf(status.Unavailable, "create cache file of %d bytes for extent %s: %v", extent.Size, extent.ID, err)
 	}
-	file := c.addFile(blob, created)
-	if isNodeLocal(blob.ID) && blob.Size > chunkfile.ChunkBytes {
+	file := c.addFile(extent, created)
+	if isNodeLocal(extent.ID) && extent.Size > chunkfile.ChunkBytes {
 		c.startCopy(file)
 	}
 	return file, nil
 }
 
-// acquireExisting returns the cache's or the replica's file of blob, or nil.
-func (c *Cache) acquireExisting(blob model.Blob) *chunkfile.File {
+// acquireExisting returns the cache's or the replica's file of extent, or nil.
+func (c *Cache) acquireExisting(extent model.Extent) *chunkfile.File {
 	c.mutex.Lock()
-	file := c.files[blob]
+	file := c.files[extent]
 	if file != nil {
 		file.Retain()
 	}
@@ -129,30 +129,30 @@ func (c *Cache) acquireExisting(blob model.Blob) *chunkfile.File {
 		if file.IsLinked() {
 			return file
 		}
-		c.removeFile(blob, file)
+		c.removeFile(extent, file)
 		file.Release()
 	}
-	if isNodeLocal(blob.ID) || blob.IsRows() {
+	if isNodeLocal(extent.ID) || extent.IsRows() {
 		return nil
 	}
-	file, err := c.config.Store.Acquire(blob.ID)
-	if err == nil && file.Size() != blob.Size {
+	file, err := c.config.Store.Acquire(extent.ID)
+	if err == nil && file.Size() != extent.Size {
 		file.Release()
 		return nil
 	}
 	return file
 }
 
-// addFile takes over created and returns a new reference to the registered file of blob.
-func (c *Cache) addFile(blob model.Blob, created *chunkfile.File) *chunkfile.File {
+// addFile takes over created and returns a new reference to the registered file of extent.
+func (c *Cache) addFile(extent model.Extent, created *chunkfile.File) *chunkfile.File {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if existing := c.files[blob]; existing != nil {
+	if existing := c.files[extent]; existing != nil {
 		os.Remove(created.Path())
 		created.Release()
 		return existing.Retain()
 	}
-	c.files[blob] = created
+	c.files[extent] = created
 	if len(c.files) > maxFileCount {
 		c.evictionSignal.Notify()
 	}
@@ -160,11 +160,11 @@ func (c *Cache) addFile(blob model.Blob, created *chunkfile.File) *chunkfile.Fil
 }
 
 // removeFile unlinks a file if it is still registered. Its readers are not affected.
-func (c *Cache) removeFile(blob model.Blob, file *chunkfile.File) {
+func (c *Cache) removeFile(extent model.Extent, file *chunkfile.File) {
 	c.mutex.Lock()
-	registered := c.files[blob] == file
+	registered := c.files[extent] == file
 	if registered {
-		delete(c.files, blob)
+		delete(c.files, extent)
 	}
 	c.mutex.Unlock()
 	if registered {
@@ -173,10 +173,10 @@ func (c *Cache) removeFile(blob model.Blob, file *chunkfile.File) {
 	}
 }
 
-// Holds reports whether this node has a file for blob, and counts as a use of it: a blob
+// Holds reports whether this node has a file for extent, and counts as a use of it: an extent
 // that this node created stays for at least another minute.
-func (c *Cache) Holds(blob model.Blob) bool {
-	file := c.acquireExisting(blob)
+func (c *Cache) Holds(extent model.Extent) bool {
+	file := c.acquireExisting(extent)
 	if file != nil {
 		file.Release()
 	}

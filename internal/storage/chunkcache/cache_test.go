@@ -57,19 +57,19 @@ func startNodes(t *testing.T, nodeCount int) []testNode {
 	return nodes
 }
 
-func (n testNode) writeBlob(t *testing.T, id model.BlobID, content []byte) model.Blob {
+func (n testNode) writeExtent(t *testing.T, id model.ExtentID, content []byte) model.Extent {
 	writer, err := n.client.Create(t.Context(), id)
 	require.NoError(t, err)
 	defer writer.Abort()
 	_, err = writer.Write(content)
 	require.NoError(t, err)
-	blob, err := writer.Commit()
+	extent, err := writer.Commit()
 	require.NoError(t, err)
-	return blob
+	return extent
 }
 
-func (n testNode) openBlob(t *testing.T, blob model.Blob) *File {
-	file, err := n.client.Open(t.Context(), blob)
+func (n testNode) openExtent(t *testing.T, extent model.Extent) *File {
+	file, err := n.client.Open(t.Context(), extent)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, file.Close()) })
 	return file
@@ -94,14 +94,14 @@ func readCounter(t *testing.T, counter prometheus.Counter) int64 {
 
 func TestCache_holderSendsEachByteOnceToAllNodes(t *testing.T) {
 	nodes := startNodes(t, 11)
-	for role, id := range map[string]model.BlobID{"replica": testStage.NewBlobID(0), "origin": newLocalID(true)} {
-		blob := nodes[0].writeBlob(t, id, testContent)
+	for role, id := range map[string]model.ExtentID{"replica": testStage.NewExtentID(0), "origin": newLocalID(true)} {
+		extent := nodes[0].writeExtent(t, id, testContent)
 		sentBytes := chunkfile.SentBytes.WithLabelValues(role)
 		sentBefore, failuresBefore := readCounter(t, sentBytes), readCounter(t, peerFailures)
 		var group errgroup.Group
 		mappings := make([][]byte, len(nodes))
 		for index, node := range nodes {
-			file := node.openBlob(t, blob)
+			file := node.openExtent(t, extent)
 			group.Go(func() (err error) {
 				mappings[index], err = file.Map()
 				return err
@@ -113,10 +113,10 @@ func TestCache_holderSendsEachByteOnceToAllNodes(t *testing.T) {
 		}
 		// On an overloaded machine a peer may time out. Its reader then asks the holder for one chunk.
 		sent, failureCount := readCounter(t, sentBytes)-sentBefore, readCounter(t, peerFailures)-failuresBefore
-		require.InDelta(t, blob.Size, sent, float64(failureCount*chunkfile.ChunkBytes))
-		require.Less(t, sent, int64(len(nodes)/2)*blob.Size)
+		require.InDelta(t, extent.Size, sent, float64(failureCount*chunkfile.ChunkBytes))
+		require.Less(t, sent, int64(len(nodes)/2)*extent.Size)
 	}
-	require.Equal(t, 1, nodes[0].countFiles(), "the replica's blob is used in place")
+	require.Equal(t, 1, nodes[0].countFiles(), "the replica's extent is used in place")
 }
 
 func TestCache_failedPeersFallBackToHolder(t *testing.T) {
@@ -124,14 +124,14 @@ func TestCache_failedPeersFallBackToHolder(t *testing.T) {
 	for _, node := range nodes[2:] {
 		node.config.Network.Close()
 	}
-	for _, id := range []model.BlobID{testStage.NewBlobID(0), newLocalID(true)} {
-		requireContent(t, nodes[1].openBlob(t, nodes[0].writeBlob(t, id, testContent)))
+	for _, id := range []model.ExtentID{testStage.NewExtentID(0), newLocalID(true)} {
+		requireContent(t, nodes[1].openExtent(t, nodes[0].writeExtent(t, id, testContent)))
 	}
 }
 
 func TestFile_ReadAt_survivesLossOfCacheFile(t *testing.T) {
 	nodes := startNodes(t, 2)
-	file := nodes[1].openBlob(t, nodes[0].writeBlob(t, testStage.NewBlobID(0), testContent))
+	file := nodes[1].openExtent(t, nodes[0].writeExtent(t, testStage.NewExtentID(0), testContent))
 	faults := []func(){
 		func() {},
 		file.closeDescriptor,
@@ -158,23 +158,23 @@ func TestFile_ReadAt_survivesLossOfCacheFile(t *testing.T) {
 
 func TestFile_damagedOnlyCopyIsNeverReturned(t *testing.T) {
 	nodes := startNodes(t, 2)
-	for _, id := range []model.BlobID{testStage.NewBlobID(0), newLocalID(true)} {
-		blob := nodes[0].writeBlob(t, id, testContent)
-		original := nodes[0].openBlob(t, blob)
+	for _, id := range []model.ExtentID{testStage.NewExtentID(0), newLocalID(true)} {
+		extent := nodes[0].writeExtent(t, id, testContent)
+		original := nodes[0].openExtent(t, extent)
 		filetest.FlipBit(t, original.content.file.Name(), 100)
-		// The second node opens the blob after the damage, because that may start a copy.
-		for _, file := range []*File{original, nodes[1].openBlob(t, blob)} {
+		// The second node opens the extent after the damage, because that may start a copy.
+		for _, file := range []*File{original, nodes[1].openExtent(t, extent)} {
 			_, err := file.ReadAt(make([]byte, 1), 100)
 			require.Equal(t, status.Unavailable, status.GetCode(err))
 		}
-		require.Equal(t, !isNodeLocal(id), nodes[0].Holds(blob))
+		require.Equal(t, !isNodeLocal(id), nodes[0].Holds(extent))
 	}
 }
 
 func TestFile_damageAfterFirstUseIsDetectedAndRepaired(t *testing.T) {
 	nodes := startNodes(t, 2)
-	blob := nodes[0].writeBlob(t, testStage.NewBlobID(0), testContent)
-	file := nodes[1].openBlob(t, blob)
+	extent := nodes[0].writeExtent(t, testStage.NewExtentID(0), testContent)
+	file := nodes[1].openExtent(t, extent)
 	requireContent(t, file)
 	path := nodes[1].listEntries()[0].file.Path()
 	filetest.FlipBit(t, path, chunkfile.ChunkBytes)
@@ -185,10 +185,10 @@ func TestFile_damageAfterFirstUseIsDetectedAndRepaired(t *testing.T) {
 	_, err := file.Map()
 	require.NoError(t, err)
 	require.NoError(t, file.VerifyMapping())
-	filetest.FlipBit(t, path, blob.Size-1)
+	filetest.FlipBit(t, path, extent.Size-1)
 	require.ErrorIs(t, file.VerifyMapping(), chunkfile.ErrDamaged)
 
-	repaired, err := nodes[1].openBlob(t, blob).Map()
+	repaired, err := nodes[1].openExtent(t, extent).Map()
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(testContent, repaired))
 	require.ErrorContains(t, file.VerifyMapping(), "modified while it was mapped")
@@ -196,23 +196,23 @@ func TestFile_damageAfterFirstUseIsDetectedAndRepaired(t *testing.T) {
 	require.ErrorIs(t, file.VerifyMapping(), chunkfile.ErrDamaged)
 }
 
-func TestCreate_repeatedIDReplacesBlob(t *testing.T) {
+func TestCreate_repeatedIDReplacesExtent(t *testing.T) {
 	node := startNodes(t, 1)[0]
 	for _, content := range []string{"first", "other", ""} {
-		file := node.openBlob(t, node.writeBlob(t, testStage.NewBlobID(0), []byte(content)))
+		file := node.openExtent(t, node.writeExtent(t, testStage.NewExtentID(0), []byte(content)))
 		require.NoError(t, iotest.TestReader(io.NewSectionReader(file, 0, file.Size()), []byte(content)))
-		require.True(t, node.config.Store.Has(testStage.NewBlobID(0)))
+		require.True(t, node.config.Store.Has(testStage.NewExtentID(0)))
 	}
 }
 
 func TestFollow_readsDuringUpload(t *testing.T) {
 	nodes := startNodes(t, 2)
-	id := testStage.NewBlobID(0)
+	id := testStage.NewExtentID(0)
 	spool, err := nodes[1].config.Store.CreateSpool()
 	require.NoError(t, err)
 	defer spool.Remove()
 	result := make(chan error, 1)
-	go func() { result <- nodes[0].config.Store.Pull(t.Context(), id, spool.Blob()) }()
+	go func() { result <- nodes[0].config.Store.Pull(t.Context(), id, spool.Extent()) }()
 	file, err := nodes[0].client.Follow(t.Context(), id)
 	require.NoError(t, err)
 	defer file.Close()
@@ -238,14 +238,14 @@ func TestFollow_readsDuringUpload(t *testing.T) {
 
 func TestCache_evictsLeastRecentlyUsedThenIdleFiles(t *testing.T) {
 	nodes := startNodes(t, 2)
-	var blobs []model.Blob
+	var extents []model.Extent
 	for ordinal := range uint64(6) {
-		blobs = append(blobs, nodes[0].writeBlob(t, testStage.NewBlobID(ordinal), testContent))
-		requireContent(t, nodes[1].openBlob(t, blobs[ordinal]))
+		extents = append(extents, nodes[0].writeExtent(t, testStage.NewExtentID(ordinal), testContent))
+		requireContent(t, nodes[1].openExtent(t, extents[ordinal]))
 	}
 	require.Eventually(t, func() bool { return nodes[1].countFiles() == 4 }, time.Minute, time.Millisecond)
-	require.False(t, nodes[1].Holds(blobs[1]))
-	acquired, err := nodes[1].Acquire(blobs[2])
+	require.False(t, nodes[1].Holds(extents[1]))
+	acquired, err := nodes[1].Acquire(extents[2])
 	require.NoError(t, err)
 	nodes[1].evictFiles(time.Now().Add(idleRetention))
 	require.Equal(t, 1, nodes[1].countFiles())
@@ -256,10 +256,10 @@ func TestCache_evictsLeastRecentlyUsedThenIdleFiles(t *testing.T) {
 
 func TestCache_countsBlockTablesAgainstMaxBytes(t *testing.T) {
 	nodes := startNodes(t, 2)
-	blob := nodes[0].writeBlob(t, testStage.NewBlobID(0), make([]byte, nodes[1].config.MaxBytes))
-	acquired, err := nodes[1].Acquire(blob)
+	extent := nodes[0].writeExtent(t, testStage.NewExtentID(0), make([]byte, nodes[1].config.MaxBytes))
+	acquired, err := nodes[1].Acquire(extent)
 	require.NoError(t, err)
-	require.NoError(t, acquired.Load(t.Context(), 0, chunkfile.CountChunks(blob.Size)))
+	require.NoError(t, acquired.Load(t.Context(), 0, chunkfile.CountChunks(extent.Size)))
 	acquired.Release()
 	require.Eventually(t, func() bool { // A finished load may still hold its reference.
 		nodes[1].evictFiles(time.Now())
@@ -267,9 +267,9 @@ func TestCache_countsBlockTablesAgainstMaxBytes(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 }
 
-func TestCache_acquiredBlobRenewsItsOriginal(t *testing.T) {
+func TestCache_acquiredExtentRenewsItsOriginal(t *testing.T) {
 	nodes := startNodes(t, 2)
-	acquired, err := nodes[1].Acquire(nodes[0].writeBlob(t, newLocalID(true), testContent))
+	acquired, err := nodes[1].Acquire(nodes[0].writeExtent(t, newLocalID(true), testContent))
 	require.NoError(t, err)
 	defer acquired.Release()
 	start := time.Now()
@@ -279,16 +279,16 @@ func TestCache_acquiredBlobRenewsItsOriginal(t *testing.T) {
 
 func TestPrefetch_copiesOnlyAfterBurst(t *testing.T) {
 	nodes := startNodes(t, 2)
-	rare := nodes[0].writeBlob(t, testStage.NewBlobID(0), testContent)
-	frequent := nodes[0].writeBlob(t, testStage.NewBlobID(1), testContent)
+	rare := nodes[0].writeExtent(t, testStage.NewExtentID(0), testContent)
+	frequent := nodes[0].writeExtent(t, testStage.NewExtentID(1), testContent)
 	for range burstCallCount - 1 {
-		nodes[1].Prefetch([]model.Blob{rare, frequent})
+		nodes[1].Prefetch([]model.Extent{rare, frequent})
 	}
-	nodes[1].Prefetch([]model.Blob{frequent})
+	nodes[1].Prefetch([]model.Extent{frequent})
 	require.Eventually(t, func() bool { return nodes[1].estimatedBytes.Load() >= frequent.Size }, time.Minute, time.Millisecond)
 	require.False(t, nodes[1].Holds(rare))
 	nodes[0].config.Network.Close()
-	requireContent(t, nodes[1].openBlob(t, frequent))
+	requireContent(t, nodes[1].openExtent(t, frequent))
 }
 
 // Only the code Unavailable makes a gateway repeat the request.
@@ -297,8 +297,8 @@ func TestCache_fullDiskIsUnavailable(t *testing.T) {
 	ReadRows.Handle(node.config.Network.Mux(), func(context.Context, *RowsRequest) (*RowsResponse, error) {
 		return &RowsResponse{Data: []byte("row")}, nil
 	})
-	blob := model.Blob{ID: testStage.NewBlobID(0), Size: 3, Repo: model.RepoID{1}}
-	err := node.fillChunk(t.Context(), blob, 0, func(chunkfile.Chunk) error { return syscall.ENOSPC })
+	extent := model.Extent{ID: testStage.NewExtentID(0), Size: 3, Repo: model.RepoID{1}}
+	err := node.fillChunk(t.Context(), extent, 0, func(chunkfile.Chunk) error { return syscall.ENOSPC })
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Equal(t, status.Unavailable, status.GetCode(err))
 }

@@ -9,11 +9,11 @@ import (
 	"gitfleet/internal/storage/chunkfile"
 )
 
-// localDirtyBytes bounds the dirty pages of a node-local blob, which are charged to the
+// localDirtyBytes bounds the dirty pages of a node-local extent, which are charged to the
 // worker's cgroup and cannot be reclaimed before their writeback.
 const localDirtyBytes = 12 << 20
 
-// Client gives a worker access to blobs. Only control messages go through the node.
+// Client gives a worker access to extents. Only control messages go through the node.
 type Client struct {
 	node transport.Endpoint
 }
@@ -21,22 +21,22 @@ type Client struct {
 // NewClient returns a client of the node that called RegisterWorkerMethods.
 func NewClient(node transport.Endpoint) *Client { return &Client{node: node} }
 
-// Writer writes a new blob without buffering. If its process ends before Commit, the
+// Writer writes a new extent without buffering. If its process ends before Commit, the
 // node removes the file.
 type Writer struct {
 	ctx  context.Context
 	node transport.Endpoint
-	id   model.BlobID
+	id   model.ExtentID
 	file *chunkfile.Writer
 }
 
-// Create starts a blob that Commit makes durable in this node's store, replacing an
-// earlier blob with that id. Commit also uses ctx.
-func (c *Client) Create(ctx context.Context, id model.BlobID) (*Writer, error) {
+// Create starts an extent that Commit makes durable in this node's store, replacing an
+// earlier extent with that id. Commit also uses ctx.
+func (c *Client) Create(ctx context.Context, id model.ExtentID) (*Writer, error) {
 	return c.createWriter(ctx, id, chunkfile.DurableDirtyBytes)
 }
 
-// CreateLocal starts a node-local blob. A shared one is cached by other nodes and expires
+// CreateLocal starts a node-local extent. A shared one is cached by other nodes and expires
 // when unused; any other is removed once a packstream.Stream has sent it.
 func (c *Client) CreateLocal(ctx context.Context, shared bool) (*Writer, error) {
 	if shared {
@@ -47,7 +47,7 @@ func (c *Client) CreateLocal(ctx context.Context, shared bool) (*Writer, error) 
 	return c.createWriter(ctx, newLocalID(false), localDirtyBytes)
 }
 
-func (c *Client) createWriter(ctx context.Context, id model.BlobID, dirtyBytes int64) (*Writer, error) {
+func (c *Client) createWriter(ctx context.Context, id model.ExtentID, dirtyBytes int64) (*Writer, error) {
 	response, err := createMethod.Call(ctx, c.node, &createRequest{ID: id})
 	if err != nil {
 		return nil, err
@@ -61,18 +61,18 @@ func (c *Client) createWriter(ctx context.Context, id model.BlobID, dirtyBytes i
 
 func (w *Writer) Write(data []byte) (int, error) { return w.file.Write(data) }
 
-// Commit ends the blob and makes it readable on every node.
-func (w *Writer) Commit() (model.Blob, error) {
+// Commit ends the extent and makes it readable on every node.
+func (w *Writer) Commit() (model.Extent, error) {
 	defer w.file.Close()
 	if err := w.file.Finish(); err != nil {
-		return model.Blob{}, err
+		return model.Extent{}, err
 	}
-	request := &commitRequest{Blob: model.Blob{ID: w.id, Size: w.file.Size()}, FileName: filepath.Base(w.file.Path())}
-	blob, err := commitMethod.Call(w.ctx, w.node, request)
+	request := &commitRequest{Extent: model.Extent{ID: w.id, Size: w.file.Size()}, FileName: filepath.Base(w.file.Path())}
+	extent, err := commitMethod.Call(w.ctx, w.node, request)
 	if err != nil {
-		return model.Blob{}, err
+		return model.Extent{}, err
 	}
-	return *blob, nil
+	return *extent, nil
 }
 
 // Abort removes the file. It has no effect after Commit.

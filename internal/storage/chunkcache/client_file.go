@@ -21,12 +21,12 @@ import (
 const (
 	// maxOpenAttempts bounds the retries when the node replaces a file before the worker opens it.
 	maxOpenAttempts = 4
-	// descriptorLifetime makes an idle File release the disk space of a removed blob, and an
-	// active one report its use to the node before a retired blob expires.
+	// descriptorLifetime makes an idle File release the disk space of a removed extent, and an
+	// active one report its use to the node before a retired extent expires.
 	descriptorLifetime = 15 * time.Second
 )
 
-var errFileReplaced = status.Errorf(status.Unavailable, "blob file was removed or replaced before it could be read")
+var errFileReplaced = status.Errorf(status.Unavailable, "extent file was removed or replaced before it could be read")
 
 // sharedFile is a worker's descriptor of a file that the node manages.
 type sharedFile struct {
@@ -83,11 +83,11 @@ func readContent(output []byte, offset, size int64, read func([]byte, int64) (in
 	return count, err
 }
 
-// File reads a blob, asking the node for the chunks that it does not know to be loaded.
+// File reads an extent, asking the node for the chunks that it does not know to be loaded.
 // It is safe for concurrent use.
 type File struct {
-	node transport.Endpoint
-	blob model.Blob
+	node   transport.Endpoint
+	extent model.Extent
 	// nextMiss is the chunk at which a sequential reader would miss next.
 	nextMiss atomic.Int64
 	mapping  atomic.Pointer[mapping]
@@ -99,11 +99,11 @@ type File struct {
 	expiry  *time.Timer // nil while no descriptor is open
 }
 
-// Open returns a reader of blob, which may outlive ctx. It loads no chunk.
-func (c *Client) Open(ctx context.Context, blob model.Blob) (*File, error) {
-	f := &File{node: c.node, blob: blob}
-	if blob.IsRows() {
-		return f, nil // Its effect may not have committed yet, and most row blobs are never read.
+// Open returns a reader of extent, which may outlive ctx. It loads no chunk.
+func (c *Client) Open(ctx context.Context, extent model.Extent) (*File, error) {
+	f := &File{node: c.node, extent: extent}
+	if extent.IsRows() {
+		return f, nil // Its effect may not have committed yet, and most row extents are never read.
 	}
 	if err := f.loadChunks(ctx, loadRequest{}, func() error { return nil }); err != nil {
 		return nil, err
@@ -111,14 +111,14 @@ func (c *Client) Open(ctx context.Context, blob model.Blob) (*File, error) {
 	return f, nil
 }
 
-// Size returns the length of the blob.
-func (f *File) Size() int64 { return f.blob.Size }
+// Size returns the length of the extent.
+func (f *File) Size() int64 { return f.extent.Size }
 
 // loadChunks runs use, with the mutex held, on a file that has the requested chunks.
 // If use finds them damaged, it runs again after a repair.
 func (f *File) loadChunks(ctx context.Context, request loadRequest, use func() error) error {
 	nextMiss := int(f.nextMiss.Load())
-	request.Blob, request.Readahead = f.blob, max(request.First, 1) <= nextMiss && nextMiss < request.End
+	request.Extent, request.Readahead = f.extent, max(request.First, 1) <= nextMiss && nextMiss < request.End
 	for attempt := 1; ; attempt++ {
 		response, err := loadMethod.Call(ctx, f.node, &request)
 		if err == nil {
@@ -144,7 +144,7 @@ func (f *File) applyResponse(response *loadResponse, end int, use func() error) 
 		f.expiry = time.AfterFunc(descriptorLifetime, f.closeDescriptor)
 	}
 	f.loaded = response.Loaded
-	f.nextMiss.Store(int64(f.loaded.FindMissing(end, chunkfile.CountChunks(f.blob.Size))))
+	f.nextMiss.Store(int64(f.loaded.FindMissing(end, chunkfile.CountChunks(f.extent.Size))))
 	return use()
 }
 
@@ -160,11 +160,11 @@ func (f *File) closeDescriptor() {
 
 // ReadAt implements io.ReaderAt.
 func (f *File) ReadAt(output []byte, offset int64) (int, error) {
-	return readContent(output, offset, f.blob.Size, f.readRange)
+	return readContent(output, offset, f.extent.Size, f.readRange)
 }
 
 func (f *File) readRange(output []byte, offset int64) (int, error) {
-	read := func() error { return chunkfile.ReadVerified(f.content.file, f.blob.Size, output, offset) }
+	read := func() error { return chunkfile.ReadVerified(f.content.file, f.extent.Size, output, offset) }
 	first, end := chunkfile.FindChunks(offset, int64(len(output)))
 	f.mutex.RLock()
 	// A failed read is also a miss: the node repairs or replaces the file.

@@ -11,12 +11,12 @@ import (
 	"gitfleet/internal/model"
 )
 
-// GrowingFile reads a blob while filestore.Store.Pull writes it. One goroutine may call
+// GrowingFile reads an extent while filestore.Store.Pull writes it. One goroutine may call
 // Read while others call ReadAt.
 type GrowingFile struct {
 	ctx        context.Context
 	node       transport.Endpoint
-	id         model.BlobID
+	id         model.ExtentID
 	readOffset int64
 
 	// Only Read changes size and complete.
@@ -28,7 +28,7 @@ type GrowingFile struct {
 }
 
 // Follow waits until a Pull of id has started on the node. Read also uses ctx.
-func (c *Client) Follow(ctx context.Context, id model.BlobID) (*GrowingFile, error) {
+func (c *Client) Follow(ctx context.Context, id model.ExtentID) (*GrowingFile, error) {
 	f := &GrowingFile{ctx: ctx, node: c.node, id: id}
 	if err := f.waitForBytes(-1); err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (f *GrowingFile) waitForBytes(offset int64) error {
 	return nil
 }
 
-// Read blocks until more bytes have arrived, the blob has ended or the Pull has failed.
+// Read blocks until more bytes have arrived, the extent has ended or the Pull has failed.
 func (f *GrowingFile) Read(output []byte) (int, error) {
 	if f.readOffset >= f.size && !f.complete {
 		if err := f.waitForBytes(f.readOffset); err != nil {

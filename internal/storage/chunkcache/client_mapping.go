@@ -19,7 +19,7 @@ const (
 	verifiedBytesPerSecond  = 4 << 20
 )
 
-// mapping is the content and the block table of a blob in memory. Unlike a read, an access to
+// mapping is the content and the block table of an extent in memory. Unlike a read, an access to
 // it is not verified, and the kernel reads an evicted page from the device again.
 type mapping struct {
 	data []byte
@@ -67,17 +67,17 @@ func (m *mapping) verifyContent(maxAge time.Duration) error {
 	return nil
 }
 
-// Map loads and verifies the whole blob and returns a read-only mapping, which is valid until Close.
+// Map loads and verifies the whole extent and returns a read-only mapping, which is valid until Close.
 func (f *File) Map() ([]byte, error) {
-	if f.blob.Size == 0 {
+	if f.extent.Size == 0 {
 		return nil, nil
 	}
 	mapped := f.mapping.Load()
 	if mapped == nil {
-		request := loadRequest{End: chunkfile.CountChunks(f.blob.Size)}
+		request := loadRequest{End: chunkfile.CountChunks(f.extent.Size)}
 		err := f.loadChunks(context.Background(), request, func() (err error) {
 			if mapped = f.mapping.Load(); mapped == nil {
-				mapped, err = newMapping(f.content.file, f.blob.Size)
+				mapped, err = newMapping(f.content.file, f.extent.Size)
 				f.mapping.Store(mapped)
 			}
 			return err
@@ -86,14 +86,14 @@ func (f *File) Map() ([]byte, error) {
 			return nil, err
 		}
 	}
-	return mapped.data[:f.blob.Size], nil
+	return mapped.data[:f.extent.Size], nil
 }
 
 // VerifyMapping fails if the result of Map has changed. Every value that was computed from the
-// mapping must then be discarded. Mapping the blob through another File repairs it.
+// mapping must then be discarded. Mapping the extent through another File repairs it.
 func (f *File) VerifyMapping() error { return f.mapping.Load().verifyContent(0) }
 
 // VerifyMappingIfDue is VerifyMapping at a bounded rate.
 func (f *File) VerifyMappingIfDue() error {
-	return f.mapping.Load().verifyContent(max(minVerificationInterval, time.Duration(f.blob.Size/verifiedBytesPerSecond)*time.Second))
+	return f.mapping.Load().verifyContent(max(minVerificationInterval, time.Duration(f.extent.Size/verifiedBytesPerSecond)*time.Second))
 }

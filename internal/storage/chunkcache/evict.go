@@ -12,8 +12,8 @@ import (
 const (
 	sweepInterval = 10 * time.Second
 	idleRetention = 3 * time.Minute
-	// minOwnRetention protects a blob that this node created until the plans that name it
-	// have been opened. It is also the lifetime of an unread one-off blob.
+	// minOwnRetention protects an extent that this node created until the plans that name it
+	// have been opened. It is also the lifetime of an unread one-off extent.
 	minOwnRetention = time.Minute
 	// maxFileCount bounds the cache's file descriptors.
 	maxFileCount = 4096
@@ -23,16 +23,16 @@ const (
 
 type entry struct {
 	chunkfile.Usage
-	blob model.Blob
-	file *chunkfile.File
+	extent model.Extent
+	file   *chunkfile.File
 }
 
 func (c *Cache) listEntries() []entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entries := make([]entry, 0, len(c.files))
-	for blob, file := range c.files {
-		entries = append(entries, entry{Usage: file.GetUsage(), blob: blob, file: file})
+	for extent, file := range c.files {
+		entries = append(entries, entry{Usage: file.GetUsage(), extent: extent, file: file})
 	}
 	return entries
 }
@@ -71,8 +71,8 @@ func (c *Cache) evictFiles(now time.Time) {
 	}
 	for _, entry := range entries {
 		overLimit := totalBytes > c.config.MaxBytes || fileCount > maxFileCount
-		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.blob, overLimit)) {
-			c.removeFile(entry.blob, entry.file)
+		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.extent, overLimit)) {
+			c.removeFile(entry.extent, entry.file)
 			fileCount--
 			totalBytes -= entry.DiskBytes
 		}
@@ -81,33 +81,33 @@ func (c *Cache) evictFiles(now time.Time) {
 	storedBytes.Set(float64(totalBytes))
 }
 
-func (c *Cache) getRetention(blob model.Blob, overLimit bool) time.Duration {
+func (c *Cache) getRetention(extent model.Extent, overLimit bool) time.Duration {
 	switch {
-	case overLimit && !c.isOwn(blob):
+	case overLimit && !c.isOwn(extent):
 		return 0
-	case overLimit || IsOneOff(blob.ID):
+	case overLimit || IsOneOff(extent.ID):
 		return minOwnRetention
 	}
 	return idleRetention
 }
 
-// touchSources keeps the originals of the acquired, partly cached blobs from expiring
+// touchSources keeps the originals of the acquired, partly cached extents from expiring
 // while a slow client has not reached them yet.
 func (c *Cache) touchSources() {
-	blobsByHolder := map[model.NodeID][]model.Blob{}
+	extentsByHolder := map[model.NodeID][]model.Extent{}
 	for _, entry := range c.listEntries() {
-		if entry.InUse && entry.StoredBytes < entry.blob.Size {
-			for _, holder := range c.listHolders(entry.blob) {
-				blobsByHolder[holder] = append(blobsByHolder[holder], entry.blob)
+		if entry.InUse && entry.StoredBytes < entry.extent.Size {
+			for _, holder := range c.listHolders(entry.extent) {
+				extentsByHolder[holder] = append(extentsByHolder[holder], entry.extent)
 			}
 		}
 	}
-	for holder, blobs := range blobsByHolder {
+	for holder, extents := range extentsByHolder {
 		c.background.Go(func() {
 			ctx, cancel := context.WithTimeout(c.lifetime, sweepInterval)
 			defer cancel()
 			// The next sweep repeats a failed call.
-			_, _ = touchMethod.Call(ctx, c.config.Network.Peer(holder), &touchRequest{Blobs: blobs})
+			_, _ = touchMethod.Call(ctx, c.config.Network.Peer(holder), &touchRequest{Extents: extents})
 		})
 	}
 }

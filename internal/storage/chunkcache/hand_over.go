@@ -8,8 +8,8 @@ import (
 	"gitfleet/internal/support/wait"
 )
 
-// A node-local blob disappears when its origin stops. A response can then continue from a new
-// plan only if no compaction has changed it. So a reader copies the whole blob at once, however
+// A node-local extent disappears when its origin stops. A response can then continue from a new
+// plan only if no compaction has changed it. So a reader copies the whole extent at once, however
 // slow its client is, and a stopping origin waits for those copies.
 
 // copyIdleInterval exceeds the time between two chunk requests of a running copy.
@@ -25,7 +25,7 @@ func (c *Cache) startCopy(file *chunkfile.File) {
 	}()
 }
 
-// WaitForCopies returns once no node is copying a node-local blob from this one, or ctx ends.
+// WaitForCopies returns once no node is copying a node-local extent from this one, or ctx ends.
 func (c *Cache) WaitForCopies(ctx context.Context) {
 	for last := c.lastOriginRead.Load(); last != nil && time.Since(*last) < copyIdleInterval; last = c.lastOriginRead.Load() {
 		if !wait.Sleep(ctx, copyIdleInterval-time.Since(*last)) {

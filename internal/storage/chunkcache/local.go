@@ -11,10 +11,10 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// oneOffBit, in the last byte of a node-local id, marks a blob that is read only once.
+// oneOffBit, in the last byte of a node-local id, marks an extent that is read only once.
 const oneOffBit = 1
 
-func newLocalID(shared bool) model.BlobID {
+func newLocalID(shared bool) model.ExtentID {
 	id := filestore.NewLocalID()
 	id[len(id)-1] |= oneOffBit
 	if shared {
@@ -23,54 +23,54 @@ func newLocalID(shared bool) model.BlobID {
 	return id
 }
 
-func isNodeLocal(id model.BlobID) bool { return id.Stage().Shard == model.SystemShard }
+func isNodeLocal(id model.ExtentID) bool { return id.Stage().Shard == model.SystemShard }
 
-// IsOneOff reports whether a blob was created for a single response.
-func IsOneOff(id model.BlobID) bool { return isNodeLocal(id) && id[len(id)-1]&oneOffBit != 0 }
+// IsOneOff reports whether an extent was created for a single response.
+func IsOneOff(id model.ExtentID) bool { return isNodeLocal(id) && id[len(id)-1]&oneOffBit != 0 }
 
-// isOwn reports whether this node has the only original of blob.
-func (c *Cache) isOwn(blob model.Blob) bool {
-	return isNodeLocal(blob.ID) && blob.Node == c.config.Network.Self()
+// isOwn reports whether this node has the only original of extent.
+func (c *Cache) isOwn(extent model.Extent) bool {
+	return isNodeLocal(extent.ID) && extent.Node == c.config.Network.Self()
 }
 
-// installLocal registers a finished temporary file as a blob of this node.
-func (c *Cache) installLocal(blob model.Blob, temporaryPath string) error {
-	path := filepath.Join(c.getFileDirectory(), blob.ID.String())
+// installLocal registers a finished temporary file as an extent of this node.
+func (c *Cache) installLocal(extent model.Extent, temporaryPath string) error {
+	path := filepath.Join(c.getFileDirectory(), extent.ID.String())
 	if err := os.MkdirAll(c.getFileDirectory(), 0o700); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	// A damaged blob has no source for a repair. Once it is removed, it is derived again.
+	// A damaged extent has no source for a repair. Once it is removed, it is derived again.
 	file, err := chunkfile.Open(path, func(_ context.Context, index int, _ func(chunkfile.Chunk) error) error {
-		c.Remove(blob)
-		return status.Errorf(status.Unavailable, "chunk %d of node-local blob %s is damaged", index, blob.ID)
+		c.Remove(extent)
+		return status.Errorf(status.Unavailable, "chunk %d of node-local extent %s is damaged", index, extent.ID)
 	})
 	if err != nil {
 		os.Remove(path)
 		return err
 	}
-	c.addFile(blob, file).Release()
-	c.addStoredBytes(blob.Size)
+	c.addFile(extent, file).Release()
+	c.addStoredBytes(extent.Size)
 	return nil
 }
 
-// Remove deletes this node's cached file of blob. Its readers are not affected.
-func (c *Cache) Remove(blob model.Blob) {
+// Remove deletes this node's cached file of extent. Its readers are not affected.
+func (c *Cache) Remove(extent model.Extent) {
 	c.mutex.Lock()
-	file := c.files[blob]
+	file := c.files[extent]
 	c.mutex.Unlock()
 	if file != nil {
-		c.removeFile(blob, file)
+		c.removeFile(extent, file)
 	}
 }
 
-// Discard removes a one-off blob from this node and from its origin, in the background.
-func (c *Cache) Discard(blob model.Blob) {
+// Discard removes a one-off extent from this node and from its origin, in the background.
+func (c *Cache) Discard(extent model.Extent) {
 	go func() {
-		c.Remove(blob)
-		// If the call fails, the blob expires.
-		_, _ = discardMethod.Call(c.lifetime, c.config.Network.Peer(blob.Node), &blob)
+		c.Remove(extent)
+		// If the call fails, the extent expires.
+		_, _ = discardMethod.Call(c.lifetime, c.config.Network.Peer(extent.Node), &extent)
 	}()
 }

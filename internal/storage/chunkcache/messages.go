@@ -10,7 +10,7 @@ import (
 // Methods between nodes.
 var (
 	touchMethod   = transport.NewMethod[touchRequest, empty](40)
-	discardMethod = transport.NewMethod[model.Blob, empty](41).WithTimeout(transport.ShortTimeout)
+	discardMethod = transport.NewMethod[model.Extent, empty](41).WithTimeout(transport.ShortTimeout)
 )
 
 // Methods that a worker calls on its node.
@@ -18,19 +18,19 @@ var (
 	loadMethod   = transport.NewMethod[loadRequest, loadResponse](50)
 	followMethod = transport.NewMethod[followRequest, followResponse](51)
 	createMethod = transport.NewMethod[createRequest, createResponse](52)
-	commitMethod = transport.NewMethod[commitRequest, model.Blob](53)
+	commitMethod = transport.NewMethod[commitRequest, model.Extent](53)
 )
 
 type empty struct{}
 
-// touchRequest counts as a read of each blob.
+// touchRequest counts as a read of each extent.
 type touchRequest struct {
-	Blobs []model.Blob
+	Extents []model.Extent `msg:"Blobs"`
 }
 
 // loadRequest makes the chunks [First, End) readable.
 type loadRequest struct {
-	Blob       model.Blob
+	Extent     model.Extent `msg:"Blob"`
 	First, End int
 	Readahead  bool
 	// Repair is set after a read of the chunks has failed.
@@ -45,7 +45,7 @@ type loadResponse struct {
 }
 
 type followRequest struct {
-	ID     model.BlobID
+	ID     model.ExtentID
 	Offset int64
 }
 
@@ -58,7 +58,7 @@ type followResponse struct {
 }
 
 type createRequest struct {
-	ID model.BlobID
+	ID model.ExtentID
 }
 
 type createResponse struct {
@@ -67,13 +67,13 @@ type createResponse struct {
 
 // commitRequest names a finished file in the directory of the createResponse.
 type commitRequest struct {
-	Blob     model.Blob
+	Extent   model.Extent `msg:"Blob"`
 	FileName string
 }
 
-// RowsRequest asks for the bytes [Start, End) of a row blob. Start is a multiple of chunkfile.ChunkBytes.
+// RowsRequest asks for the bytes [Start, End) of a row extent. Start is a multiple of chunkfile.ChunkBytes.
 type RowsRequest struct {
-	Blob       model.Blob
+	Extent     model.Extent `msg:"Blob"`
 	Start, End int64
 }
 

@@ -14,9 +14,9 @@ func (z *RowsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 3
 	// string "Blob"
 	o = append(o, 0x83, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
-	o, err = z.Blob.MarshalMsg(o)
+	o, err = z.Extent.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Blob")
+		err = msgp.WrapError(err, "Extent")
 		return
 	}
 	// string "Start"
@@ -47,9 +47,9 @@ func (z *RowsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Blob":
-			bts, err = z.Blob.UnmarshalMsg(bts)
+			bts, err = z.Extent.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blob")
+				err = msgp.WrapError(err, "Extent")
 				return
 			}
 		case "Start":
@@ -78,7 +78,7 @@ func (z *RowsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RowsRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Blob.Msgsize() + 6 + msgp.Int64Size + 4 + msgp.Int64Size
+	s = 1 + 5 + z.Extent.Msgsize() + 6 + msgp.Int64Size + 4 + msgp.Int64Size
 	return
 }
 
@@ -140,9 +140,9 @@ func (z *commitRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "Blob"
 	o = append(o, 0x82, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
-	o, err = z.Blob.MarshalMsg(o)
+	o, err = z.Extent.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Blob")
+		err = msgp.WrapError(err, "Extent")
 		return
 	}
 	// string "FileName"
@@ -170,9 +170,9 @@ func (z *commitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Blob":
-			bts, err = z.Blob.UnmarshalMsg(bts)
+			bts, err = z.Extent.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blob")
+				err = msgp.WrapError(err, "Extent")
 				return
 			}
 		case "FileName":
@@ -195,7 +195,7 @@ func (z *commitRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *commitRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Blob.Msgsize() + 9 + msgp.StringPrefixSize + len(z.FileName)
+	s = 1 + 5 + z.Extent.Msgsize() + 9 + msgp.StringPrefixSize + len(z.FileName)
 	return
 }
 
@@ -522,9 +522,9 @@ func (z *loadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 5
 	// string "Blob"
 	o = append(o, 0x85, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
-	o, err = z.Blob.MarshalMsg(o)
+	o, err = z.Extent.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Blob")
+		err = msgp.WrapError(err, "Extent")
 		return
 	}
 	// string "First"
@@ -561,9 +561,9 @@ func (z *loadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Blob":
-			bts, err = z.Blob.UnmarshalMsg(bts)
+			bts, err = z.Extent.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blob")
+				err = msgp.WrapError(err, "Extent")
 				return
 			}
 		case "First":
@@ -604,7 +604,7 @@ func (z *loadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *loadRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Blob.Msgsize() + 6 + msgp.IntSize + 4 + msgp.IntSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize
+	s = 1 + 5 + z.Extent.Msgsize() + 6 + msgp.IntSize + 4 + msgp.IntSize + 10 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -684,11 +684,11 @@ func (z *touchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 1
 	// string "Blobs"
 	o = append(o, 0x81, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o, err = z.Blobs[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0001 := range z.Extents {
+		o, err = z.Extents[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Extents", za0001)
 			return
 		}
 	}
@@ -717,18 +717,18 @@ func (z *touchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blobs")
+				err = msgp.WrapError(err, "Extents")
 				return
 			}
-			if cap(z.Blobs) >= int(zb0002) {
-				z.Blobs = (z.Blobs)[:zb0002]
+			if cap(z.Extents) >= int(zb0002) {
+				z.Extents = (z.Extents)[:zb0002]
 			} else {
-				z.Blobs = make([]model.Blob, zb0002)
+				z.Extents = make([]model.Extent, zb0002)
 			}
-			for za0001 := range z.Blobs {
-				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+			for za0001 := range z.Extents {
+				bts, err = z.Extents[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0001)
+					err = msgp.WrapError(err, "Extents", za0001)
 					return
 				}
 			}
@@ -747,8 +747,8 @@ func (z *touchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *touchRequest) Msgsize() (s int) {
 	s = 1 + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Blobs {
-		s += z.Blobs[za0001].Msgsize()
+	for za0001 := range z.Extents {
+		s += z.Extents[za0001].Msgsize()
 	}
 	return
 }

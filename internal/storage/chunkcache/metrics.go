@@ -13,6 +13,6 @@ var (
 		Name: "gitfleet_cache_peer_failures_total", Help: "Chunks requested from their holders because the cache peer failed.",
 	})
 	storedBytes = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "gitfleet_cache_stored_bytes", Help: "Disk use of cached and node-local blobs after the last eviction pass.",
+		Name: "gitfleet_cache_stored_bytes", Help: "Disk use of cached and node-local extents after the last eviction pass.",
 	})
 )

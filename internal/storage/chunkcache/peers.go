@@ -17,8 +17,8 @@ import (
 
 const (
 	chunksPath = "/cache/v1/chunks"
-	// The chunks of a blob are striped over stripeCount cache peers. That spreads the load
-	// of a hot blob and bounds the connections that one reader opens.
+	// The chunks of an extent are striped over stripeCount cache peers. That spreads the load
+	// of a hot extent and bounds the connections that one reader opens.
 	stripeCount = 16
 	// With at most maxDirectReaders nodes that are not holders, they all read from the holders:
 	// a peer would add a copy to most transfers and save little.
@@ -30,36 +30,36 @@ func (c *Cache) registerPeerMethods() {
 	network := c.config.Network
 	network.HandleHTTP("GET "+chunksPath, chunkfile.NewHandler(c.serveChunks))
 	touchMethod.Handle(network.Mux(), func(_ context.Context, request *touchRequest) (*empty, error) {
-		for _, blob := range request.Blobs {
-			c.Holds(blob)
+		for _, extent := range request.Extents {
+			c.Holds(extent)
 		}
 		return &empty{}, nil
 	})
-	discardMethod.Handle(network.Mux(), func(_ context.Context, blob *model.Blob) (*empty, error) {
-		c.Remove(*blob)
+	discardMethod.Handle(network.Mux(), func(_ context.Context, extent *model.Extent) (*empty, error) {
+		c.Remove(*extent)
 		return &empty{}, nil
 	})
 }
 
 func (c *Cache) serveChunks(request chunkfile.Request, send chunkfile.SendFunc) error {
-	file, err := c.Acquire(request.Blob)
+	file, err := c.Acquire(request.Extent)
 	if err != nil {
 		return err
 	}
 	defer file.Release()
-	if c.isOwn(request.Blob) {
+	if c.isOwn(request.Extent) {
 		defer func() { c.lastOriginRead.Store(new(time.Now())) }()
 		return send(file, "origin")
 	}
 	return send(file, "cache_peer")
 }
 
-// listHolders returns the nodes that have the original of blob.
-func (c *Cache) listHolders(blob model.Blob) []model.NodeID {
-	if isNodeLocal(blob.ID) {
-		return []model.NodeID{blob.Node}
+// listHolders returns the nodes that have the original of extent.
+func (c *Cache) listHolders(extent model.Extent) []model.NodeID {
+	if isNodeLocal(extent.ID) {
+		return []model.NodeID{extent.Node}
 	}
-	return c.config.Nodes.GetReplicas(blob.ID.Stage().Shard)
+	return c.config.Nodes.GetReplicas(extent.ID.Stage().Shard)
 }
 
 // ChoosePeer returns the node through which the data with key is fetched, or this node if it
@@ -80,47 +80,47 @@ func (c *Cache) ChoosePeer(holders []model.NodeID, key []byte) model.NodeID {
 	return model.ChooseNode(readers, key)
 }
 
-func (c *Cache) chooseChunkPeer(blob model.Blob, index int) model.NodeID {
-	if IsOneOff(blob.ID) || blob.IsRows() && c.isHolder(blob) {
+func (c *Cache) chooseChunkPeer(extent model.Extent, index int) model.NodeID {
+	if IsOneOff(extent.ID) || extent.IsRows() && c.isHolder(extent) {
 		return c.config.Network.Self()
 	}
-	return c.ChoosePeer(c.listHolders(blob), append(blob.ID[:], byte(index%stripeCount)))
+	return c.ChoosePeer(c.listHolders(extent), append(extent.ID[:], byte(index%stripeCount)))
 }
 
 // fillChunk handles a miss: it tries the cache peer, then the holders.
-func (c *Cache) fillChunk(ctx context.Context, blob model.Blob, index int, store func(chunkfile.Chunk) error) error {
+func (c *Cache) fillChunk(ctx context.Context, extent model.Extent, index int, store func(chunkfile.Chunk) error) error {
 	consume := func(chunk chunkfile.Chunk) error {
 		if err := store(chunk); err != nil { // With a full disk, the request is repeated at the next owner.
-			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "store chunk %d of blob %s", index, blob.ID), err)
+			return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "store chunk %d of extent %s", index, extent.ID), err)
 		}
 		filledBytes.Add(float64(len(chunk.Data)))
 		c.addStoredBytes(int64(len(chunk.Data)))
 		return nil
 	}
-	self, peer := c.config.Network.Self(), c.chooseChunkPeer(blob, index)
+	self, peer := c.config.Network.Self(), c.chooseChunkPeer(extent, index)
 	if peer == self {
-		return c.fetchFromHolders(ctx, blob, index, consume)
+		return c.fetchFromHolders(ctx, extent, index, consume)
 	}
 	fetch := func(ctx context.Context, source model.NodeID) (struct{}, error) {
 		if source == peer {
-			return struct{}{}, c.fetchFromCache(ctx, peer, blob, index, consume)
+			return struct{}{}, c.fetchFromCache(ctx, peer, extent, index, consume)
 		}
 		peerFailures.Inc()
-		return struct{}{}, c.fetchFromHolders(ctx, blob, index, consume)
+		return struct{}{}, c.fetchFromHolders(ctx, extent, index, consume)
 	}
 	_, err := health.HedgedRead[struct{}]{Network: c.config.Network, Sources: []model.NodeID{peer, self}, Read: fetch}.Run(ctx)
 	return err
 }
 
-func (c *Cache) fetchFromHolders(ctx context.Context, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
-	if isNodeLocal(blob.ID) {
-		return c.fetchFromCache(ctx, blob.Node, blob, index, consume)
+func (c *Cache) fetchFromHolders(ctx context.Context, extent model.Extent, index int, consume func(chunkfile.Chunk) error) error {
+	if isNodeLocal(extent.ID) {
+		return c.fetchFromCache(ctx, extent.Node, extent, index, consume)
 	}
 	fetchFromReplicas := c.config.Store.FetchChunk
-	if blob.IsRows() {
+	if extent.IsRows() {
 		fetchFromReplicas = c.fetchRows
 	}
-	return retryWhileConnecting(func() error { return fetchFromReplicas(ctx, blob, index, consume) })
+	return retryWhileConnecting(func() error { return fetchFromReplicas(ctx, extent, index, consume) })
 }
 
 // retryWhileConnecting keeps the slow handshakes at the start of a burst from failing
@@ -134,13 +134,13 @@ func retryWhileConnecting(fetch func() error) error {
 	}
 }
 
-func (c *Cache) fetchFromCache(ctx context.Context, node model.NodeID, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
+func (c *Cache) fetchFromCache(ctx context.Context, node model.NodeID, extent model.Extent, index int, consume func(chunkfile.Chunk) error) error {
 	ctx, cancel := context.WithTimeout(ctx, filestore.ChunkTimeout)
 	defer cancel()
-	request := chunkfile.Request{Blob: blob, First: index, Count: 1}
+	request := chunkfile.Request{Extent: extent, First: index, Count: 1}
 	err := retryWhileConnecting(func() error { return request.Fetch(ctx, c.config.Network, node, chunksPath, consume) })
 	if err != nil {
-		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from node %d", index, blob.ID, node), err)
+		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of extent %s from node %d", index, extent.ID, node), err)
 	}
 	return nil
 }

@@ -12,39 +12,39 @@ import (
 )
 
 const (
-	// A blob is prefetched when burstCallCount calls name it within one burstWindow.
+	// An extent is prefetched when burstCallCount calls name it within one burstWindow.
 	burstCallCount = 8
 	burstWindow    = 30 * time.Second
 	// maxPrefetchBytes excludes the packs of long histories, of which a shallow clone reads little.
 	maxPrefetchBytes       = 256 << 20
 	prefetchBytesPerSecond = 32 << 20
-	maxCountedBlobs        = 16384
+	maxCountedExtents      = 16384
 	maxQueuedPrefetches    = 256
 )
 
 type prefetcher struct {
-	queue chan model.Blob
+	queue chan model.Extent
 
 	mutex       sync.Mutex
 	windowStart time.Time
-	callCounts  map[model.Blob]int
+	callCounts  map[model.Extent]int
 }
 
-// Prefetch records that blobs are likely to be read here, and copies in the background
+// Prefetch records that extents are likely to be read here, and copies in the background
 // those that a burst of calls has named. It does not block.
-func (c *Cache) Prefetch(blobs []model.Blob) {
+func (c *Cache) Prefetch(extents []model.Extent) {
 	p := &c.prefetcher
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if time.Since(p.windowStart) > burstWindow || len(p.callCounts) > maxCountedBlobs {
+	if time.Since(p.windowStart) > burstWindow || len(p.callCounts) > maxCountedExtents {
 		clear(p.callCounts)
 		p.windowStart = time.Now()
 	}
-	for _, blob := range blobs {
-		p.callCounts[blob]++
-		if p.callCounts[blob] == burstCallCount && blob.Size <= min(maxPrefetchBytes, c.config.MaxBytes/4) {
+	for _, extent := range extents {
+		p.callCounts[extent]++
+		if p.callCounts[extent] == burstCallCount && extent.Size <= min(maxPrefetchBytes, c.config.MaxBytes/4) {
 			select {
-			case p.queue <- blob:
+			case p.queue <- extent:
 			default:
 			}
 		}
@@ -55,9 +55,9 @@ func (c *Cache) runPrefetches() {
 	limiter := rate.NewLimiter(prefetchBytesPerSecond/chunkfile.ChunkBytes, chunkfile.ReadaheadChunks)
 	for {
 		select {
-		case blob := <-c.prefetcher.queue:
-			if err := c.prefetchBlob(blob, limiter); err != nil {
-				slog.Debug("prefetch blob", "blob", blob.ID, "error", err)
+		case extent := <-c.prefetcher.queue:
+			if err := c.prefetchExtent(extent, limiter); err != nil {
+				slog.Debug("prefetch extent", "extent", extent.ID, "error", err)
 			}
 		case <-c.lifetime.Done():
 			return
@@ -65,15 +65,15 @@ func (c *Cache) runPrefetches() {
 	}
 }
 
-// prefetchBlob takes one token of limiter for each missing chunk.
-func (c *Cache) prefetchBlob(blob model.Blob, limiter *rate.Limiter) error {
-	file, err := c.Acquire(blob)
+// prefetchExtent takes one token of limiter for each missing chunk.
+func (c *Cache) prefetchExtent(extent model.Extent, limiter *rate.Limiter) error {
+	file, err := c.Acquire(extent)
 	if err != nil {
 		return err
 	}
 	defer file.Release()
-	end := chunkfile.CountChunks(blob.Size)
-	for index := 0; file.GetUsage().StoredBytes < blob.Size; index++ {
+	end := chunkfile.CountChunks(extent.Size)
+	for index := 0; file.GetUsage().StoredBytes < extent.Size; index++ {
 		if index = file.GetLoaded().FindMissing(index, end); index == end {
 			break
 		}

@@ -13,15 +13,15 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// ReadRows returns a chunk of a row blob. Each replica of the blob's shard serves it.
+// ReadRows returns a chunk of a row extent. Each replica of the extent's shard serves it.
 var ReadRows = transport.NewMethod[RowsRequest, RowsResponse](42).WithTimeout(transport.WorkTimeout)
 
-// fetchRows passes a chunk of a row blob to consume. It asks this node's replica first, if there is one.
-func (c *Cache) fetchRows(ctx context.Context, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
+// fetchRows passes a chunk of a row extent to consume. It asks this node's replica first, if there is one.
+func (c *Cache) fetchRows(ctx context.Context, extent model.Extent, index int, consume func(chunkfile.Chunk) error) error {
 	start := int64(index) * chunkfile.ChunkBytes
-	request := &RowsRequest{Blob: blob, Start: start, End: min(start+chunkfile.ChunkBytes, blob.Size)}
-	nodes := c.config.Store.ListOtherReplicas(blob.ID, 0)
-	if c.isHolder(blob) {
+	request := &RowsRequest{Extent: extent, Start: start, End: min(start+chunkfile.ChunkBytes, extent.Size)}
+	nodes := c.config.Store.ListOtherReplicas(extent.ID, 0)
+	if c.isHolder(extent) {
 		nodes = slices.Insert(nodes, 0, c.config.Network.Self())
 	}
 	read := health.HedgedRead[*RowsResponse]{Network: c.config.Network, Sources: nodes, Read: func(ctx context.Context, node model.NodeID) (*RowsResponse, error) {
@@ -31,11 +31,11 @@ func (c *Cache) fetchRows(ctx context.Context, blob model.Blob, index int, consu
 	}}
 	response, err := read.Run(ctx)
 	if err != nil {
-		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "read chunk %d of blob %s from nodes %v", index, blob.ID, nodes), err)
+		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "read chunk %d of extent %s from nodes %v", index, extent.ID, nodes), err)
 	}
 	return consume(chunkfile.NewChunk(response.Data))
 }
 
-func (c *Cache) isHolder(blob model.Blob) bool {
-	return slices.Contains(c.listHolders(blob), c.config.Network.Self())
+func (c *Cache) isHolder(extent model.Extent) bool {
+	return slices.Contains(c.listHolders(extent), c.config.Network.Self())
 }

@@ -23,7 +23,7 @@ func (c *Cache) RegisterWorkerMethods(mux *transport.Mux) {
 }
 
 func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResponse, error) {
-	file, err := c.Acquire(request.Blob)
+	file, err := c.Acquire(request.Extent)
 	if err != nil {
 		return nil, err
 	}
@@ -44,19 +44,19 @@ func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResp
 	return &loadResponse{Path: file.Path(), Inode: file.Inode(), Loaded: loaded}, nil
 }
 
-func (c *Cache) getWriterDirectory(id model.BlobID) string {
+func (c *Cache) getWriterDirectory(id model.ExtentID) string {
 	if isNodeLocal(id) {
 		return c.getTemporaryDirectory()
 	}
 	return c.config.Store.GetTemporaryDirectory()
 }
 
-func (c *Cache) handleCommit(_ context.Context, request *commitRequest) (*model.Blob, error) {
-	blob := request.Blob
-	path := filepath.Join(c.getWriterDirectory(blob.ID), filepath.Base(request.FileName))
-	if !isNodeLocal(blob.ID) {
-		return &blob, c.config.Store.Install(blob.ID, path)
+func (c *Cache) handleCommit(_ context.Context, request *commitRequest) (*model.Extent, error) {
+	extent := request.Extent
+	path := filepath.Join(c.getWriterDirectory(extent.ID), filepath.Base(request.FileName))
+	if !isNodeLocal(extent.ID) {
+		return &extent, c.config.Store.Install(extent.ID, path)
 	}
-	blob.Node = c.config.Network.Self()
-	return &blob, c.installLocal(blob, path)
+	extent.Node = c.config.Network.Self()
+	return &extent, c.installLocal(extent, path)
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // ErrDamaged reports content that cannot be read or does not match the block table.
-var ErrDamaged = status.Errorf(status.Unavailable, "blob content is unreadable or does not match its checksums")
+var ErrDamaged = status.Errorf(status.Unavailable, "extent content is unreadable or does not match its checksums")
 
 // getTableBytes returns the size of the block table of size bytes of content.
 func getTableBytes(size int64) int64 { return (size + blockBytes - 1) / blockBytes * crc32.Size }

@@ -102,7 +102,7 @@ func (f *File) runLoad(index int, running *load, stored bool) {
 	ctx := context.Background()
 	if !stored {
 		running.err = f.fetchChunk(ctx, index)
-	} else if verifyBuffers.borrow(ctx, func(buffer []byte) error { return f.verifyChunk(f.file, index, buffer) }) != nil {
+	} else if verifyBuffers.runWithBuffer(ctx, func(buffer []byte) error { return f.verifyChunk(f.file, index, buffer) }) != nil {
 		running.err = f.replaceChunk(ctx, index)
 	}
 	f.mutex.Lock()
@@ -212,6 +212,6 @@ func (f *File) readChunk(source io.ReaderAt, index int, buffer []byte) (Chunk, e
 
 func (f *File) reportDamage(err error) {
 	damagedChunks.Inc()
-	slog.Warn("blob file is damaged", "path", f.Path(), "error", err)
+	slog.Warn("extent file is damaged", "path", f.Path(), "error", err)
 	f.invalidateChunks()
 }

@@ -24,7 +24,7 @@ const (
 	// A response is a sequence of frames: length, checksum (4 bytes each) and chunk data.
 	frameHeaderBytes = 8
 	queryFormat      = "id=%x&size=%d&node=%d&first=%d&count=%d"
-	// repoParameter follows for a row blob.
+	// repoParameter follows for a row extent.
 	repoParameter = "&repo="
 	// sendTimeout bounds the time for which a stalled receiver occupies a send buffer.
 	sendTimeout = 15 * time.Second
@@ -34,7 +34,7 @@ const (
 
 // SentBytes counts the content sent to other nodes, by the sender's role.
 var SentBytes = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "gitfleet_blob_sent_bytes_total", Help: "Blob bytes sent as replica, spool, origin of a node-local blob, or cache_peer.",
+	Name: "gitfleet_blob_sent_bytes_total", Help: "Extent bytes sent as replica, spool, origin of a node-local extent, or cache_peer.",
 }, []string{"role"})
 
 // bufferQuota limits the chunk buffers of one activity. The quotas total 20 MB, plus 7 MB
@@ -52,7 +52,7 @@ var (
 	bufferPool    = sync.Pool{New: func() any { return new([frameHeaderBytes + ChunkBytes]byte) }}
 )
 
-func (q bufferQuota) borrow(ctx context.Context, use func(buffer []byte) error) error {
+func (q bufferQuota) runWithBuffer(ctx context.Context, use func(buffer []byte) error) error {
 	select {
 	case q <- struct{}{}:
 	case <-ctx.Done():
@@ -72,9 +72,9 @@ type Source interface {
 	ReadChunk(index int, buffer []byte) (Chunk, error)
 }
 
-// Request selects up to Count chunks of Blob from the index First.
+// Request selects up to Count chunks of Extent from the index First.
 type Request struct {
-	Blob         model.Blob
+	Extent       model.Extent
 	First, Count int
 }
 
@@ -88,9 +88,9 @@ func (r Request) getBuffers() transferBuffers {
 // Fetch requests chunks from the handler at path on node, and passes each to consume after
 // verifying it. Chunk.Data is valid until consume returns.
 func (r Request) Fetch(ctx context.Context, network *transport.Network, node model.NodeID, path string, consume func(Chunk) error) error {
-	query := fmt.Sprintf(queryFormat, r.Blob.ID[:], r.Blob.Size, r.Blob.Node, r.First, r.Count)
-	if r.Blob.IsRows() {
-		query += repoParameter + r.Blob.Repo.String()
+	query := fmt.Sprintf(queryFormat, r.Extent.ID[:], r.Extent.Size, r.Extent.Node, r.First, r.Count)
+	if r.Extent.IsRows() {
+		query += repoParameter + r.Extent.Repo.String()
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, path+"?"+query, nil)
 	if err != nil {
@@ -123,7 +123,7 @@ func (r Request) receiveChunk(ctx context.Context, body io.Reader, consume func(
 	if length > ChunkBytes {
 		return status.Errorf(status.Unavailable, "chunk has %d bytes, the limit is %d", length, ChunkBytes)
 	}
-	return r.getBuffers().receive.borrow(ctx, func(buffer []byte) error {
+	return r.getBuffers().receive.runWithBuffer(ctx, func(buffer []byte) error {
 		chunk := Chunk{Data: buffer[:length], Checksum: binary.BigEndian.Uint32(header[4:])}
 		if _, err := io.ReadFull(body, chunk.Data); err != nil {
 			return err
@@ -157,16 +157,16 @@ func NewHandler(serve func(Request, SendFunc) error) http.Handler {
 
 func parseRequest(query string) (r Request, err error) {
 	var id []byte
-	_, err = fmt.Sscanf(query, queryFormat, &id, &r.Blob.Size, &r.Blob.Node, &r.First, &r.Count)
+	_, err = fmt.Sscanf(query, queryFormat, &id, &r.Extent.Size, &r.Extent.Node, &r.First, &r.Count)
 	if _, repo, isRows := strings.Cut(query, repoParameter); err == nil && isRows {
 		var decoded []byte
 		decoded, err = hex.DecodeString(repo)
-		copy(r.Blob.Repo[:], decoded)
+		copy(r.Extent.Repo[:], decoded)
 	}
-	if err != nil || len(id) != len(r.Blob.ID) || r.First < 0 || r.First > AllChunks {
+	if err != nil || len(id) != len(r.Extent.ID) || r.First < 0 || r.First > AllChunks {
 		return r, status.Errorf(status.Invalid, "chunk query %.200q is malformed", query)
 	}
-	r.Blob.ID = model.BlobID(id)
+	r.Extent.ID = model.ExtentID(id)
 	return r, nil
 }
 
@@ -180,7 +180,7 @@ func (w *responseWriter) sendChunks(ctx context.Context, request Request, source
 		if err := source.WaitForChunk(ctx, index); err != nil {
 			return err
 		}
-		err := request.getBuffers().send.borrow(ctx, func(frame []byte) error {
+		err := request.getBuffers().send.runWithBuffer(ctx, func(frame []byte) error {
 			chunk, err := source.ReadChunk(index, frame[frameHeaderBytes:])
 			if err != nil {
 				return err

@@ -21,7 +21,7 @@ func (s *Store) getShardDirectory(shard model.ShardID) string {
 	return filepath.Join(s.directory, strconv.FormatUint(uint64(shard), 10))
 }
 
-func (s *Store) getPath(id model.BlobID) string {
+func (s *Store) getPath(id model.ExtentID) string {
 	return filepath.Join(s.getShardDirectory(id.Stage().Shard), id.String())
 }
 
@@ -55,9 +55,9 @@ func syncPaths(paths ...string) error {
 	return nil
 }
 
-// Install makes a finished file of the temporary directory the durable blob id,
+// Install makes a finished file of the temporary directory the durable extent id,
 // replacing any earlier file.
-func (s *Store) Install(id model.BlobID, temporaryPath string) error {
+func (s *Store) Install(id model.ExtentID, temporaryPath string) error {
 	if err := syncPaths(temporaryPath); err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (s *Store) Install(id model.BlobID, temporaryPath string) error {
 	return nil
 }
 
-// createShardDirectory syncs the parent only for the first blob of a shard in this process.
+// createShardDirectory syncs the parent only for the first extent of a shard in this process.
 func (s *Store) createShardDirectory(shard model.ShardID) error {
 	directory := s.getShardDirectory(shard)
 	_, isDurable := s.durableShards.Load(shard)
@@ -106,30 +106,30 @@ func (s *Store) listShards() ([]model.ShardID, error) {
 	return shards, err
 }
 
-func (s *Store) listFiles(shard model.ShardID) ([]model.BlobID, error) {
+func (s *Store) listFiles(shard model.ShardID) ([]model.ExtentID, error) {
 	entries, err := os.ReadDir(s.getShardDirectory(shard))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	var ids []model.BlobID
+	var ids []model.ExtentID
 	for _, entry := range entries {
-		if id, err := hex.DecodeString(entry.Name()); err == nil && len(id) == len(model.BlobID{}) {
-			ids = append(ids, model.BlobID(id))
+		if id, err := hex.DecodeString(entry.Name()); err == nil && len(id) == len(model.ExtentID{}) {
+			ids = append(ids, model.ExtentID(id))
 		}
 	}
 	return ids, err
 }
 
-// RemoveShard removes the shard's blobs at once. Acquired files stay readable.
+// RemoveShard removes the shard's extents at once. Acquired files stay readable.
 func (s *Store) RemoveShard(shard model.ShardID) error {
 	s.namespace.Lock()
 	defer s.namespace.Unlock()
-	s.closeFiles(func(id model.BlobID, _ *chunkfile.File) bool { return id.Stage().Shard == shard })
+	s.closeFiles(func(id model.ExtentID, _ *chunkfile.File) bool { return id.Stage().Shard == shard })
 	if err := os.RemoveAll(s.getShardDirectory(shard)); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.unreliable, func(id model.BlobID, _ bool) bool { return id.Stage().Shard == shard })
+	maps.DeleteFunc(s.unreliable, func(id model.ExtentID, _ bool) bool { return id.Stage().Shard == shard })
 	return nil
 }

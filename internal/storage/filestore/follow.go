@@ -12,7 +12,7 @@ import (
 // pullStartTimeout bounds the wait for a Pull that has not been called yet.
 const pullStartTimeout = 30 * time.Second
 
-// Progress describes the verified prefix of a blob.
+// Progress describes the verified prefix of an extent.
 type Progress struct {
 	// Paths lists where the file is, in the order in which it is renamed.
 	Paths    []string
@@ -21,9 +21,9 @@ type Progress struct {
 	Complete bool
 }
 
-// WaitForBytes blocks until Pull has written more than offset bytes of a blob, or all of
-// it. A complete blob is not durable until Pull has returned.
-func (s *Store) WaitForBytes(ctx context.Context, id model.BlobID, offset int64) (Progress, error) {
+// WaitForBytes blocks until Pull has written more than offset bytes of an extent, or all of
+// it. A complete extent is not durable until Pull has returned.
+func (s *Store) WaitForBytes(ctx context.Context, id model.ExtentID, offset int64) (Progress, error) {
 	for expired := time.After(pullStartTimeout); ; {
 		var latest transfer
 		s.mutex.Lock()
@@ -33,25 +33,25 @@ func (s *Store) WaitForBytes(ctx context.Context, id model.BlobID, offset int64)
 		started := s.transferStarted
 		s.mutex.Unlock()
 		if s.Has(id) {
-			return s.verifyBlob(ctx, id)
+			return s.verifyExtent(ctx, id)
 		}
 		if latest.attempt != nil {
 			return s.waitForAttempt(ctx, latest.attempt, id, latest.file, offset)
 		}
 		if s.isRetired(id) { // A new leader has discarded the stage, and no Pull will follow.
-			return Progress{}, status.Errorf(status.Unavailable, "blob %s was retired before it was read", id)
+			return Progress{}, status.Errorf(status.Unavailable, "extent %s was retired before it was read", id)
 		}
 		select {
 		case <-started:
 		case <-ctx.Done():
 			return Progress{}, newPullError(id, ctx.Err())
 		case <-expired:
-			return Progress{}, status.Errorf(status.Unavailable, "no pull of blob %s started within %v", id, pullStartTimeout)
+			return Progress{}, status.Errorf(status.Unavailable, "no pull of extent %s started within %v", id, pullStartTimeout)
 		}
 	}
 }
 
-func (s *Store) waitForAttempt(ctx, attempt context.Context, id model.BlobID, file *chunkfile.Growing, offset int64) (Progress, error) {
+func (s *Store) waitForAttempt(ctx, attempt context.Context, id model.ExtentID, file *chunkfile.Growing, offset int64) (Progress, error) {
 	if file == nil {
 		<-attempt.Done()
 		return Progress{}, newPullError(id, context.Cause(attempt))

@@ -22,7 +22,7 @@ const (
 	roundInterval   = 100 * time.Millisecond
 )
 
-// transfer is the state that the Pulls of one blob share. It exists until the blob is
+// transfer is the state that the Pulls of one extent share. It exists until the extent is
 // durable, or for transferRetention after the last Pull has failed.
 type transfer struct {
 	// copyLock is held by the Pull that is copying.
@@ -48,18 +48,18 @@ func (t *transfer) discardFile() {
 // source.Node if that is set, and otherwise or after a failure from the replicas.
 // Concurrent calls share one transfer, and a call resumes a recently failed one.
 // Every failure has the code Unavailable.
-func (s *Store) Pull(ctx context.Context, id model.BlobID, source model.Blob) error {
+func (s *Store) Pull(ctx context.Context, id model.ExtentID, source model.Extent) error {
 	s.cancelRetirement(id)
 	return s.runTransfer(ctx, id, source, false)
 }
 
 // PullLimited is Pull under the rate limit of RepairLimiter.
-func (s *Store) PullLimited(ctx context.Context, id model.BlobID, source model.Blob) error {
+func (s *Store) PullLimited(ctx context.Context, id model.ExtentID, source model.Extent) error {
 	s.cancelRetirement(id)
 	return s.runTransfer(ctx, id, source, true)
 }
 
-func (s *Store) runTransfer(ctx context.Context, id model.BlobID, source model.Blob, limited bool) error {
+func (s *Store) runTransfer(ctx context.Context, id model.ExtentID, source model.Extent, limited bool) error {
 	t := s.joinTransfer(id)
 	if !limited {
 		t.unlimitedCount.Add(1)
@@ -82,11 +82,11 @@ func (s *Store) runTransfer(ctx context.Context, id model.BlobID, source model.B
 	return nil
 }
 
-func newPullError(id model.BlobID, cause error) error {
-	return status.Errorf(status.Unavailable, "pull blob %s: %v", id, cause)
+func newPullError(id model.ExtentID, cause error) error {
+	return status.Errorf(status.Unavailable, "pull extent %s: %v", id, cause)
 }
 
-func (s *Store) joinTransfer(id model.BlobID) *transfer {
+func (s *Store) joinTransfer(id model.ExtentID) *transfer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.transfers[id] == nil {
@@ -96,7 +96,7 @@ func (s *Store) joinTransfer(id model.BlobID) *transfer {
 	return s.transfers[id]
 }
 
-func (s *Store) leaveTransfer(id model.BlobID, t *transfer, succeeded bool) {
+func (s *Store) leaveTransfer(id model.ExtentID, t *transfer, succeeded bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t.callerCount--
@@ -106,7 +106,7 @@ func (s *Store) leaveTransfer(id model.BlobID, t *transfer, succeeded bool) {
 	}
 }
 
-func (s *Store) hasReadableCopy(id model.BlobID, size int64) bool {
+func (s *Store) hasReadableCopy(id model.ExtentID, size int64) bool {
 	if !s.Has(id) {
 		return false
 	}
@@ -118,7 +118,7 @@ func (s *Store) hasReadableCopy(id model.BlobID, size int64) bool {
 	return size == model.UnknownSize || size == file.Size()
 }
 
-func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.BlobID, source model.Blob) error {
+func (s *Store) runAttempt(ctx context.Context, t *transfer, id model.ExtentID, source model.Extent) error {
 	if err := s.checkReplaceable(id); err != nil {
 		return err
 	}
@@ -162,8 +162,8 @@ func (s *Store) startAttempt(t *transfer) (context.CancelCauseFunc, error) {
 
 // listSources ends with the other replicas' copies of id, from which a slow replica
 // finishes after the spool has been removed.
-func (s *Store) listSources(id model.BlobID, source model.Blob) []model.Blob {
-	var sources []model.Blob
+func (s *Store) listSources(id model.ExtentID, source model.Extent) []model.Extent {
+	var sources []model.Extent
 	if source.Node != 0 {
 		sources = append(sources, source)
 		source.ID = id
@@ -175,7 +175,7 @@ func (s *Store) listSources(id model.BlobID, source model.Blob) []model.Blob {
 	return sources
 }
 
-func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.BlobID, source model.Blob) error {
+func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.ExtentID, source model.Extent) error {
 	for failedRounds := 1; ; failedRounds++ {
 		startSize, _, _ := t.file.GetProgress()
 		var firstErr error
@@ -201,13 +201,13 @@ func (s *Store) copyChunks(ctx context.Context, t *transfer, id model.BlobID, so
 
 // copyFromNode appends the remaining chunks from source.Node. Under the rate limit it
 // requests one chunk at a time, so that it does not occupy a buffer of the sender while it waits.
-func (s *Store) copyFromNode(ctx context.Context, t *transfer, source model.Blob) error {
+func (s *Store) copyFromNode(ctx context.Context, t *transfer, source model.Extent) error {
 	for {
 		offset, complete, err := t.file.GetProgress()
 		if complete || err != nil {
 			return err
 		}
-		request := chunkfile.Request{Blob: source, First: int(offset / chunkfile.ChunkBytes), Count: chunkfile.AllChunks}
+		request := chunkfile.Request{Extent: source, First: int(offset / chunkfile.ChunkBytes), Count: chunkfile.AllChunks}
 		if t.unlimitedCount.Load() == 0 {
 			request.Count = 1
 			if err := s.repairLimiter.WaitN(ctx, estimateChunkBytes(source.Size, offset)); err != nil {

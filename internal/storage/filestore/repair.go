@@ -11,19 +11,19 @@ import (
 	"gitfleet/internal/storage/durable"
 )
 
-// repairInterval separates the repairs of one blob. Without it, replicas that all have a
+// repairInterval separates the repairs of one extent. Without it, replicas that all have a
 // damaged chunk would trigger each other's repair in a loop.
 const repairInterval = 5 * time.Second
 
-// startVerification verifies every chunk of a blob in the background and repairs the damaged ones.
-func (s *Store) startVerification(id model.BlobID) {
+// startVerification verifies every chunk of an extent in the background and repairs the damaged ones.
+func (s *Store) startVerification(id model.ExtentID) {
 	s.startRepair(id, func() error {
-		_, err := s.verifyBlob(s.lifetime, id)
+		_, err := s.verifyExtent(s.lifetime, id)
 		return err
 	})
 }
 
-func (s *Store) verifyBlob(ctx context.Context, id model.BlobID) (Progress, error) {
+func (s *Store) verifyExtent(ctx context.Context, id model.ExtentID) (Progress, error) {
 	file, err := s.Acquire(id)
 	if err != nil {
 		return Progress{}, err
@@ -33,16 +33,16 @@ func (s *Store) verifyBlob(ctx context.Context, id model.BlobID) (Progress, erro
 	return progress, file.Repair(ctx, 0, chunkfile.CountChunks(file.Size()))
 }
 
-// startReplacement copies a blob whose file cannot be opened from another replica.
+// startReplacement copies an extent whose file cannot be opened from another replica.
 // The damaged file stays until the copy is durable, since it may be the last one.
-func (s *Store) startReplacement(id model.BlobID) {
+func (s *Store) startReplacement(id model.ExtentID) {
 	s.markUnreliable(id)
 	s.startRepair(id, func() error {
-		return s.runTransfer(s.lifetime, id, model.Blob{ID: id, Size: model.UnknownSize}, true)
+		return s.runTransfer(s.lifetime, id, model.Extent{ID: id, Size: model.UnknownSize}, true)
 	})
 }
 
-func (s *Store) startRepair(id model.BlobID, repair func() error) {
+func (s *Store) startRepair(id model.ExtentID, repair func() error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.repairing[id] {
@@ -51,7 +51,7 @@ func (s *Store) startRepair(id model.BlobID, repair func() error) {
 	s.repairing[id] = true
 	go func() {
 		if err := repair(); err != nil {
-			slog.Warn("repair blob", "blob", id, "error", err)
+			slog.Warn("repair extent", "extent", id, "error", err)
 		}
 		time.AfterFunc(repairInterval, func() {
 			s.mutex.Lock()
@@ -62,7 +62,7 @@ func (s *Store) startRepair(id model.BlobID, repair func() error) {
 }
 
 // checkReplaceable returns a *durable.VersionError if the stored file of id is of a later release.
-func (s *Store) checkReplaceable(id model.BlobID) error {
+func (s *Store) checkReplaceable(id model.ExtentID) error {
 	file, err := chunkfile.Open(s.getPath(id), nil)
 	if err == nil {
 		file.Release()

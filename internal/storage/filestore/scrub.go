@@ -24,25 +24,25 @@ const (
 )
 
 var scrubbedBytes = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "gitfleet_blob_scrubbed_bytes_total", Help: "Size of the blobs that the scrub has found intact or has repaired.",
+	Name: "gitfleet_blob_scrubbed_bytes_total", Help: "Size of the extents that the scrub has found intact or has repaired.",
 })
 
-// runScrub verifies the blobs that nobody reads, so that damage is repaired while the other
+// runScrub verifies the extents that nobody reads, so that damage is repaired while the other
 // copies are intact.
 func (s *Store) runScrub() {
 	limiter := rate.NewLimiter(scrubChunksPerSecond, 1)
 	for pause := firstScrubDelay; wait.Sleep(s.lifetime, pause); {
 		pause = scrubPause
-		if err := s.scrubBlobs(limiter); err != nil && s.lifetime.Err() == nil {
-			slog.Warn("blob scrub will be repeated", "error", err)
+		if err := s.scrubExtents(limiter); err != nil && s.lifetime.Err() == nil {
+			slog.Warn("extent scrub will be repeated", "error", err)
 			pause = scrubRetryPause
 		}
 	}
 }
 
-// scrubBlobs makes one pass and returns its first error. The order is random, so that a node
-// that restarts during every pass still reaches every blob.
-func (s *Store) scrubBlobs(limiter *rate.Limiter) error {
+// scrubExtents makes one pass and returns its first error. The order is random, so that a node
+// that restarts during every pass still reaches every extent.
+func (s *Store) scrubExtents(limiter *rate.Limiter) error {
 	shards, firstErr := s.listShards()
 	for _, shardIndex := range rand.Perm(len(shards)) {
 		ids, err := s.listFiles(shards[shardIndex])
@@ -52,8 +52,8 @@ func (s *Store) scrubBlobs(limiter *rate.Limiter) error {
 				return s.lifetime.Err()
 			}
 			if id := ids[index]; s.Has(id) {
-				// A blob that was retired meanwhile, or is being replaced, needs no further pass.
-				if err := s.scrubBlob(id, limiter); s.Has(id) {
+				// An extent that was retired meanwhile, or is being replaced, needs no further pass.
+				if err := s.scrubExtent(id, limiter); s.Has(id) {
 					firstErr = cmp.Or(firstErr, err)
 				}
 			}
@@ -62,8 +62,8 @@ func (s *Store) scrubBlobs(limiter *rate.Limiter) error {
 	return firstErr
 }
 
-// scrubBlob opens a file of its own, because a scrub must not delay the removal of a retired blob.
-func (s *Store) scrubBlob(id model.BlobID, limiter *rate.Limiter) error {
+// scrubExtent opens a file of its own, because a scrub must not delay the removal of a retired extent.
+func (s *Store) scrubExtent(id model.ExtentID, limiter *rate.Limiter) error {
 	file, err := s.openFile(id, false)
 	if err != nil {
 		return err

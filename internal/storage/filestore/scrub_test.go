@@ -17,7 +17,7 @@ var unlimited = rate.NewLimiter(rate.Inf, 0)
 
 func TestScrub_restoresEveryPartOfAnUnreadFile(t *testing.T) {
 	for part, offset := range map[string]int64{
-		"first chunk": 0, "last chunk": testBlob.Size - 1, "block table": testBlob.Size + 600, "trailer": chunkfile.GetTableEnd(testBlob.Size),
+		"first chunk": 0, "last chunk": testExtent.Size - 1, "block table": testExtent.Size + 600, "trailer": chunkfile.GetTableEnd(testExtent.Size),
 	} {
 		t.Run(part, func(t *testing.T) {
 			stores := startStores(t)
@@ -26,7 +26,7 @@ func TestScrub_restoresEveryPartOfAnUnreadFile(t *testing.T) {
 			expected, err := os.ReadFile(path)
 			require.NoError(t, err)
 			filetest.FlipBit(t, path, offset)
-			require.NoError(t, stores[0].scrubBlobs(unlimited))
+			require.NoError(t, stores[0].scrubExtents(unlimited))
 			require.Eventually(t, func() bool {
 				actual, _ := os.ReadFile(path)
 				return bytes.Equal(expected, actual) && stores[0].Has(testID)
@@ -42,7 +42,7 @@ func TestScrub_continuesAfterChunkThatNoReplicaHas(t *testing.T) {
 		filetest.FlipBit(t, store.getPath(testID), 0)
 	}
 	filetest.FlipBit(t, stores[0].getPath(testID), 4*chunkBytes)
-	require.ErrorContains(t, stores[0].scrubBlobs(unlimited), "fetch chunk 0")
+	require.ErrorContains(t, stores[0].scrubExtents(unlimited), "fetch chunk 0")
 	stored, err := os.ReadFile(stores[0].getPath(testID))
 	require.NoError(t, err)
 	require.True(t, bytes.HasPrefix(stored[1:], testContent[1:]))

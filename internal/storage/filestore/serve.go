@@ -19,7 +19,7 @@ const (
 )
 
 func (s *Store) serveChunks(request chunkfile.Request, send chunkfile.SendFunc) error {
-	id := request.Blob.ID
+	id := request.Extent.ID
 	s.mutex.Lock()
 	spool := s.spools[id]
 	s.mutex.Unlock()
@@ -38,7 +38,7 @@ func (s *Store) serveChunks(request chunkfile.Request, send chunkfile.SendFunc) 
 // requester may be the replica that the repair is waiting for.
 type replicaSource struct {
 	store *Store
-	id    model.BlobID
+	id    model.ExtentID
 	file  *chunkfile.File
 }
 
@@ -52,9 +52,9 @@ func (r replicaSource) ReadChunk(index int, buffer []byte) (chunkfile.Chunk, err
 	return chunk, err
 }
 
-// ListOtherReplicas returns the other replicas of a blob, rotated so that different values
+// ListOtherReplicas returns the other replicas of an extent, rotated so that different values
 // of rotation prefer different nodes.
-func (s *Store) ListOtherReplicas(id model.BlobID, rotation int) []model.NodeID {
+func (s *Store) ListOtherReplicas(id model.ExtentID, rotation int) []model.NodeID {
 	nodes := slices.DeleteFunc(slices.Clone(s.nodes.GetReplicas(id.Stage().Shard)), func(node model.NodeID) bool {
 		return node == s.network.Self()
 	})
@@ -74,20 +74,20 @@ func (s *Store) ListOtherReplicas(id model.BlobID, rotation int) []model.NodeID 
 	return append(live, failed...)
 }
 
-// FetchChunk passes one chunk of a replicated blob to consume. It tries blob.Node, if that
+// FetchChunk passes one chunk of a replicated extent to consume. It tries extent.Node, if that
 // is set, and the other replicas. If one stalls, consume may run more than once and concurrently.
-func (s *Store) FetchChunk(ctx context.Context, blob model.Blob, index int, consume func(chunkfile.Chunk) error) error {
-	nodes := s.ListOtherReplicas(blob.ID, index/chunkfile.ReadaheadChunks)
-	if blob.Node != 0 {
-		nodes = slices.Insert(nodes, 0, blob.Node)
+func (s *Store) FetchChunk(ctx context.Context, extent model.Extent, index int, consume func(chunkfile.Chunk) error) error {
+	nodes := s.ListOtherReplicas(extent.ID, index/chunkfile.ReadaheadChunks)
+	if extent.Node != 0 {
+		nodes = slices.Insert(nodes, 0, extent.Node)
 	}
 	read := health.HedgedRead[struct{}]{Network: s.network, Sources: nodes, Read: func(ctx context.Context, node model.NodeID) (struct{}, error) {
 		ctx, cancel := context.WithTimeout(ctx, ChunkTimeout)
 		defer cancel()
-		return struct{}{}, chunkfile.Request{Blob: blob, First: index, Count: 1}.Fetch(ctx, s.network, node, chunksPath, consume)
+		return struct{}{}, chunkfile.Request{Extent: extent, First: index, Count: 1}.Fetch(ctx, s.network, node, chunksPath, consume)
 	}}
 	if _, err := read.Run(ctx); err != nil {
-		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of blob %s from nodes %v", index, blob.ID, nodes), err)
+		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of extent %s from nodes %v", index, extent.ID, nodes), err)
 	}
 	return nil
 }

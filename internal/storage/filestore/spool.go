@@ -10,15 +10,15 @@ import (
 // spoolDirtyBytes lets most spools be removed before any of their bytes reach the device.
 const spoolDirtyBytes = 256 << 20
 
-// Spool is a temporary blob that any node can Pull while it is being written.
+// Spool is a temporary extent that any node can Pull while it is being written.
 type Spool struct {
 	store *Store
-	id    model.BlobID
+	id    model.ExtentID
 	file  *chunkfile.Growing
 }
 
-// NewLocalID returns a random id for a node-local blob.
-func NewLocalID() (id model.BlobID) {
+// NewLocalID returns a random id for a node-local extent.
+func NewLocalID() (id model.ExtentID) {
 	_, _ = rand.Read(id[4:]) // crypto/rand.Read never fails.
 	return id
 }
@@ -36,9 +36,9 @@ func (s *Store) CreateSpool() (*Spool, error) {
 	return spool, nil
 }
 
-// Blob returns the source to pass to Pull.
-func (s *Spool) Blob() model.Blob {
-	return model.Blob{ID: s.id, Size: model.UnknownSize, Node: s.store.network.Self()}
+// Extent returns the source to pass to Pull.
+func (s *Spool) Extent() model.Extent {
+	return model.Extent{ID: s.id, Size: model.UnknownSize, Node: s.store.network.Self()}
 }
 
 func (s *Spool) Write(data []byte) (int, error) { return s.file.Write(data) }

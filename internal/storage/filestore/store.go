@@ -1,4 +1,4 @@
-// Package filestore keeps the durable blobs of a node's replicas and the spools of
+// Package filestore keeps the durable extents of a node's replicas and the spools of
 // uploads in progress, and copies them between nodes.
 package filestore
 
@@ -28,7 +28,7 @@ const (
 
 var versionWarning = rate.Sometimes{Interval: time.Minute}
 
-// Store is the set of blobs in one directory. Its methods are safe for concurrent use.
+// Store is the set of extents in one directory. Its methods are safe for concurrent use.
 type Store struct {
 	directory     string
 	network       *transport.Network
@@ -38,37 +38,37 @@ type Store struct {
 	endLifetime   context.CancelFunc
 	background    sync.WaitGroup
 
-	// namespace excludes the removal of blobs (write lock) from their installation and
+	// namespace excludes the removal of extents (write lock) from their installation and
 	// from the cancellation of a retirement (read lock). It is acquired before mutex.
 	namespace sync.RWMutex
 	// durableShards has a key for each shard whose directory has been synced into its parent.
 	durableShards sync.Map
 
 	mutex     sync.Mutex
-	files     map[model.BlobID]*chunkfile.File
-	spools    map[model.BlobID]*Spool
-	transfers map[model.BlobID]*transfer
+	files     map[model.ExtentID]*chunkfile.File
+	spools    map[model.ExtentID]*Spool
+	transfers map[model.ExtentID]*transfer
 	// transferStarted is closed and replaced when a transfer starts an attempt.
 	transferStarted chan struct{}
-	retired         map[model.BlobID]time.Time
-	// unreliable holds the blobs whose file is not yet durable or cannot be opened.
-	unreliable map[model.BlobID]bool
-	repairing  map[model.BlobID]bool
+	retired         map[model.ExtentID]time.Time
+	// unreliable holds the extents whose file is not yet durable or cannot be opened.
+	unreliable map[model.ExtentID]bool
+	repairing  map[model.ExtentID]bool
 }
 
-// Open removes the temporary files of an earlier process and serves the blobs on network.
+// Open removes the temporary files of an earlier process and serves the extents on network.
 func Open(directory string, network *transport.Network, nodes model.Directory) (*Store, error) {
 	s := &Store{
 		network:         network,
 		nodes:           nodes,
 		repairLimiter:   rate.NewLimiter(repairBytesPerSecond, repairBurstBytes),
-		files:           map[model.BlobID]*chunkfile.File{},
-		spools:          map[model.BlobID]*Spool{},
-		transfers:       map[model.BlobID]*transfer{},
+		files:           map[model.ExtentID]*chunkfile.File{},
+		spools:          map[model.ExtentID]*Spool{},
+		transfers:       map[model.ExtentID]*transfer{},
 		transferStarted: make(chan struct{}),
-		retired:         map[model.BlobID]time.Time{},
-		unreliable:      map[model.BlobID]bool{},
-		repairing:       map[model.BlobID]bool{},
+		retired:         map[model.ExtentID]time.Time{},
+		unreliable:      map[model.ExtentID]bool{},
+		repairing:       map[model.ExtentID]bool{},
 	}
 	if err := s.recoverDirectory(directory); err != nil {
 		return nil, err
@@ -84,41 +84,41 @@ func Open(directory string, network *transport.Network, nodes model.Directory) (
 func (s *Store) Close() {
 	s.endLifetime()
 	s.background.Wait()
-	s.closeFiles(func(model.BlobID, *chunkfile.File) bool { return true })
+	s.closeFiles(func(model.ExtentID, *chunkfile.File) bool { return true })
 	s.removeTransfers(time.Now().Add(transferRetention))
 }
 
 // RepairLimiter returns the node's limit on repair traffic, in bytes per second.
 func (s *Store) RepairLimiter() *rate.Limiter { return s.repairLimiter }
 
-// Has reports whether the blob is durable here and not retired.
-func (s *Store) Has(id model.BlobID) bool {
+// Has reports whether the extent is durable here and not retired.
+func (s *Store) Has(id model.ExtentID) bool {
 	_, err := os.Stat(s.getPath(id))
 	return err == nil && !s.isHidden(id)
 }
 
-func (s *Store) markUnreliable(id model.BlobID) {
+func (s *Store) markUnreliable(id model.ExtentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unreliable[id] = true
 }
 
-func (s *Store) isHidden(id model.BlobID) bool {
+func (s *Store) isHidden(id model.ExtentID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, retired := s.retired[id]
 	return retired || s.unreliable[id]
 }
 
-// List returns the shard's blobs for which Has is true.
-func (s *Store) List(shard model.ShardID) ([]model.BlobID, error) {
+// List returns the shard's extents for which Has is true.
+func (s *Store) List(shard model.ShardID) ([]model.ExtentID, error) {
 	ids, err := s.listFiles(shard)
 	return slices.DeleteFunc(ids, s.isHidden), err
 }
 
-// ListUnreliable returns the shard's blobs whose file is not yet durable or cannot be opened.
+// ListUnreliable returns the shard's extents whose file is not yet durable or cannot be opened.
 // List omits them, but they occupy disk space until they are retired.
-func (s *Store) ListUnreliable(shard model.ShardID) (ids []model.BlobID) {
+func (s *Store) ListUnreliable(shard model.ShardID) (ids []model.ExtentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id := range s.unreliable {
@@ -129,14 +129,14 @@ func (s *Store) ListUnreliable(shard model.ShardID) (ids []model.BlobID) {
 	return ids
 }
 
-// Acquire returns a blob's file, also if it is retired. The caller releases it.
-func (s *Store) Acquire(id model.BlobID) (*chunkfile.File, error) {
+// Acquire returns an extent's file, also if it is retired. The caller releases it.
+func (s *Store) Acquire(id model.ExtentID) (*chunkfile.File, error) {
 	known := s.retainFile(id, nil)
 	if known != nil {
 		if known.IsLinked() {
 			return known, nil
 		}
-		s.closeFiles(func(_ model.BlobID, file *chunkfile.File) bool { return file == known })
+		s.closeFiles(func(_ model.ExtentID, file *chunkfile.File) bool { return file == known })
 		known.Release()
 	}
 	file, err := s.openFile(id, known != nil)
@@ -147,29 +147,29 @@ func (s *Store) Acquire(id model.BlobID) (*chunkfile.File, error) {
 }
 
 // openFile starts the replacement of a file that is invalid, or absent although it has existed.
-func (s *Store) openFile(id model.BlobID, hasExisted bool) (*chunkfile.File, error) {
+func (s *Store) openFile(id model.ExtentID, hasExisted bool) (*chunkfile.File, error) {
 	file, err := chunkfile.Open(s.getPath(id), func(ctx context.Context, index int, store func(chunkfile.Chunk) error) error {
-		return s.FetchChunk(ctx, model.Blob{ID: id}, index, store)
+		return s.FetchChunk(ctx, model.Extent{ID: id}, index, store)
 	})
 	if err == nil {
 		return file, nil
 	}
 	if _, isLater := errors.AsType[*durable.VersionError](err); isLater {
-		// The file stays as it is, but this node does not count as holding the blob.
+		// The file stays as it is, but this node does not count as holding the extent.
 		s.markUnreliable(id)
-		versionWarning.Do(func() { slog.Error("cannot read a blob", "blob", id, "error", err) })
+		versionWarning.Do(func() { slog.Error("cannot read an extent", "extent", id, "error", err) })
 	}
 	// chunkfile reports an invalid trailer as Unavailable, unlike a failure to open the file.
 	if status.GetCode(err) == status.Unavailable || hasExisted && errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("blob file is damaged", "blob", id, "error", err)
+		slog.Warn("extent file is damaged", "extent", id, "error", err)
 		s.startReplacement(id)
 	}
-	return nil, status.Errorf(status.Unavailable, "blob %s is not readable on node %d: %v", id, s.network.Self(), errors.Unwrap(err))
+	return nil, status.Errorf(status.Unavailable, "extent %s is not readable on node %d: %v", id, s.network.Self(), errors.Unwrap(err))
 }
 
 // retainFile returns a reference to the open file of id. If there is none, it registers
 // opened, which may be nil.
-func (s *Store) retainFile(id model.BlobID, opened *chunkfile.File) *chunkfile.File {
+func (s *Store) retainFile(id model.ExtentID, opened *chunkfile.File) *chunkfile.File {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if existing := s.files[id]; existing != nil {
@@ -185,7 +185,7 @@ func (s *Store) retainFile(id model.BlobID, opened *chunkfile.File) *chunkfile.F
 }
 
 // closeFiles drops the store's reference to the selected files.
-func (s *Store) closeFiles(selected func(model.BlobID, *chunkfile.File) bool) {
+func (s *Store) closeFiles(selected func(model.ExtentID, *chunkfile.File) bool) {
 	var dropped []*chunkfile.File
 	s.mutex.Lock()
 	for id, file := range s.files {

@@ -21,9 +21,9 @@ import (
 const chunkBytes = chunkfile.ChunkBytes
 
 var (
-	testID      = model.Stage{Shard: 1, Index: 8}.NewBlobID(0)
+	testID      = model.Stage{Shard: 1, Index: 8}.NewExtentID(0)
 	testContent = filetest.GenerateContent(5*chunkBytes + 123)
-	testBlob    = model.Blob{ID: testID, Size: int64(len(testContent))}
+	testExtent  = model.Extent{ID: testID, Size: int64(len(testContent))}
 )
 
 // startStores returns the three replicas of every shard.
@@ -54,7 +54,7 @@ func replicateContent(t testing.TB, content []byte, stores ...*Store) {
 	defer spool.Remove()
 	var group errgroup.Group
 	for _, store := range stores {
-		group.Go(func() error { return store.Pull(t.Context(), testID, spool.Blob()) })
+		group.Go(func() error { return store.Pull(t.Context(), testID, spool.Extent()) })
 	}
 	_, err := spool.Write(content)
 	spool.Finish(err)
@@ -81,7 +81,7 @@ func TestPull_concurrentCallsCopyEverySize(t *testing.T) {
 			requireNoTemporaryFiles(t, store)
 			ids, err := store.List(1)
 			require.NoError(t, err)
-			require.Equal(t, []model.BlobID{testID}, ids)
+			require.Equal(t, []model.ExtentID{testID}, ids)
 			require.NoError(t, store.RemoveShard(1))
 			require.False(t, store.Has(testID))
 		}
@@ -92,7 +92,7 @@ func TestPull_failedUploadFailsFollowerAndLeavesNoFile(t *testing.T) {
 	stores := startStores(t)
 	spool := createSpool(t, stores[0], testContent)
 	result := make(chan error)
-	go func() { result <- stores[1].Pull(t.Context(), testID, spool.Blob()) }()
+	go func() { result <- stores[1].Pull(t.Context(), testID, spool.Extent()) }()
 	progress, err := stores[1].WaitForBytes(t.Context(), testID, 5*chunkBytes-1)
 	require.NoError(t, err)
 	require.False(t, progress.Complete)
@@ -105,7 +105,7 @@ func TestPull_failedUploadFailsFollowerAndLeavesNoFile(t *testing.T) {
 	requireNoTemporaryFiles(t, stores[1])
 }
 
-func TestWaitForBytes_failsForRetiredBlob(t *testing.T) {
+func TestWaitForBytes_failsForRetiredExtent(t *testing.T) {
 	store := startStores(t)[0]
 	replicateContent(t, testContent, store)
 	store.Retire(testID)
@@ -118,9 +118,9 @@ func TestPull_removedSpoolFallsBackToReplica(t *testing.T) {
 	stores := startStores(t)
 	spool := createSpool(t, stores[0], testContent)
 	spool.Finish(nil)
-	require.NoError(t, stores[1].Pull(t.Context(), testID, spool.Blob()))
+	require.NoError(t, stores[1].Pull(t.Context(), testID, spool.Extent()))
 	spool.Remove()
-	require.NoError(t, stores[2].Pull(t.Context(), testID, spool.Blob()))
+	require.NoError(t, stores[2].Pull(t.Context(), testID, spool.Extent()))
 	require.True(t, hasContent(stores[2], testContent))
 }
 
@@ -129,23 +129,23 @@ func TestPull_resumesFailedTransfer(t *testing.T) {
 	replicateContent(t, testContent, stores[0])
 	path := stores[0].getPath(testID)
 	filetest.FlipBit(t, path, 3*chunkBytes)
-	require.Error(t, stores[1].Pull(t.Context(), testID, testBlob))
-	require.Error(t, stores[2].Pull(t.Context(), testID, testBlob))
+	require.Error(t, stores[1].Pull(t.Context(), testID, testExtent))
+	require.Error(t, stores[2].Pull(t.Context(), testID, testExtent))
 	stores[2].sweep(time.Now().Add(transferRetention))
 	requireNoTemporaryFiles(t, stores[2])
 
 	// Only a transfer that resumes avoids the chunk that is damaged now.
 	filetest.FlipBit(t, path, 3*chunkBytes)
 	filetest.FlipBit(t, path, 0)
-	require.NoError(t, stores[1].PullLimited(t.Context(), testID, testBlob))
+	require.NoError(t, stores[1].PullLimited(t.Context(), testID, testExtent))
 	require.True(t, hasContent(stores[1], testContent))
 }
 
 func TestPull_rejectsWrongSize(t *testing.T) {
 	stores := startStores(t)
 	replicateContent(t, testContent, stores[0])
-	for _, size := range []int64{testBlob.Size - 1, testBlob.Size + 1} {
-		require.ErrorContains(t, stores[1].Pull(t.Context(), testID, model.Blob{ID: testID, Size: size}), "expected size")
+	for _, size := range []int64{testExtent.Size - 1, testExtent.Size + 1} {
+		require.ErrorContains(t, stores[1].Pull(t.Context(), testID, model.Extent{ID: testID, Size: size}), "expected size")
 		require.False(t, stores[1].Has(testID))
 	}
 }
@@ -157,8 +157,8 @@ func TestPullLimited_obeysRepairLimiter(t *testing.T) {
 	stores[1].RepairLimiter().SetLimit(1)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.ErrorContains(t, stores[1].PullLimited(ctx, testID, testBlob), "deadline")
-	require.NoError(t, stores[1].Pull(ctx, testID, testBlob))
+	require.ErrorContains(t, stores[1].PullLimited(ctx, testID, testExtent), "deadline")
+	require.NoError(t, stores[1].Pull(ctx, testID, testExtent))
 }
 
 func TestPull_damagedReplicasYieldIntactCopyAndRepairThemselves(t *testing.T) {
@@ -166,7 +166,7 @@ func TestPull_damagedReplicasYieldIntactCopyAndRepairThemselves(t *testing.T) {
 	replicateContent(t, testContent, stores[:2]...)
 	filetest.FlipBit(t, stores[0].getPath(testID), chunkBytes+5)
 	filetest.FlipBit(t, stores[1].getPath(testID), 4*chunkBytes+5)
-	require.NoError(t, stores[2].Pull(t.Context(), testID, testBlob))
+	require.NoError(t, stores[2].Pull(t.Context(), testID, testExtent))
 	require.True(t, hasContent(stores[2], testContent))
 	require.Eventually(t, func() bool {
 		return hasContent(stores[0], testContent) && hasContent(stores[1], testContent)
@@ -191,7 +191,7 @@ func TestAcquire_laterVersionIsNotReplaced(t *testing.T) {
 	content[len(content)-1] = 99
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	_, acquireErr := stores[0].Acquire(testID)
-	for _, err := range []error{acquireErr, stores[0].Pull(t.Context(), testID, testBlob)} {
+	for _, err := range []error{acquireErr, stores[0].Pull(t.Context(), testID, testExtent)} {
 		require.ErrorContains(t, err, path+" has format version 99")
 	}
 	require.False(t, stores[0].Has(testID))
@@ -200,7 +200,7 @@ func TestAcquire_laterVersionIsNotReplaced(t *testing.T) {
 	require.True(t, bytes.Equal(content, stored))
 
 	require.NoError(t, os.Remove(path))
-	require.NoError(t, stores[0].Pull(t.Context(), testID, testBlob))
+	require.NoError(t, stores[0].Pull(t.Context(), testID, testExtent))
 	require.True(t, hasContent(stores[0], testContent))
 }
 
@@ -211,7 +211,7 @@ func TestRetire_waitsForReadersAndIsCancelledByPull(t *testing.T) {
 	store.Retire(testID)
 	require.False(t, store.Has(testID))
 	store.sweep(time.Now())
-	require.NoError(t, store.Pull(t.Context(), testID, testBlob))
+	require.NoError(t, store.Pull(t.Context(), testID, testExtent))
 	store.sweep(later)
 	require.True(t, store.Has(testID))
 
@@ -225,7 +225,7 @@ func TestRetire_waitsForReadersAndIsCancelledByPull(t *testing.T) {
 	require.NoFileExists(t, store.getPath(testID))
 }
 
-func TestOpen_keepsBlobsAndRemovesTemporaryFiles(t *testing.T) {
+func TestOpen_keepsExtentsAndRemovesTemporaryFiles(t *testing.T) {
 	store := startStores(t)[0]
 	replicateContent(t, testContent, store)
 	createSpool(t, store, testContent)

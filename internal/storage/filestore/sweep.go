@@ -16,7 +16,7 @@ import (
 
 const (
 	sweepInterval = 5 * time.Second
-	// retiredRetention lets reads that were planned before a retirement reach the blob.
+	// retiredRetention lets reads that were planned before a retirement reach the extent.
 	retiredRetention = 30 * time.Second
 	// transferRetention is the time for which a failed transfer can be resumed.
 	transferRetention = time.Minute
@@ -25,9 +25,9 @@ const (
 	maxOpenFiles = 8192
 )
 
-// Retire removes a blob once it has been unread for 30 s, unless Pull requests it again.
+// Retire removes an extent once it has been unread for 30 s, unless Pull requests it again.
 // A retirement is not durable.
-func (s *Store) Retire(id model.BlobID) {
+func (s *Store) Retire(id model.ExtentID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, retired := s.retired[id]; !retired {
@@ -35,14 +35,14 @@ func (s *Store) Retire(id model.BlobID) {
 	}
 }
 
-func (s *Store) isRetired(id model.BlobID) bool {
+func (s *Store) isRetired(id model.ExtentID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, retired := s.retired[id]
 	return retired
 }
 
-func (s *Store) cancelRetirement(id model.BlobID) {
+func (s *Store) cancelRetirement(id model.ExtentID) {
 	s.namespace.RLock()
 	defer s.namespace.RUnlock()
 	s.mutex.Lock()
@@ -68,11 +68,11 @@ func (s *Store) sweep(now time.Time) {
 	for _, id := range retired {
 		s.removeIfExpired(id, now)
 	}
-	s.closeFiles(func(_ model.BlobID, file *chunkfile.File) bool { return file.GetUsage().IsIdle(now, retention) })
+	s.closeFiles(func(_ model.ExtentID, file *chunkfile.File) bool { return file.GetUsage().IsIdle(now, retention) })
 	chunkfile.RemoveAbandoned(s.GetTemporaryDirectory(), now)
 }
 
-func (s *Store) removeIfExpired(id model.BlobID, now time.Time) {
+func (s *Store) removeIfExpired(id model.ExtentID, now time.Time) {
 	s.namespace.Lock()
 	defer s.namespace.Unlock()
 	s.mutex.Lock()
@@ -90,7 +90,7 @@ func (s *Store) removeIfExpired(id model.BlobID, now time.Time) {
 		file.Release()
 	}
 	if err := os.Remove(s.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("remove retired blob", "blob", id, "error", err)
+		slog.Warn("remove retired extent", "extent", id, "error", err)
 		return
 	}
 	s.mutex.Lock()

@@ -1,4 +1,4 @@
-// Package filetest generates and damages blob content for tests.
+// Package filetest generates and damages extent content for tests.
 package filetest
 
 import (

@@ -48,10 +48,10 @@ func TestLimiter_Add_keepsLimitAndBusyConnections(t *testing.T) {
 			index := rapid.IntRange(0, 2*limit).Draw(t, "index")
 			switch {
 			case index >= len(open):
-				hasRoom := len(open) < limit || slices.ContainsFunc(open, func(conn *fakeConn) bool { return !conn.isBusy })
+				hasCapacity := len(open) < limit || slices.ContainsFunc(open, func(conn *fakeConn) bool { return !conn.isBusy })
 				added := addConn(limiter)
-				require.Equal(t, hasRoom, added.entry != nil)
-				require.Equal(t, hasRoom, !added.isClosed)
+				require.Equal(t, hasCapacity, added.entry != nil)
+				require.Equal(t, hasCapacity, !added.isClosed)
 				open = append(open, added)
 			case rapid.IntRange(0, 3).Draw(t, "action") == 0:
 				open[index].entry.Remove()

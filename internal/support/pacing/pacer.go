@@ -24,13 +24,13 @@ const (
 )
 
 var pauseSeconds = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "gitfleet_bulk_write_pause_seconds_total", Help: "Time for which uploads, blob copies, long clones and exclusive workers paused in favor of small pushes.",
+	Name: "gitfleet_bulk_write_pause_seconds_total", Help: "Time for which uploads, extent copies, long clones and exclusive workers paused in favor of small pushes.",
 })
 
-// Writes paces the uploads and blob copies of this process.
+// Writes paces the uploads and extent copies of this process.
 var Writes = newPacer()
 
-// Pacer runs bulk writes one at a time. While the node stores small pushes, it pauses after each
+// Pacer runs large writes one at a time. While the node stores small pushes, it pauses after each
 // write for a multiple of that write's duration. Backpressure then also slows the senders and
 // the indexer, so the pause frees the CPU as well as the device. See journal/large-push-pacing.md.
 type Pacer struct {
@@ -66,7 +66,7 @@ func (p *Pacer) RecordLatency(start time.Time) {
 	p.controller.addPush(start, latency)
 }
 
-// RecordWrite reports a bulk write outside RunWrite that began at start, and returns the pause that must follow it.
+// RecordWrite reports a large write outside RunWrite that began at start, and returns the pause that must follow it.
 func (p *Pacer) RecordWrite(start time.Time) time.Duration {
 	if !p.isContended(start) {
 		return 0

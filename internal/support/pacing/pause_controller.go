@@ -21,7 +21,7 @@ const (
 )
 
 // pauseController finds the shortest pauses with which small pushes stay near their baseline:
-// the latency of the latest pushes that ran without bulk writes. The zero value is ready to use.
+// the latency of the latest pushes that ran without large writes. The zero value is ready to use.
 type pauseController struct {
 	ratio     float64
 	lastWrite time.Time
@@ -38,7 +38,7 @@ func (c *pauseController) addWrite(start, end time.Time) time.Duration {
 	return time.Duration(float64(end.Sub(start)) * c.ratio)
 }
 
-// extendWork records bulk work, or a pause of it, that may end in the future.
+// extendWork records transfer work, or a pause of it, that may end in the future.
 func (c *pauseController) extendWork(start time.Time, duration time.Duration) {
 	if start.Sub(c.lastWrite) > ratioLifetime {
 		c.ratio = initialPauseRatio

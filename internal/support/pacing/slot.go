@@ -2,7 +2,7 @@
 //
 // The Go scheduler has no priorities. It lets a goroutine run for 10 ms, and while every
 // processor is busy it polls the network only every 10 ms. A small push would pay both at
-// each of its network hops. So all bulk work of a process shares GOMAXPROCS-1 slots, which
+// each of its network hops. So all transfer work of a process shares GOMAXPROCS-1 slots, which
 // leaves one processor to poll the network. See journal/bulk-priority.md.
 package pacing
 
@@ -32,7 +32,7 @@ var getQueue = sync.OnceValue(func() *scheduler.Queue {
 	return scheduler.NewQueue(scheduler.Config{Name: "bulk", Capacity: countSlots(), LongCapacity: countSlots(), MaxWaiting: scheduler.Unlimited})
 })
 
-// Slot is the right to do bulk work. Its holder must release it before it waits for the
+// Slot is the right to do transfer work. Its holder must release it before it waits for the
 // network or for another goroutine. The zero value is not held. A nil Slot limits nothing.
 type Slot struct {
 	// permit is nil while the slot is not held.
@@ -49,7 +49,7 @@ func (s *Slot) BeginTransfer(key scheduler.Key) {
 	}
 }
 
-// Acquire precedes each step of bulk work. Only one goroutine at a time may call it on a Slot.
+// Acquire precedes each step of transfer work. Only one goroutine at a time may call it on a Slot.
 func (s *Slot) Acquire() {
 	if s == nil || s.permit.Load() != nil && time.Since(s.acquiredAt) < timeSlice {
 		return
@@ -78,13 +78,13 @@ func (s *Slot) Release() {
 // Writer is implemented by a writer that releases a Slot before it blocks, so that its
 // caller may hold that Slot during a write.
 type Writer interface {
-	GetBulkSlot() *Slot
+	GetPacingSlot() *Slot
 }
 
 // FindSlot returns the Slot of writer, or nil if that is not a Writer.
 func FindSlot(writer any) *Slot {
 	if owner, ok := writer.(Writer); ok {
-		return owner.GetBulkSlot()
+		return owner.GetPacingSlot()
 	}
 	return nil
 }

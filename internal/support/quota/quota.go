@@ -72,11 +72,11 @@ func (a *Account) Value(key any) any {
 // IsLimited reports whether the call runs in a shared worker.
 func (a *Account) IsLimited() bool { return a != nil && a.pool != nil }
 
-// Charge reserves size bytes until Refund or Close. After a refusal, every later charge fails.
+// Charge reserves size bytes until Uncharge or Close. After a refusal, every later charge fails.
 func (a *Account) Charge(size int64) error { return a.addUsage(size, 0) }
 
-// Refund returns size charged bytes that are no longer reachable.
-func (a *Account) Refund(size int64) { _ = a.addUsage(-size, 0) }
+// Uncharge returns size charged bytes that are no longer reachable.
+func (a *Account) Uncharge(size int64) { _ = a.addUsage(-size, 0) }
 
 // Spend accounts for work that takes about as long as inflating and hashing workBytes.
 func (a *Account) Spend(workBytes int64) error { return a.addUsage(0, workBytes) }

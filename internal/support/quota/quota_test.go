@@ -75,7 +75,7 @@ func TestPool_neverExceedsBudgets(t *testing.T) {
 				}
 			case "refund":
 				size = min(size, charged[account])
-				account.Refund(size)
+				account.Uncharge(size)
 				charged[account] -= size
 			case "spend":
 				_ = account.Spend(size)

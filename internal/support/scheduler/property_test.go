@@ -94,7 +94,7 @@ func (m *model) checkInvariants(t *rapid.T) {
 		}
 	}
 	if next := m.queue.findNext(); next != nil {
-		require.False(t, m.queue.hasRoom(next), "the next request fits but waits")
+		require.False(t, m.queue.hasCapacity(next), "the next request fits but waits")
 	}
 	require.False(t, len(m.requests) > 0 && heldUnits[&m.queue.tree.root] == 0, "requests wait for an idle queue")
 	// The quantum is 0, so preemptible requests above the long capacity must yield to a short one.

@@ -255,7 +255,7 @@ func (q *Queue) addRequest(request Request) *node {
 // submit grants request or leaves it waiting.
 func (q *Queue) submit(request Request) *node {
 	added, now := q.addRequest(request), q.getTime()
-	if q.tree.root.waitingCount == 0 && q.hasRoom(added) && q.isWithinLongCapacity(added) && added.isWithinShares(added.request.Size) {
+	if q.tree.root.waitingCount == 0 && q.hasCapacity(added) && q.isWithinLongCapacity(added) && added.isWithinShares(added.request.Size) {
 		q.grant(added, now)
 		return added
 	}
@@ -265,7 +265,7 @@ func (q *Queue) submit(request Request) *node {
 	return added
 }
 
-func (q *Queue) hasRoom(request *node) bool {
+func (q *Queue) hasCapacity(request *node) bool {
 	return q.getCountedUnits() == 0 || q.getCountedUnits()+request.request.Size <= q.config.Capacity
 }
 
@@ -333,7 +333,7 @@ func (q *Queue) refuse(request *node) {
 // smaller ones could keep it waiting for ever.
 func (q *Queue) dispatch() {
 	for next := q.findNext(); next != nil; next = q.findNext() {
-		if !q.hasRoom(next) {
+		if !q.hasCapacity(next) {
 			if short := q.tree.findNext(shortLane); short != nil && q.reclaimUnits(short) {
 				continue
 			}

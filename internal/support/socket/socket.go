@@ -33,7 +33,7 @@ type Conn struct {
 	// hasUnansweredInput is set between a read and the next write.
 	hasUnansweredInput atomic.Bool
 	raw                syscall.RawConn
-	bulkSlot           pacing.Slot
+	pacingSlot         pacing.Slot
 
 	input        *[readBufferBytes]byte
 	unread       []byte
@@ -161,7 +161,7 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 
 // beginStall precedes a wait for the peer to read.
 func (s *Conn) beginStall() {
-	s.bulkSlot.Release()
+	s.pacingSlot.Release()
 	if s.stallTimeout > 0 {
 		s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil
 	}
@@ -187,8 +187,8 @@ func transferBytes(trap, descriptor uintptr, data []byte, flags int) (int, sysca
 	}
 }
 
-// GetBulkSlot implements pacing.Writer.
-func (s *Conn) GetBulkSlot() *pacing.Slot { return &s.bulkSlot }
+// GetPacingSlot implements pacing.Writer.
+func (s *Conn) GetPacingSlot() *pacing.Slot { return &s.pacingSlot }
 
 // Control calls use with the descriptor, unless the connection is closed.
 func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }

@@ -200,7 +200,7 @@ func (h *Host) advanceLayer(ctx context.Context, snapshot model.Snapshot, loaded
 	if err != nil {
 		return nil, err
 	}
-	defer account.Refund(logged.chargedBytes)
+	defer account.Uncharge(logged.chargedBytes)
 	encoded := logged.encoded
 	if logged.checkpointSeq > loaded.Seq {
 		if loaded, err = repodb.Load(account, h.dataDirectory, snapshot, logged.checkpointSeq); err != nil {

@@ -194,7 +194,7 @@ func BenchmarkActivation(b *testing.B) {
 			r.checkpoint()
 			for b.Loop() {
 				r.node.host.Evict([]model.RepoID{r.state.ID})
-				r.node.host.blobPacks.packs.Clear()
+				r.node.host.extentPacks.packs.Clear()
 				r.openView()
 			}
 		})

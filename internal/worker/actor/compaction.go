@@ -21,7 +21,7 @@ const (
 	mergeBytesPerObject = 256
 	// copySpeedup is how much faster a merge copies a byte than a push indexes it.
 	copySpeedup = 2
-	// maxRowIndexBytes is the largest index of a merged row blob. It stays in the actor's memory.
+	// maxRowIndexBytes is the largest index of a merged row extent. It stays in the actor's memory.
 	maxRowIndexBytes = 256 << 10
 )
 
@@ -36,7 +36,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	if input == nil {
 		return &actorapi.StageResponse{}, nil
 	}
-	work := &staged{Compaction: input}
+	work := &pendingPack{Compaction: input}
 	if first == end {
 		return newStageResponse(work), nil
 	}
@@ -102,8 +102,8 @@ func computeKeyDigest(packs []*odb.Pack) uint64 {
 // getMaxLoggedMergeBytes returns the size up to which the result of merging packs travels in the log.
 func getMaxLoggedMergeBytes(request *actorapi.StageRequest, isFlattening bool, packs []*odb.Pack) int {
 	maxBytes := 0
-	switch _, isBlob := packs[0].Data.(*blobReader); {
-	case isBlob && len(packs) == 1 && !isFlattening: // The merge moves a row blob out of the database.
+	switch _, isExtent := packs[0].Data.(*extentReader); {
+	case isExtent && len(packs) == 1 && !isFlattening: // The merge moves a row extent out of the database.
 	case request.ClusterVersion >= model.ClusterVersion2:
 		maxBytes = model.MaxRowMergeBytes
 	case isFlattening: // A fork is waiting, and one log entry is faster than two replicated files.
@@ -120,15 +120,15 @@ func getMaxLoggedMergeBytes(request *actorapi.StageRequest, isFlattening bool, p
 }
 
 // mergePacks merges the packs [first, end) of store. The result is in memory if it has at most
-// maxLoggedBytes and a small index, and otherwise in the blobs of the stage.
+// maxLoggedBytes and a small index, and otherwise in the extents of the stage.
 func (h *Host) mergePacks(ctx context.Context, request *actorapi.StageRequest, store *odb.Store, first, end, maxLoggedBytes int) (*layer.Pack, error) {
 	// One copy is the buffer, and one the response.
 	if err := quota.FromContext(ctx).Charge(2 * int64(maxLoggedBytes)); err != nil {
 		return nil, err
 	}
-	data := h.newPartWriter(ctx, request.Stage.NewBlobID(mergedPackOrdinal), maxLoggedBytes)
+	data := h.newPartWriter(ctx, request.Stage.NewExtentID(mergedPackOrdinal), maxLoggedBytes)
 	defer data.abort()
-	index := h.newPartWriter(ctx, request.Stage.NewBlobID(indexOrdinal), maxRowIndexBytes)
+	index := h.newPartWriter(ctx, request.Stage.NewExtentID(indexOrdinal), maxRowIndexBytes)
 	defer index.abort()
 	err := repack.Merge(ctx, store, first, end, data, index)
 	if err != nil {
@@ -138,14 +138,14 @@ func (h *Host) mergePacks(ctx context.Context, request *actorapi.StageRequest, s
 		return &layer.Pack{Data: data.buffer, Index: index.buffer}, nil
 	}
 	merged := new(layer.Pack)
-	if _, merged.DataBlob, err = data.commit(0); err == nil {
-		merged.Index, merged.IndexBlob, err = index.commit(getMaxFileIndexBytes(request.ClusterVersion))
+	if _, merged.DataExtent, err = data.commit(0); err == nil {
+		merged.Index, merged.IndexExtent, err = index.commit(getMaxFileIndexBytes(request.ClusterVersion))
 	}
 	return merged, err
 }
 
-// addCompaction adds a finished merge to an empty draft, unless its input has been replaced.
-func (d *draft) addCompaction(ctx context.Context, input *compaction, merged *layer.Pack) (err error) {
+// addCompaction adds a finished merge to an empty effect builder, unless its input has been replaced.
+func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, merged *layer.Pack) (err error) {
 	inherited := d.inherited
 	var replaced []*odb.Pack
 	switch input.AncestorCount {
@@ -186,7 +186,7 @@ func (i *inheritance) sumRefBytes(skippedCount int) (size int64) {
 }
 
 // replacePacks returns the input of the merge, or nil if that is no longer in the repository.
-func (d *draft) replacePacks(input *compaction, merged *layer.Pack) []*odb.Pack {
+func (d *effectBuilder) replacePacks(input *compaction, merged *layer.Pack) []*odb.Pack {
 	first := d.base.SearchPack(input.FirstOrdinal)
 	end := first + input.PackCount
 	ownPacks := d.store.ListPacks()[len(d.inherited.packs):]
@@ -195,8 +195,8 @@ func (d *draft) replacePacks(input *compaction, merged *layer.Pack) []*odb.Pack 
 	}
 	d.effect.RetiredPacks = layer.OrdinalRange{Start: input.FirstOrdinal, End: d.base.Packs[end-1].Ordinal + 1}
 	for _, retired := range d.base.Packs[first:end] {
-		for _, blob := range retired.ListFiles() {
-			d.change.RetiredBlobs = append(d.change.RetiredBlobs, blob.ID)
+		for _, extent := range retired.ListFiles() {
+			d.change.RetiredExtents = append(d.change.RetiredExtents, extent.ID)
 		}
 	}
 	d.addPack(merged, input.FirstOrdinal)
@@ -204,7 +204,7 @@ func (d *draft) replacePacks(input *compaction, merged *layer.Pack) []*odb.Pack 
 }
 
 // replaceAncestors moves the objects and refs of all but keptCount ancestors into the own layer.
-func (d *draft) replaceAncestors(keptCount int, merged *layer.Pack) {
+func (d *effectBuilder) replaceAncestors(keptCount int, merged *layer.Pack) {
 	if merged != nil {
 		ordinal := int64(-1)
 		if len(d.base.Packs) > 0 {

@@ -15,8 +15,8 @@ const (
 	compactionRowBytes    = 8 << 20
 	inlineBytesPerWeight  = compactionInlineBytes / compactionPackCount
 	rowBytesPerWeight     = compactionRowBytes / compactionPackCount
-	// blobPackWeight is the number of inline packs that one mergeable file counts as.
-	blobPackWeight = 8
+	// extentPackWeight is the number of inline packs that one mergeable file counts as.
+	extentPackWeight = 8
 
 	// Pushes wait for compaction at any of these limits, which bound an actor and its database.
 	backlogPackCount   = 4096
@@ -98,7 +98,7 @@ func chooseMergeRange(packs []*layer.Pack) (best mergeRange, totalWeight int) {
 }
 
 // extendMergeRange returns the longest range before end that is worth one merge. With keepsRows,
-// it adds no row blob that would turn the result into a file.
+// it adds no row extent that would turn the result into a file.
 func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) mergeRange {
 	candidate := mergeRange{first: end, end: end}
 	var mergedBytes, inlineBytes, rowBytes int64
@@ -112,7 +112,7 @@ func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) mergeRange {
 			break
 		}
 		if mergedBytes += size; isFile(older) {
-			candidate.weight += blobPackWeight
+			candidate.weight += extentPackWeight
 			continue
 		}
 		candidate.weight++

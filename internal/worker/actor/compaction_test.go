@@ -18,29 +18,29 @@ import (
 )
 
 func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
-	newBlobPack := func(size int64) *layer.Pack { return &layer.Pack{DataBlob: &model.Blob{Size: size}} }
+	newExtentPack := func(size int64) *layer.Pack { return &layer.Pack{DataExtent: &model.Extent{Size: size}} }
 	content, repo := make([]byte, model.MaxInlinePackBytes), model.NewRepoID(1)
 	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 16, "rows": 20, "mixed": 27} {
 		random := rand.New(rand.NewPCG(1, 1))
 		own := new(layer.Layer)
 		var pushedBytes, rewrittenBytes int64
 		for pushCount := 0; pushCount < 50_000 && pushedBytes < 8<<30; pushCount++ {
-			pushed := newBlobPack(300 + random.Int64N(1<<random.IntN(maxSizeBits+1)))
+			pushed := newExtentPack(300 + random.Int64N(1<<random.IntN(maxSizeBits+1)))
 			if size := pushed.GetSize(); size <= model.MaxInlinePackBytes {
 				pushed = &layer.Pack{Data: content[:size]}
 			} else if size <= model.MaxRowPackBytes {
-				pushed.DataBlob.Repo = repo
+				pushed.DataExtent.Repo = repo
 			}
 			pushedBytes += pushed.GetSize()
 			packs := append(slices.Clip(own.Packs), pushed)
 			for _, isMajor := range []bool{false, true} {
 				for chosen, isDue := planMerge(packs, isMajor); isDue; chosen, isDue = planMerge(packs, isMajor) {
-					merged := newBlobPack(0)
+					merged := newExtentPack(0)
 					for _, input := range packs[chosen.first:chosen.end] {
-						merged.DataBlob.Size += input.GetSize()
+						merged.DataExtent.Size += input.GetSize()
 					}
 					if merged.GetSize() <= model.MaxRowMergeBytes && (chosen.end-chosen.first > 1 || packs[chosen.first].IsInline()) {
-						merged.DataBlob.Repo = repo
+						merged.DataExtent.Repo = repo
 					}
 					rewrittenBytes += merged.GetSize()
 					packs = slices.Replace(packs, chosen.first, chosen.end, merged)
@@ -65,7 +65,7 @@ func TestHost_Compact_keepsConcurrentPushesAndIgnoresStaleResult(t *testing.T) {
 		}
 	}
 	pushCommits(54)
-	require.Empty(t, r.stageCompaction().Staged)
+	require.Empty(t, r.stageCompaction().PendingPack)
 	pushCommits(compactionPackCount)
 	first, second := r.stageCompaction(), r.stageCompaction()
 	pushCommits(200)

@@ -34,16 +34,16 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	if err := quota.FromContext(ctx).Spend(h.getDatabaseSize(request.Repo)); err != nil {
 		return nil, err
 	}
-	return nil, repodb.Checkpoint(h.dataDirectory, request, func(blob model.Blob) ([]byte, error) { return h.readLoggedRows(ctx, request, blob) })
+	return nil, repodb.Checkpoint(h.dataDirectory, request, func(extent model.Extent) ([]byte, error) { return h.readLoggedRows(ctx, request, extent) })
 }
 
-func (h *Host) readLoggedRows(ctx context.Context, request *actorapi.CheckpointRequest, blob model.Blob) ([]byte, error) {
-	seq, _ := blob.GetRowKey()
+func (h *Host) readLoggedRows(ctx context.Context, request *actorapi.CheckpointRequest, extent model.Extent) ([]byte, error) {
+	seq, _ := extent.GetRowKey()
 	position := slices.IndexFunc(request.RowIndexes, func(located actorapi.SeqIndex) bool { return located.Seq == seq })
 	if position < 0 {
 		return nil, status.Errorf(status.Internal, "the checkpoint of repository %s has no log index for seq %d", request.Repo, seq)
 	}
-	rows, err := actorapi.ReadLoggedRows.Call(ctx, h.node, &actorapi.LoggedRowsRequest{Blob: blob, Index: request.RowIndexes[position].Index})
+	rows, err := actorapi.ReadLoggedRows.Call(ctx, h.node, &actorapi.LoggedRowsRequest{Extent: extent, Index: request.RowIndexes[position].Index})
 	if err != nil {
 		return nil, err
 	}

@@ -85,12 +85,12 @@ func (s *deriveSpec) computeKey(store *odb.Store) (key [16]byte, err error) {
 	return [16]byte(digest[:]), err
 }
 
-func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byte, vicinity actorapi.Vicinity) ([]byte, error) {
+func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byte, historyPosition actorapi.HistoryPosition) ([]byte, error) {
 	encoded, err := spec.MarshalMsg(nil)
 	if err != nil {
 		return nil, err
 	}
-	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Clone != nil || spec.ChangeTablePack != nil, Vicinity: vicinity}
+	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Clone != nil || spec.ChangeTablePack != nil, HistoryPosition: historyPosition}
 	requester := getRequester(ctx)
 	request.Namespace, request.Family, request.Repository = requester.Namespace, requester.Family, requester.Repository
 	return h.awaitDerived(ctx, request)
@@ -98,12 +98,12 @@ func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byt
 
 // requestOptional returns no data after any failure but overload, and the caller does without the result.
 // For example, the repository's own snapshot is not pinned and may no longer be exportable.
-func (e *fetchEnvironment) requestOptional(store *odb.Store, spec *deriveSpec, vicinity actorapi.Vicinity) ([]byte, error) {
+func (e *fetchEnvironment) requestOptional(store *odb.Store, spec *deriveSpec, historyPosition actorapi.HistoryPosition) ([]byte, error) {
 	key, err := spec.computeKey(store)
 	if err != nil {
 		return nil, err
 	}
-	data, err := e.host.requestDerived(e.ctx, spec, key, vicinity)
+	data, err := e.host.requestDerived(e.ctx, spec, key, historyPosition)
 	if code := status.GetCode(err); err != nil && e.ctx.Err() == nil && code != status.Overloaded && code != status.NeedsExclusive {
 		slog.Warn("continuing without a derived result", "repo_id", spec.Lineage.Ancestors[0].Repo, "error", err)
 		return nil, nil
@@ -117,12 +117,12 @@ func (e *fetchEnvironment) Derive(derivation *uploadpack.Derivation) (*uploadpac
 	if derivation.PackCount > e.view.InheritedPackCount {
 		spec.Lineage.Ancestors = append(slices.Clip(spec.Lineage.Ancestors), state.GetSnapshot())
 	}
-	var vicinity actorapi.Vicinity
+	var historyPosition actorapi.HistoryPosition
 	if commit, found := derivation.FindSingleCommit(); found && derivation.FilterKind == protocol.NoFilter {
-		vicinity = actorapi.Vicinity{FirstPack: e.view.Store.ListPacks()[0].Index.GetKey(), Generation: e.view.Store.GetCommit(commit).Generation}
+		historyPosition = actorapi.HistoryPosition{FirstPack: e.view.Store.ListPacks()[0].Index.GetKey(), Generation: e.view.Store.GetCommit(commit).Generation}
 	}
 	failpoint.WaitIfHeld(failpoint.Planning)
-	data, err := e.requestOptional(e.view.Store, spec, vicinity)
+	data, err := e.requestOptional(e.view.Store, spec, historyPosition)
 	if data == nil || err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 		return nil, status.Errorf(status.Conflict, "lineage yields derive key %x instead of %x", key, request.Key)
 	}
 	environment := &fetchEnvironment{ctx: ctx, host: h}
-	response := &actorapi.DeriveResponse{Vicinity: request.Vicinity}
+	response := &actorapi.DeriveResponse{HistoryPosition: request.HistoryPosition}
 	if spec.ChangeTablePack != nil {
 		return environment.buildChangeTable(store, *spec.ChangeTablePack)
 	}
@@ -169,7 +169,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 		return nil, err
 	}
 	if derived.Spool.Size > 0 {
-		response.Blobs = append([]model.Blob{derived.Spool}, derived.SharedSpools...)
+		response.Extents = append([]model.Extent{derived.Spool}, derived.SharedSpools...)
 	}
 	response.Data, err = derived.MarshalMsg(nil)
 	return response, err

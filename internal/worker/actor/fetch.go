@@ -50,19 +50,19 @@ type fetchEnvironment struct {
 
 func (e *fetchEnvironment) CheckCost(revwalk.Cost) error { return e.ctx.Err() }
 
-func (e *fetchEnvironment) GetPackBlob(source *odb.Pack) model.Blob {
-	return source.Data.(*blobReader).blob
+func (e *fetchEnvironment) GetPackExtent(source *odb.Pack) model.Extent {
+	return source.Data.(*extentReader).extent
 }
 
-func (e *fetchEnvironment) OpenBlob(blob model.Blob) (uploadpack.BlobReader, error) {
-	return e.host.blobs.Open(e.ctx, blob)
+func (e *fetchEnvironment) OpenExtent(extent model.Extent) (uploadpack.ExtentReader, error) {
+	return e.host.extents.Open(e.ctx, extent)
 }
 
-func (e *fetchEnvironment) CreateBlob() (uploadpack.BlobWriter, error) {
+func (e *fetchEnvironment) CreateExtent() (uploadpack.ExtentWriter, error) {
 	if err := quota.FromContext(e.ctx).Charge(spoolBytes); err != nil {
 		return nil, err
 	}
-	file, err := e.host.blobs.CreateLocal(e.ctx, e.view == nil)
+	file, err := e.host.extents.CreateLocal(e.ctx, e.view == nil)
 	if err != nil {
 		return nil, err
 	}
@@ -75,10 +75,10 @@ type spoolWriter struct {
 	file *chunkcache.Writer
 }
 
-func (w spoolWriter) Commit() (model.Blob, error) {
+func (w spoolWriter) Commit() (model.Extent, error) {
 	defer w.Abort()
 	if err := w.Flush(); err != nil {
-		return model.Blob{}, err
+		return model.Extent{}, err
 	}
 	return w.file.Commit()
 }

@@ -33,7 +33,7 @@ func TestHost_Fetch_forksOfMovingParentShareOneDeriveKey(t *testing.T) {
 	node := newTestNode(t)
 	keys := map[[16]byte]bool{}
 	node.interceptDerive = func(request *actorapi.DeriveRequest) error {
-		if request.Vicinity != (actorapi.Vicinity{}) {
+		if request.HistoryPosition != (actorapi.HistoryPosition{}) {
 			keys[request.Key] = true
 		}
 		return nil

@@ -26,19 +26,19 @@ import (
 
 const mainBranch = "refs/heads/main"
 
-// testNode plays the node for hosts in this process, with real databases and blobs.
+// testNode plays the node for hosts in this process, with real databases and extents.
 type testNode struct {
 	t         testing.TB
 	directory string
 	mux       *transport.Mux
-	blobs     *filestore.Store
+	extents   *filestore.Store
 	cache     *chunkcache.Cache
 	// host is shared. exclusiveHost runs what that refuses.
 	host, exclusiveHost *Host
 	repositories        sync.Map // model.RepoID to *testRepository
 	commitCount         int
 	clusterVersion      model.ClusterVersion
-	// mergedRows holds StageResponse.Rows by StageResponse.Staged.
+	// mergedRows holds StageResponse.Rows by StageResponse.PendingPack.
 	mergedRows map[string][]byte
 	// interceptDerive, if set, sees each Derive request and may fail it.
 	interceptDerive func(*actorapi.DeriveRequest) error
@@ -49,10 +49,10 @@ func newTestNode(t testing.TB) *testNode {
 	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
 	network := cluster.StartNetwork(t, 1)
 	var err error
-	n.blobs, err = filestore.Open(filepath.Join(n.directory, "blobs"), network, cluster)
+	n.extents, err = filestore.Open(filepath.Join(n.directory, "blobs"), network, cluster)
 	require.NoError(t, err)
-	t.Cleanup(n.blobs.Close)
-	n.cache, err = chunkcache.Open(chunkcache.Config{Directory: filepath.Join(n.directory, "cache"), Store: n.blobs, Network: network, Nodes: cluster})
+	t.Cleanup(n.extents.Close)
+	n.cache, err = chunkcache.Open(chunkcache.Config{Directory: filepath.Join(n.directory, "cache"), Store: n.extents, Network: network, Nodes: cluster})
 	require.NoError(t, err)
 	t.Cleanup(n.cache.Close)
 	n.cache.RegisterWorkerMethods(n.mux)
@@ -65,7 +65,7 @@ func newTestNode(t testing.TB) *testNode {
 		return &actorapi.EffectsResponse{FirstSeq: start + 1, Effects: r.effects[start:max(start, min(request.UntilSeq, start+maxEffectCount))]}, nil
 	})
 	actorapi.ReadLoggedRows.Handle(n.mux, func(_ context.Context, request *actorapi.LoggedRowsRequest) (*actorapi.Payload, error) {
-		return &actorapi.Payload{Data: n.getLoggedRows(request.Blob)}, nil
+		return &actorapi.Payload{Data: n.getLoggedRows(request.Extent)}, nil
 	})
 	chunkcache.ReadRows.Handle(network.Mux(), n.readRows)
 	actorapi.GetLayer.Handle(n.mux, func(_ context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
@@ -90,10 +90,10 @@ func newTestNode(t testing.TB) *testNode {
 	return n
 }
 
-// getLoggedRows returns nil for a blob that a checkpoint has stored.
-func (n *testNode) getLoggedRows(blob model.Blob) []byte {
-	found, _ := n.repositories.Load(blob.Repo)
-	seq, position := blob.GetRowKey()
+// getLoggedRows returns nil for an extent that a checkpoint has stored.
+func (n *testNode) getLoggedRows(extent model.Extent) []byte {
+	found, _ := n.repositories.Load(extent.Repo)
+	seq, position := extent.GetRowKey()
 	if rows := found.(*testRepository).loggedRows[seq]; rows != nil {
 		return rows[position]
 	}
@@ -101,10 +101,10 @@ func (n *testNode) getLoggedRows(blob model.Blob) []byte {
 }
 
 func (n *testNode) readRows(_ context.Context, request *chunkcache.RowsRequest) (*chunkcache.RowsResponse, error) {
-	if content := n.getLoggedRows(request.Blob); content != nil {
+	if content := n.getLoggedRows(request.Extent); content != nil {
 		return &chunkcache.RowsResponse{Data: content[request.Start:request.End]}, nil
 	}
-	data, err := repodb.ReadChunks(n.directory, request.Blob, request.Start, request.End)
+	data, err := repodb.ReadChunks(n.directory, request.Extent, request.Start, request.End)
 	return &chunkcache.RowsResponse{Data: data}, err
 }
 
@@ -151,7 +151,7 @@ type testRepository struct {
 	effects       [][]byte
 	checkpointSeq uint64
 	pinnedSeqs    []uint64
-	// loggedRows holds the row blobs of the effects after checkpointSeq, by seq.
+	// loggedRows holds the row extents of the effects after checkpointSeq, by seq.
 	loggedRows map[uint64][][]byte
 }
 
@@ -206,7 +206,7 @@ func (r *testRepository) push(mutations ...actorapi.Mutation) *actorapi.PrepareR
 		r.commitEffect(response.Effect, response.Change)
 	}
 	for _, index := range response.RowMutations {
-		r.loggedRows[r.state.Seq] = append(r.loggedRows[r.state.Seq], slices.Concat(mutations[index].Pack, r.node.mergedRows[string(mutations[index].Staged)]))
+		r.loggedRows[r.state.Seq] = append(r.loggedRows[r.state.Seq], slices.Concat(mutations[index].Pack, r.node.mergedRows[string(mutations[index].PendingPack)]))
 	}
 	return response
 }
@@ -230,17 +230,17 @@ func (r *testRepository) newStageRequest() *actorapi.StageRequest {
 
 func (r *testRepository) ingest(data []byte) *actorapi.StageResponse {
 	t, request := r.node.t, r.newStageRequest()
-	spool, err := r.node.blobs.CreateSpool()
+	spool, err := r.node.extents.CreateSpool()
 	require.NoError(t, err)
 	defer spool.Remove()
 	_, err = spool.Write(data)
 	spool.Finish(err)
-	require.NoError(t, r.node.blobs.Pull(t.Context(), request.Stage.NewBlobID(0), spool.Blob()))
+	require.NoError(t, r.node.extents.Pull(t.Context(), request.Stage.NewExtentID(0), spool.Extent()))
 	return callHost(r.node, (*Host).Ingest, request)
 }
 
 func (r *testRepository) pushLarge(data []byte, updates ...model.RefUpdate) *actorapi.PrepareResponse {
-	return r.push(actorapi.Mutation{Staged: r.ingest(data).Staged, Updates: updates})
+	return r.push(actorapi.Mutation{PendingPack: r.ingest(data).PendingPack, Updates: updates})
 }
 
 func (r *testRepository) stageCompaction() actorapi.Mutation {
@@ -249,8 +249,8 @@ func (r *testRepository) stageCompaction() actorapi.Mutation {
 
 func (r *testRepository) stageRequest(request *actorapi.StageRequest) actorapi.Mutation {
 	response := callHost(r.node, (*Host).Compact, request)
-	r.node.mergedRows[string(response.Staged)] = response.Rows
-	return actorapi.Mutation{Staged: response.Staged}
+	r.node.mergedRows[string(response.PendingPack)] = response.Rows
+	return actorapi.Mutation{PendingPack: response.PendingPack}
 }
 
 func (r *testRepository) compact() *actorapi.PrepareResponse { return r.push(r.stageCompaction()) }

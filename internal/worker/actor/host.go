@@ -41,11 +41,11 @@ type Host struct {
 	quota         *quota.Pool
 	node          transport.Endpoint
 	waitForOutput func()
-	blobs         *chunkcache.Client
+	extents       *chunkcache.Client
 	objects       *odb.Cache
 	derived       *derivedCache
 	resident      *residentSet
-	blobPacks     blobPackCache
+	extentPacks   extentPackCache
 
 	// A holder of ownLoads never waits for another worker, so ExportLayer, which
 	// holders of layerLoads wait for, always makes progress.
@@ -67,7 +67,7 @@ func NewHost(config Config) *Host {
 		quota:         config.Quota,
 		node:          config.Node,
 		waitForOutput: config.WaitForOutput,
-		blobs:         chunkcache.NewClient(config.Node),
+		extents:       chunkcache.NewClient(config.Node),
 		objects:       objects,
 		derived:       newDerivedCache(),
 		resident:      newResidentSet(config, objects),

@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-// The ordinals of a stage's blobs, which are below model.StageBlobCount.
+// The ordinals of a stage's extents, which are below model.StageExtentCount.
 const (
 	pushedPackOrdinal = iota
 	indexOrdinal
@@ -35,13 +35,13 @@ func (h *Host) Ingest(ctx context.Context, request *actorapi.StageRequest) (*act
 	case err != nil:
 		return nil, err
 	}
-	return newStageResponse(&staged{Pack: pushed}), nil
+	return newStageResponse(&pendingPack{Pack: pushed}), nil
 }
 
-func newStageResponse(work *staged) *actorapi.StageResponse {
-	response := &actorapi.StageResponse{Staged: layer.Encode(work)}
+func newStageResponse(work *pendingPack) *actorapi.StageResponse {
+	response := &actorapi.StageResponse{PendingPack: layer.Encode(work)}
 	if work.Pack != nil {
-		response.Blobs = work.Pack.ListFiles()
+		response.Extents = work.Pack.ListFiles()
 	}
 	return response
 }
@@ -53,8 +53,8 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 	}
 	defer view.Release()
 	defer verifyIndexes(view.Store.ListPacks())
-	packID := request.Stage.NewBlobID(pushedPackOrdinal)
-	file, err := h.blobs.Follow(ctx, packID)
+	packID := request.Stage.NewExtentID(pushedPackOrdinal)
+	file, err := h.extents.Follow(ctx, packID)
 	if err != nil {
 		return nil, err
 	}
@@ -63,13 +63,13 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 	const readLimit = 2 * pack.MaxPackBytes
 	stream := &io.LimitedReader{R: file, N: readLimit}
 	maxIndexBytes := getMaxFileIndexBytes(request.ClusterVersion)
-	index := h.newPartWriter(ctx, request.Stage.NewBlobID(indexOrdinal), maxIndexBytes)
+	index := h.newPartWriter(ctx, request.Stage.NewExtentID(indexOrdinal), maxIndexBytes)
 	defer index.abort()
 	err = ingest.IndexLargePack(ctx, view.Store, stream, file, index, request.AdmittedObjects...)
 	if failpoint.WaitIfHeld(failpoint.Indexing); err != nil {
 		return nil, err
 	}
-	pushed := &layer.Pack{DataBlob: &model.Blob{ID: packID, Size: readLimit - stream.N}}
-	pushed.Index, pushed.IndexBlob, err = index.commit(maxIndexBytes)
+	pushed := &layer.Pack{DataExtent: &model.Extent{ID: packID, Size: readLimit - stream.N}}
+	pushed.Index, pushed.IndexExtent, err = index.commit(maxIndexBytes)
 	return pushed, err
 }

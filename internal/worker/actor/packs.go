@@ -14,31 +14,31 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-// blobReader is the odb.Pack.Data of a pack that is not inline.
-type blobReader struct {
+// extentReader is the odb.Pack.Data of a pack that is not inline.
+type extentReader struct {
 	*chunkcache.File
-	blob model.Blob
+	extent model.Extent
 	// indexFile is open for as long as the pack's index is reachable. It is nil for an inline index.
 	indexFile *chunkcache.File
 }
 
-// blobPackCache lets versions and layers share an open pack for as long as one of them
+// extentPackCache lets versions and layers share an open pack for as long as one of them
 // is reachable. The garbage collector closes it afterwards.
-type blobPackCache struct {
-	packs sync.Map // model.BlobID to weak.Pointer[odb.Pack]
+type extentPackCache struct {
+	packs sync.Map // model.ExtentID to weak.Pointer[odb.Pack]
 }
 
-func (c *blobPackCache) get(id model.BlobID) *odb.Pack {
+func (c *extentPackCache) get(id model.ExtentID) *odb.Pack {
 	if pointer, found := c.packs.Load(id); found {
 		return pointer.(weak.Pointer[odb.Pack]).Value()
 	}
 	return nil
 }
 
-func (c *blobPackCache) add(id model.BlobID, opened *odb.Pack) {
+func (c *extentPackCache) add(id model.ExtentID, opened *odb.Pack) {
 	pointer := weak.Make(opened)
 	c.packs.Store(id, pointer)
-	runtime.AddCleanup(opened, func(id model.BlobID) { c.packs.CompareAndDelete(id, pointer) }, id)
+	runtime.AddCleanup(opened, func(id model.ExtentID) { c.packs.CompareAndDelete(id, pointer) }, id)
 }
 
 func openInlinePack(stored *layer.Pack) (*odb.Pack, error) {
@@ -52,7 +52,7 @@ func openInlinePack(stored *layer.Pack) (*odb.Pack, error) {
 func (h *Host) openPacks(ctx context.Context, stored []*layer.Pack) ([]*odb.Pack, error) {
 	getWithoutIO := func(stored *layer.Pack) (opened *odb.Pack) {
 		if !stored.IsInline() {
-			opened = h.blobPacks.get(stored.DataBlob.ID)
+			opened = h.extentPacks.get(stored.DataExtent.ID)
 		}
 		if opened == nil && (stored.IsInline() || stored.IsRows()) {
 			opened, _ = h.openPack(ctx, stored) // On a failure, the load runs and reports it.
@@ -68,29 +68,29 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	}
 	index, indexFile, err := h.openIndex(ctx, stored)
 	if err != nil {
-		return nil, fmt.Errorf("open the index of pack %s: %w", stored.DataBlob.ID, err)
+		return nil, fmt.Errorf("open the index of pack %s: %w", stored.DataExtent.ID, err)
 	}
-	file, err := h.blobs.Open(ctx, *stored.DataBlob)
+	file, err := h.extents.Open(ctx, *stored.DataExtent)
 	if err != nil {
-		return nil, fmt.Errorf("open pack %s: %w", stored.DataBlob.ID, err)
+		return nil, fmt.Errorf("open pack %s: %w", stored.DataExtent.ID, err)
 	}
-	reader := &blobReader{File: file, blob: *stored.DataBlob, indexFile: indexFile}
-	runtime.AddCleanup(reader, closeBlobFile, file)
+	reader := &extentReader{File: file, extent: *stored.DataExtent, indexFile: indexFile}
+	runtime.AddCleanup(reader, closeExtentFile, file)
 	opened := odb.NewPack(index, reader)
-	h.blobPacks.add(stored.DataBlob.ID, opened)
+	h.extentPacks.add(stored.DataExtent.ID, opened)
 	return opened, nil
 }
 
 func (h *Host) openIndex(ctx context.Context, stored *layer.Pack) (*pack.Index, *chunkcache.File, error) {
-	if stored.IndexBlob != nil {
-		return h.mapIndex(ctx, *stored.IndexBlob)
+	if stored.IndexExtent != nil {
+		return h.mapIndex(ctx, *stored.IndexExtent)
 	}
 	index, err := pack.ParseIndex(stored.Index)
 	return index, nil, err
 }
 
-func (h *Host) mapIndex(ctx context.Context, blob model.Blob) (*pack.Index, *chunkcache.File, error) {
-	file, err := h.blobs.Open(ctx, blob)
+func (h *Host) mapIndex(ctx context.Context, extent model.Extent) (*pack.Index, *chunkcache.File, error) {
+	file, err := h.extents.Open(ctx, extent)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -100,11 +100,11 @@ func (h *Host) mapIndex(ctx context.Context, blob model.Blob) (*pack.Index, *chu
 		index, err = pack.ParseIndex(data)
 	}
 	if err != nil {
-		closeBlobFile(file)
+		closeExtentFile(file)
 		return nil, nil, err
 	}
-	runtime.AddCleanup(index, closeBlobFile, file)
+	runtime.AddCleanup(index, closeExtentFile, file)
 	return index, file, nil
 }
 
-func closeBlobFile(file *chunkcache.File) { _ = file.Close() }
+func closeExtentFile(file *chunkcache.File) { _ = file.Close() }

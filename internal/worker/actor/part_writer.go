@@ -13,21 +13,21 @@ import (
 const maxFileIndexBytes = 4 << 10
 
 // partWriter receives a pack or an index. It keeps up to maxBufferedBytes in memory, and streams
-// anything larger to a blob of a stage. The caller calls abort when it is done.
+// anything larger to an extent of a stage. The caller calls abort when it is done.
 type partWriter struct {
 	ctx              context.Context
-	blobs            *chunkcache.Client
-	id               model.BlobID
+	extents          *chunkcache.Client
+	id               model.ExtentID
 	maxBufferedBytes int
 
 	buffer []byte
-	// file and output are nil until the content is written to the blob.
+	// file and output are nil until the content is written to the extent.
 	file   *chunkcache.Writer
 	output *bufio.Writer
 }
 
-func (h *Host) newPartWriter(ctx context.Context, id model.BlobID, maxBufferedBytes int) *partWriter {
-	return &partWriter{ctx: ctx, blobs: h.blobs, id: id, maxBufferedBytes: maxBufferedBytes}
+func (h *Host) newPartWriter(ctx context.Context, id model.ExtentID, maxBufferedBytes int) *partWriter {
+	return &partWriter{ctx: ctx, extents: h.extents, id: id, maxBufferedBytes: maxBufferedBytes}
 }
 
 func (w *partWriter) Write(data []byte) (int, error) {
@@ -45,7 +45,7 @@ func (w *partWriter) switchToFile() (err error) {
 	if w.file != nil {
 		return nil
 	}
-	if w.file, err = w.blobs.Create(w.ctx, w.id); err != nil {
+	if w.file, err = w.extents.Create(w.ctx, w.id); err != nil {
 		return err
 	}
 	w.output = bufio.NewWriterSize(w.file, 64<<10)
@@ -54,8 +54,8 @@ func (w *partWriter) switchToFile() (err error) {
 	return err
 }
 
-// commit returns the content if that is in memory and at most maxInlineBytes, or else its durable blob.
-func (w *partWriter) commit(maxInlineBytes int) ([]byte, *model.Blob, error) {
+// commit returns the content if that is in memory and at most maxInlineBytes, or else its durable extent.
+func (w *partWriter) commit(maxInlineBytes int) ([]byte, *model.Extent, error) {
 	if w.file == nil && len(w.buffer) <= maxInlineBytes {
 		return w.buffer, nil, nil
 	}
@@ -65,8 +65,8 @@ func (w *partWriter) commit(maxInlineBytes int) ([]byte, *model.Blob, error) {
 	if err := w.output.Flush(); err != nil {
 		return nil, nil, err
 	}
-	blob, err := w.file.Commit()
-	return nil, &blob, err
+	extent, err := w.file.Commit()
+	return nil, &extent, err
 }
 
 func (w *partWriter) abort() {

@@ -12,14 +12,14 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-// draft accumulates the accepted mutations of one batch. Each mutation is decided on
+// effectBuilder accumulates the accepted mutations of one batch. Each mutation is decided on
 // store and refs, which include the ones before it.
-type draft struct {
+type effectBuilder struct {
 	host  *Host
 	state *model.RepoState
 	// base is the committed own layer.
 	base *layer.Layer
-	// canAddRows is set once every node of the cluster reads row blobs.
+	// canAddRows is set once every node of the cluster reads row extents.
 	canAddRows bool
 
 	inherited    *inheritance
@@ -32,8 +32,8 @@ type draft struct {
 	rowMutations []int
 }
 
-func (h *Host) newDraft(state *model.RepoState, committed *version, clusterVersion model.ClusterVersion) *draft {
-	d := &draft{
+func (h *Host) newEffectBuilder(state *model.RepoState, committed *version, clusterVersion model.ClusterVersion) *effectBuilder {
+	d := &effectBuilder{
 		host: h, state: state, base: committed.own, canAddRows: clusterVersion >= model.ClusterVersion2,
 		inherited: committed.inherited, store: committed.store, refs: committed.refs,
 	}
@@ -52,10 +52,10 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	d := h.newDraft(&request.Repo, committed, request.ClusterVersion)
+	d := h.newEffectBuilder(&request.Repo, committed, request.ClusterVersion)
 	d.store = committed.getStore(ctx)
 	defer runtime.KeepAlive(d)
-	stagedWork, err := d.addCompactions(ctx, request.Mutations)
+	pendingPacks, err := d.addCompactions(ctx, request.Mutations)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	}
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
 	for index := range request.Mutations {
-		if response.Results[index], err = d.addPush(ctx, index, &request.Mutations[index], stagedWork[index]); err != nil {
+		if response.Results[index], err = d.addPush(ctx, index, &request.Mutations[index], pendingPacks[index]); err != nil {
 			return nil, err
 		}
 	}
@@ -88,17 +88,17 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	return response, nil
 }
 
-// addCompactions decodes the staged work of each mutation and adds the first compaction
+// addCompactions decodes the pending pack of each mutation and adds the first compaction
 // that is still valid. A compaction changes no ref and no visible object, so it may
 // precede the pushes, which then see the lineage that their effect commits with.
-func (d *draft) addCompactions(ctx context.Context, mutations []actorapi.Mutation) ([]*staged, error) {
-	stagedWork := make([]*staged, len(mutations))
+func (d *effectBuilder) addCompactions(ctx context.Context, mutations []actorapi.Mutation) ([]*pendingPack, error) {
+	pendingPacks := make([]*pendingPack, len(mutations))
 	for index := range mutations {
-		if len(mutations[index].Staged) == 0 {
+		if len(mutations[index].PendingPack) == 0 {
 			continue
 		}
-		work := new(staged)
-		err := layer.Decode(mutations[index].Staged, work)
+		work := new(pendingPack)
+		err := layer.Decode(mutations[index].PendingPack, work)
 		if err == nil && work.Compaction != nil && d.isEmpty() {
 			if work.RowBytes > 0 {
 				work.Pack = d.newRowPack(work.Pack.Index, work.RowBytes, index)
@@ -110,30 +110,30 @@ func (d *draft) addCompactions(ctx context.Context, mutations []actorapi.Mutatio
 		if err != nil {
 			return nil, err
 		}
-		stagedWork[index] = work
+		pendingPacks[index] = work
 	}
-	return stagedWork, nil
+	return pendingPacks, nil
 }
 
-func (d *draft) isEmpty() bool {
+func (d *effectBuilder) isEmpty() bool {
 	return len(d.effect.Changes) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil
 }
 
-// newRowPack returns the pack of a mutation as the effect's next row blob. The node adds its bytes to the log entry.
-func (d *draft) newRowPack(index []byte, size int64, mutationIndex int) *layer.Pack {
+// newRowPack returns the pack of a mutation as the effect's next row extent. The node adds its bytes to the log entry.
+func (d *effectBuilder) newRowPack(index []byte, size int64, mutationIndex int) *layer.Pack {
 	snapshot := model.Snapshot{Repo: d.state.ID, Seq: d.state.Seq + 1, EffectID: d.effect.ID}
-	blob := model.NewRowBlob(snapshot, uint8(len(d.rowMutations)), size)
+	extent := model.NewRowExtent(snapshot, uint8(len(d.rowMutations)), size)
 	d.rowMutations = append(d.rowMutations, mutationIndex)
-	return &layer.Pack{Index: index, DataBlob: &blob}
+	return &layer.Pack{Index: index, DataExtent: &extent}
 }
 
-func (d *draft) addPack(added *layer.Pack, ordinal int64) {
+func (d *effectBuilder) addPack(added *layer.Pack, ordinal int64) {
 	added.Ordinal = ordinal
 	d.effect.AddedPacks = append(d.effect.AddedPacks, added)
-	d.change.AddedBlobs = append(d.change.AddedBlobs, added.ListFiles()...)
+	d.change.AddedExtents = append(d.change.AddedExtents, added.ListFiles()...)
 }
 
-func (d *draft) addRefChanges(changes []layer.RefChange) {
+func (d *effectBuilder) addRefChanges(changes []layer.RefChange) {
 	d.refs = d.refs.WithChanges(changes)
 	d.effect.Changes = append(d.effect.Changes, changes...)
 	d.effect.Totals = d.refs.GetTotals()
@@ -141,7 +141,7 @@ func (d *draft) addRefChanges(changes []layer.RefChange) {
 
 // buildVersion completes d.change and returns the version that d.effect produces. The own
 // layer comes from the code that replays effects, so a reloaded actor has the same state.
-func (d *draft) buildVersion(ctx context.Context) (*version, error) {
+func (d *effectBuilder) buildVersion(ctx context.Context) (*version, error) {
 	own, err := d.base.Apply([]layer.Effect{d.effect})
 	if err != nil {
 		return nil, err

@@ -15,12 +15,12 @@ import (
 	"gitfleet/internal/worker/layer"
 )
 
-// push is the decision on one mutation. It changes the draft only in acceptChanges.
+// push is the decision on one mutation. It changes the effect builder only in acceptChanges.
 type push struct {
-	draft         *draft
+	effectBuilder *effectBuilder
 	mutation      *actorapi.Mutation
 	mutationIndex int
-	// store is the draft's store with the pushed pack.
+	// store is the effect builder's store with the pushed pack.
 	store *odb.Store
 	// rejections is nil, or has one reason per update.
 	rejections    []string
@@ -29,8 +29,8 @@ type push struct {
 
 // addPush decides a mutation. The checks that need no objects come first, so that the
 // loser of a race costs no indexing.
-func (d *draft) addPush(ctx context.Context, mutationIndex int, mutation *actorapi.Mutation, work *staged) (model.PushResult, error) {
-	p := push{draft: d, mutation: mutation, mutationIndex: mutationIndex, store: d.store}
+func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation *actorapi.Mutation, work *pendingPack) (model.PushResult, error) {
+	p := push{effectBuilder: d, mutation: mutation, mutationIndex: mutationIndex, store: d.store}
 	if p.checkCommands(); p.isRejected() {
 		return p.getResult(), nil
 	}
@@ -63,27 +63,27 @@ func (p *push) chargeChanges() error {
 		lookupCount += strings.Count(update.Name, "/")
 	}
 	account := p.store.GetAccount()
-	return cmp.Or(account.Spend(int64(lookupCount)*lookupWorkBytes), account.Charge(mergeCount*p.draft.refs.EstimateChangeBytes(len(p.mutation.Updates))))
+	return cmp.Or(account.Spend(int64(lookupCount)*lookupWorkBytes), account.Charge(mergeCount*p.effectBuilder.refs.EstimateChangeBytes(len(p.mutation.Updates))))
 }
 
 // addPackToStore adds the pack of work, or the mutation's small pack if work is nil, to p.store.
-func (p *push) addPackToStore(ctx context.Context, work *staged) (*staged, error) {
+func (p *push) addPackToStore(ctx context.Context, work *pendingPack) (*pendingPack, error) {
 	if work == nil {
 		return p.indexSmallPack(ctx, p.mutation.Pack)
 	}
 	if work.Pack == nil || work.UnpackError != "" {
 		return work, nil
 	}
-	opened, err := p.draft.host.openPack(ctx, work.Pack)
+	opened, err := p.effectBuilder.host.openPack(ctx, work.Pack)
 	if err == nil {
 		p.store = p.store.WithPack(opened)
 	}
 	return work, err
 }
 
-func (p *push) indexSmallPack(ctx context.Context, data []byte) (*staged, error) {
+func (p *push) indexSmallPack(ctx context.Context, data []byte) (*pendingPack, error) {
 	if len(data) == 0 {
-		return &staged{}, nil
+		return &pendingPack{}, nil
 	}
 	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.mutation.AdmittedObjects...)
 	switch {
@@ -93,10 +93,10 @@ func (p *push) indexSmallPack(ctx context.Context, data []byte) (*staged, error)
 		return nil, err
 	}
 	p.store = extended
-	return &staged{Pack: &layer.Pack{Data: data, Index: index}}, nil
+	return &pendingPack{Pack: &layer.Pack{Data: data, Index: index}}, nil
 }
 
-func (p *push) rejectPack(work *staged) model.PushResult {
+func (p *push) rejectPack(work *pendingPack) model.PushResult {
 	if !work.LacksObjects || !p.mutation.FromShallow {
 		return model.PushResult{UnpackError: work.UnpackError}
 	}
@@ -106,10 +106,10 @@ func (p *push) rejectPack(work *staged) model.PushResult {
 	return p.getResult()
 }
 
-// acceptChanges adds the remaining changes to the draft. It keeps the pack only if one of them
+// acceptChanges adds the remaining changes to the effect builder. It keeps the pack only if one of them
 // needs it, so a rejected push stores no object.
 func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pushed *layer.Pack) error {
-	d := p.draft
+	d := p.effectBuilder
 	accepted := changes[:0]
 	for index, update := range p.iterateRemaining {
 		if update.New != update.Old {
@@ -135,7 +135,7 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pus
 
 // needsPushedPack reports whether the target of one of changes is not visible without the pushed pack.
 func (p *push) needsPushedPack(ctx context.Context, changes []layer.RefChange) (bool, error) {
-	stored := visibility.NewChecker(ctx, p.draft.store)
+	stored := visibility.NewChecker(ctx, p.effectBuilder.store)
 	for _, change := range changes {
 		if id := change.Entry.Ref.ID; !id.IsZero() {
 			if _, isVisible, err := stored.Find(id); !isVisible {
@@ -156,7 +156,7 @@ func (p *push) recordCommitDiff(pushed *layer.Pack) {
 	position, _ := index.FindFirstCommit()
 	if commit := index.GetCommit(position); commit.CountParents() == 1 {
 		diff := actorapi.CommitDiff{MutationIndex: p.mutationIndex, Commit: index.GetID(position), Parent: index.GetID(commit.GetParent(0)), Index: pushed.Index}
-		p.draft.commitDiffs = append(p.draft.commitDiffs, diff)
+		p.effectBuilder.commitDiffs = append(p.effectBuilder.commitDiffs, diff)
 	}
 }
 

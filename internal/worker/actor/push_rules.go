@@ -56,20 +56,20 @@ func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
 	if err := protocol.ValidateRefName(update.Name); err != nil {
 		return err.Error()
 	}
-	current, exists := p.draft.refs.Find(update.Name)
+	current, exists := p.effectBuilder.refs.Find(update.Name)
 	branch, isBranch := strings.CutPrefix(update.Name, protocol.BranchPrefix)
 	deletesBranch := isBranch && exists && update.New.IsZero()
 	switch {
-	case !update.New.IsZero() && len(update.New.Bytes()) != p.draft.state.Format.Size():
+	case !update.New.IsZero() && len(update.New.Bytes()) != p.effectBuilder.state.Format.Size():
 		// A lookup compares only the bytes of the repository's format, so it could find a longer id.
 		return reasonObjectFormat
 	case current.ID != update.Old:
 		return reasonStale
-	case p.mutation.RequiresNoRefs && p.draft.refs.Len() > 0:
+	case p.mutation.RequiresNoRefs && p.effectBuilder.refs.Len() > 0:
 		return protocol.HasRefsReason
-	case deletesBranch && branch == p.draft.state.DefaultBranch:
+	case deletesBranch && branch == p.effectBuilder.state.DefaultBranch:
 		return reasonDefaultBranch
-	case deletesBranch && p.draft.state.DenyForcePush: // Otherwise the branch could be recreated anywhere.
+	case deletesBranch && p.effectBuilder.state.DenyForcePush: // Otherwise the branch could be recreated anywhere.
 		return reasonDeletion
 	}
 	return ""
@@ -88,7 +88,7 @@ func (p *push) checkTargets(ctx context.Context) ([]layer.RefChange, error) {
 			}
 			p.rejectUpdate(index, reason)
 		}
-		changes[index] = p.draft.refs.NewChange(ref, update.Old)
+		changes[index] = p.effectBuilder.refs.NewChange(ref, update.Old)
 	}
 	return changes, nil
 }
@@ -103,7 +103,7 @@ func (p *push) checkTarget(ctx context.Context, ref *model.Ref, old object.ID) (
 	switch objectType := p.store.GetType(location); {
 	case isBranch && objectType != object.TypeCommit:
 		return reasonNotCommit, nil
-	case isBranch && p.draft.state.DenyForcePush && !old.IsZero():
+	case isBranch && p.effectBuilder.state.DenyForcePush && !old.IsZero():
 		ancestor, err := p.store.Locate(old)
 		if err != nil {
 			return "", err
@@ -133,13 +133,13 @@ func (p *push) checkCreations(changes []layer.RefChange) {
 			deletions = append(deletions, changes[index])
 		}
 	}
-	names := refNamespace{existing: p.draft.refs.WithChanges(deletions)}
+	names := refNamespace{existing: p.effectBuilder.refs.WithChanges(deletions)}
 	if len(changes) > 1 {
 		names.created, names.isAdded = p.listSortedNames(), make(map[string]bool)
 	}
 	totals := names.existing.GetTotals()
 	if p.mutation.Atomic {
-		names.existing = p.draft.refs
+		names.existing = p.effectBuilder.refs
 	}
 	for index, update := range p.iterateRemaining {
 		if !update.Old.IsZero() || update.New.IsZero() {

@@ -160,16 +160,16 @@ func TestHost_Ingest_isDecidedOnLaterState(t *testing.T) {
 	response := r.ingest(data)
 	r.pushCommit(mainBranch)
 
-	rejected := r.push(actorapi.Mutation{Staged: response.Staged, Updates: []model.RefUpdate{newUpdate("heads/main", base, large)}})
+	rejected := r.push(actorapi.Mutation{PendingPack: response.PendingPack, Updates: []model.RefUpdate{newUpdate("heads/main", base, large)}})
 	require.Equal(t, []string{reasonStale}, rejected.Results[0].Rejections)
 	require.Nil(t, rejected.Effect)
 
 	child, childData := r.node.newCommit(large)
-	shallow := actorapi.Mutation{Staged: r.ingest(childData).Staged, FromShallow: true, Updates: []model.RefUpdate{newUpdate("heads/x", object.ID{}, child)}}
+	shallow := actorapi.Mutation{PendingPack: r.ingest(childData).PendingPack, FromShallow: true, Updates: []model.RefUpdate{newUpdate("heads/x", object.ID{}, child)}}
 	require.Equal(t, []string{reasonShallow}, r.push(shallow).Results[0].Rejections)
 
 	accepted := r.pushLarge(data, newUpdate("heads/x", object.ID{}, large))
-	require.Equal(t, int64(len(data)), accepted.Change.AddedBlobs[0].Size)
+	require.Equal(t, int64(len(data)), accepted.Change.AddedExtents[0].Size)
 	r.node.restartHosts()
 	_, _, err := r.openView().Store.ReadObject(large)
 	require.NoError(t, err)

@@ -45,7 +45,7 @@ func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestor
 	if reachable, found := h.derived.reachableSets.GetIfPresent(key); found {
 		return reachable.Contains, nil
 	}
-	data, err := h.requestDerived(ctx, spec, key, actorapi.Vicinity{})
+	data, err := h.requestDerived(ctx, spec, key, actorapi.HistoryPosition{})
 	if err != nil {
 		return nil, err
 	}
@@ -78,27 +78,27 @@ func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec,
 
 // openChangeTable returns nil if the pack has no table, or if that is unavailable.
 func (e *fetchEnvironment) openChangeTable(store *odb.Store, spec *deriveSpec) (io.ReadCloser, error) {
-	data, err := e.requestOptional(store, spec, actorapi.Vicinity{})
+	data, err := e.requestOptional(store, spec, actorapi.HistoryPosition{})
 	if len(data) == 0 {
 		return nil, err
 	}
-	var blob model.Blob
-	if _, err := blob.UnmarshalMsg(data); err != nil {
+	var extent model.Extent
+	if _, err := extent.UnmarshalMsg(data); err != nil {
 		return nil, err
 	}
-	file, err := e.OpenBlob(blob)
+	file, err := e.OpenExtent(extent)
 	if err != nil {
 		return nil, e.ctx.Err()
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{io.NewSectionReader(file, 0, blob.Size), file}, nil
+	}{io.NewSectionReader(file, 0, extent.Size), file}, nil
 }
 
-// buildChangeTable returns the blob of a pack's change table, and no data if the pack has none.
+// buildChangeTable returns the extent of a pack's change table, and no data if the pack has none.
 func (e *fetchEnvironment) buildChangeTable(store *odb.Store, packIndex int) (*actorapi.DeriveResponse, error) {
-	output, err := e.CreateBlob()
+	output, err := e.CreateExtent()
 	if err != nil {
 		return nil, err
 	}
@@ -108,10 +108,10 @@ func (e *fetchEnvironment) buildChangeTable(store *odb.Store, packIndex int) (*a
 	} else if err != nil {
 		return nil, err
 	}
-	blob, err := output.Commit()
+	extent, err := output.Commit()
 	if err != nil {
 		return nil, err
 	}
-	data, err := blob.MarshalMsg(nil)
-	return &actorapi.DeriveResponse{Data: data, Blobs: []model.Blob{blob}}, err
+	data, err := extent.MarshalMsg(nil)
+	return &actorapi.DeriveResponse{Data: data, Extents: []model.Extent{extent}}, err
 }

@@ -41,12 +41,12 @@ func (r *testRepository) pushAccepted(mutations ...actorapi.Mutation) *actorapi.
 	return response
 }
 
-func TestHost_Prepare_rowBlobIsReadableInItsBatchFromTheLogAndFromTheDatabase(t *testing.T) {
+func TestHost_Prepare_rowExtentIsReadableInItsBatchFromTheLogAndFromTheDatabase(t *testing.T) {
 	r := newTestNode(t).createRepository()
 	content := newRandomContent(model.MaxRowPackBytes - 1000)
 	response := r.pushAccepted(newFileCommit("first", content), newDeltaCommit("batch", content))
 	require.Equal(t, []int{0}, response.RowMutations)
-	require.Empty(t, response.Change.AddedBlobs)
+	require.Empty(t, response.Change.AddedExtents)
 	r.openView().Release()
 	require.Less(t, r.node.host.GetStatistics().ResidentBytes, int64(32<<10))
 
@@ -73,13 +73,13 @@ func TestHost_Compact_storesRowsUpToTheirLimitAndFilesAbove(t *testing.T) {
 	merged := r.compact()
 	r.pushAccepted(newDeltaCommit("rows", content))
 	require.Equal(t, []int{0}, merged.RowMutations)
-	require.Empty(t, merged.Change.AddedBlobs)
+	require.Empty(t, merged.Change.AddedExtents)
 
 	pushUntilDue(model.MaxRowPackBytes * 9 / 10)
 	merged = r.pushAccepted(r.stageCompaction(), newDeltaCommit("file", content))
 	require.Empty(t, merged.RowMutations)
-	require.Len(t, merged.Change.AddedBlobs, 1, "the index is inline")
-	require.Empty(t, merged.Change.RetiredBlobs)
+	require.Len(t, merged.Change.AddedExtents, 1, "the index is inline")
+	require.Empty(t, merged.Change.RetiredExtents)
 }
 
 func TestHost_writesOnlyInlinePacksAndPairsOfFilesAtClusterVersion1(t *testing.T) {
@@ -87,14 +87,14 @@ func TestHost_writesOnlyInlinePacksAndPairsOfFilesAtClusterVersion1(t *testing.T
 	r.node.clusterVersion = model.ClusterVersion1
 	require.Empty(t, r.pushAccepted(newFileCommit("inline", newRandomContent(model.MaxInlinePackBytes))).RowMutations)
 	large := newFileCommit("large", []byte("content"))
-	require.Len(t, r.pushLarge(large.Pack, large.Updates...).Change.AddedBlobs, 2)
+	require.Len(t, r.pushLarge(large.Pack, large.Updates...).Change.AddedExtents, 2)
 	for range compactionPackCount {
 		r.pushCommit(mainBranch)
 	}
 	merged := r.compact()
 	require.Empty(t, merged.RowMutations)
-	require.Len(t, merged.Change.AddedBlobs, 2)
-	require.Len(t, merged.Change.RetiredBlobs, 2)
+	require.Len(t, merged.Change.AddedExtents, 2)
+	require.Len(t, merged.Change.RetiredExtents, 2)
 }
 
 // BenchmarkActivation_packSizes loads a repository with five packs of one size from its database.
@@ -116,7 +116,7 @@ func BenchmarkActivation_packSizes(b *testing.B) {
 				r.checkpoint()
 				for b.Loop() {
 					r.node.host.Evict([]model.RepoID{r.state.ID})
-					r.node.host.blobPacks.packs.Clear()
+					r.node.host.extentPacks.packs.Clear()
 					r.openView()
 				}
 			})

@@ -25,8 +25,8 @@ func (a *actor) verifyDueIndexes(used *version) {
 // the damaged index. The node repeats the running calls in a new worker, which repairs the index.
 func checkIndexes(packs []*odb.Pack, verify func(*chunkcache.File) error) {
 	for _, opened := range packs {
-		reader, isBlob := opened.Data.(*blobReader)
-		if !isBlob || reader.indexFile == nil {
+		reader, isExtent := opened.Data.(*extentReader)
+		if !isExtent || reader.indexFile == nil {
 			continue
 		}
 		if err := verify(reader.indexFile); err != nil {

@@ -162,7 +162,7 @@ func (r *visibleRepository) pushRef(name string, tip object.ID, isKnown func(obj
 	update := model.RefUpdate{Name: name, Old: r.refs[name], New: tip}
 	mutation := newMutation(data, update)
 	if r.graph.random.IntN(8) == 0 {
-		mutation = actorapi.Mutation{Staged: r.ingest(data).Staged, Updates: mutation.Updates}
+		mutation = actorapi.Mutation{PendingPack: r.ingest(data).PendingPack, Updates: mutation.Updates}
 	}
 	result, isComplete := r.push(mutation).Results[0], true
 	for id := range dependencies {

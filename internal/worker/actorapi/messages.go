@@ -59,9 +59,9 @@ type Mutation struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 	// RequiresNoRefs rejects the updates if the repository has a ref.
 	RequiresNoRefs bool `msg:",omitempty"`
-	// At most one of Pack (a complete pack that travels in the log) and Staged (StageResponse.Staged) is set.
-	Pack   []byte
-	Staged []byte
+	// At most one of Pack (a complete pack that travels in the log) and PendingPack (StageResponse.PendingPack) is set.
+	Pack        []byte
+	PendingPack []byte `msg:"Staged"`
 }
 
 // PrepareRequest asks the actor to validate and decide Mutations, in order, on the
@@ -80,7 +80,7 @@ type PrepareResponse struct {
 	// Effect produces sequence number Repo.Seq+1. It is nil if nothing was accepted.
 	Effect []byte
 	Change model.Change
-	// RowMutations has, for each row blob of Effect, the index of the mutation whose pack that is.
+	// RowMutations has, for each row extent of Effect, the index of the mutation whose pack that is.
 	RowMutations []int
 	// Refs is the ref list after Effect, or nil if it exceeds MaxCachedRefs.
 	Refs *model.RefList
@@ -105,7 +105,7 @@ type CommitDiff struct {
 }
 
 // StageRequest starts Ingest or Compact. For Ingest, the pack is arriving as the
-// stage's blob 0. The worker writes further blobs with ordinals from 1.
+// stage's extent 0. The worker writes further extents with ordinals from 1.
 type StageRequest struct {
 	Repo  model.RepoState
 	Stage model.Stage
@@ -117,12 +117,12 @@ type StageRequest struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 }
 
-// StageResponse describes blobs that are durable on this node and not yet published.
+// StageResponse describes extents that are durable on this node and not yet published.
 type StageResponse struct {
-	// Staged is the input of Mutation.Staged. It is nil if there is nothing to publish.
-	Staged []byte
-	Blobs  []model.Blob
-	// Rows is the merged pack if that is to be a row blob. No other mutation may share its batch,
+	// PendingPack is the input of Mutation.PendingPack. It is nil if there is nothing to publish.
+	PendingPack []byte         `msg:"Staged"`
+	Extents     []model.Extent `msg:"Blobs"`
+	// Rows is the merged pack if that is to be a row extent. No other mutation may share its batch,
 	// because the actor cannot read it before it has committed.
 	Rows []byte
 	// UnpackError is the reason why Ingest rejected the pack.
@@ -152,7 +152,7 @@ type CheckpointRequest struct {
 	Repo     model.RepoID
 	FirstSeq uint64
 	Effects  [][]byte
-	// RowIndexes locates the effects that add row blobs.
+	// RowIndexes locates the effects that add row extents.
 	RowIndexes []SeqIndex
 	// PinnedSeqs lists, in ascending order, the snapshots that must stay exportable
 	// in addition to the one that the last effect produces.
@@ -164,10 +164,10 @@ type CheckpointRequest struct {
 //msgp:tuple SeqIndex
 type SeqIndex struct{ Seq, Index uint64 }
 
-// LoggedRowsRequest names a row blob and the log index of the effect that adds it.
+// LoggedRowsRequest names a row extent and the log index of the effect that adds it.
 type LoggedRowsRequest struct {
-	Blob  model.Blob
-	Index uint64
+	Extent model.Extent `msg:"Blob"`
+	Index  uint64
 }
 
 // EventsRequest asks for up to Limit ref events after AfterSeq.
@@ -194,26 +194,26 @@ type DeriveRequest struct {
 	Spec []byte
 	// IsLeaf is set if the computation never calls Derive. Other computations may
 	// derive only leaves, which have their own exclusive workers and so cannot deadlock.
-	IsLeaf   bool
-	Vicinity Vicinity
-	// Neighbors has the Data of the building node's nearest results before and after Vicinity.
+	IsLeaf          bool
+	HistoryPosition HistoryPosition `msg:"Vicinity"`
+	// Neighbors has the Data of the building node's nearest results before and after HistoryPosition.
 	Neighbors [][]byte
 	// The scheduler.Key of the first call that needed the result.
 	Namespace, Family, Repository uint64
 }
 
-// Vicinity locates the depth-1 clone of a commit in its history, and is zero for other results.
+// HistoryPosition locates the depth-1 clone of a commit in its history, and is zero for other results.
 // Clones with one FirstPack and close generations have most of their objects in common.
-type Vicinity struct {
+type HistoryPosition struct {
 	FirstPack  [16]byte
 	Generation uint32
 }
 
-// DeriveResponse is a derived result and the node-local blobs that it refers to.
+// DeriveResponse is a derived result and the node-local extents that it refers to.
 type DeriveResponse struct {
-	Vicinity Vicinity
-	Data     []byte
-	Blobs    []model.Blob
+	HistoryPosition HistoryPosition `msg:"Vicinity"`
+	Data            []byte
+	Extents         []model.Extent `msg:"Blobs"`
 }
 
 // EffectsRequest asks the node for the committed effects in (AfterSeq, UntilSeq].

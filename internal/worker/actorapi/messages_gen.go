@@ -251,10 +251,10 @@ func (z *DeriveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "FirstPack"
 	o = append(o, 0x82, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
-	o = msgp.AppendBytes(o, (z.Vicinity.FirstPack)[:])
+	o = msgp.AppendBytes(o, (z.HistoryPosition.FirstPack)[:])
 	// string "Generation"
 	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint32(o, z.Vicinity.Generation)
+	o = msgp.AppendUint32(o, z.HistoryPosition.Generation)
 	// string "Neighbors"
 	o = append(o, 0xa9, 0x4e, 0x65, 0x69, 0x67, 0x68, 0x62, 0x6f, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Neighbors)))
@@ -313,33 +313,33 @@ func (z *DeriveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Vicinity")
+				err = msgp.WrapError(err, "HistoryPosition")
 				return
 			}
 			for zb0002 > 0 {
 				zb0002--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vicinity")
+					err = msgp.WrapError(err, "HistoryPosition")
 					return
 				}
 				switch msgp.UnsafeString(field) {
 				case "FirstPack":
-					bts, err = msgp.ReadExactBytes(bts, (z.Vicinity.FirstPack)[:])
+					bts, err = msgp.ReadExactBytes(bts, (z.HistoryPosition.FirstPack)[:])
 					if err != nil {
-						err = msgp.WrapError(err, "Vicinity", "FirstPack")
+						err = msgp.WrapError(err, "HistoryPosition", "FirstPack")
 						return
 					}
 				case "Generation":
-					z.Vicinity.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+					z.HistoryPosition.Generation, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Vicinity", "Generation")
+						err = msgp.WrapError(err, "HistoryPosition", "Generation")
 						return
 					}
 				default:
 					bts, err = msgp.Skip(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Vicinity")
+						err = msgp.WrapError(err, "HistoryPosition")
 						return
 					}
 				}
@@ -412,20 +412,20 @@ func (z *DeriveResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "FirstPack"
 	o = append(o, 0x82, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
-	o = msgp.AppendBytes(o, (z.Vicinity.FirstPack)[:])
+	o = msgp.AppendBytes(o, (z.HistoryPosition.FirstPack)[:])
 	// string "Generation"
 	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint32(o, z.Vicinity.Generation)
+	o = msgp.AppendUint32(o, z.HistoryPosition.Generation)
 	// string "Data"
 	o = append(o, 0xa4, 0x44, 0x61, 0x74, 0x61)
 	o = msgp.AppendBytes(o, z.Data)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0002 := range z.Blobs {
-		o, err = z.Blobs[za0002].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0002 := range z.Extents {
+		o, err = z.Extents[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0002)
+			err = msgp.WrapError(err, "Extents", za0002)
 			return
 		}
 	}
@@ -454,33 +454,33 @@ func (z *DeriveResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Vicinity")
+				err = msgp.WrapError(err, "HistoryPosition")
 				return
 			}
 			for zb0002 > 0 {
 				zb0002--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Vicinity")
+					err = msgp.WrapError(err, "HistoryPosition")
 					return
 				}
 				switch msgp.UnsafeString(field) {
 				case "FirstPack":
-					bts, err = msgp.ReadExactBytes(bts, (z.Vicinity.FirstPack)[:])
+					bts, err = msgp.ReadExactBytes(bts, (z.HistoryPosition.FirstPack)[:])
 					if err != nil {
-						err = msgp.WrapError(err, "Vicinity", "FirstPack")
+						err = msgp.WrapError(err, "HistoryPosition", "FirstPack")
 						return
 					}
 				case "Generation":
-					z.Vicinity.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+					z.HistoryPosition.Generation, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Vicinity", "Generation")
+						err = msgp.WrapError(err, "HistoryPosition", "Generation")
 						return
 					}
 				default:
 					bts, err = msgp.Skip(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Vicinity")
+						err = msgp.WrapError(err, "HistoryPosition")
 						return
 					}
 				}
@@ -495,18 +495,18 @@ func (z *DeriveResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blobs")
+				err = msgp.WrapError(err, "Extents")
 				return
 			}
-			if cap(z.Blobs) >= int(zb0003) {
-				z.Blobs = (z.Blobs)[:zb0003]
+			if cap(z.Extents) >= int(zb0003) {
+				z.Extents = (z.Extents)[:zb0003]
 			} else {
-				z.Blobs = make([]model.Blob, zb0003)
+				z.Extents = make([]model.Extent, zb0003)
 			}
-			for za0002 := range z.Blobs {
-				bts, err = z.Blobs[za0002].UnmarshalMsg(bts)
+			for za0002 := range z.Extents {
+				bts, err = z.Extents[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0002)
+					err = msgp.WrapError(err, "Extents", za0002)
 					return
 				}
 			}
@@ -525,8 +525,8 @@ func (z *DeriveResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeriveResponse) Msgsize() (s int) {
 	s = 1 + 9 + 1 + 10 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 11 + msgp.Uint32Size + 5 + msgp.BytesPrefixSize + len(z.Data) + 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Blobs {
-		s += z.Blobs[za0002].Msgsize()
+	for za0002 := range z.Extents {
+		s += z.Extents[za0002].Msgsize()
 	}
 	return
 }
@@ -1272,6 +1272,67 @@ func (z *ForkPointResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HistoryPosition) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "FirstPack"
+	o = append(o, 0x82, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
+	o = msgp.AppendBytes(o, (z.FirstPack)[:])
+	// string "Generation"
+	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint32(o, z.Generation)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HistoryPosition) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "FirstPack":
+			bts, err = msgp.ReadExactBytes(bts, (z.FirstPack)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "FirstPack")
+				return
+			}
+		case "Generation":
+			z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HistoryPosition) Msgsize() (s int) {
+	s = 1 + 10 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 11 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *InheritRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -1481,9 +1542,9 @@ func (z *LoggedRowsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 2
 	// string "Blob"
 	o = append(o, 0x82, 0xa4, 0x42, 0x6c, 0x6f, 0x62)
-	o, err = z.Blob.MarshalMsg(o)
+	o, err = z.Extent.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Blob")
+		err = msgp.WrapError(err, "Extent")
 		return
 	}
 	// string "Index"
@@ -1511,9 +1572,9 @@ func (z *LoggedRowsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Blob":
-			bts, err = z.Blob.UnmarshalMsg(bts)
+			bts, err = z.Extent.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blob")
+				err = msgp.WrapError(err, "Extent")
 				return
 			}
 		case "Index":
@@ -1536,7 +1597,7 @@ func (z *LoggedRowsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LoggedRowsRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Blob.Msgsize() + 6 + msgp.Uint64Size
+	s = 1 + 5 + z.Extent.Msgsize() + 6 + msgp.Uint64Size
 	return
 }
 
@@ -1598,7 +1659,7 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Pack)
 		// string "Staged"
 		o = append(o, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
-		o = msgp.AppendBytes(o, z.Staged)
+		o = msgp.AppendBytes(o, z.PendingPack)
 	}
 	return
 }
@@ -1684,9 +1745,9 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Staged":
-			z.Staged, bts, err = msgp.ReadBytesBytes(bts, z.Staged)
+			z.PendingPack, bts, err = msgp.ReadBytesBytes(bts, z.PendingPack)
 			if err != nil {
-				err = msgp.WrapError(err, "Staged")
+				err = msgp.WrapError(err, "PendingPack")
 				return
 			}
 		default:
@@ -1711,7 +1772,7 @@ func (z *Mutation) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.Staged)
+	s += 15 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.PendingPack)
 	return
 }
 
@@ -2272,14 +2333,14 @@ func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 4
 	// string "Staged"
 	o = append(o, 0x84, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
-	o = msgp.AppendBytes(o, z.Staged)
+	o = msgp.AppendBytes(o, z.PendingPack)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Blobs)))
-	for za0001 := range z.Blobs {
-		o, err = z.Blobs[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Extents)))
+	for za0001 := range z.Extents {
+		o, err = z.Extents[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Blobs", za0001)
+			err = msgp.WrapError(err, "Extents", za0001)
 			return
 		}
 	}
@@ -2311,27 +2372,27 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Staged":
-			z.Staged, bts, err = msgp.ReadBytesBytes(bts, z.Staged)
+			z.PendingPack, bts, err = msgp.ReadBytesBytes(bts, z.PendingPack)
 			if err != nil {
-				err = msgp.WrapError(err, "Staged")
+				err = msgp.WrapError(err, "PendingPack")
 				return
 			}
 		case "Blobs":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Blobs")
+				err = msgp.WrapError(err, "Extents")
 				return
 			}
-			if cap(z.Blobs) >= int(zb0002) {
-				z.Blobs = (z.Blobs)[:zb0002]
+			if cap(z.Extents) >= int(zb0002) {
+				z.Extents = (z.Extents)[:zb0002]
 			} else {
-				z.Blobs = make([]model.Blob, zb0002)
+				z.Extents = make([]model.Extent, zb0002)
 			}
-			for za0001 := range z.Blobs {
-				bts, err = z.Blobs[za0001].UnmarshalMsg(bts)
+			for za0001 := range z.Extents {
+				bts, err = z.Extents[za0001].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Blobs", za0001)
+					err = msgp.WrapError(err, "Extents", za0001)
 					return
 				}
 			}
@@ -2361,71 +2422,10 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageResponse) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BytesPrefixSize + len(z.Staged) + 6 + msgp.ArrayHeaderSize
-	for za0001 := range z.Blobs {
-		s += z.Blobs[za0001].Msgsize()
+	s = 1 + 7 + msgp.BytesPrefixSize + len(z.PendingPack) + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Extents {
+		s += z.Extents[za0001].Msgsize()
 	}
 	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 12 + msgp.StringPrefixSize + len(z.UnpackError)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Vicinity) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "FirstPack"
-	o = append(o, 0x82, 0xa9, 0x46, 0x69, 0x72, 0x73, 0x74, 0x50, 0x61, 0x63, 0x6b)
-	o = msgp.AppendBytes(o, (z.FirstPack)[:])
-	// string "Generation"
-	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint32(o, z.Generation)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Vicinity) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		switch msgp.UnsafeString(field) {
-		case "FirstPack":
-			bts, err = msgp.ReadExactBytes(bts, (z.FirstPack)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "FirstPack")
-				return
-			}
-		case "Generation":
-			z.Generation, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Generation")
-				return
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Vicinity) Msgsize() (s int) {
-	s = 1 + 10 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 11 + msgp.Uint32Size
 	return
 }

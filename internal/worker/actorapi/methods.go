@@ -35,7 +35,7 @@ var (
 var (
 	// ReadEffects returns the committed effects that the database may lack.
 	ReadEffects = transport.NewMethod[EffectsRequest, EffectsResponse](80)
-	// ReadLoggedRows returns the bytes of a row blob, also if its repository has been released since.
+	// ReadLoggedRows returns the bytes of a row extent, also if its repository has been released since.
 	ReadLoggedRows = transport.NewMethod[LoggedRowsRequest, Payload](83)
 	// GetLayer returns an ancestor's layer from the node's cache, a cache peer or a replica.
 	GetLayer = transport.NewMethod[InheritRequest, InheritResponse](81)

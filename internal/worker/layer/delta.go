@@ -93,7 +93,7 @@ func (l *Layer) findPack(ordinal int64) *Pack {
 // equals compares contents, because compaction reuses ordinals. other may be nil.
 func (p *Pack) equals(other *Pack) bool {
 	return p == other || other != nil && bytes.Equal(p.Data, other.Data) && bytes.Equal(p.Index, other.Index) &&
-		p.IsInline() == other.IsInline() && (p.IsInline() || *p.DataBlob == *other.DataBlob)
+		p.IsInline() == other.IsInline() && (p.IsInline() || *p.DataExtent == *other.DataExtent)
 }
 
 // ApplyDelta takes over delta and returns its result, which shares the unchanged packs and refs

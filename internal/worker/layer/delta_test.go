@@ -30,8 +30,8 @@ func applyEffect(t *testing.T, own *Layer, effect Effect) *Layer {
 func generateEffect(random *rand.Rand, own *Layer, refs Refs) Effect {
 	ordinal := int64(own.Seq)
 	if random.IntN(8) == 0 {
-		start, blob := random.Int64N(ordinal+1), &model.Blob{Size: ordinal}
-		return Effect{RetiredPacks: OrdinalRange{start, ordinal}, AddedPacks: []*Pack{{Ordinal: start, DataBlob: blob, IndexBlob: blob}}}
+		start, extent := random.Int64N(ordinal+1), &model.Extent{Size: ordinal}
+		return Effect{RetiredPacks: OrdinalRange{start, ordinal}, AddedPacks: []*Pack{{Ordinal: start, DataExtent: extent, IndexExtent: extent}}}
 	}
 	value := model.Ref{Name: fmt.Sprint("refs/heads/", random.IntN(40))}
 	if random.IntN(3) > 0 {

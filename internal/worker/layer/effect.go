@@ -30,26 +30,26 @@ type RefChange struct {
 	Old   object.ID
 }
 
-// Pack is a pack and its index. Each is inline unless its blob is set. Only a file has IndexBlob.
+// Pack is a pack and its index. Each is inline unless its extent is set. Only a file has IndexExtent.
 type Pack struct {
 	// Ordinal orders the packs of a layer, oldest first.
-	Ordinal   int64
-	Data      []byte `msg:",zerocopy"`
-	Index     []byte `msg:",zerocopy"`
-	DataBlob  *model.Blob
-	IndexBlob *model.Blob
+	Ordinal     int64
+	Data        []byte `msg:",zerocopy"`
+	Index       []byte `msg:",zerocopy"`
+	DataExtent  *model.Extent
+	IndexExtent *model.Extent
 }
 
-// IsInline reports whether Data is set rather than DataBlob.
-func (p *Pack) IsInline() bool { return p.DataBlob == nil }
+// IsInline reports whether Data is set rather than DataExtent.
+func (p *Pack) IsInline() bool { return p.DataExtent == nil }
 
-// IsRows reports whether DataBlob is a row blob.
-func (p *Pack) IsRows() bool { return p.DataBlob != nil && p.DataBlob.IsRows() }
+// IsRows reports whether DataExtent is a row extent.
+func (p *Pack) IsRows() bool { return p.DataExtent != nil && p.DataExtent.IsRows() }
 
-// GetRowBytes returns the size of the pack if it is a row blob, and otherwise 0.
+// GetRowBytes returns the size of the pack if it is a row extent, and otherwise 0.
 func (p *Pack) GetRowBytes() int64 {
 	if p.IsRows() {
-		return p.DataBlob.Size
+		return p.DataExtent.Size
 	}
 	return 0
 }
@@ -59,17 +59,17 @@ func (p *Pack) GetSize() int64 {
 	if p.IsInline() {
 		return int64(len(p.Data))
 	}
-	return p.DataBlob.Size
+	return p.DataExtent.Size
 }
 
 // GetInlineBytes returns the memory that Data and Index occupy.
 func (p *Pack) GetInlineBytes() int64 { return int64(len(p.Data) + len(p.Index)) }
 
-// ListFiles returns the blobs of the pack that are files.
-func (p *Pack) ListFiles() (files []model.Blob) {
-	for _, blob := range [...]*model.Blob{p.DataBlob, p.IndexBlob} {
-		if blob != nil && !blob.IsRows() {
-			files = append(files, *blob)
+// ListFiles returns the extents of the pack that are files.
+func (p *Pack) ListFiles() (files []model.Extent) {
+	for _, extent := range [...]*model.Extent{p.DataExtent, p.IndexExtent} {
+		if extent != nil && !extent.IsRows() {
+			files = append(files, *extent)
 		}
 	}
 	return files

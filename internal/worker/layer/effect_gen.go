@@ -417,21 +417,21 @@ func (z *Pack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Ordinal)
 	o = msgp.AppendBytes(o, z.Data)
 	o = msgp.AppendBytes(o, z.Index)
-	if z.DataBlob == nil {
+	if z.DataExtent == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.DataBlob.MarshalMsg(o)
+		o, err = z.DataExtent.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "DataBlob")
+			err = msgp.WrapError(err, "DataExtent")
 			return
 		}
 	}
-	if z.IndexBlob == nil {
+	if z.IndexExtent == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.IndexBlob.MarshalMsg(o)
+		o, err = z.IndexExtent.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "IndexBlob")
+			err = msgp.WrapError(err, "IndexExtent")
 			return
 		}
 	}
@@ -470,14 +470,14 @@ func (z *Pack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			return
 		}
-		z.DataBlob = nil
+		z.DataExtent = nil
 	} else {
-		if z.DataBlob == nil {
-			z.DataBlob = new(model.Blob)
+		if z.DataExtent == nil {
+			z.DataExtent = new(model.Extent)
 		}
-		bts, err = z.DataBlob.UnmarshalMsg(bts)
+		bts, err = z.DataExtent.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "DataBlob")
+			err = msgp.WrapError(err, "DataExtent")
 			return
 		}
 	}
@@ -486,14 +486,14 @@ func (z *Pack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if err != nil {
 			return
 		}
-		z.IndexBlob = nil
+		z.IndexExtent = nil
 	} else {
-		if z.IndexBlob == nil {
-			z.IndexBlob = new(model.Blob)
+		if z.IndexExtent == nil {
+			z.IndexExtent = new(model.Extent)
 		}
-		bts, err = z.IndexBlob.UnmarshalMsg(bts)
+		bts, err = z.IndexExtent.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IndexBlob")
+			err = msgp.WrapError(err, "IndexExtent")
 			return
 		}
 	}
@@ -504,15 +504,15 @@ func (z *Pack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pack) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Data) + msgp.BytesPrefixSize + len(z.Index)
-	if z.DataBlob == nil {
+	if z.DataExtent == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.DataBlob.Msgsize()
+		s += z.DataExtent.Msgsize()
 	}
-	if z.IndexBlob == nil {
+	if z.IndexExtent == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.IndexBlob.Msgsize()
+		s += z.IndexExtent.Msgsize()
 	}
 	return
 }

@@ -28,7 +28,7 @@ func readLastTrailer(file *os.File, repo model.RepoID) (last trailer, isValid bo
 
 // AppendEffects durably adds the effects of request to the journal, without SQLite. It changes
 // nothing and returns false unless the file ends exactly before request.FirstSeq, the journal
-// has space and no effect adds a row blob; the caller then uses Checkpoint. Writes to one
+// has space and no effect adds a row extent; the caller then uses Checkpoint. Writes to one
 // repository must not overlap.
 func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (isAppended bool, err error) {
 	if len(request.RowIndexes) > 0 {

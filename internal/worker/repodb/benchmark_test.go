@@ -78,9 +78,9 @@ func BenchmarkCheckpoint_busyRepository(b *testing.B) {
 	}
 }
 
-// BenchmarkCheckpoint_rowBlob writes a new database with one row blob, and then makes the
+// BenchmarkCheckpoint_rowExtent writes a new database with one row extent, and then makes the
 // copy that every later update of its tables needs. See journal/chunked-rows.md.
-func BenchmarkCheckpoint_rowBlob(b *testing.B) {
+func BenchmarkCheckpoint_rowExtent(b *testing.B) {
 	for _, packKiB := range []int{300, 1 << 10, 16 << 10, 64 << 10, 600 << 10} {
 		b.Run(fmt.Sprint(packKiB, "KiB"), func(b *testing.B) {
 			h := newHistory(b, 1, 1, packKiB<<10*5/3, 1000) // The first pack has 3/5 of the mean size.

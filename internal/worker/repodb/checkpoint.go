@@ -32,8 +32,8 @@ var getTemplate = sync.OnceValues(func() (template []byte, err error) {
 	return template, err
 })
 
-// RowsReader returns the bytes of a row blob that an effect of the request adds.
-type RowsReader func(blob model.Blob) ([]byte, error)
+// RowsReader returns the bytes of a row extent that an effect of the request adds.
+type RowsReader func(extent model.Extent) ([]byte, error)
 
 // Checkpoint durably applies the journal and the effects of request to the tables of a repository's
 // database, which it creates if necessary, and prunes the versions that are neither recent nor

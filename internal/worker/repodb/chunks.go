@@ -13,7 +13,7 @@ import (
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
-// The chunks table holds the bytes of row blobs. It is added, with chunksSchemaVersion, when a
+// The chunks table holds the bytes of row extents. It is added, with chunksSchemaVersion, when a
 // database stores its first one. ordinal and added_seq are those of the pack's row in packs.
 const (
 	chunksSchema        = `CREATE TABLE chunks(id INTEGER PRIMARY KEY, ordinal, added_seq, record);`
@@ -26,15 +26,15 @@ const (
 	chunksPageSize = 16 << 10
 )
 
-// getChunkID returns the id of the row that holds the byte of blob at offset.
-func getChunkID(blob *model.Blob, offset int64) int64 {
-	seq, position := blob.GetRowKey()
+// getChunkID returns the id of the row that holds the byte of extent at offset.
+func getChunkID(extent *model.Extent, offset int64) int64 {
+	seq, position := extent.GetRowKey()
 	return int64(seq)<<24 | int64(position)<<16 | offset/chunkBytes
 }
 
-// getChunkSeed makes a record valid only as that part of that blob.
-func (s checksumSeed) getChunkSeed(blob *model.Blob, offset int64) checksumSeed {
-	return checksumSeed(crc32.Update(uint32(s), checksumTable, binary.BigEndian.AppendUint64(blob.ID[:], uint64(offset))))
+// getChunkSeed makes a record valid only as that part of that extent.
+func (s checksumSeed) getChunkSeed(extent *model.Extent, offset int64) checksumSeed {
+	return checksumSeed(crc32.Update(uint32(s), checksumTable, binary.BigEndian.AppendUint64(extent.ID[:], uint64(offset))))
 }
 
 // addChunksTable runs outside a transaction, which VACUUM requires.
@@ -45,15 +45,15 @@ func (db *database) addChunksTable() error {
 
 // writeChunks stores the bytes of pack, whose row has addedSeq.
 func (db *database) writeChunks(pack *layer.Pack, addedSeq int64, readRows RowsReader) error {
-	content, err := readRows(*pack.DataBlob)
+	content, err := readRows(*pack.DataExtent)
 	if err != nil {
 		return err
 	}
 	record := make([]byte, 0, chunkBytes+crc32.Size)
 	for offset := int64(0); offset < pack.GetSize() && err == nil; offset += chunkBytes {
 		chunk := content[offset:min(offset+chunkBytes, pack.GetSize())]
-		record = db.getChunkSeed(pack.DataBlob, offset).appendChecksum(append(record[:0], chunk...), len(chunk))
-		_, err = db.executeStatement(`INSERT INTO chunks VALUES (?, ?, ?, ?)`, getChunkID(pack.DataBlob, offset), pack.Ordinal, addedSeq, record)
+		record = db.getChunkSeed(pack.DataExtent, offset).appendChecksum(append(record[:0], chunk...), len(chunk))
+		_, err = db.executeStatement(`INSERT INTO chunks VALUES (?, ?, ?, ?)`, getChunkID(pack.DataExtent, offset), pack.Ordinal, addedSeq, record)
 	}
 	return err
 }
@@ -68,31 +68,31 @@ func (db *database) pruneChunks() (err error) {
 
 var errChunkMissing = status.Errorf(status.Corrupt, "a chunk row is missing")
 
-// ReadChunks returns the bytes [start, end) of a row blob whose effect a checkpoint has stored.
-// start is a multiple of 64 KiB. A blob that no retained version has gives status.Unavailable.
-func ReadChunks(dataDirectory string, blob model.Blob, start, end int64) (data []byte, err error) {
-	seq, _ := blob.GetRowKey()
-	err = withReader(dataDirectory, blob.Repo, seq, func(r *reader) error {
+// ReadChunks returns the bytes [start, end) of a row extent whose effect a checkpoint has stored.
+// start is a multiple of 64 KiB. An extent that no retained version has gives status.Unavailable.
+func ReadChunks(dataDirectory string, extent model.Extent, start, end int64) (data []byte, err error) {
+	seq, _ := extent.GetRowKey()
+	err = withReader(dataDirectory, extent.Repo, seq, func(r *reader) error {
 		data = make([]byte, 0, end-start)
-		err := r.scanChunks(&blob, start, end, func(chunk []byte) { data = append(data, chunk...) })
+		err := r.scanChunks(&extent, start, end, func(chunk []byte) { data = append(data, chunk...) })
 		if !errors.Is(err, errChunkMissing) {
 			return err
 		}
 		packs, listErr := r.listRowPacks()
-		if listErr == nil && !slices.ContainsFunc(packs, func(stored model.Blob) bool { return stored == blob }) {
-			return status.Errorf(status.Unavailable, "no retained version has blob %s of seq %d", blob.ID, seq)
+		if listErr == nil && !slices.ContainsFunc(packs, func(stored model.Extent) bool { return stored == extent }) {
+			return status.Errorf(status.Unavailable, "no retained version has extent %s of seq %d", extent.ID, seq)
 		}
 		return err
 	})
 	return data, err
 }
 
-// scanChunks calls visit with the verified parts of the bytes [offset, end) of blob.
-func (r *reader) scanChunks(blob *model.Blob, offset, end int64, visit func([]byte)) (err error) {
+// scanChunks calls visit with the verified parts of the bytes [offset, end) of extent.
+func (r *reader) scanChunks(extent *model.Extent, offset, end int64, visit func([]byte)) (err error) {
 	if r.hasChunks && offset < end {
-		err = r.pages.ScanTableFrom(chunksRootPage, getChunkID(blob, offset), func(row *sqlitefile.Row) error {
-			chunk, isIntact := r.getChunkSeed(blob, offset).stripChecksum(row.ReadBlob(chunkRecordColumn))
-			if row.ID != getChunkID(blob, offset) || !isIntact {
+		err = r.pages.ScanTableFrom(chunksRootPage, getChunkID(extent, offset), func(row *sqlitefile.Row) error {
+			chunk, isIntact := r.getChunkSeed(extent, offset).stripChecksum(row.ReadBlob(chunkRecordColumn))
+			if row.ID != getChunkID(extent, offset) || !isIntact {
 				return sqlitefile.ErrStop
 			}
 			visit(chunk[:min(int64(len(chunk)), end-offset)])
@@ -103,31 +103,31 @@ func (r *reader) scanChunks(blob *model.Blob, offset, end int64, visit func([]by
 		})
 	}
 	if err == nil && offset < end {
-		return fmt.Errorf("blob %s at offset %d: %w", blob.ID, offset, errChunkMissing)
+		return fmt.Errorf("extent %s at offset %d: %w", extent.ID, offset, errChunkMissing)
 	}
 	return err
 }
 
-// listRowPacks returns the row blobs of all retained versions.
-func (r *reader) listRowPacks() (blobs []model.Blob, err error) {
+// listRowPacks returns the row extents of all retained versions.
+func (r *reader) listRowPacks() (extents []model.Extent, err error) {
 	err = r.pages.ScanTable(packsRootPage, func(row *sqlitefile.Row) error {
 		var pack layer.Pack
 		err := r.decodeRecord(row.ReadBlob(recordColumn), &pack)
 		if err == nil && pack.IsRows() {
-			blobs = append(blobs, *pack.DataBlob)
+			extents = append(extents, *pack.DataExtent)
 		}
 		return err
 	})
-	return blobs, err
+	return extents, err
 }
 
 func (r *reader) verifyChunks() error {
 	if !r.hasChunks {
 		return nil
 	}
-	blobs, err := r.listRowPacks()
-	for index := 0; index < len(blobs) && err == nil; index++ {
-		err = r.scanChunks(&blobs[index], 0, blobs[index].Size, func([]byte) {})
+	extents, err := r.listRowPacks()
+	for index := 0; index < len(extents) && err == nil; index++ {
+		err = r.scanChunks(&extents[index], 0, extents[index].Size, func([]byte) {})
 	}
 	return err
 }

@@ -12,25 +12,25 @@ import (
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
-// compareChunks fails the test if the database returns wrong bytes of blob, and returns its error otherwise.
-func (h *history) compareChunks(blob model.Blob, start int64) error {
-	actual, err := ReadChunks(h.directory, blob, start, blob.Size)
+// compareChunks fails the test if the database returns wrong bytes of extent, and returns its error otherwise.
+func (h *history) compareChunks(extent model.Extent, start int64) error {
+	actual, err := ReadChunks(h.directory, extent, start, extent.Size)
 	if err == nil {
-		seq, _ := blob.GetRowKey()
-		require.True(h.t, slices.Equal(h.rows[seq][start:], actual), "blob of seq %d from offset %d", seq, start)
+		seq, _ := extent.GetRowKey()
+		require.True(h.t, slices.Equal(h.rows[seq][start:], actual), "extent of seq %d from offset %d", seq, start)
 	}
 	return err
 }
 
-func (h *history) listRowBlobs(seqs ...uint64) (blobs []model.Blob) {
+func (h *history) listRowExtents(seqs ...uint64) (extents []model.Extent) {
 	for _, seq := range seqs {
 		for _, pack := range h.layers[seq].Packs {
-			if pack.IsRows() && !slices.Contains(blobs, *pack.DataBlob) {
-				blobs = append(blobs, *pack.DataBlob)
+			if pack.IsRows() && !slices.Contains(extents, *pack.DataExtent) {
+				extents = append(extents, *pack.DataExtent)
 			}
 		}
 	}
-	return blobs
+	return extents
 }
 
 func TestReadChunks_servesExactlyTheRetainedVersions(t *testing.T) {
@@ -39,7 +39,7 @@ func TestReadChunks_servesExactlyTheRetainedVersions(t *testing.T) {
 		h := newHistory(t, seed, lastSeq, 100_000, 6)
 		require.NoError(t, h.checkpoint(1, 1))
 		require.EqualValues(t, initialSchemaVersion, sqlitefile.ReadUserVersion(h.readFile()), "the first pack is inline")
-		require.False(t, h.appendEffects(2, 2), "a row blob never enters the journal")
+		require.False(t, h.appendEffects(2, 2), "a row extent never enters the journal")
 		for seq := uint64(2); seq <= lastSeq; seq += 17 {
 			require.NoError(t, h.checkpoint(seq, seq+16, pinnedSeq))
 		}
@@ -52,15 +52,15 @@ func TestReadChunks_servesExactlyTheRetainedVersions(t *testing.T) {
 				require.NoError(t, h.compareVersion(seq))
 			}
 		}
-		retained, retainedBytes := h.listRowBlobs(retainedSeqs...), int64(0)
-		for _, blob := range h.listRowBlobs(allSeqs...) {
-			if !slices.Contains(retained, blob) {
-				require.Equal(t, status.Unavailable, status.GetCode(h.compareChunks(blob, 0)))
+		retained, retainedBytes := h.listRowExtents(retainedSeqs...), int64(0)
+		for _, extent := range h.listRowExtents(allSeqs...) {
+			if !slices.Contains(retained, extent) {
+				require.Equal(t, status.Unavailable, status.GetCode(h.compareChunks(extent, 0)))
 				continue
 			}
-			require.NoError(t, h.compareChunks(blob, 0))
-			require.NoError(t, h.compareChunks(blob, chunkBytes))
-			retainedBytes += blob.Size
+			require.NoError(t, h.compareChunks(extent, 0))
+			require.NoError(t, h.compareChunks(extent, chunkBytes))
+			retainedBytes += extent.Size
 		}
 		require.Less(t, int64(len(h.readFile())), 2*retainedBytes)
 
@@ -81,8 +81,8 @@ func TestReadChunks_damageIsHarmlessOrCorrupt(t *testing.T) {
 		offset := random.IntN(len(intact)/chunksPageSize-1)*chunksPageSize + chunksPageSize + random.IntN(1<<(3+random.IntN(12)))
 		damaged[offset] ^= 1 << random.IntN(8)
 		h.writeFile(damaged)
-		for _, blob := range h.listRowBlobs(lastSeq) {
-			if err := h.compareChunks(blob, 0); err != nil {
+		for _, extent := range h.listRowExtents(lastSeq) {
+			if err := h.compareChunks(extent, 0); err != nil {
 				detectedCount++
 				require.Equal(t, status.Corrupt, status.GetCode(err), "offset %d: %v", offset, err)
 				require.Equal(t, status.Corrupt, status.GetCode(h.verify(lastSeq)), "offset %d: %v", offset, err)

@@ -26,12 +26,12 @@ type history struct {
 	repo      model.RepoID
 	effects   [][]byte
 	layers    []*layer.Layer // by seq
-	// rows has the bytes of the row blob of each effect that adds one, by seq.
+	// rows has the bytes of the row extent of each effect that adds one, by seq.
 	rows map[uint64][]byte
 }
 
 // newHistory adds packs of packBytes on average, and merges packs in one of mergeInterval effects.
-// A pack above chunkBytes is a row blob.
+// A pack above chunkBytes is a row extent.
 func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval int) *history {
 	h := &history{t: t, directory: filepath.Join(t.TempDir(), "data ?#%41"), repo: model.NewRepoID(1), layers: []*layer.Layer{{}}, rows: map[uint64][]byte{}}
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -39,7 +39,7 @@ func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval
 		current := h.layers[seq]
 		added := &layer.Pack{Ordinal: int64(seq), Data: bytes.Repeat([]byte{byte(seq)}, packBytes*int(3+seq*7%5)/5), Index: []byte{1}}
 		if len(added.Data) > chunkBytes {
-			added.DataBlob = new(model.NewRowBlob(model.Snapshot{Repo: h.repo, Seq: seq + 1, EffectID: seq + 1}, 0, int64(len(added.Data))))
+			added.DataExtent = new(model.NewRowExtent(model.Snapshot{Repo: h.repo, Seq: seq + 1, EffectID: seq + 1}, 0, int64(len(added.Data))))
 			for offset := 0; offset < len(added.Data); offset += 1000 {
 				added.Data[offset] = byte(random.Uint32())
 			}
@@ -73,8 +73,8 @@ func (h *history) newRequest(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) *ac
 	return request
 }
 
-func (h *history) readRows(blob model.Blob) ([]byte, error) {
-	seq, _ := blob.GetRowKey()
+func (h *history) readRows(extent model.Extent) ([]byte, error) {
+	seq, _ := extent.GetRowKey()
 	return h.rows[seq], nil
 }
 

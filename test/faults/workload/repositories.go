@@ -182,7 +182,7 @@ func (s *session) forkHugeRepository() {
 	}
 }
 
-func (s *session) deleteSurplusRepository() {
+func (s *session) deleteExcessRepository() {
 	if candidates := s.temporary.copyItems(); len(candidates) > targetTemporaryCount {
 		s.deleteRepository(candidates[s.random.IntN(len(candidates))])
 	}

@@ -92,7 +92,7 @@ var actions = []action{
 	{90, 100, (*session).probeRelative},
 	{20, 12, (*session).forkRandomRepository},
 	{20, 1, (*session).extendChain},
-	{35, 12, (*session).deleteSurplusRepository},
+	{35, 12, (*session).deleteExcessRepository},
 	{25, 10, (*session).useSharedName},
 	{20, 20, (*session).replayRequest},
 	{4, 8, (*session).revokeToken},

@@ -91,7 +91,7 @@ func (n *Node) truncateLog() {
 	}
 	start := n.log.Truncate(min(offset, n.compaction.statesStart))
 	for _, r := range n.replicas {
-		r.log.forgetEntriesBefore(start)
+		r.log.dropEntriesBefore(start)
 	}
 	if offset > n.compaction.statesEnd {
 		if offset == n.log.endOffset {

@@ -48,7 +48,7 @@ func (r *Replica) canDemote(f *follower) bool {
 
 // isDepartingAcknowledgment reports whether response would help to commit the change that leaves
 // two voters without its sender. Both of those have to store that change: a stale disk takes its
-// floor only from the other one. If one is excused, the sender completes the quorum after the other has.
+// floor only from the other one. If one is exempted, the sender completes the quorum after the other has.
 func (r *Replica) isDepartingAcknowledgment(response *raftpb.Message) bool {
 	for _, pending := range slices.Backward(r.log.memberships) {
 		if pending.index <= r.dispatched.Index {
@@ -56,16 +56,16 @@ func (r *Replica) isDepartingAcknowledgment(response *raftpb.Message) bool {
 		}
 		if pending.index <= response.GetIndex() && len(pending.voters) == minVoterCount && len(r.dispatched.Voters) > minVoterCount &&
 			!slices.Contains(pending.voters, model.NodeID(response.GetFrom())) && !response.GetReject() {
-			return r.leadership == nil || !r.isStoredByUnexcusedVoters(pending.voters, response.GetIndex())
+			return r.leadership == nil || !r.isStoredByRequiredVoters(pending.voters, response.GetIndex())
 		}
 	}
 	return false
 }
 
-func (r *Replica) isStoredByUnexcusedVoters(voters []model.NodeID, index uint64) bool {
+func (r *Replica) isStoredByRequiredVoters(voters []model.NodeID, index uint64) bool {
 	isStored := true
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if node := model.NodeID(id); slices.Contains(voters, node) && node != r.leadership.excusedVoter && progress.Match < index {
+		if node := model.NodeID(id); slices.Contains(voters, node) && node != r.leadership.exemptedVoter && progress.Match < index {
 			isStored = false
 		}
 	})
@@ -103,8 +103,8 @@ func (r *Replica) hasPendingVoterChange() bool {
 			liveCount += int(encodeBool(n.isLive(node)))
 			// The first tick's heartbeats may predate the hand-over. A peer that stops together with
 			// this node is part of a shutdown of the cluster.
-			hasSuspect = hasSuspect || p.lastHealthyTick <= n.handOverTick+1 ||
-				n.now-p.lastHealthyTick > 2*HeartbeatTicks && !p.declinesLeadership
+			hasSuspect = hasSuspect || p.lastHealthyTick <= n.leadershipTransferTick+1 ||
+				n.now-p.lastHealthyTick > 2*HeartbeatTicks && !p.rejectsLeadership
 		}
 	}
 	if liveCount <= len(voters)/2 {
@@ -114,6 +114,6 @@ func (r *Replica) hasPendingVoterChange() bool {
 		return hasSuspect
 	}
 	return slices.ContainsFunc(r.dispatched.Learners, func(node model.NodeID) bool {
-		return n.isLive(node) && !n.getPeer(node).declinesLeadership
+		return n.isLive(node) && !n.getPeer(node).rejectsLeadership
 	})
 }

@@ -18,9 +18,9 @@ const (
 	preVoteTicks   = 2
 	voteTicks      = 5
 	maxVoteBackoff = 3
-	// lastResortTicks without a leader make a replica campaign although its node declines leadership.
+	// fallbackCampaignTicks without a leader make a replica campaign although its node declines leadership.
 	// It may have the only sufficient log, or every voter may decline.
-	lastResortTicks = 10
+	fallbackCampaignTicks = 10
 )
 
 // maxCampaignBacklog is the number of unapplied entries above which a replica does not campaign.
@@ -63,8 +63,8 @@ func (r *Replica) tickLeadership() {
 }
 
 func (r *Replica) canCampaign() bool {
-	isLastResort := r.leader == 0 && r.node.now-r.election.leaderlessTick >= lastResortTicks && !r.node.isLogStalled()
-	return (r.node.canLead() || isLastResort) && r.log.commit-r.dispatched.Index <= maxCampaignBacklog &&
+	isFallback := r.leader == 0 && r.node.now-r.election.leaderlessTick >= fallbackCampaignTicks && !r.node.isLogStalled()
+	return (r.node.canLead() || isFallback) && r.log.commit-r.dispatched.Index <= maxCampaignBacklog &&
 		r.canVoteFor(r.log.getLast()) && r.isVoter()
 }
 

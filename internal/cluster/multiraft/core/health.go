@@ -32,9 +32,9 @@ func (n *Node) isLogSlow() bool { return n.now-n.lastSlowSyncTick < slowLogTicks
 
 func (n *Node) isHealthy() bool { return !n.isDeclaredUnhealthy && !n.isLogStalled() }
 
-func (n *Node) isHandingOver() bool { return n.handOverTick != 0 }
+func (n *Node) isTransferringLeaderships() bool { return n.leadershipTransferTick != 0 }
 
-func (n *Node) canLead() bool { return n.isHealthy() && !n.isHandingOver() }
+func (n *Node) canLead() bool { return n.isHealthy() && !n.isTransferringLeaderships() }
 
 // isLost reports whether p has been silent or unhealthy for lossTimeoutTicks.
 func (n *Node) isLost(p *peer) bool {

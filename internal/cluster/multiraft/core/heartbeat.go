@@ -50,7 +50,7 @@ func (r *Replica) sendClaims() {
 
 // handleHeartbeat starts elections in the groups that from has stopped claiming.
 func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canLead bool) {
-	from.declinesLeadership, from.isLogSlow = !canLead, flags&heartbeatSlowLog != 0
+	from.rejectsLeadership, from.isLogSlow = !canLead, flags&heartbeatSlowLog != 0
 	// A fault that this node shares, such as a stall of a common disk, is no reason to replace from.
 	if from.isUnhealthy = flags&heartbeatUnhealthy != 0; !from.isUnhealthy || !n.isHealthy() {
 		from.lastHealthyTick = n.now

@@ -23,8 +23,8 @@ type leadership struct {
 	// readRound is the last round that was started.
 	readRound  uint64
 	transferee model.NodeID
-	// excusedVoter is set by ExcuseVoter, until the next change of the membership.
-	excusedVoter model.NodeID
+	// exemptedVoter is set by ExemptVoter, until the next change of the membership.
+	exemptedVoter model.NodeID
 }
 
 // follower is the leader's view of another voter or learner.
@@ -73,7 +73,7 @@ func (r *Replica) updateFollowers() {
 		f.isVoter = slices.Contains(r.dispatched.Voters, node)
 		followers = append(followers, f)
 	}
-	r.leadership.followers, r.leadership.excusedVoter = followers, 0
+	r.leadership.followers, r.leadership.exemptedVoter = followers, 0
 }
 
 func (r *Replica) findFollower(node model.NodeID) *follower {
@@ -124,8 +124,8 @@ func (r *Replica) isCaughtUp(f *follower, progress tracker.Progress) bool {
 	return r.isResponsive(f) && progress.State == tracker.StateReplicate && progress.Match >= r.leadership.caughtUpIndex
 }
 
-func (r *Replica) canTakeOver(f *follower, progress tracker.Progress) bool {
-	return f.isVoter && !f.peer.declinesLeadership && r.isCaughtUp(f, progress)
+func (r *Replica) canBecomeLeader(f *follower, progress tracker.Progress) bool {
+	return f.isVoter && !f.peer.rejectsLeadership && r.isCaughtUp(f, progress)
 }
 
 // hasQuorum reports whether the leader and the voters that satisfy predicate are a majority.
@@ -172,7 +172,7 @@ func (r *Replica) TransferLeadership(node model.NodeID) error {
 	if r.leadership == nil {
 		return NewNotLeaderError(r.shard, r.leader)
 	}
-	if f := r.findFollower(node); f == nil || !r.canTakeOver(f, r.getProgress(node)) || f.peer.isLogSlow && !r.node.isLogSlow() {
+	if f := r.findFollower(node); f == nil || !r.canBecomeLeader(f, r.getProgress(node)) || f.peer.isLogSlow && !r.node.isLogSlow() {
 		return status.Errorf(status.Unavailable, "node %d is not a caught-up voter of shard %d that can lead", node, r.shard)
 	}
 	r.startTransfer(node)
@@ -223,9 +223,9 @@ func (r *Replica) findSuccessor() model.NodeID {
 		return 0
 	}
 	var candidates []model.NodeID
-	acceptsSlowLog := r.node.isHandingOver() || r.node.isDeclaredUnhealthy
+	acceptsSlowLog := r.node.isTransferringLeaderships() || r.node.isDeclaredUnhealthy
 	r.visitFollowers(func(f *follower, progress tracker.Progress) {
-		if r.canTakeOver(f, progress) && (acceptsSlowLog || !f.peer.isLogSlow) {
+		if r.canBecomeLeader(f, progress) && (acceptsSlowLog || !f.peer.isLogSlow) {
 			candidates = append(candidates, f.peer.id)
 		}
 	})

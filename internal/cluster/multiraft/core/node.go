@@ -34,9 +34,9 @@ type Node struct {
 	lastSyncTick      uint64
 	lastSlowSyncTick  uint64
 	nextHeartbeatTick uint64
-	// handOverTick is the tick of StartHandOver, or 0.
-	handOverTick        uint64
-	isDeclaredUnhealthy bool
+	// leadershipTransferTick is the tick of StartLeadershipTransfer, or 0.
+	leadershipTransferTick uint64
+	isDeclaredUnhealthy    bool
 }
 
 // NewNode returns a node without replicas. The driver must call OpenReplica for every shard of
@@ -166,18 +166,18 @@ func (n *Node) ReportSynced(offset uint64) {
 	})
 }
 
-// StartHandOver makes the node transfer its leaderships and decline new ones.
-func (n *Node) StartHandOver() {
+// StartLeadershipTransfer makes the node transfer its leaderships and decline new ones.
+func (n *Node) StartLeadershipTransfer() {
 	n.advanceReplicas()
-	n.handOverTick = n.now
+	n.leadershipTransferTick = n.now
 	n.sendHeartbeats()
 	for _, r := range n.replicas {
 		r.transferToSuccessor()
 	}
 }
 
-// IsHandOverComplete reports whether every leadership that has a successor has moved.
-func (n *Node) IsHandOverComplete() bool {
+// IsLeadershipTransferComplete reports whether every leadership that has a successor has moved.
+func (n *Node) IsLeadershipTransferComplete() bool {
 	n.advanceReplicas()
 	return !slices.ContainsFunc(n.replicas, func(r *Replica) bool {
 		return r.findSuccessor() != 0 || r.leader == 0 && n.now < r.transferDeadline

@@ -30,8 +30,8 @@ type peer struct {
 
 	// lastHealthyTick is the arrival of the last heartbeat without heartbeatUnhealthy, or while this
 	// node was unhealthy too.
-	lastHeardTick, lastHealthyTick             uint64
-	declinesLeadership, isUnhealthy, isLogSlow bool
+	lastHeardTick, lastHealthyTick            uint64
+	rejectsLeadership, isUnhealthy, isLogSlow bool
 	// sharedSinceTick is the tick since which the peer shares a group with this node, or 0.
 	sharedSinceTick uint64
 	isShared        bool

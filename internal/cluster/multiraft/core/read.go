@@ -41,18 +41,18 @@ func (r *Replica) ConfirmLeadership(read Read) {
 	}
 }
 
-// GetWitness returns what the replica would answer to a read round now. Unlike the other
+// GetTermReport returns what the replica would answer to a read round now. Unlike the other
 // methods, it is safe for concurrent use.
-func (r *Replica) GetWitness() model.Witness {
-	return model.Witness{Node: r.node.config.Self, Term: r.witnessTerm.Load()}
+func (r *Replica) GetTermReport() model.TermReport {
+	return model.TermReport{Node: r.node.config.Self, Term: r.reportedTerm.Load()}
 }
 
-// ConfirmWithWitness is ConfirmLeadership for a read that began before witness was taken.
-// It needs no round if the witness and this replica are a quorum.
-func (r *Replica) ConfirmWithWitness(witness model.Witness, read Read) {
+// ConfirmWithTermReport is ConfirmLeadership for a read that began before termReport was taken.
+// It needs no round if the reporting replica and this one are a quorum.
+func (r *Replica) ConfirmWithTermReport(termReport model.TermReport, read Read) {
 	r.processReady()
 	term := r.getServingTerm()
-	if term != 0 && term == witness.Term && r.hasQuorum(func(f *follower) bool { return f.peer.id == witness.Node }) && r.applied >= r.log.commit {
+	if term != 0 && term == termReport.Term && r.hasQuorum(func(f *follower) bool { return f.peer.id == termReport.Node }) && r.applied >= r.log.commit {
 		read.Complete(term, nil)
 	} else {
 		r.ConfirmLeadership(read)

@@ -29,10 +29,10 @@ type recovery struct {
 	// isAdmitted is set once the reports suffice. From then on floor is valid.
 	isAdmitted bool
 	floor      entryID
-	// isForced excuses the voters that have not reported within peerTimeoutTicks.
+	// isForced exempts the voters that have not reported within peerTimeoutTicks.
 	isForced bool
-	// excused holds the nodes of ExcuseVoter.
-	excused []model.NodeID
+	// exempted holds the nodes of ExemptVoter.
+	exempted []model.NodeID
 	// rewriteOffset is the end of the records of replaceLastPeer.
 	rewriteOffset uint64
 }
@@ -161,7 +161,7 @@ func (r *Replica) evaluateReports() {
 			r.removeMissingVoters(missing)
 		}
 		r.admitReplica(floor)
-	case len(missing) == 1 && slices.Contains(r.recovery.excused, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
+	case len(missing) == 1 && slices.Contains(r.recovery.exempted, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
 		r.proceedWithout(missing[0], newest, floor)
 	}
 }

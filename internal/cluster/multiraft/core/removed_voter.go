@@ -12,14 +12,14 @@ import (
 // Its disk is then the one disk that a group may lose, so the others are current, and every
 // committed entry is on one of them. Unlike ForceRecover, this drops no committed entry.
 
-// ExcuseVoter lets the replica proceed without node, which the operator has removed.
+// ExemptVoter lets the replica proceed without node, which the operator has removed.
 // It has no effect while node is heard, and is repeated for as long as node is a member.
-func (r *Replica) ExcuseVoter(node model.NodeID) {
+func (r *Replica) ExemptVoter(node model.NodeID) {
 	if r.processReady(); r.isClosed || r.isRewriting() || r.node.isLive(node) {
 		return
 	}
 	if r.leadership != nil && slices.Contains(r.dispatched.Voters, node) {
-		r.leadership.excusedVoter = node
+		r.leadership.exemptedVoter = node
 		if r.log.isDurable() { // Repeat an acknowledgment that isDepartingAcknowledgment may have dropped.
 			acknowledgment := newRaftMessage(raftpb.MsgAppResp, r.leader, r.leader, r.log.term)
 			*acknowledgment.Index = r.log.getLast().index
@@ -39,8 +39,8 @@ func (r *Replica) ExcuseVoter(node model.NodeID) {
 	if r.recovery == nil {
 		return
 	}
-	if !slices.Contains(r.recovery.excused, node) {
-		r.recovery.excused = append(r.recovery.excused, node)
+	if !slices.Contains(r.recovery.exempted, node) {
+		r.recovery.exempted = append(r.recovery.exempted, node)
 	}
 	// A report from before the loss must not set a floor that only the lost disk reaches.
 	if received, found := r.recovery.reports[node]; found {
@@ -50,34 +50,34 @@ func (r *Replica) ExcuseVoter(node model.NodeID) {
 	}
 }
 
-// proceedWithout admits the replica although the excused voter has not reported, unless a committed
+// proceedWithout admits the replica although the exempted voter has not reported, unless a committed
 // entry may be on no other disk.
-func (r *Replica) proceedWithout(excused model.NodeID, newest report, floor entryID) {
+func (r *Replica) proceedWithout(exempted model.NodeID, newest report, floor entryID) {
 	self := r.node.config.Self
 	isEmpty := func(node model.NodeID) bool {
-		return node == self && r.log.getLast().index == 0 || node != self && node != excused && r.recovery.reports[node].last.index == 0
+		return node == self && r.log.getLast().index == 0 || node != self && node != exempted && r.recovery.reports[node].last.index == 0
 	}
 	switch {
 	case r.recovery.isAdmitted:
 		r.admitReplica(floor)
 	case !slices.Contains(newest.voters, self) || slices.ContainsFunc(newest.voters, isEmpty) || r.snapshot.isInstalling || !r.log.isDurable():
-	case len(newest.voters) > minVoterCount || !slices.Contains(newest.voters, excused):
-		r.node.config.Logger.Warn("proceeding without the report of a removed node", "shard", r.shard, "peer_id", excused)
+	case len(newest.voters) > minVoterCount || !slices.Contains(newest.voters, exempted):
+		r.node.config.Logger.Warn("proceeding without the report of a removed node", "shard", r.shard, "peer_id", exempted)
 		r.adoptCommit(newest.committed)
 		r.beginEpoch()
 		r.admitReplica(floor)
 	case r.log.hasEntry(newest.committed):
-		r.replaceLastPeer(excused, newest)
+		r.replaceLastPeer(exempted, newest)
 	}
 }
 
-// replaceLastPeer gives the vote of excused, the only other voter, to a learner. Nothing can have
-// been committed without this replica, unless excused has applied a pending promotion.
-func (r *Replica) replaceLastPeer(excused model.NodeID, newest report) {
+// replaceLastPeer gives the vote of exempted, the only other voter, to a learner. Nothing can have
+// been committed without this replica, unless exempted has applied a pending promotion.
+func (r *Replica) replaceLastPeer(exempted model.NodeID, newest report) {
 	current := r.log.getMembership(r.log.getLast().index)
 	if !slices.Equal(current.voters, newest.voters) {
 		// Both voters elect each leader, so no leader replaces an entry that one of them has. Once the
-		// promotion counts as committed, an election preserves what excused and the new voter committed.
+		// promotion counts as committed, an election preserves what exempted and the new voter committed.
 		r.log.commit = current.index
 		r.log.writeState()
 		return
@@ -91,11 +91,11 @@ func (r *Replica) replaceLastPeer(excused model.NodeID, newest report) {
 	if successor == 0 {
 		return // A single voter would acknowledge entries that are on one disk.
 	}
-	r.node.config.Logger.Warn("replacing a removed voter", "shard", r.shard, "peer_id", excused, "successor_id", successor)
+	r.node.config.Logger.Warn("replacing a removed voter", "shard", r.shard, "peer_id", exempted, "successor_id", successor)
 	r.beginEpoch()
 	current = current.applyChange(Promote, successor)
 	r.writeCommittedChange(r.log.term, Promote, successor, current)
-	r.writeCommittedChange(r.log.term, AddLearner, excused, current.applyChange(AddLearner, excused))
+	r.writeCommittedChange(r.log.term, AddLearner, exempted, current.applyChange(AddLearner, exempted))
 	r.recovery.rewriteOffset = r.log.writtenOffset
 }
 

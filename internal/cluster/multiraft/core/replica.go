@@ -32,8 +32,8 @@ type Replica struct {
 	applied        uint64
 	applyResponses []*raftpb.Message
 
-	// witnessTerm is log.term while raft runs, otherwise 0. It changes before a vote in a later term is sent.
-	witnessTerm atomic.Uint64
+	// reportedTerm is log.term while raft runs, otherwise 0. It changes before a vote in a later term is sent.
+	reportedTerm atomic.Uint64
 
 	leader model.NodeID
 	// claimSequence is the sequence number of the batch with the leader's last claim.
@@ -117,7 +117,7 @@ func (r *Replica) close() {
 // stopRaft drops Raft's volatile state and unsent output, as a crash would.
 func (r *Replica) stopRaft() {
 	r.raft, r.heldResponses, r.applyResponses = nil, nil, nil
-	r.witnessTerm.Store(0)
+	r.reportedTerm.Store(0)
 	r.setLeader(0)
 }
 
@@ -126,7 +126,7 @@ func (r *Replica) restartRaft() {
 	r.stopRaft()
 	if !r.isClosed && !r.snapshot.isInstalling && !r.isAwaitingReports() {
 		r.raft = newRawNode(r)
-		r.witnessTerm.Store(r.log.term)
+		r.reportedTerm.Store(r.log.term)
 		r.markStepped()
 		r.scheduleFirstCampaign()
 	}

@@ -177,8 +177,8 @@ func (l *replicaLog) alignWithState(position Position) {
 	l.writeState()
 }
 
-// forgetEntriesBefore forgets the entries stored before offset of the shared log.
-func (l *replicaLog) forgetEntriesBefore(offset uint64) {
+// dropEntriesBefore forgets the entries stored before offset of the shared log.
+func (l *replicaLog) dropEntriesBefore(offset uint64) {
 	count := sort.Search(len(l.entries), func(i int) bool { return l.entries[i].location.Offset >= offset })
 	if count == 0 {
 		return

@@ -98,9 +98,9 @@ func addToTotals(replicas []*member, delta int) {
 	}
 }
 
-// findCheapest returns the eligible member outside replicas with the lowest cost, or nil.
+// findLowestCost returns the eligible member outside replicas with the lowest cost, or nil.
 // The scan starts at an index derived from seed, which spreads ties over the cluster.
-func (l *layout) findCheapest(replicas []*member, seed int, getCost func(*member) int) *member {
+func (l *layout) findLowestCost(replicas []*member, seed int, getCost func(*member) int) *member {
 	var best *member
 	bestCost := 0
 	start := int(uint64(seed) * 0x9e3779b97f4a7c15 >> 40)

@@ -64,7 +64,7 @@ func (p *planner) repairShard(shard *Shard) {
 func (p *planner) leaveFullDisks(shard *Shard) {
 	for _, replica := range p.replicas[shard.ID] {
 		if replica.Space == Full && (slices.Contains(shard.Joining, replica.ID) || !shard.IsMoving() && p.canSend(shard)) {
-			if destination := p.findDestination(shard, replica); destination != nil && destination.Space == Ample {
+			if destination := p.findDestination(shard, replica); destination != nil && destination.Space == Sufficient {
 				p.startMove(shard, replica, destination)
 			}
 		}
@@ -91,7 +91,7 @@ func (p *planner) separateZones(shard *Shard) {
 		return
 	}
 	destination := p.findDestination(shard, source)
-	if destination != nil && destination.Space == Ample &&
+	if destination != nil && destination.Space == Sufficient &&
 		destination.countZoneConflicts(replicas, source) < source.countZoneConflicts(replicas, source) {
 		p.startMove(shard, source, destination)
 	}
@@ -110,10 +110,10 @@ func (p *planner) replaceReplica(shard *Shard, source *member) {
 }
 
 // findDestination returns the best node to replace source, or nil if there is none or it is
-// busy. Settling for a worse node would cause a second move later.
+// busy. Choosing a worse node would cause a second move later.
 func (p *planner) findDestination(shard *Shard, source *member) *member {
 	replicas := p.replicas[shard.ID]
-	best := p.findCheapest(replicas, int(shard.ID), func(candidate *member) int {
+	best := p.findLowestCost(replicas, int(shard.ID), func(candidate *member) int {
 		cost := int(candidate.Space)*spaceCost + candidate.countZoneConflicts(replicas, source)*zoneConflictCost +
 			candidate.getPeerCost(replicas, source) + candidate.replicaCount*replicaCost
 		if p.isBusy(candidate) {
@@ -130,7 +130,7 @@ func (p *planner) findDestination(shard *Shard, source *member) *member {
 // balanceReplicas moves replicas to the least loaded nodes while some node is outside
 // balanceTolerance. Every move lowers the sum of squared replica counts, so it terminates.
 func (p *planner) balanceReplicas() {
-	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() || m.Space != Ample })
+	eligible := slices.DeleteFunc(slices.Clone(p.members), func(m *member) bool { return !m.IsEligible() || m.Space != Sufficient })
 	total := 0
 	for _, m := range eligible {
 		total += m.replicaCount

@@ -201,7 +201,7 @@ func TestPlanMoves_emptiesAFullDisk(t *testing.T) {
 	for _, step := range []struct {
 		space         Space
 		expectedCount int
-	}{{Limited, m.CountReplicas()[node.ID]}, {Full, 0}, {Limited, 0}, {Ample, 46}} {
+	}{{Limited, m.CountReplicas()[node.ID]}, {Full, 0}, {Limited, 0}, {Sufficient, 46}} {
 		node.Space = step.space
 		m, _ = runPlanner(t, updateNodes(m, node))
 		require.InDelta(t, step.expectedCount, m.CountReplicas()[node.ID], float64(step.expectedCount)/20, "space %d", step.space)

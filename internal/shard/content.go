@@ -8,8 +8,8 @@ import (
 	"gitfleet/internal/shard/shardapi"
 )
 
-func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) error {
-	var call shardapi.BrowseCall
+func (s *Service) serveContent(w http.ResponseWriter, request *http.Request) error {
+	var call shardapi.ContentCall
 	if err := decodeBody(request, &call); err != nil {
 		return err
 	}
@@ -23,7 +23,7 @@ func (s *Service) serveBrowse(w http.ResponseWriter, request *http.Request) erro
 		return err
 	}
 	response, err := runWithRepair(ctx, l.replica, repository.State.ID, func() (*http.Response, error) {
-		return s.config.Workers.Browse(ctx, repository.GetActorState(), call.RequestURI, call.Body)
+		return s.config.Workers.RequestContent(ctx, repository.GetActorState(), call.RequestURI, call.Body)
 	})
 	if err != nil {
 		return err

@@ -17,8 +17,8 @@ const (
 	loggedUploadQuantum = 500 * time.Millisecond
 )
 
-// Ticket is what one request holds. It is used by one goroutine.
-type Ticket struct {
+// Reservation is what one request holds. It is used by one goroutine.
+type Reservation struct {
 	controller *Controller
 	key        scheduler.Key
 	conn       *connlimit.Entry
@@ -32,16 +32,16 @@ type Ticket struct {
 	transfer          scheduler.Permit
 }
 
-// NewTicket returns an empty ticket for an authenticated request on the repository or namespace
+// NewReservation returns an empty reservation for an authenticated request on the repository or namespace
 // name. It protects the connection in ctx from eviction. The caller releases it.
-func (c *Controller) NewTicket(ctx context.Context, name string) Ticket {
+func (c *Controller) NewReservation(ctx context.Context, name string) Reservation {
 	conn := connlimit.FromContext(ctx)
 	conn.SetBusy(true)
-	return Ticket{controller: c, key: scheduler.NewKey(name), conn: conn}
+	return Reservation{controller: c, key: scheduler.NewKey(name), conn: conn}
 }
 
 // Enter gives up the current slot, if any, and takes one of class.
-func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) error {
+func (t *Reservation) Enter(ctx context.Context, class *scheduler.Queue) error {
 	t.releaseSlot()
 	t.conn.SetBusy(true)
 	if class == t.controller.Initial {
@@ -58,13 +58,13 @@ func (t *Ticket) Enter(ctx context.Context, class *scheduler.Queue) error {
 }
 
 // EnterUpload takes a slot for a large push. isLong is set if its pack is still arriving.
-func (t *Ticket) EnterUpload(ctx context.Context, isLong bool) error {
+func (t *Reservation) EnterUpload(ctx context.Context, isLong bool) error {
 	t.releaseSlot()
 	return t.acquireSlot(ctx, t.controller.uploads, isLong)
 }
 
 // acquireSlot passes the throttle first, so that busy repositories cause no backlog in queue.
-func (t *Ticket) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong bool) (err error) {
+func (t *Reservation) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong bool) (err error) {
 	if t.throttle, err = t.controller.load.throttle.Acquire(ctx, t.key, queue == t.controller.uploads); err == nil {
 		t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
 	}
@@ -73,7 +73,7 @@ func (t *Ticket) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong
 
 // EnterLoggedUpload precedes EnterUpload for a push of size bytes that travels in the log. Small
 // requests wait behind it on the connection to its owner, so few are sent at once. The caller calls end.
-func (t *Ticket) EnterLoggedUpload(ctx context.Context, size int64) (end func(), err error) {
+func (t *Reservation) EnterLoggedUpload(ctx context.Context, size int64) (end func(), err error) {
 	permit, err := t.controller.loggedBytes.Acquire(ctx, scheduler.Request{Key: t.key, Size: size})
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (t *Ticket) EnterLoggedUpload(ctx context.Context, size int64) (end func(),
 
 // Leave returns the slot and the reserved memory before a wait for the client. Outside a
 // transfer, the connection may then be evicted like an idle one.
-func (t *Ticket) Leave() {
+func (t *Reservation) Leave() {
 	t.releaseSlot()
 	t.bodyBytes.Release()
 	t.conn.SetBusy(t.transfer.IsHeld())
@@ -92,7 +92,7 @@ func (t *Ticket) Leave() {
 // BeginTransfer is Leave before a long exchange with the client, during which the caller keeps
 // retainedBytes in memory. If transfers are scarce and another repository has fewer, the
 // connection may be closed. A second call keeps the permit of the first.
-func (t *Ticket) BeginTransfer(ctx context.Context, retainedBytes int64) (err error) {
+func (t *Reservation) BeginTransfer(ctx context.Context, retainedBytes int64) (err error) {
 	if !t.transfer.IsHeld() {
 		t.conn.SetBusy(true)
 		t.releaseSlot()
@@ -105,27 +105,27 @@ func (t *Ticket) BeginTransfer(ctx context.Context, retainedBytes int64) (err er
 }
 
 // WaitForBackend returns everything, but keeps the connection from being evicted. It precedes a
-// wait for work that another ticket has admitted.
-func (t *Ticket) WaitForBackend() {
+// wait for work that another reservation has admitted.
+func (t *Reservation) WaitForBackend() {
 	t.Release()
 	t.conn.SetBusy(true)
 }
 
 // Release returns everything.
-func (t *Ticket) Release() {
+func (t *Reservation) Release() {
 	t.transfer.Release()
 	t.Leave()
 }
 
 // reserveBytes replaces the reservation. The old one ends first, so that no holder waits for another.
-func (t *Ticket) reserveBytes(ctx context.Context, size int64) (err error) {
+func (t *Reservation) reserveBytes(ctx context.Context, size int64) (err error) {
 	if t.bodyBytes.Release(); size > unreservedBytes {
 		t.bodyBytes, err = t.controller.bodyBytes.Acquire(ctx, scheduler.Request{Key: t.key, Size: size, IsLong: size > smallBodyBytes})
 	}
 	return err
 }
 
-func (t *Ticket) releaseSlot() {
+func (t *Reservation) releaseSlot() {
 	t.slot.Release()
 	t.initialSlot.Release()
 	t.throttle.Release()

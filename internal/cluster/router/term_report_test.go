@@ -14,8 +14,8 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// The leader is deposed: it answers if it is told of a witness, and fails a ReadIndex round.
-func TestAdvertise_usesResponseOnlyIfWitnessAnswersAsExpected(t *testing.T) {
+// The leader is deposed: it answers if it is told of a term report, and fails a ReadIndex round.
+func TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected(t *testing.T) {
 	const leaderNode, followerNode, gatewayNode = 1, 2, 3
 	for _, change := range []string{"later term", "recovering", "silent", "stopped"} {
 		t.Run(change, func(t *testing.T) {
@@ -26,7 +26,7 @@ func TestAdvertise_usesResponseOnlyIfWitnessAnswersAsExpected(t *testing.T) {
 			errUnconfirmed := status.Errorf(status.Conflict, "no quorum")
 			shardapi.Advertise.Handle(leader.Mux(), func(_ context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 				switch {
-				case call.Witness != model.Witness{Node: followerNode, Term: 5}:
+				case call.TermReport != model.TermReport{Node: followerNode, Term: 5}:
 					return nil, errUnconfirmed
 				case call.Target.Name == "a/absent":
 					return nil, status.Errorf(status.NotFound, "absent")
@@ -35,11 +35,11 @@ func TestAdvertise_usesResponseOnlyIfWitnessAnswersAsExpected(t *testing.T) {
 			})
 			var term atomic.Uint64
 			var isSilent atomic.Bool
-			shardapi.GetWitness.Handle(follower.Mux(), func(ctx context.Context, _ *shardapi.WitnessCall) (*model.Witness, error) {
+			shardapi.GetTermReport.Handle(follower.Mux(), func(ctx context.Context, _ *shardapi.TermReportCall) (*model.TermReport, error) {
 				if isSilent.Load() {
 					<-ctx.Done()
 				}
-				return &model.Witness{Node: followerNode, Term: term.Load()}, nil
+				return &model.TermReport{Node: followerNode, Term: term.Load()}, nil
 			})
 			advertise := func(name string) error {
 				_, err := router.Advertise(t.Context(), shardapi.Target{Name: name}, false, 0)
@@ -60,7 +60,7 @@ func TestAdvertise_usesResponseOnlyIfWitnessAnswersAsExpected(t *testing.T) {
 				follower.Close()
 			}
 			for _, name := range []string{"a/b", "a/absent"} {
-				router.getRoute(model.FindShard(name, 1)).witness.Store(&model.Witness{Node: followerNode, Term: 5})
+				router.getRoute(model.FindShard(name, 1)).termReport.Store(&model.TermReport{Node: followerNode, Term: 5})
 				require.Equal(t, status.Conflict, status.GetCode(advertise(name)), name)
 			}
 		})

@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	encodedRefusal   = encodeLastResponse(refusalHeader, refusalBody)
-	screenedRefusals = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
+	encodedRefusal = encodeLastResponse(refusalHeader, refusalBody)
+	filterRefusals = errorCounters.WithLabelValues(advertiseMetrics.name, strconv.Itoa(refusalHeader.StatusCode))
 )
 
 func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
@@ -23,11 +23,11 @@ func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
 	return append(append(encoded, "\r\n"...), body...)
 }
 
-// screener implements httpserver.Screener.
-type screener struct{ *admission.Controller }
+// connectionFilter implements httpserver.ConnectionFilter.
+type connectionFilter struct{ *admission.Controller }
 
-// ScreenRequest decides on the first request of a Git command, and leaves anything else to the handler.
-func (s screener) ScreenRequest(start []byte) (refusal []byte, isAdmitted bool) {
+// FilterRequest decides on the first request of a Git command, and leaves anything else to the handler.
+func (s connectionFilter) FilterRequest(start []byte) (refusal []byte, isAdmitted bool) {
 	const headEnd = "\r\n\r\n"
 	rest, isGet := bytes.CutPrefix(start, []byte("GET "))
 	if !isGet || bytes.Index(rest, []byte(headEnd)) != len(rest)-len(headEnd) || bytes.Contains(rest, []byte(": Basic ")) {
@@ -37,7 +37,7 @@ func (s screener) ScreenRequest(start []byte) (refusal []byte, isAdmitted bool) 
 	path, query, _ := strings.Cut(string(target), "?")
 	_, name, isGit := smarthttp.MatchRoute(http.MethodGet, path, query)
 	if isGit && s.CheckCapacity(name) != nil {
-		screenedRefusals.Inc()
+		filterRefusals.Inc()
 		return encodedRefusal, false
 	}
 	return nil, isGit

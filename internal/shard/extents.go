@@ -18,22 +18,22 @@ const (
 	membershipCheckInterval = 50 * time.Millisecond
 )
 
-// pullBlob stores a blob of an open stage on this node.
-func (s *Service) pullBlob(ctx context.Context, call *pullBlobCall) (*actorapi.Empty, error) {
+// pullExtent stores an extent of an open stage on this node.
+func (s *Service) pullExtent(ctx context.Context, call *pullExtentCall) (*actorapi.Empty, error) {
 	r, err := s.getReplica(call.ID.Stage().Shard)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.disk.checkFreeBytes(minFreeBytesForBlobs + max(call.Source.Size, 0)); err != nil && !s.config.Blobs.Has(call.ID) {
+	if err := s.disk.checkFreeBytes(minFreeBytesForExtents + max(call.Source.Size, 0)); err != nil && !s.config.Extents.Has(call.ID) {
 		return nil, err
 	}
 	if !call.Repo.IsZero() {
-		defer r.retireIfGarbage(catalog.BlobKey{Repo: call.Repo, Blob: call.ID})
+		defer r.retireIfGarbage(catalog.ExtentKey{Repo: call.Repo, Extent: call.ID})
 	}
-	return nil, s.config.Blobs.Pull(ctx, call.ID, call.Source)
+	return nil, s.config.Extents.Pull(ctx, call.ID, call.Source)
 }
 
-// IsComplete reports whether this node's replica of shard holds every published blob.
+// IsComplete reports whether this node's replica of shard holds every published extent.
 func (s *Service) IsComplete(shard model.ShardID) bool {
 	report, err := s.getReplicaStatus(context.Background(), &shard)
 	return err == nil && report.Complete
@@ -44,14 +44,14 @@ func (s *Service) getReplicaStatus(_ context.Context, shard *model.ShardID) (*re
 	if err != nil {
 		return nil, err
 	}
-	report := &replicaStatus{IsDiskFull: s.disk.checkFreeBytes(minFreeBytesForBlobs) != nil}
-	report.AppliedIndex, report.Complete, err = r.holdsBlobs()
+	report := &replicaStatus{IsDiskFull: s.disk.checkFreeBytes(minFreeBytesForExtents) != nil}
+	report.AppliedIndex, report.Complete, err = r.holdsExtents()
 	return report, err
 }
 
 // GuardMembership runs change, which makes resultingVoters the voters of shard, once a majority
-// of them holds every published blob, and so does each other one that answers and has disk space.
-// No blob is published meanwhile.
+// of them holds every published extent, and so does each other one that answers and has disk space.
+// No extent is published meanwhile.
 func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error {
 	r, err := s.getReplica(shard)
 	if err != nil {

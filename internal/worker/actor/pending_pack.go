@@ -9,11 +9,11 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
-// staged is the result of Ingest or Compact, which Prepare decides on a later version.
+// pendingPack is the result of Ingest or Compact, which Prepare decides on a later version.
 //
 // A pushed pack needs no second check: no effect removes a visible object, so its links
 // and delta bases still resolve.
-type staged struct {
+type pendingPack struct {
 	// Pack is nil if there are no objects to store.
 	Pack       *layer.Pack
 	Compaction *compaction
@@ -36,6 +36,6 @@ type compaction struct {
 	KeptAncestorCount int
 }
 
-func newRejectedPack(err error) *staged {
-	return &staged{UnpackError: err.Error(), LacksObjects: errors.Is(err, pack.ErrMissingObject)}
+func newRejectedPack(err error) *pendingPack {
+	return &pendingPack{UnpackError: err.Error(), LacksObjects: errors.Is(err, pack.ErrMissingObject)}
 }

@@ -10,7 +10,7 @@ import (
 	"gitfleet/internal/shard/shardapi"
 )
 
-func TestBrowse_resumesOnlyUnchangedResponse(t *testing.T) {
+func TestRequestContent_resumesOnlyUnchangedResponse(t *testing.T) {
 	// Each response but "abcdef" breaks after its text.
 	for name, testCase := range map[string]struct {
 		responses []string
@@ -26,7 +26,7 @@ func TestBrowse_resumesOnlyUnchangedResponse(t *testing.T) {
 			for _, text := range testCase.responses {
 				responses <- text
 			}
-			router.network.HandleHTTP("POST "+shardapi.BrowsePath, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			router.network.HandleHTTP("POST "+shardapi.ContentPath, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 				_, _ = io.Copy(io.Discard, request.Body)
 				text := <-responses
 				_, _ = io.WriteString(w, text)
@@ -34,7 +34,7 @@ func TestBrowse_resumesOnlyUnchangedResponse(t *testing.T) {
 					panic(http.ErrAbortHandler)
 				}
 			}))
-			response, err := router.Browse(t.Context(), shardapi.Target{Name: "a/b"}, "/archive", nil)
+			response, err := router.RequestContent(t.Context(), shardapi.Target{Name: "a/b"}, "/archive", nil)
 			require.NoError(t, err)
 			defer response.Body.Close()
 			actual, err := io.ReadAll(response.Body)

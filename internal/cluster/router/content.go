@@ -15,16 +15,16 @@ import (
 // maxResumeCount bounds the repetitions of a response that fails in the same way every time.
 const maxResumeCount = 2
 
-// Browse implements shardapi.Backend. The response to a request without a body outlives the loss
+// RequestContent implements shardapi.Backend. The response to a request without a body outlives the loss
 // of its worker, its owner or its link, unless the bytes that were read have changed meanwhile.
-func (r *Router) Browse(ctx context.Context, target shardapi.Target, requestURI string, body []byte) (*http.Response, error) {
-	call, err := (&shardapi.BrowseCall{Target: target, RequestURI: requestURI, Body: body}).MarshalMsg(nil)
+func (r *Router) RequestContent(ctx context.Context, target shardapi.Target, requestURI string, body []byte) (*http.Response, error) {
+	call, err := (&shardapi.ContentCall{Target: target, RequestURI: requestURI, Body: body}).MarshalMsg(nil)
 	if err != nil {
 		return nil, err
 	}
 	send := func(ctx context.Context) (response *http.Response, err error) {
 		err = r.tryLeader(ctx, target.FindShard, func(_ model.ShardID, node model.NodeID) error {
-			request, err := http.NewRequestWithContext(ctx, http.MethodPost, shardapi.BrowsePath, bytes.NewReader(call))
+			request, err := http.NewRequestWithContext(ctx, http.MethodPost, shardapi.ContentPath, bytes.NewReader(call))
 			if err == nil {
 				response, err = r.network.DoHTTP(node, request)
 			}

@@ -24,9 +24,9 @@ const exitDetectionTimeout = time.Second
 
 var workerURL = &url.URL{Scheme: "http", Host: "worker"}
 
-// Browse sends a request to the content handler of a repository's actor, as a POST if body
+// RequestContent sends a request to the content handler of a repository's actor, as a POST if body
 // is not nil. A status of 400 or more is returned as an error. The caller closes the body.
-func (p *Pool) Browse(ctx context.Context, state model.RepoState, requestURI string, body []byte) (*http.Response, error) {
+func (p *Pool) RequestContent(ctx context.Context, state model.RepoState, requestURI string, body []byte) (*http.Response, error) {
 	encodedState, err := state.MarshalMsg(nil)
 	if err != nil {
 		return nil, err
@@ -38,7 +38,7 @@ func (p *Pool) Browse(ctx context.Context, state model.RepoState, requestURI str
 	var response *http.Response
 	// A response that has begun cannot be preempted, and only these have no bounded length.
 	isLong := strings.HasPrefix(requestURI, "/archive") || strings.HasPrefix(requestURI, "/raw")
-	chosen := route{repo: state.ID, key: state.GetFamilyKey(), usesActor: true, queue: p.queues.browse, isLong: isLong, requestBytes: estimateContentBytes(requestURI, body)}
+	chosen := route{repo: state.ID, key: state.GetFamilyKey(), usesActor: true, queue: p.queues.content, isLong: isLong, requestBytes: estimateContentBytes(requestURI, body)}
 	used, err := p.runAttempts(ctx, chosen, func(worker *process) error {
 		request, err := http.NewRequestWithContext(ctx, method, workerURL.String()+requestURI, bytes.NewReader(body))
 		if err != nil {

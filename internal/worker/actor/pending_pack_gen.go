@@ -97,7 +97,7 @@ func (z *compaction) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *staged) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *pendingPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 5
 	// string "Pack"
@@ -135,7 +135,7 @@ func (z *staged) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *staged) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *pendingPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -217,7 +217,7 @@ func (z *staged) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *staged) Msgsize() (s int) {
+func (z *pendingPack) Msgsize() (s int) {
 	s = 1 + 5
 	if z.Pack == nil {
 		s += msgp.NilSize

@@ -13,25 +13,25 @@ import (
 	"gitfleet/internal/support/connlimit"
 )
 
-// pathScreener refuses the path /refused, and handshakes while refusesHandshakes is set.
-type pathScreener struct{ refusesHandshakes atomic.Bool }
+// pathFilter refuses the path /refused, and handshakes while refusesHandshakes is set.
+type pathFilter struct{ refusesHandshakes atomic.Bool }
 
-func (*pathScreener) IsOverloaded() bool { return true }
+func (*pathFilter) IsOverloaded() bool { return true }
 
-func (s *pathScreener) AdmitHandshake() bool { return !s.refusesHandshakes.Load() }
+func (s *pathFilter) AdmitHandshake() bool { return !s.refusesHandshakes.Load() }
 
-func (*pathScreener) ScreenRequest(start []byte) ([]byte, bool) {
+func (*pathFilter) FilterRequest(start []byte) ([]byte, bool) {
 	if bytes.Contains(start, []byte("/refused")) {
-		return formatRefusal(http.StatusTooManyRequests, "screened"), false
+		return formatRefusal(http.StatusTooManyRequests, "filtered"), false
 	}
 	return nil, true
 }
 
-func TestServer_screensOnlyTheFirstRequest(t *testing.T) {
+func TestServer_filtersOnlyTheFirstRequest(t *testing.T) {
 	handler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, WasAdmitted(writer)) })
-	server := startServer(t, "http", Config{Handler: handler, Screener: new(pathScreener)})
+	server := startServer(t, "http", Config{Handler: handler, ConnectionFilter: new(pathFilter)})
 	refused := server.connectClient(formatRequest("/refused", ""))
-	require.Equal(t, "429 screened\n", refused.readResponse())
+	require.Equal(t, "429 filtered\n", refused.readResponse())
 	refused.requireClosed(t)
 
 	client := server.connectClient(formatRequest("/", ""))
@@ -40,11 +40,11 @@ func TestServer_screensOnlyTheFirstRequest(t *testing.T) {
 	require.Equal(t, "200 false", client.readResponse())
 }
 
-func TestServer_screensBeforeTheHandshake(t *testing.T) {
-	screener := new(pathScreener)
-	server := startServer(t, "https", Config{Screener: screener})
+func TestServer_filtersBeforeTheHandshake(t *testing.T) {
+	connectionFilter := new(pathFilter)
+	server := startServer(t, "https", Config{ConnectionFilter: connectionFilter})
 	require.Equal(t, "200 a <nil>", server.connectClient(formatRequest("/", "a")).readResponse())
-	screener.refusesHandshakes.Store(true)
+	connectionFilter.refusesHandshakes.Store(true)
 	require.NotContains(t, server.connectClient(formatRequest("/", "a")).readResponse(), "200")
 }
 

@@ -12,7 +12,7 @@ import (
 	"gitfleet/internal/gateway/admission"
 )
 
-func TestScreener_ScreenRequest_decidesOnlyACompleteFirstGitRequest(t *testing.T) {
+func TestConnectionFilter_FilterRequest_decidesOnlyACompleteFirstGitRequest(t *testing.T) {
 	const advertise = "GET /a/b.git/info/refs?service=git-upload-pack HTTP/1.1\r\nHost: h\r\n"
 	for start, expected := range map[string]bool{
 		advertise + "\r\n": true,
@@ -24,7 +24,7 @@ func TestScreener_ScreenRequest_decidesOnlyACompleteFirstGitRequest(t *testing.T
 		"GET abc": false,
 		"":        false,
 	} {
-		refusal, isAdmitted := screener{admission.NewController("")}.ScreenRequest([]byte(start))
+		refusal, isAdmitted := connectionFilter{admission.NewController("")}.FilterRequest([]byte(start))
 		require.Nil(t, refusal)
 		require.Equal(t, expected, isAdmitted, start)
 	}

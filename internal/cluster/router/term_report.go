@@ -1,0 +1,83 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+// A read is current if a quorum of the voters was in the leader's term after the read began. The
+// router asks the leader and one follower at the same time. It tells the leader which answer it
+// expects from the follower, and uses the leader's response only if it gets that answer. Without
+// an expected answer, the leader runs a ReadIndex round. See journal/read-witness.md.
+
+const (
+	// The follower gets termReportTimeout after the leader's response, plus the time that the leader
+	// took, up to maxTermReportExtension.
+	termReportTimeout      = 25 * time.Millisecond
+	maxTermReportExtension = 250 * time.Millisecond
+	// A route searches for a reporting follower once at a time, with pauses between searches.
+	reporterSearchTimeout = time.Second
+	reporterSearchPause   = 200 * time.Millisecond
+)
+
+// readWithTermReport returns the result of a call of read whose term report is zero or was confirmed.
+func readWithTermReport[R any](r *Router, target *shardapi.Target, read func(model.TermReport) (*R, error)) (*R, error) {
+	shardCount := r.directory.GetShardCount()
+	if shardCount == 0 {
+		return nil, errNoPlacementMap
+	}
+	shard := target.FindShard(shardCount)
+	route := r.getRoute(shard)
+	expected := route.termReport.Load()
+	if expected == nil || expected.Node == r.getPresumedLeader(shard, route) {
+		r.startReporterSearch(shard, route)
+		return read(model.TermReport{})
+	}
+	start := time.Now()
+	pending := shardapi.GetTermReport.Start(r.network.Peer(expected.Node), &shardapi.TermReportCall{Shard: shard})
+	response, err := read(*expected)
+	if isConfirmed(pending, *expected, termReportTimeout+min(time.Since(start), maxTermReportExtension)) {
+		return response, err
+	}
+	route.termReport.CompareAndSwap(expected, nil)
+	if code := status.GetCode(err); code == status.Overloaded || code == status.Unavailable {
+		return nil, err // It states nothing about the repository.
+	}
+	retryCounter.WithLabelValues("witness").Inc()
+	return read(model.TermReport{})
+}
+
+func isConfirmed(pending transport.Pending[model.TermReport], expected model.TermReport, timeout time.Duration) bool {
+	actual, err := pending.Wait(timeout)
+	return err == nil && *actual == expected
+}
+
+// startReporterSearch asks one follower for its term: this node if it is one, which needs no message.
+func (r *Router) startReporterSearch(shard model.ShardID, route *route) {
+	if !route.isSearchingReporter.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		leader := r.getPresumedLeader(shard, route)
+		followers := slices.DeleteFunc(slices.Clone(r.directory.GetReplicas(shard)), func(node model.NodeID) bool { return node == leader })
+		ctx, cancel := context.WithTimeout(context.Background(), reporterSearchTimeout)
+		defer cancel()
+		if len(followers) > 0 {
+			node := r.network.Self()
+			if !slices.Contains(followers, node) {
+				node = followers[rand.N(len(followers))]
+			}
+			if termReport, err := shardapi.GetTermReport.Call(ctx, r.network.Peer(node), &shardapi.TermReportCall{Shard: shard}); err == nil && termReport.Term != 0 {
+				route.termReport.Store(termReport)
+			}
+		}
+		time.AfterFunc(reporterSearchPause, func() { route.isSearchingReporter.Store(false) })
+	}()
+}

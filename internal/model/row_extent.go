@@ -1,0 +1,19 @@
+package model
+
+// A row extent is a pack that a repository's database stores in chunk rows. Until a checkpoint its
+// bytes are in the log, beside the effect that added it. See journal/chunked-rows.md.
+
+// NewRowExtent returns the extent of the pack at position among the row extents of an effect. The effect
+// produces snapshot, and its random id keeps the extent's id unique if the sequence number repeats.
+func NewRowExtent(snapshot Snapshot, position uint8, size int64) Extent {
+	stage := Stage{Shard: snapshot.Repo.Shard(), Index: snapshot.Seq, Nonce: snapshot.EffectID << 8}
+	return Extent{ID: stage.NewExtentID(uint64(position)), Size: size, Repo: snapshot.Repo}
+}
+
+// IsRows reports whether b is a row extent and not a file.
+func (b *Extent) IsRows() bool { return !b.Repo.IsZero() }
+
+// GetRowKey returns the sequence number and the position from which NewRowExtent built b.
+func (b *Extent) GetRowKey() (seq uint64, position uint8) {
+	return b.ID.Stage().Index, b.ID[len(b.ID)-1]
+}
