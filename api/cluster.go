@@ -26,7 +26,7 @@ type Cluster struct {
 	Nodes      []Node `json:"nodes"`
 	// LeaderlessShards counts the shards that cannot commit a write.
 	LeaderlessShards int `json:"leaderless_shards"`
-	// UnderReplicatedShards counts the shards with fewer than ReplicationFactor full copies.
+	// UnderReplicatedShards counts the shards with fewer than ReplicationFactor full copies or an unreachable voter.
 	// An unreachable, lagging, recovering or extent-incomplete replica is not a full copy.
 	UnderReplicatedShards int `json:"under_replicated_shards"`
 	// ReplicationFactor is 3, or the number of nodes in a smaller cluster.

@@ -95,7 +95,7 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 		}
 		if shard.Leader == "" {
 			leaderless = append(leaderless, shard)
-		} else if len(shard.FullReplicas) < cluster.ReplicationFactor {
+		} else if len(shard.FullReplicas) < cluster.ReplicationFactor || hasUnreachableVoter(observed.replicas[i]) {
 			underReplicated = append(underReplicated, shard)
 		}
 	}
@@ -104,6 +104,14 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 	cluster.UnhealthyShards = append(leaderless, underReplicated...)[:min(cluster.UnderReplicatedShards, maxListedShards)]
 	cluster.Nodes = summarizeNodes(m, members, observed, leaderCounts)
 	return cluster
+}
+
+// hasUnreachableVoter reports whether a voter of a shard with a leader gave no state. During a move
+// the other voters can be three full copies, but one that restarts still waits for that voter's report.
+func hasUnreachableVoter(replicas []replicaState) bool {
+	return slices.ContainsFunc(findLeader(replicas).Voters, func(voter model.NodeID) bool {
+		return !slices.ContainsFunc(replicas, func(replica replicaState) bool { return replica.Node == voter })
+	})
 }
 
 // summarizeShard lists no full replica for a leaderless shard, since none is known to be current.

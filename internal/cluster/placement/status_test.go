@@ -20,6 +20,7 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 		"recovering follower":   {func(r []replicaState) { r[1].IsRecovering = true }, 0, 1},
 		"missing extent":        {func(r []replicaState) { r[0].HasAllExtents = false }, 0, 1},
 		"learner":               {func(r []replicaState) { r[0].Voters = r[0].Voters[:2] }, 0, 1},
+		"unreachable 4th voter": {func(r []replicaState) { r[0].Voters = append([]model.NodeID{99}, r[0].Voters...) }, 0, 1},
 		"unreachable leader":    {func(r []replicaState) { clear(r[:1]) }, 1, 1},
 		"leader without quorum": {func(r []replicaState) { clear(r[1:]) }, 1, 1},
 		"deposed leader":        {func(r []replicaState) { r[0].Term-- }, 1, 1},
