@@ -49,3 +49,9 @@ hot repository back on a slow disk, and it has no baseline if the busy client ca
 On the same 2 vCPUs, one run each: `session` with 128 clients did 3,176 operations/s before and 3,394 after. `burst` did 536
 and 538 forks/s. Its forks are a busy repository, so their p99 rose from 66 to 154 ms, while that of its clones fell from 57
 to 41 ms and that of the parent's pushes from 51 to 31 ms.
+
+Two versions slowed the main job itself. With Zipf traffic its hottest sessions are busy, and at its peak they were
+throttled: in one of two runs, push p99 was 101 ms instead of 42. The queue now narrows only for more busy requests than one
+and a half times the usual number of the others. Three alternating runs on 4 vCPUs then gave 9,098, 7,601 and 7,810
+operations/s, against 9,187, 8,287 and 7,034 without a throttle. The other version waited 4 s before it declared overload if
+busy repositories were queued. Forks always are, so `overload` had a push p99 of 6.5 s; two runs without that rule gave 3.2 s, on a much busier machine, and 242 ms.

@@ -44,10 +44,14 @@ func newSharedWorker(processes *supervisor, config settings, isPermanent bool, u
 }
 
 func computeBusyCallCount(window scheduler.ThrottleWindow) int64 {
-	if window.IsMixed {
+	switch {
+	case !window.IsMixed:
+		return quota.MaxActorCalls
+	case !window.IsFlooded():
+		return window.UsualCount + maxBusyCallCount
+	default:
 		return maxBusyCallCount
 	}
-	return quota.MaxActorCalls
 }
 
 func newSharedBudget(name string, maxCallCount, maxBytes int64) sharedBudget {

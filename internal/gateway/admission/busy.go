@@ -41,16 +41,17 @@ func (c *busyController) computeCapacity(window scheduler.ThrottleWindow) int64 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	limit := max(c.slots.GetCapacity()*7/8, 1)
-	// Reading in each window with busy requests keeps the meter's interval short.
-	isContended := window.IsMixed && window.HeldUnits > 0 && c.isContended()
+	// Reading in each window of a flood keeps the meter's interval short.
+	isContended := window.IsMixed && window.IsFlooded() && c.isContended()
 	switch heldSlots, _ := c.slots.GetUsage(); {
 	case !window.IsMixed:
 		return limit
+	case !window.IsFlooded():
+		return min(window.UsualCount+minIdleBusySlots, limit)
 	case window.IsSlow && isContended:
 		return min(max(min(window.Capacity, window.HeldUnits)/2, heldSlots/slotsPerBusySlot, 1), limit)
 	default:
-		// Capacity that has not been used is no evidence that the node can serve it.
-		return min(window.Capacity*5/4+1, 2*window.HeldUnits+minIdleBusySlots, limit)
+		return min(min(window.Capacity, window.HeldUnits+minIdleBusySlots)*5/4+1, limit)
 	}
 }
 

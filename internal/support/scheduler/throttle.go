@@ -29,6 +29,10 @@ const (
 	throttleWindow = 50 * time.Millisecond
 	// Traffic is mixed while more than one request in requestsPerIdleRequest finds its bucket empty.
 	requestsPerIdleRequest = 32
+	// The usual number of unthrottled requests is an average over averagedWindowCount windows. A sample
+	// counts for at most twice that number plus maxSampleExcess, so the backlog that a flood causes hardly raises it.
+	averagedWindowCount = 32
+	maxSampleExcess     = 8
 	// Requests are slow while more than a tenth of them take over slowLatency.
 	fastRequestsPerSlowRequest = 9
 	slowLatency                = 8 * time.Millisecond
@@ -93,17 +97,25 @@ type Throttle struct {
 	windowStart, requestCount, idleCount atomic.Int64
 	// These count the unthrottled requests that have ended in this window.
 	slowCount, fastCount atomic.Int64
+	// runningCount counts the unthrottled requests. usualRunningSum is averagedWindowCount times its moving average.
+	runningCount, usualRunningSum atomic.Int64
 }
 
 // ThrottleWindow describes a Throttle at the end of a window.
 type ThrottleWindow struct {
-	Capacity, HeldUnits int64
+	Capacity, HeldUnits, WaitingCount int64
 	// IsMixed is false if nearly all requests follow another of their repository without a pause.
 	// A narrow queue would then help few requests, and shrink the batches of all.
 	IsMixed bool
+	// UsualCount throttled requests are no flood: they are the busiest part of a load that is high as a whole.
+	// It is one and a half times the usual number of the others.
+	UsualCount int64
 	// IsSlow is set if the unthrottled requests have been slow.
 	IsSlow bool
 }
+
+// IsFlooded reports whether the throttled requests exceed UsualCount.
+func (w ThrottleWindow) IsFlooded() bool { return w.HeldUnits+w.WaitingCount > w.UsualCount }
 
 // NewThrottle returns a throttle whose queue stops counting a request after config.Quantum.
 // computeCapacity returns the capacity for the next window. Its calls may overlap.
@@ -141,6 +153,7 @@ func (t *Throttle) Acquire(ctx context.Context, key Key, isCostly bool) (acquire
 	case acquired.level <= 0:
 		t.idleCount.Add(1)
 	}
+	t.runningCount.Add(1)
 	t.usage.changeLevel(key.Repository, now, runningLevel)
 	return acquired, nil
 }
@@ -153,8 +166,10 @@ func (t *Throttle) advanceWindow(now time.Duration) {
 	decayCount := func(count *atomic.Int64) int64 { return count.Add(-(count.Load() + 7) / 8) }
 	window := ThrottleWindow{IsMixed: decayCount(&t.idleCount)*requestsPerIdleRequest > decayCount(&t.requestCount)}
 	window.IsSlow = t.slowCount.Swap(0)*fastRequestsPerSlowRequest > t.fastCount.Swap(0)
+	average := (t.usualRunningSum.Load() + averagedWindowCount - 1) / averagedWindowCount
+	window.UsualCount = t.usualRunningSum.Add(min(t.runningCount.Load(), 2*average+maxSampleExcess)-average) * 3 / 2 / averagedWindowCount
 	t.queue.mutex.Lock()
-	window.Capacity, window.HeldUnits = t.queue.config.Capacity, t.queue.tree.root.heldUnits
+	window.Capacity, window.HeldUnits, window.WaitingCount = t.queue.config.Capacity, t.queue.tree.root.heldUnits, int64(t.queue.tree.root.waitingCount)
 	quantum := t.queue.config.Quantum
 	t.queue.mutex.Unlock()
 	t.queue.SetLimits(t.computeCapacity(window), quantum)
@@ -183,6 +198,7 @@ func (p *ThrottlePermit) Release() {
 	} else {
 		t.fastCount.Add(1)
 	}
+	t.runningCount.Add(-1)
 	t.usage.changeLevel(p.repository, p.start, -runningLevel)
 	t.usage.addRequest(p.repository, p.start, end, 0)
 }

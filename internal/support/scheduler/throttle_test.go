@@ -96,6 +96,27 @@ func TestThrottle_Acquire_busyRepositoriesAloneDoNotWait(t *testing.T) {
 	})
 }
 
+func TestThrottleWindow_IsFlooded_notByTheBusiestPartOfALoad(t *testing.T) {
+	for busyCount, isFlooded := range map[int]bool{30: false, 100: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var last ThrottleWindow
+			throttle := NewThrottle(NewUsageMeter(), Config{Capacity: 1000, Quantum: time.Hour}, func(window ThrottleWindow) int64 {
+				last = window
+				return window.Capacity
+			})
+			for index := range 30 + busyCount {
+				_, err := throttle.Acquire(t.Context(), NewKey(fmt.Sprint("a/", index)), index < busyCount)
+				require.NoError(t, err)
+			}
+			for range 100 {
+				time.Sleep(throttleWindow)
+				throttle.advanceWindow(throttle.usage.getTime())
+			}
+			require.Equal(t, isFlooded, last.IsFlooded())
+		})
+	}
+}
+
 func TestThrottle_Acquire_detectsFloodBeforeItsFirstResponse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := newThrottledServer()
