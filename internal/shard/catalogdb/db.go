@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -53,6 +54,8 @@ func isDamage(err error) bool {
 
 func (db *DB) openPebble() (err error) {
 	options := &pebble.Options{
+		// The default wraps it in a check for slow disks, whose goroutine outlives a failed Open.
+		FS:                 vfs.Default,
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		CacheSize:          blockCacheBytes,
 		MemTableSize:       memTableBytes,
