@@ -14,6 +14,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
 
@@ -153,13 +154,13 @@ func TestAdmittedObjectsWorkEverywhere(t *testing.T) {
 		f.createCommit(name+"-fork", withDuplicates)
 		require.Equal(t, "2", string(node.Send(http.MethodGet, "/v1/repos/"+name+"-fork/raw?path=a&ref=topic", nil).Body))
 
-		// A push to a repository without refs sends every object again. The packs of 200 KiB start a compaction.
+		// A push to a repository without refs sends every object again. 2 MiB of inline packs start a compaction.
 		node.Call(http.MethodPatch, "/v1/repos/"+name, api.UpdateRequest{DefaultBranch: new("other")}, nil)
 		require.NoError(t, h.tryPush(remote, ":main"))
 		node.Call(http.MethodPatch, "/v1/repos/"+name, api.UpdateRequest{DefaultBranch: new("main")}, nil)
 		compactionCount := f.countCompactions()
-		for number := range uint64(13) {
-			head = h.writeCommit(modules+h.writeFile("a", string(testcluster.GenerateBytes(2+number, 200<<10)))+lastEntry, "-p", head)
+		for number := range uint64(42) {
+			head = h.writeCommit(modules+h.writeFile("a", string(testcluster.GenerateBytes(2+number, model.MaxInlinePackBytes-2<<10)))+lastEntry, "-p", head)
 			require.NoError(t, h.tryPush(remote, head+":refs/heads/main"))
 		}
 		testcluster.WaitUntil(t, func() error {
