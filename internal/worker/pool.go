@@ -88,6 +88,7 @@ func isInMemory(directory string) bool {
 func (p *Pool) Close() {
 	p.shared.stop()
 	p.supervisor.close()
+	p.moved.StopAllGoroutines()
 }
 
 // Evict frees the memory of the actors of repos in the background. Correctness does not depend on it.

@@ -20,6 +20,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/leaktest"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
@@ -30,7 +31,7 @@ import (
 
 func TestMain(m *testing.M) {
 	RunIfRequested()
-	os.Exit(m.Run())
+	leaktest.RunTests(m)
 }
 
 const testMemoryBytes = 8 << 30
