@@ -65,9 +65,9 @@ const (
 const MissingObjectsDefect = "an advertised commit is missing, or a valid pack was rejected"
 
 // RefNames are the refs that the history describes. The checker relies on two properties of the
-// workload: every pushed value is new, and only the last ref is ever deleted. That one changes
-// only in an atomic push with the first. A repository therefore never returns to an earlier state.
-var RefNames = [...]string{"refs/heads/main", "refs/heads/topic-a", "refs/heads/topic-b", "refs/tags/transient"}
+// workload: every pushed value is new, and only the tag is ever deleted. That one changes
+// only in an atomic push with the first ref. A repository therefore never returns to an earlier state.
+var RefNames = [...]string{"refs/heads/main", "refs/heads/topic-a", "refs/heads/topic-b", "refs/tags/transient", "refs/heads/liveness"}
 
 // Refs holds the commit id of each of RefNames, or the empty string.
 type Refs [len(RefNames)]string

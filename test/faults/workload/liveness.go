@@ -24,21 +24,26 @@ func (w *Workload) CheckLiveness(ctx context.Context, urls []string) error {
 			return err
 		}
 		for _, target := range slices.Concat(w.permanent, w.temporary.copyItems()) {
-			group.Go(func() error { return w.newSession(ctx).requirePush(target, endpoint, smallFileBytes) })
+			group.Go(func() error {
+				s := w.newSession(ctx)
+				return s.requirePush(target, endpoint, pushOptions{refs: s.pickBranch(), fileBytes: smallFileBytes})
+			})
 		}
 		for _, target := range w.permanent {
-			group.Go(func() error { return w.newSession(ctx).requirePush(target, endpoint, largeFileBytes) })
+			group.Go(func() error {
+				return w.newSession(ctx).requirePush(target, endpoint, pushOptions{refs: []int{livenessRef}, fileBytes: largeFileBytes})
+			})
 		}
 	}
 	return group.Wait()
 }
 
-func (s *session) requirePush(target *repository, endpoint *gitclient.Endpoint, fileBytes int) error {
+func (s *session) requirePush(target *repository, endpoint *gitclient.Endpoint, options pushOptions) error {
 	for {
-		push := s.sendPush(target, endpoint, pushOptions{refs: s.pickBranch(), fileBytes: fileBytes})
+		push := s.sendPush(target, endpoint, options)
 		switch {
 		case s.ctx.Err() != nil:
-			return fmt.Errorf("%s acknowledged no push of %d bytes through %s in time; the last attempt is %s", target.name, fileBytes, endpoint.URL, push)
+			return fmt.Errorf("%s acknowledged no push of %d bytes through %s in time; the last attempt is %s", target.name, options.fileBytes, endpoint.URL, push)
 		case push.Outcome == history.OK:
 			return nil
 		case (push.Outcome == history.NotFound || push.Outcome == history.AncestorLost) && !slices.Contains(s.permanent, target):

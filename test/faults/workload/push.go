@@ -15,10 +15,13 @@ import (
 	"gitfleet/test/faults/history"
 )
 
-// Indexes of history.RefNames. The refs before transientRef are branches.
+// Indexes of history.RefNames. The refs before transientRef are the branches of the load.
 const (
 	mainRef      = 0
-	transientRef = len(history.RefNames) - 1
+	transientRef = livenessRef - 1
+	// livenessRef receives only the large pushes of CheckLiveness. On a branch of the load, a slow
+	// push can lose every compare-and-swap.
+	livenessRef = len(history.RefNames) - 1
 )
 
 // A pack with rowFileBytes is stored as chunk rows, and one with largeFileBytes as a file.
