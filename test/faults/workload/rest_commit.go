@@ -13,7 +13,8 @@ import (
 )
 
 // commitOverREST creates a commit from a file change, and repeats the request under one
-// Idempotency-Key until it is answered. All attempts together are recorded as one push.
+// Idempotency-Key until it is answered. All attempts together are recorded as one push, and each
+// failed one also by itself, without updates.
 func (s *session) commitOverREST() {
 	target := s.pickRepository()
 	refs, _ := s.readRefs(history.Read, target, s.pickEndpoint())
@@ -37,6 +38,7 @@ func (s *session) commitOverREST() {
 	wasUnanswered := false
 	push.Outcome = s.repeatUntilAnswered(func() *history.Operation {
 		endpoint := s.pickEndpoint()
+		attempt := s.beginOperation(history.Push, target, endpoint)
 		if push.Defect, err = send(endpoint); !wasUnanswered {
 			push.URL = endpoint.URL // An unknown outcome belongs to the first node that did not answer.
 		}
@@ -44,8 +46,12 @@ func (s *session) commitOverREST() {
 			push.Defect = history.MissingObjectsDefect
 			return &history.Operation{Outcome: history.MissingObject}
 		}
-		wasUnanswered = wasUnanswered || classifyError(err) == history.Unknown
-		return &history.Operation{Outcome: classifyError(err)}
+		attempt.Outcome = classifyError(err)
+		if wasUnanswered = wasUnanswered || attempt.Outcome == history.Unknown; attempt.IsTransient() {
+			attempt.Outcome = history.Failed // Only push can take effect.
+			s.recordOperation(attempt, err)
+		}
+		return &attempt
 	}).Outcome
 	switch {
 	case err == nil && s.isDroppingWrites.Load(): // A replay could apply the commit again.
