@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -11,39 +12,55 @@ import (
 )
 
 const (
-	// Half of the clients share one repository, which exceeds the limits for a repository.
-	// The others have one each, which exceeds the limits for a node.
-	burstClientCount = 2000
-	burstCount       = 4
+	// Of the clients of a burst, burstRepositoryCount have a repository each, which exceeds the limits
+	// for a node. The others share one, which exceeds the limits for a repository.
+	burstRepositoryCount = 1000
+	// The number of clients doubles after each burst without a refusal.
+	minBurstClientCount, maxBurstClientCount = 4000, 16_000
+	burstCount                               = 4
 )
 
-// SendBursts overloads the node at url with simultaneous pushes, and returns how many of them
-// were refused after their pack was sent.
+// SendBursts overloads the node at url with simultaneous pushes until burstCount bursts have had a
+// push refused after its pack was sent. It returns the number of such pushes, and fails if there is none.
 func (w *Workload) SendBursts(ctx context.Context, url string) (refusedCount int64, err error) {
 	endpoint, err := gitclient.NewEndpoint(url)
 	if err != nil {
 		return 0, err
 	}
-	targets := make([]*repository, burstClientCount/2)
+	targets := make([]*repository, burstRepositoryCount)
 	w.runSessions(ctx, len(targets), func(s *session, index int) {
 		targets[index], _ = s.createRepository(history.Operation{Kind: history.Create, Name: s.generateName("burst")})
 	})
-	var refusals atomic.Int64
-	for range burstCount {
-		var barrier sync.WaitGroup
-		barrier.Add(burstClientCount)
-		w.runSessions(ctx, burstClientCount, func(s *session, index int) {
-			if s.pushAtBarrier(targets[min(index, len(targets)-1)], endpoint, &barrier) {
-				refusals.Add(1)
-			}
-		})
+	for clientCount, completedCount := minBurstClientCount, 0; completedCount < burstCount && clientCount <= maxBurstClientCount; {
+		count := w.sendBurst(ctx, targets, endpoint, clientCount)
+		if count > 0 {
+			refusedCount += count
+			completedCount++
+		} else {
+			clientCount *= 2
+		}
 	}
 	w.runSessions(ctx, len(targets), func(s *session, index int) {
 		if targets[index] != nil {
 			s.deleteRepository(targets[index])
 		}
 	})
-	return refusals.Load(), nil
+	if refusedCount == 0 {
+		return 0, fmt.Errorf("%s refused none of %d simultaneous pushes", url, maxBurstClientCount)
+	}
+	return refusedCount, nil
+}
+
+func (w *Workload) sendBurst(ctx context.Context, targets []*repository, endpoint *gitclient.Endpoint, clientCount int) (refusedCount int64) {
+	var refusals atomic.Int64
+	var barrier sync.WaitGroup
+	barrier.Add(clientCount)
+	w.runSessions(ctx, clientCount, func(s *session, index int) {
+		if s.pushAtBarrier(targets[min(index, len(targets)-1)], endpoint, &barrier) {
+			refusals.Add(1)
+		}
+	})
+	return refusals.Load()
 }
 
 func (w *Workload) runSessions(ctx context.Context, count int, run func(s *session, index int)) {
