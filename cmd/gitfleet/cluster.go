@@ -20,17 +20,18 @@ import (
 const clusterStartTimeout = 5 * time.Minute
 
 // exampleFormat takes the URL, the admin token, the scheme and the address of a node.
+// It keeps the working directory and uses its own namespace, so the README's commands can follow it.
 const exampleFormat = `
 Paste this into another terminal to create, push, fork and clone a repository:
 
 export GITFLEET_URL=%[1]s GITFLEET_TOKEN=%[2]s
-cd "$(mktemp -d)"
-curl -sS -H "Authorization: Bearer $GITFLEET_TOKEN" "$GITFLEET_URL/v1/repos" -d '{"name": "demo/base"}'
-git init -q -b main base && echo hello > base/README && git -C base add README
-git -C base -c user.name=demo -c user.email=demo@example.com commit -qm 'Add README'
-git -C base push "%[3]s://git:$GITFLEET_TOKEN@%[4]s/demo/base.git" main
-curl -sS -H "Authorization: Bearer $GITFLEET_TOKEN" "$GITFLEET_URL/v1/repos/demo/base/forks" -d '{"name": "demo/fork"}'
-git clone "%[3]s://git:$GITFLEET_TOKEN@%[4]s/demo/fork.git"
+EXAMPLE=$(mktemp -d)
+curl -sS -H "Authorization: Bearer $GITFLEET_TOKEN" "$GITFLEET_URL/v1/repos" -d '{"name": "example/base"}'
+git init -q -b main "$EXAMPLE/base" && echo hello > "$EXAMPLE/base/README" && git -C "$EXAMPLE/base" add README
+git -C "$EXAMPLE/base" -c user.name=demo -c user.email=demo@example.com commit -qm 'Add README'
+git -C "$EXAMPLE/base" push "%[3]s://git:$GITFLEET_TOKEN@%[4]s/example/base.git" main
+curl -sS -H "Authorization: Bearer $GITFLEET_TOKEN" "$GITFLEET_URL/v1/repos/example/base/forks" -d '{"name": "example/fork"}'
+git clone "%[3]s://git:$GITFLEET_TOKEN@%[4]s/example/fork.git" "$EXAMPLE/fork"
 
 `
 

@@ -89,7 +89,7 @@ func TestClusterCommand_writesManifestAndWorkingExample(t *testing.T) {
 		require.Equal(t, node.PID, group)
 	}
 
-	script := exec.Command("sh", "-ec", p.example+"grep -q hello fork/README")
+	script := exec.Command("sh", "-ec", p.example+`grep -q hello "$EXAMPLE/fork/README"`)
 	script.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), "GIT_CONFIG_GLOBAL=/dev/null", "no_proxy=*")
 	output, err := script.CombinedOutput()
 	require.NoError(t, err, "%s", output)
