@@ -20,7 +20,7 @@ for the smallest of them, so it cannot saturate a cluster from a few cores.
 
 ## Baseline
 
-The baseline is commit `451f33d`. The same-run comparison in `docs/performance.md` (22 times the peer
+The baseline is commit `451f33d`. The same-run comparison (22 times the peer
 per core) was measured on the main branch a few minutes before that commit.
 
 ## Noise

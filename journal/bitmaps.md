@@ -28,6 +28,6 @@ walks no history. A fetch stops at the client's commits by generation number and
 proportional to the change, and a bitmap operation is proportional to the repository.
 
 Bitmaps would save at most a few seconds on a fetch that lacks most of a million objects. They would cost
-a traversal after every large push and compaction, and a third blob to replicate.
+a traversal after every large push and compaction, and a third extent to replicate.
 
 This did not measure restricted forks. [restricted-forks.md](restricted-forks.md) says why they need no bitmaps either.

@@ -27,7 +27,7 @@ large differences count. Cells are the main job's p99 in ms, and its refused ope
 | Narrowing only while others are slow; large pushes always queue; a longer memory | 786; 0 | 2,621; 498 | 3,244; 581 |
 | A narrow start, a charge for running requests, a bounded penalty; at 500 instead of 800 operations/s | 65; 0 | 63; 0 | 54; 0 |
 
-The last row also includes the [pacing of row blobs](chunked-rows.md), and its changes were not measured separately.
+The last row also includes the [pacing of row extents](chunked-rows.md), and its changes were not measured separately.
 
 - **The runtime's delay does not see workers.** It was 20 to 250 µs while they took the cores, because a thread that waits
   for a core has no runnable goroutine yet.

@@ -4,7 +4,7 @@
 
 A pack was one row up to 256 KiB, which its actor kept in memory, and two replicated files above that.
 Every compaction produced files too. With 200 clients, a push of 304 KiB took 37 ms of server CPU and one
-of 240 KiB 13 ms. The design asks for objects in chunked rows. [blob-files.md](blob-files.md) had rejected
+of 240 KiB 13 ms. The design asks for objects in chunked rows. [extent-files.md](extent-files.md) had rejected
 rows after measuring only 600 MB, and only the storage.
 
 All figures are from three nodes on 3 vCPUs of a machine with a load average of 50 to 100 on 32 vCPUs.
@@ -20,13 +20,13 @@ Repeated runs differed by up to a third. CPU is the sum over all nodes and worke
 | The pack inside its effect | Built first. The worker held four copies, so a 1 MiB push exceeded a shared worker's request budget, and every replay had to strip the bytes |
 | **The pack beside its effect, in the same log entry** | Chosen. The actor returns only the index, and the node adds the bytes that it already has |
 
-So a pack of up to 1 MiB is in memory once, while it is pushed. After that it is a **row blob**. It has a blob id, so
+So a pack of up to 1 MiB is in memory once, while it is pushed. After that it is a **row extent**. It has an extent id, so
 plans, forks, cache peers and resumed clones needed no second path: the chunk cache fills its sparse file from a
 replica's log or database instead of from a file. An actor keeps only the index.
 
-The `chunks` table is created with a database's first row blob, so other databases did not change. That step also
+The `chunks` table is created with a database's first row extent, so other databases did not change. That step also
 raises the page size from 2 to 16 KiB, because SQLite writes each page with a system call. A checkpoint asks for one
-row blob at a time, and never for one that a compaction has already retired.
+row extent at a time, and never for one that a compaction has already retired.
 
 ## Rows against files
 
@@ -71,7 +71,7 @@ Wrong guess: packs up to 256 KiB were best left inline. With 200 clients and ten
 Inline packs filled the workers and started a compaction at every eighth push. The limit is now 64 KiB, the size of the
 journal: a larger effect needs an update of the tables anyway. Lower limits were not measured.
 
-## Small pushes beside row blobs
+## Small pushes beside row extents
 
 Wrong guess: the admission of uploads would protect small pushes. Files had also been [paced](large-push-pacing.md), and
 the log is not. Sessions at 200 operations a second ran beside 200 clients that pushed 1,000 KiB each, once, and twice for the last row:
@@ -92,9 +92,9 @@ spill to the gateway's temporary files, a file already wins slightly below the l
 
 ## Compaction
 
-A merged pack of up to 3 MiB is a row blob, so that the compaction of 2 MiB of inline packs makes no file. By the table
+A merged pack of up to 3 MiB is a row extent, so that the compaction of 2 MiB of inline packs makes no file. By the table
 that costs up to 45 ms more than a file, once for those 2 MiB. Because a checkpoint copies the database, rows are moved to
-a file from 8 MiB. The first policy let a merge take in neighbouring row blobs by the usual geometric rule, which turned a
+a file from 8 MiB. The first policy let a merge take in neighbouring row extents by the usual geometric rule, which turned a
 session of 3.5 MB into a file. It now stops short of 3 MiB until the 8 MiB are reached.
 
 ## The fixed cost of a file

@@ -37,9 +37,9 @@ while the cluster is at version 1. Its cost was not measured.
 
 ## Unknown versions
 
-0b2bdf3 replaced a database or blob of a later version from a peer, appended its journal frames to such a
+0b2bdf3 replaced a database or extent of a later version from a peer, appended its journal frames to such a
 database, and removed a log segment whose header had another layout. The version fields of databases and
-blobs have no checksum, so a flipped bit there cannot be told from a later release. That case now needs an
+extents have no checksum, so a flipped bit there cannot be told from a later release. That case now needs an
 operator, who removes the file. Counting 0 and values above 65535 as damage keeps zeroed and overwritten headers
 repairable, and leaves 15 bits of each file that are not.
 

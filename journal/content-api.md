@@ -3,7 +3,7 @@
 ## Problem
 
 Platforms read logs, trees and files and create commits without cloning. That has to fit in a 128 MB worker on a
-million-object repository, and must not add a second write path. Current timings are in [docs/api.md](../docs/api.md#latency).
+million-object repository, and must not add a second write path. The timings are in [measurements-0b2bdf3.md](measurements-0b2bdf3.md#rest-latency).
 
 ## Decisions
 

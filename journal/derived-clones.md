@@ -81,7 +81,7 @@ Only its builder has a derived pack, so that node's crash aborted the clones tha
 | --- | --- |
 | Readers copy the whole pack at once, and a stopping builder waits for them | Kept. It shortens the window but does not cover a crash inside it, or a lost cache file. |
 | Replicate the pack before its first use | Not built. It delays every first clone and still depends on caches. |
-| Rebuild the blob and substitute it in the old plan | Not built. Nothing proves that the unread bytes are equal, and the pack's checksum would cover whatever was sent. |
+| Rebuild the extent and substitute it in the old plan | Not built. Nothing proves that the unread bytes are equal, and the pack's checksum would cover whatever was sent. |
 | Plan the request again and skip the bytes already sent | Chosen. The gateway keeps a CRC-32 of what it sent, and continues only if the new pack has the same size and the same beginning. The response is then exactly the new pack. |
 
 Planning is deterministic: a depth-1 clone (7.7 MB) and a full clone (976 MB) of `HEAD~20000` of the 1.6 GiB history were byte-identical after each of two cluster restarts. A compaction between the two plans can change the bytes. The clone is then aborted, which is why the first option stays.

@@ -39,7 +39,7 @@ sockets on the machine, and failovers under a partition measured up to 3.8 s. It
 | **A damaged catalog lost rows silently.** Pebble takes a damaged end of its manifest for a torn write, drops the table recorded there, and replays later writes. The replica then had a current Raft position on top of missing rows, so the stale-disk rule saw nothing. | Suspected while reading how the catalog opens, after the next bug. Truncating each file at six sizes reproduced it at four sizes of the manifest. No random run had shown it. | Each checkpoint replaces its predecessor's link key, and a gap sets the catalog aside. `TestOpen_neverLoadsCheckpointWithMissingRows` |
 | **A truncated catalog table kept the node from starting.** Pebble does not mark that error as corruption. | `corrupt-catalog` | It counts as damage. Same test. |
 | **A refused revocation was applied.** A namespace token is revoked in every shard; if one was unavailable, the answer was 503. An unanswered single-shard attempt had the same flaw. | Two seeds: a token failed although every revocation so far had been refused. | 504 once any shard may have applied it. `TestRevokeToken_refusesOnlyIfNothingWasApplied` |
-| **Files outlived their replica.** A read of a destroyed replica's blob looked like damage and started a repair, which copied the blob back. Nothing collects a shard without a group. | Two files remained after everything was deleted. | Every 15 s such shards are opened, and then destroyed with the usual checks. `TestFilesOfUnassignedShardsAreRemoved` |
+| **Files outlived their replica.** A read of a destroyed replica's extent looked like damage and started a repair, which copied the extent back. Nothing collects a shard without a group. | Two files remained after everything was deleted. | Every 15 s such shards are opened, and then destroyed with the usual checks. `TestFilesOfUnassignedShardsAreRemoved` |
 | **A lagging replica reported damage.** Asked for a database at a seq that it had not applied, it answered `Corrupt`. One damaged copy and two lagging peers then counted as a loss on every replica, and a snapshot could be installed without the database. | Reading the code. No run showed it. | It answers `Unavailable`. `TestService_serveDatabase_reportsNoDamageWhileLagging` |
 | **The chunk cache exceeded its limit.** Eviction did not count the files' block tables. | One run of 36 partitions ended 23 KB above 64 MiB. | They are counted. `TestCache_countsBlockTablesAgainstMaxBytes` |
 
@@ -50,7 +50,7 @@ follower. The router now reports the last error that is not a redirect.
 
 Power loss, partitions, clock jumps and full file systems on five virtual machines, alone and
 overlapping, caused no violation. A build without `fdatasync` in the log caused 424 in 45 s, so the
-power losses did drop data. [The latest figures](../docs/guarantees.md#separate-machines) are in the docs.
+power losses did drop data. [test-results.md](test-results.md#separate-machines) has the latest figures.
 
 - **A missing sync was found by reading, and has no test.** These machines save all directory
   changes at any fsync, so I read the code that creates directories. A snapshot or repair created
@@ -90,7 +90,7 @@ power losses did drop data. [The latest figures](../docs/guarantees.md#separate-
 - **A deletion hid lost data.** With `no-journal-fsync`, the nodes logged databases that were damaged on
   every replica, and the checker passed. The workload deleted a repository even if the preceding read
   had failed. It now leaves that repository to the audit, and the same seed gave 6 violations.
-- **`deposed-owner` does not test the read witness.** The isolated owner receives no request from another
+- **`deposed-owner` does not test term reports.** The isolated owner receives no request from another
   gateway, so `ignore-reported-term` survived 20 of them. The simulation catches it.
 - **A patch that applies may not compile.** `early-unpin` called a method that had been renamed.
 - **One gateway took 6.4 s to follow a failover,** a second after a split had healed. That equals the

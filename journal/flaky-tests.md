@@ -22,7 +22,7 @@ Every test was read for races and timing assumptions, and then run under stress:
 | The crash counter was one short in 8 of 360 runs. | The first guess was that the counter is incremented later, so the test should wait. It would have waited forever: the caller stopped the dead worker before the reaper looked, and the exit counted as requested. | The product. 0 of 1,200 runs fail. |
 | A worker was killed for memory in 6 of 9 runs. | Large loads had no byte budget; see [worker-pool.md](worker-pool.md). | The product. |
 | None; found by reading. Sixteen clients that close early then hung a gateway after 56,000 connections. | The hang-up event of a closed connection reached the next one with its descriptor, and the poller spun. | The product. 570,000 connections pass. |
-| A read of a damaged blob succeeded in 1 of 9 runs. | A background copy finished before the test damaged the original. | The test damages first. |
+| A read of a damaged extent succeeded in 1 of 9 runs. | A background copy finished before the test damaged the original. | The test damages first. |
 | The fan-out test of the chunk cache failed 1 of 9 runs, and 4 of 6 with `-race`. | Thirty nodes in one process starved each other with TLS handshakes, so peers timed out. | Ten readers, and one more chunk is allowed for each counted timeout. |
 | None; found by reading. | In-process clusters shared one secret, so a reused ephemeral port could connect two tests. | A secret for each cluster. |
 | None; found by reading. | An fsync of 1.5 s moves a leader, and the Raft tests assume that only they do. | Their logs are on tmpfs. |

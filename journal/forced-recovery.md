@@ -11,7 +11,7 @@ fetch returned another repository's pack, and deleting a parent destroyed its fo
 
 | Keyed by an index or `seq` | Finding | Change |
 | --- | --- | --- |
-| Blob ids: chunk cache, hot packs, open index files, `Pull` of an existing file | Wrong pack if id and size repeat | The stage's random nonce is in the id |
+| Extent ids: chunk cache, hot packs, open index files, `Pull` of an existing file | Wrong pack if id and size repeat | The stage's random nonce is in the id |
 | Attempts | A gateway's cached base above the new log hid the attempt's record, so Resolve said "not applied" | Such a base is refused |
 | Event cursors, open streams | Events were skipped silently | A cursor names the epoch of its effect |
 | Raft index and term | A returning replica kept its dropped entries as committed and never caught up | The term jumps, and the replica detects the conflict |
@@ -27,7 +27,7 @@ fetch returned another repository's pack, and deleting a parent destroyed its fo
 | --- | --- |
 | Jump indexes and sequence numbers by a constant | Two survivors that never met choose the same numbers. The log, the journal and the feed also rely on consecutive numbers |
 | Flush every cache at a recovery | A node that is cut off misses the order, and cursors are held by clients |
-| Randomness in each identifier | Chosen. Blob ids had eight bytes for an ordinal below 3, so no format changed |
+| Randomness in each identifier | Chosen. Extent ids had eight bytes for an ordinal below 3, so no format changed |
 
 The recovery has to be noticed by whichever replica leads next, also after a crash. A flag in memory
 does not survive that, and a log entry cannot be written when the survivors are a majority and only
@@ -39,7 +39,7 @@ elect. The term reaches every later leader in both cases, so the recovery moves 
 A dropped pin came after the survivor's last entry. It therefore names the version that its parent has
 at the recovery, or a later one that is lost anyway. One version per repository has to be kept, and
 only if the repository changes: its first effect or deletion adds an ordinary pin that the recovery
-holds. The command that begins an epoch costs O(1), and blobs, pruning and release needed no change.
+holds. The command that begins an epoch costs O(1), and extents, pruning and release needed no change.
 
 | Option | Verdict |
 | --- | --- |
@@ -58,9 +58,9 @@ not recorded yet.
 ## Found on the way
 
 - A survivor can have the entry that publishes a pack without the pack. No replica was then complete,
-  and the shard kept one voter for ever. Such a blob is now marked as lost.
+  and the shard kept one voter for ever. Such an extent is now marked as lost.
 - A namespace revocation is in every shard, so any shard that was not recovered can restore it.
-- The first regression test for blob ids passed on 0b2bdf3. The chunk cache's key includes the size,
+- The first regression test for extent ids passed on 0b2bdf3. The chunk cache's key includes the size,
   and compression made the sizes differ by a few bytes. It fails with compression off.
 
 ## Checking

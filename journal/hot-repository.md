@@ -64,7 +64,7 @@ measurement, reached 191, 225 and 242. The same contention took separate branche
 
 Each writer committed its own tree on the fetched parent, which discarded the rivals' work and made a fetch 19 KB instead
 of 1.3 KB. Writers now build on the winner's tree, as after `git pull --rebase`, so the figures above are for a different
-workload than those in [performance.md](../docs/performance.md#one-hot-repository). The target is still missed.
+workload than those in [measurements-0b2bdf3.md](measurements-0b2bdf3.md#one-hot-repository). The target is still missed.
 
 Confirming a rejected batch outside the repository's write queue was expected to let the next winner start sooner. In 12
 alternating runs on a busy guest the median was 167 winners/s against 185, so it was not committed.

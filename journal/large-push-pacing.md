@@ -10,7 +10,7 @@ with three nodes on 16 vCPUs. The target is 2x. Writeback was paced per file, at
 
 Fetches never sync and were delayed too. With the data directories on tmpfs, on three vCPUs, push p99 still
 rose from 13 to 95 ms. So the copying saturates the Go scheduler, as it does for clones
-([bulk-priority.md](bulk-priority.md)), whatever the disk does.
+([clone-pacing.md](clone-pacing.md)), whatever the disk does.
 
 The disk is the second cause. A standalone program synced three logs beside bulk writers, for 1.5 s each on a
 shared virtio disk:

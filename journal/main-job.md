@@ -4,7 +4,7 @@
 
 The target is 40 times the peer's throughput per core, which was expected to be about 2,000 operations/s.
 At 338a78e gitfleet reached 1,961, or 510 µs per operation, but the peer did 70, so the ratio was 28. Client connections
-were the largest term, at 39%. [performance.md](../docs/performance.md) has the current budget.
+were the largest term, at 39%. [measurements-0b2bdf3.md](measurements-0b2bdf3.md#budget-of-one-operation) has the final budget.
 
 The peer varies between guests, from 55 to 72. Beside a peer that did 56 to 58, 338a78e did 1,855 to 1,942, a ratio of
 32 to 35, so only the step from there to 49 is gain. Wrong guess: that `--batch-setup` had made the peer faster. On one
@@ -20,7 +20,7 @@ varied by several points between experiments.
 | Change, by itself | CPU per operation | Outcome |
 | --- | --- | --- |
 | [Bare descriptors for clients](http-fast-path.md), not time-sliced | About -6% | Kept |
-| [The gateway as witness of a read](read-witness.md) | -3.6% | Kept |
+| [The gateway's term confirms a read](term-reports.md) | -3.6% | Kept |
 | [Zeros ahead of the log](raft-log.md) | -4.0% | Kept. `/proc/PID/io` now counts a whole large folio for each sync; the device does not write it |
 | Timer slack of 1 ms for nodes and workers | -5.5%, twice | Kept. The runtime's monitor thread slept 1.4 times an operation. Median latency at 500 operations/s did not change |
 | Timer slack of 0.2 and 0.5 ms; 1 ms for only the monitor thread | -2.6%, -0.3%; -2 to -3% | The last needs a capability |

@@ -28,5 +28,5 @@ job it was back at three times the live heap from the sixth collection on.
 The first version had no effect, because its first sample was the spike itself. Its row is also worse
 than the one above; a merge of other changes lay between them, and the cause was not isolated.
 
-Moving large ref sets into a blob was not needed. Every activation, checkpoint and feed read would have
+Moving large ref sets into an extent was not needed. Every activation, checkpoint and feed read would have
 depended on a file that a replica may not have yet.

@@ -83,7 +83,7 @@ transport changes of this entry and of [link-failures.md](link-failures.md):
 
 ## Results
 
-[partial-failures.md](../docs/partial-failures.md#measurements) has the figures on five machines. A wrong guess: a frozen
+[measurements.md](measurements.md#partial-failures) has the figures on five machines. A wrong guess: a frozen
 disk was expected to stall small pushes to that node's repositories until it handed over. It does not, because the
 two followers commit without the leader's copy. On one machine at 500 operations/s the slowest took 0.3 s. With reads and writes
 both throttled to 2 bytes/s and the node's files evicted from the page cache, it was unready after 2.9 s, the slowest

@@ -7,7 +7,7 @@ of 65,515 bytes, followed by a checksum of the whole pack.
 
 ## Options
 
-CPU of the sending thread in ms for an 8 MB cached blob on a new loopback connection. Ranges
+CPU of the sending thread in ms for an 8 MB cached extent on a new loopback connection. Ranges
 of three alternating runs (two for one cell) on a shared 32-vCPU KVM guest with BBR.
 
 | | Fast receiver, other core | Receiver on the same core (both ends) | Slow receiver (computes MD5) |
@@ -21,7 +21,7 @@ of three alternating runs (two for one cell) on a shared 32-vCPU KVM guest with 
 | `sendfile` without frames | 3.1-3.3 | 1.1 (6.4-7.7) | 1.5-1.6 |
 
 The cached checksum is the one large gain. The cache holds the hash state after the last
-blob segment, so forks that append different inline objects share it if their object counts
+extent segment, so forks that append different inline objects share it if their object counts
 are equal.
 
 Wrong guess: `sendfile` would win. It was built (commit 2e357bc) and removed (commit
@@ -34,7 +34,7 @@ Selecting Reno instead of BBR for the socket lowered the kept variant from 4.5 t
 (two runs). The choice is left to the operating system.
 
 A 3 KB inline plan takes 2.5-2.6 µs and two allocations. The first stream of an 8 MB remote
-blob takes 21-25 ms, including TLS handshakes. `go test -run '^$' -bench . ./internal/gateway/packstream`
+extent takes 21-25 ms, including TLS handshakes. `go test -run '^$' -bench . ./internal/gateway/packstream`
 times the inline plan and the kept variant.
 
 ## Hot packs in memory

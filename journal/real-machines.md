@@ -1,6 +1,6 @@
 # Bottlenecks on separate machines
 
-[docs/scale.md](../docs/scale.md) has the method and the current figures.
+[scale-0b2bdf3.md](scale-0b2bdf3.md) has the method and the final figures.
 
 ## A burst stalled while the parent received pushes
 

@@ -4,7 +4,7 @@
 
 Speed had been bought with special cases, each measured in the main job without TLS. The rule now is that one
 stays only if it saves 5% of the fleet scenario's CPU, or if another target needs it. The removals together may
-cost 3%. [http-server.md](http-server.md) and [read-witness.md](read-witness.md) cover the request path.
+cost 3%. [http-server.md](http-server.md) and [term-reports.md](term-reports.md) cover the request path.
 
 ## Method
 

@@ -9,7 +9,7 @@ node was killed now and then, which reset its memory, so a leak could be neither
 ## What grew
 
 `bench soak` never restarts one node, and adds forks of forks and short-lived baselines, because
-forks of four permanent baselines never make a layer or a blob obsolete. These are that node's
+forks of four permanent baselines never make a layer or an extent obsolete. These are that node's
 differences between minutes 4.5 and 13.5, before any fix. A node's collector lets the heap reach three
 times the live data, so each live megabyte costs three.
 
@@ -29,7 +29,7 @@ limit. Cached refs stayed when their replica moved away or skipped the deletion 
 layer and derived caches dropped nothing until they were full.
 
 The fixes were measured together. With all of them, the live heap changed by -3.3 MB between minutes 9
-and 21, and the log stayed at 128 MiB from minute 8. [docs/soak.md](../docs/soak.md) has the full hour.
+and 21, and the log stayed at 128 MiB from minute 8. [soak-0b2bdf3.md](soak-0b2bdf3.md) has the full hour.
 
 In that hour the live heap stayed at 64 to 67 MiB, but resident memory rose from 198 to 219 MiB. The soak
 does not sample Pebble's block cache, the likely cause. A run of several hours would show whether it levels off.

@@ -88,6 +88,6 @@ the kernel kills the worker and the node repeats its calls, after a second death
 
 With a single queue, fetches that wait for a derived pack could occupy every worker, and slow uploads
 could block everything else. Each kind of call has its own queue, and a call waits only for kinds
-further down: upload, browse, fetch, write, derive, derive-leaf, database. Numbering the nesting
+further down: upload, content, fetch, write, derive, derive-leaf, database. Numbering the nesting
 depth at run time does not work: a result first requested at depth 0 is shared with callers at depth
 1, who then wait for their own queue. So the request states whether it is a leaf.

@@ -65,7 +65,7 @@ func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
 	flags.StringVar(&o.TLSKeyFile, "tls-key", "", "PEM private key of --tls-certificate")
 	flags.Var(o.cgroup, "cgroup", "hold each worker to 128 MB with a memory cgroup")
 	flags.IntVar(&o.CPUCount, "cpus", 0, "CPUs that a node is sized for (default all, or an equal share in a local cluster)")
-	flags.IntVar(&o.WorkerCount, "workers", 0, "shared worker processes (default derived from --cpus)")
+	flags.IntVar(&o.WorkerCount, "workers", 0, "shared worker processes (default from half of --cpus, and more while actors are evicted)")
 	flags.IntVar(&o.ActorsPerWorker, "actors-per-worker", 0, "1 gives each active repository its own cgroup (default as many as fit)")
 	flags.Var(newByteSize(&o.MemoryBytes, 0), "memory-bytes", "memory of a node and its workers (default that of the machine or container, or an equal share in a local cluster)")
 	flags.Var(newByteSize(&o.HeapBytes, 0), "heap-bytes", "soft memory limit of the node process, without its workers (default a third of --memory-bytes, up to 4GiB)")

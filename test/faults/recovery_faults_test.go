@@ -67,7 +67,7 @@ func (h *harness) selectNamesOn(replicas []*testcluster.Node) func(name string) 
 	return func(name string) bool { return isSelected[model.FindShard(name, shardCount)] }
 }
 
-// recoverLeaderlessShards follows the procedure of docs/operations.md.
+// recoverLeaderlessShards follows the procedure of docs/recovery.md.
 func (h *harness) recoverLeaderlessShards(node *testcluster.Node) {
 	testcluster.WaitUntil(h.t, func() error {
 		var status api.Cluster

@@ -1,4 +1,4 @@
-// Package operations tests the procedures of docs/operations.md on real node processes.
+// Package operations tests the procedures of docs/operations.md and docs/recovery.md on real nodes.
 package operations
 
 import (

@@ -3,7 +3,7 @@
 // The Go scheduler has no priorities. It lets a goroutine run for 10 ms, and while every
 // processor is busy it polls the network only every 10 ms. A small push would pay both at
 // each of its network hops. So all transfer work of a process shares GOMAXPROCS-1 slots, which
-// leaves one processor to poll the network. See journal/bulk-priority.md.
+// leaves one processor to poll the network. See journal/clone-pacing.md.
 package pacing
 
 import (

@@ -1,4 +1,4 @@
-# Damage to blobs
+# Damage to extents
 
 ## Problem
 
@@ -8,7 +8,7 @@ A chunk was verified before its first use and in transfer. Reading the code show
   compaction copies zlib streams without inflating them. It would have stored the damage under a new,
   valid checksum on all replicas, and retired the intact copies.
 - A worker verified a mapped index once and then kept it indefinitely.
-- A blob that nothing read could decay on one replica after another.
+- An extent that nothing read could decay on one replica after another.
 
 ## Reads
 

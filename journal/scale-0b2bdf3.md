@@ -1,11 +1,11 @@
-# Scale on separate machines
+# Release 0b2bdf3 on separate machines
 
-Each figure is from one run. [benchmarks.md](benchmarks.md) defines the session, an operation and
+Each figure is from one run, with plain HTTP and without cgroups. [benchmarks.md](../docs/benchmarks.md) defines the session, an operation and
 the checks on every answer.
 
 | Goal | Result |
 | --- | --- |
-| [Peak rate](#peak) for 10 minutes over 3 million repositories | Met: 111,000 operations/s with default settings |
+| [Peak rate](#peak) for 10 minutes over 3 million repositories | Met: 111,000 operations/s |
 | p99 at peak of 50 ms, and 100 ms for a fork | **Missed:** 532 ms for a push, 410 for a fetch, 483 for a fork |
 | 128 server cores | **Missed:** gitfleet used 121, the network tunnel 135 more, and the machines had 444 |
 | [10,000 forks and clones](#burst) in 60 s | Met: 12.4 s |
@@ -18,7 +18,7 @@ the checks on every answer.
 
 Firecracker virtual machines with Linux 7.3, ext4 and 4 GiB of memory a core. Those inspected had AMD EPYC
 processors; processors can differ by a factor of 2 between machines. Each server ran one node with
-default settings and `--cgroup=off`. Load generators had their own 4-core machines and used plain HTTP.
+`--cgroup=off` and otherwise default settings. Load generators had their own 4-core machines and used plain HTTP.
 
 **The network is much slower than a data centre's.** Every packet passes through a user-space tunnel
 that runs on the machine's own cores, and its speed varies between runs. The idle round trip is 2 to 4 ms.
@@ -52,7 +52,7 @@ Of 69 million requests in the window, none was wrong, none failed and 210 were r
 A push takes eight round trips: four from the client, two from the gateway to the owner, and two from the
 owner to a follower. The control ran at the same time, between the same machines: a connect and seven
 200-byte echoes from a separate process. It exceeds the limit for a push sixfold, so this run does not show
-whether gitfleet meets the limits on a fast network. [On loopback](performance.md#latency) it does.
+whether gitfleet meets the limits on a fast network. [On loopback](measurements-0b2bdf3.md#latency) it does.
 
 ![Latency during the peak, and each machine's latency against its steal time](scale-peak.svg)
 
@@ -173,7 +173,7 @@ Ownership was checked only through the answers.
 
 No cluster of this size was run. The table scales these measurements linearly: 16 KB of disk for a replica
 with one small push, at most 0.65 KB of node memory for an idle replica, 1.1 ms of CPU for an operation,
-and 440 actors in a worker's memory. It assumes the peak rate and 900,000 active repositories.
+and 430 actors in a worker's memory. It assumes the peak rate and 900,000 active repositories.
 
 | For each machine | 100 machines | 200 machines | 1,000 machines |
 | --- | --: | --: | --: |

@@ -47,4 +47,4 @@ stores in one process, 192 concurrent pulls grew RSS by 131-145 MB, and with 18 
 buffers by 97-107 MB. Eight uploads (24 pulls) grow it by 41-46 MB. Each stream also has
 TLS and socket buffers, so the bound depends on the admission limit for large pushes.
 
-Later work is in [large-push-pacing.md](large-push-pacing.md) and [blob-integrity.md](blob-integrity.md).
+Later work is in [large-push-pacing.md](large-push-pacing.md) and [extent-integrity.md](extent-integrity.md).

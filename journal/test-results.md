@@ -1,0 +1,98 @@
+# Results of long test runs
+
+[Testing](../docs/testing.md) describes the fault harness and the simulation.
+
+## One machine
+
+Seeds 1401, 1542, 1804 and 1805 with `-faults 47 -rate 250` ran on AMD EPYC guests with 8 vCPUs. The last three had
+141 faults, 784,113 operations and no violation, and each node kept at most 11 MiB outside its bounded cache after
+everything was deleted. `overload` caused no refusal on these machines, so it did not test P6.
+
+**Seed 1401 failed** *liveness* in its 45th fault, `kill-after-loss`, and its history was not checked. A node was lost during a
+move of shard 0, and the others were killed 1.9 s later, before its demotion. Shard 0 then waited for it; see
+[Not promised](../docs/guarantees.md#not-promised). The other shards served.
+
+| Fault on the owner | Samples | Median time to the next acknowledged push | Maximum |
+| --- | --- | --- | --- |
+| Kill | 8 | 1.2 s | 1.3 s |
+| Pause | 8 | 1.3 s | 1.4 s |
+| Cut-off | 4 | 1.3 s | 1.3 s |
+
+Each sample is one busy repository of that owner, pushed to through another node. With a stalled handshake between
+nodes, which costs 0b2bdf3 6.4 s, five failovers took 1.2 to 2.3 s.
+
+## Separate machines
+
+`faultload --rate 300` ran against 8-core virtual machines with 16 shards and `--cgroup=off
+--checkpoint-bytes 1MiB --grace-period 6s`, which makes checkpoints frequent. Neither run had a violation.
+The machines' traffic passes through tunnels.
+
+| Nodes | Operations | Faults | Longest time without an acknowledged push to a busy repository |
+| --- | --- | --- | --- |
+| 5 | 175,899 | 16 power losses of one machine; 11 full, one-way or partial partitions; 7 pauses | Under 2 s |
+| 3 | 98,843 | Power loss of all machines four times, of both voters once, and of one machine twice; 5 partitions | 4.1 s |
+
+A power loss here kills the processes without closing their connections and drops unsynced file
+data. It tears no 4 KiB block, and any fsync saves all renames, so **the syncs of directories are
+not tested**.
+
+## Planted bugs
+
+Each planted bug is a patch in `test/faults/testdata`, built with `go build -overlay`:
+
+| Patch | Caught by |
+| --- | --- |
+| `no-read-index` | *Linearizability*, *content* |
+| `no-expected-seq`, which also bypasses the write queue | *Single winner*, *linearizability*, *event feed* |
+| `trust-stale-disk` | *Linearizability*, *single winner* |
+| `early-unpin` | *Content* |
+| `refuse-unresolved-write` | *Never applied*, *linearizability* |
+| `omit-stored-push` | *Content* |
+| `skip-pin-claims` | *Content* |
+| `skip-journal-append` | *Content*, after 7 and 11 restarts of all nodes in two runs. The bugs above needed one fault. |
+
+Three patches are applied with `git apply`, because the local harness cannot expose them:
+
+| Patch | Caught by |
+| --- | --- |
+| `no-fsync`, with two power losses of all machines | 280 violations of six checks, among them *linearizability* and *single winner* |
+| `no-journal-fsync`, with the same power losses | 6 violations of *content* |
+| `ignore-reported-term` | P3 in 2 of 300 [simulated histories](../docs/testing.md#the-simulation) |
+
+## Faults of the simulation
+
+Messages are lost, duplicated, delayed and reordered. Links are cut or held in one or both directions, and
+half of those get a relay after 1.4 s. Nodes pause, hand over, declare themselves unhealthy, or crash alone or
+together and lose unsynced writes. Their clocks run at different rates. Disks stall, are emptied or rolled back,
+and lose log records or checkpoints; only one node at a time has lost durable data. Checkpoints and snapshots
+fail. Nodes are drained or declared dead, so replicas move, and a node that is only cut off is removed by mistake.
+Some faults are aimed at elections, demotions, membership steps and snapshots.
+
+Five of six histories end with a fault that stays in force:
+
+| Fault | Required |
+| --- | --- |
+| A machine is lost amid the other faults, others crash with it, and it is removed | Every shard commits a write |
+| A machine is lost. Others stop cleanly at once, or crash 6 s later | The same, without an operator |
+| A link is cut, and one of its ends restarts | Every shard has its three voters |
+
+## Checks of the simulation
+
+| Promise | Check | Planted bug that it detects |
+| --- | --- | --- |
+| P1 | All replicas apply the same entries with the same outcomes | Acknowledging before the sync; trusting a stale disk; exempting a voter after a timeout |
+| P2 | One push wins on each sequence number | Ignoring the expected sequence number |
+| P3 | A read includes everything acknowledged or read before it started | Reading without ReadIndex; not comparing the term report with the expected one |
+| P4 | A fork pins at least what was acknowledged before it started | |
+| P5 | Every layer that a readable repository inherits is pinned | Releasing a pin early |
+| P6 | No attempt is both refused and applied | |
+| P7 | A term has one leader | |
+| P8 | Within 60 s without faults, every shard matches its placement; deleting everything leaves no record | |
+| P10 | The requirements above, within 60 s | Stopping before a demotion; never relaying |
+
+Nine more bugs, in the replication core's rules for lost voters, are patches in `test/faults/testdata/simulation`.
+`go test ./test/faults -run BySimulation -planted` checks that a scripted scenario or a history catches each.
+
+Seeds 1 to 100,000 show no violation. They contain 7.6 million pushes, 2.6 million crashes, 938,000 snapshots,
+303,000 demotions, 892,000 promotions, 427,000 losses of durable data, 67,000 lost machines, 114,000 mistaken
+removals and 2.9 million relayed batches. They take 80 CPU minutes on a busy AMD EPYC guest with `GOGC=800`.
