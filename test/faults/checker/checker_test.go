@@ -45,10 +45,9 @@ func newFeed(updates ...history.Update) operation {
 	return operation{Kind: history.Feed, Outcome: history.OK, Name: "base", Repo: "base", Events: slices.Collect(slices.Chunk(updates, 1))}
 }
 
-// listFailedChecks checks a sequential history in which "base" starts with the commit "a".
-func listFailedChecks(operations []operation) (checks []string) {
+// assignTimes returns a sequential history that first creates "base" and pushes the commit "a".
+func assignTimes(operations []operation) (timed []*history.Operation) {
 	creation := operation{Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "base", Key: "create"}
-	var timed []*history.Operation
 	for index, current := range append([]operation{creation, newPush("base", history.OK, "", "a")}, operations...) {
 		current.Start = time.Duration(2*index) * time.Second
 		current.End = current.Start + time.Second
@@ -57,7 +56,11 @@ func listFailedChecks(operations []operation) (checks []string) {
 		}
 		timed = append(timed, &current)
 	}
-	for _, violation := range CheckHistory(timed) {
+	return timed
+}
+
+func listFailedChecks(operations []operation) (checks []string) {
+	for _, violation := range CheckHistory(assignTimes(operations)) {
 		checks = append(checks, violation.Check)
 	}
 	return checks
@@ -98,6 +101,19 @@ func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 	} {
 		require.Empty(t, listFailedChecks(operations), name)
 	}
+}
+
+func TestCheckHistory_checksDefectOfWriteThatSpansRollback(t *testing.T) {
+	listViolations := func(parent, defect string) []Violation {
+		spanning := newPush("base", history.MissingObject, parent, "c")
+		spanning.Defect = defect
+		operations := assignTimes([]operation{pushB, spanning, rollback})
+		operations[3].End = operations[4].End + time.Second
+		return CheckHistory(operations)
+	}
+	require.Empty(t, listViolations("b", history.MissingObjectsDefect))
+	require.NotEmpty(t, listViolations("a", history.MissingObjectsDefect), "the parent survives")
+	require.NotEmpty(t, listViolations("b", "the response is malformed"))
 }
 
 func TestCheckHistory_findsViolations(t *testing.T) {
