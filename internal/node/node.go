@@ -24,8 +24,11 @@ import (
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard"
+	"gitfleet/internal/shard/owner"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/snapshot"
 	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/worker"
@@ -56,7 +59,8 @@ type node struct {
 	cache       *chunkcache.Cache
 	workerMux   *transport.Mux
 	workers     *worker.Pool
-	shards      *shard.Service
+	replicas    *replica.Store
+	owner       *owner.Service
 	host        *multiraft.Host
 	placement   *placement.Service
 	gateway     *gateway.Server
@@ -72,8 +76,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}()
 	for _, start := range []func() error{
-		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.startReplicas, n.startGateway,
-		n.startHealthMonitor, n.startMonitor,
+		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.openShards, n.startReplication,
+		n.startGateway, n.startHealthMonitor, n.startMonitor,
 	} {
 		if err := start(); err != nil {
 			return err
@@ -174,22 +178,37 @@ func (n *node) startWorkers() (err error) {
 	return err
 }
 
-func (n *node) startReplicas() (err error) {
-	n.shards, err = shard.Open(shard.Config{
-		DataDirectory: n.config.DataDirectory, Network: n.network, Directory: n.directory,
-		Workers: n.workers, WorkerMux: n.workerMux, Extents: n.extents, Cache: n.cache,
+func (n *node) openShards() (err error) {
+	disk := diskspace.NewMonitor(n.config.DataDirectory)
+	n.replicas, err = replica.Open(replica.Config{
+		DataDirectory: n.config.DataDirectory, Network: n.network, Directory: n.directory, Workers: n.workers, Extents: n.extents, Disk: disk,
 	})
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, n.shards.Close)
-	n.placement = placement.NewService(placement.Config{
-		Identity: n.identity, Seeds: n.config.Seeds, Directory: n.directory, Network: n.network, Shards: n.shards,
-		GracePeriod: n.config.GracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
+	n.closers = append(n.closers, n.replicas.Close)
+	n.replicas.RegisterMethods(n.workerMux)
+	n.owner = owner.NewService(owner.Config{
+		Network: n.network, Directory: n.directory, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
 	})
+	snapshot.Serve(snapshot.Config{
+		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,
+		ExportLayer: n.owner.ExportRetainedLayer,
+	})
+	return nil
+}
+
+func (n *node) startReplication() (err error) {
+	receiver := placement.NewReceiver(n.directory, n.network)
+	openStateMachine := func(host *multiraft.Host, id model.ShardID) (multiraft.StateMachine, error) {
+		if id == model.SystemShard {
+			return receiver.OpenStateMachine()
+		}
+		return n.owner.OpenShard(host, id)
+	}
 	n.host, err = multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(n.config.DataDirectory, "log"), Network: n.network, CheckpointBytes: n.config.CheckpointBytes,
-		OpenStateMachine: n.openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: n.placement.RecordLiveness,
+		OpenStateMachine: openStateMachine, GetReplicas: n.directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
 		GetClusterVersion: n.directory.GetClusterVersion,
 	})
 	if err != nil {
@@ -200,20 +219,17 @@ func (n *node) startReplicas() (err error) {
 	if err := durable.SyncDirectory(n.config.DataDirectory); err != nil {
 		return err
 	}
-	n.shards.Start(n.host)
+	n.owner.RegisterMethods(n.host)
 	if err := n.host.Start(); err != nil {
 		return err
 	}
-	n.placement.Start(n.host)
+	n.placement = placement.Start(placement.Config{
+		Identity: n.identity, Seeds: n.config.Seeds, Directory: n.directory, Network: n.network, Host: n.host, Receiver: receiver,
+		Shards: n.replicas, GuardMembership: n.owner.GuardMembership,
+		GracePeriod: n.config.GracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
+	})
 	n.closers = append(n.closers, n.placement.Close)
 	return nil
-}
-
-func (n *node) openStateMachine(id model.ShardID) (multiraft.StateMachine, error) {
-	if id == model.SystemShard {
-		return n.placement.OpenStateMachine()
-	}
-	return n.shards.OpenStateMachine(id)
 }
 
 func (n *node) startGateway() (err error) {

@@ -122,7 +122,7 @@ func (c *testCluster) newConfig(network *transport.Network) Config {
 		c.directories[node] = createLogDirectory(c.t)
 	}
 	return Config{Directory: c.directories[node], Network: network, CheckpointBytes: c.checkpointBytes,
-		OpenStateMachine: func(shard model.ShardID) (StateMachine, error) {
+		OpenStateMachine: func(_ *Host, shard model.ShardID) (StateMachine, error) {
 			key := replicaKey{node, shard}
 			return &checksumMachine{c, key, c.loadCheckpoint(key)}, nil
 		},

@@ -44,8 +44,9 @@ type Config struct {
 	// Directory holds the shared log.
 	Directory string
 	Network   *transport.Network
-	// OpenStateMachine loads the durable state of a shard, or creates an empty one.
-	OpenStateMachine func(model.ShardID) (StateMachine, error)
+	// OpenStateMachine loads the durable state of a shard, or creates an empty one. It is
+	// first called by Start, with the Host that runs the shard's group.
+	OpenStateMachine func(*Host, model.ShardID) (StateMachine, error)
 	// GetReplicas returns the presumed replicas of a shard, preferred leader first. An empty
 	// replica asks them for the membership. It must not block or call the Host.
 	GetReplicas func(model.ShardID) []model.NodeID
@@ -163,7 +164,7 @@ func (h *Host) openGroup(shard model.ShardID, bootstrapVoters, recreatedVoters [
 	if h.GetGroup(shard) != nil {
 		return nil
 	}
-	stateMachine, err := h.config.OpenStateMachine(shard)
+	stateMachine, err := h.config.OpenStateMachine(h, shard)
 	if err != nil {
 		return fmt.Errorf("open state machine of shard %d: %w", shard, err)
 	}

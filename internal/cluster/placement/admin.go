@@ -125,7 +125,7 @@ func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard mode
 func (s *Service) handleForceRecover(ctx context.Context, request *replicaRequest) (*empty, error) {
 	// A replica ignores the order until it has itself noticed that its leader or quorum is lost.
 	if err := retryDuringElection(ctx, func(context.Context) error {
-		if group := s.host.GetGroup(request.Shard); group != nil && group.GetStatus().Leader != 0 {
+		if group := s.Host.GetGroup(request.Shard); group != nil && group.GetStatus().Leader != 0 {
 			return status.Errorf(status.OutcomeUnknown, "node %s still has a leader of shard %d", s.Identity.Name, request.Shard)
 		}
 		return nil
@@ -133,7 +133,7 @@ func (s *Service) handleForceRecover(ctx context.Context, request *replicaReques
 		return nil, err
 	}
 	slog.Warn("forcing recovery without the unreachable voters", "shard", request.Shard)
-	return &empty{}, s.host.ForceRecover(request.Shard)
+	return &empty{}, s.Host.ForceRecover(request.Shard)
 }
 
 func (s *Service) handleBeginEpoch(context.Context, *empty) (*empty, error) {

@@ -56,14 +56,14 @@ func (s *Service) activatePreparedMap(clusterID string) error {
 	}
 	s.prepared.initial = nil
 	slog.Info("bootstrapping", "cluster_id", clusterID, "shard_count", len(initial.Shards)-1)
-	s.applyUpdate(initial.GetChanges(0))
+	s.Receiver.applyUpdate(initial.GetChanges(0))
 	var bootstraps errgroup.Group
 	bootstraps.SetLimit(initializeConcurrency)
 	for _, shard := range initial.Shards {
 		if shard.HasHolder(s.self) {
-			bootstraps.Go(func() error { return s.host.Bootstrap(shard.ID, shard.Replicas) })
+			bootstraps.Go(func() error { return s.Host.Bootstrap(shard.ID, shard.Replicas) })
 		}
 	}
-	defer s.nodeSignal.Notify()
+	defer s.Receiver.nodeSignal.Notify()
 	return errors.Join(bootstraps.Wait(), s.Directory.saveMap())
 }

@@ -13,12 +13,12 @@ import (
 
 func setFreeBytes(s *Service, freeBytes int64) {
 	s.Shards.(*noDataShards).usedBytes.Store(testDiskBytes - freeBytes)
-	s.nodeSignal.Notify()
+	s.Receiver.nodeSignal.Notify()
 }
 
 func waitUntilLeader(t *testing.T, s *Service) {
 	t.Helper()
-	require.Eventually(t, func() bool { return isServingLeader(s.host.GetGroup(model.SystemShard)) }, 2*time.Minute, 5*time.Millisecond)
+	require.Eventually(t, func() bool { return isServingLeader(s.Host.GetGroup(model.SystemShard)) }, 2*time.Minute, 5*time.Millisecond)
 }
 
 func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
@@ -34,7 +34,7 @@ func TestService_movesLeadershipOffFullDiskAndBack(t *testing.T) {
 
 	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis-1)
 	requiredBytes := last.getRequiredFreeBytes(&last.getMap().Shards[model.SystemShard])
-	require.Error(t, last.transferLeadership(t.Context(), model.SystemShard, last.host.GetGroup(model.SystemShard), preferred.self, requiredBytes))
+	require.Error(t, last.transferLeadership(t.Context(), model.SystemShard, last.Host.GetGroup(model.SystemShard), preferred.self, requiredBytes))
 
 	setFreeBytes(preferred, minLeaderFreeBytes+freeBytesHysteresis)
 	waitUntilLeader(t, preferred)

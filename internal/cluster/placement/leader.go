@@ -114,7 +114,7 @@ func (s *Service) updateMap(build func(current *plan.Map, term uint64) (*plan.Up
 		return err
 	}
 	// The cached map is ahead of the log after initialization and after a forced recovery.
-	machine := s.machine.Load()
+	machine := s.Receiver.machine.Load()
 	if err := proposeUpdate(s.getMap().GetChanges(machine.current.Load().Version)); err != nil {
 		return err
 	}

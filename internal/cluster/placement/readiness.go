@@ -25,7 +25,7 @@ func (s *Service) IsReady() bool {
 // hasUnwritableDisk reports whether this node cannot spool a push, while most nodes have space.
 // Otherwise it has to stay in service for the deletions that free space.
 func (s *Service) hasUnwritableDisk(view *mapView) bool {
-	if !s.isOutOfSpace.Load() && !s.host.IsLogFailing() {
+	if !s.isOutOfSpace.Load() && !s.Host.IsLogFailing() {
 		return false
 	}
 	usableCount := 0
@@ -41,7 +41,7 @@ func (s *Service) hasUnwritableDisk(view *mapView) bool {
 // another node may stop. Shards with an unreachable peer are excepted, unless none has a leader.
 func (s *Service) haveReplicasRejoined(view *mapView) bool {
 	isUnreachable := func(peer model.NodeID) bool {
-		isLive, _ := s.peerLiveness.Load(peer)
+		isLive, _ := s.Receiver.peerLiveness.Load(peer)
 		return isLive == false
 	}
 	rejoinedCount, blockedCount := 0, 0
@@ -62,7 +62,7 @@ func (s *Service) haveReplicasRejoined(view *mapView) bool {
 }
 
 func (s *Service) getRole(shard model.ShardID) (hasLeader, isVoter bool) {
-	group := s.host.GetGroup(shard)
+	group := s.Host.GetGroup(shard)
 	if group == nil {
 		return false, false
 	}

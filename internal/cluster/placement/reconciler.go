@@ -47,7 +47,7 @@ func (s *Service) startOperation(ctx context.Context, shard model.ShardID, step 
 		case "":
 			logger.Debug("placement step completed")
 			stepCounter.WithLabelValues(string(step.Action)).Inc()
-			s.nodeSignal.Notify()
+			s.Receiver.nodeSignal.Notify()
 		case status.Internal:
 			logger.Warn("placement step failed", "error", err)
 		default:
@@ -80,7 +80,7 @@ func (s *Service) openOrphanedShards(ctx context.Context, view *mapView) {
 }
 
 func (s *Service) startJoin(ctx context.Context, shard model.ShardID) {
-	if s.host.GetGroup(shard) == nil {
+	if s.Host.GetGroup(shard) == nil {
 		s.startOperation(ctx, shard, plan.Step{Action: "join", Node: s.self}, func(context.Context) error {
 			return s.joinReplica(shard)
 		})
@@ -89,7 +89,7 @@ func (s *Service) startJoin(ctx context.Context, shard model.ShardID) {
 
 func (s *Service) joinReplica(shard model.ShardID) error {
 	s.prepared.waitForActivation()
-	return s.host.Join(shard)
+	return s.Host.Join(shard)
 }
 
 // reconcileGroups removes the local groups that view does not list, and starts the next step
@@ -172,8 +172,8 @@ func getGroupState(group *multiraft.Group) plan.Group {
 }
 
 func (s *Service) iterateGroups(yield func(model.ShardID, *multiraft.Group) bool) {
-	for _, shard := range s.host.ListGroups() {
-		if group := s.host.GetGroup(shard); group != nil && !yield(shard, group) {
+	for _, shard := range s.Host.ListGroups() {
+		if group := s.Host.GetGroup(shard); group != nil && !yield(shard, group) {
 			return
 		}
 	}
@@ -207,7 +207,7 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 	if shard == model.SystemShard || step.Action == plan.Promote && len(state.Voters) < len(record.Replicas) {
 		return changeVoters(ctx, step.Node)
 	}
-	return s.Shards.GuardMembership(ctx, shard, state.GetVotersAfter(step), func() error { return changeVoters(ctx, step.Node) })
+	return s.GuardMembership(ctx, shard, state.GetVotersAfter(step), func() error { return changeVoters(ctx, step.Node) })
 }
 
 func (s *Service) newReplicaRequest(shard model.ShardID) *replicaRequest {
@@ -244,7 +244,7 @@ func (s *Service) handlePrepareReplica(ctx context.Context, request *replicaRequ
 	case s.Shards.GetFreeBytes() < request.MinFreeBytes:
 		return nil, status.Errorf(status.Unavailable, "node %s has less than %d free bytes", s.Identity.Name, request.MinFreeBytes)
 	}
-	s.nodeSignal.Notify()
+	s.Receiver.nodeSignal.Notify()
 	return &empty{}, s.joinReplica(request.Shard)
 }
 
@@ -252,7 +252,7 @@ func (s *Service) destroyReplica(ctx context.Context, shard model.ShardID) error
 	if _, err := callLeader(ctx, s, shard, confirmRemovalMethod, s.newReplicaRequest(shard)); err != nil {
 		return err
 	}
-	return s.host.Remove(shard)
+	return s.Host.Remove(shard)
 }
 
 // handleConfirmRemoval succeeds if the caller is outside the committed configuration before and

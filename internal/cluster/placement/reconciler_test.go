@@ -25,18 +25,21 @@ func startService(t *testing.T, name string) *Service {
 		Self: self, Secret: []byte(t.Name()), ListenAddress: "127.0.0.1:0", Resolve: directory.ResolveAddress,
 	})
 	require.NoError(t, err)
-	s := NewService(Config{Shards: new(noDataShards),
-		Identity:  plan.Identity{Name: name, Address: network.Address(), StartedAt: time.Now().UnixNano()},
-		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1,
-	})
+	receiver := NewReceiver(directory, network)
 	host, err := multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(dataDirectory, "log"), Network: network, CheckpointBytes: 16 << 20,
-		OpenStateMachine: func(model.ShardID) (multiraft.StateMachine, error) { return s.OpenStateMachine() },
-		GetReplicas:      directory.GetReplicas, OnLiveness: s.RecordLiveness, GetClusterVersion: directory.GetClusterVersion,
+		OpenStateMachine: func(*multiraft.Host, model.ShardID) (multiraft.StateMachine, error) {
+			return receiver.OpenStateMachine()
+		},
+		GetReplicas: directory.GetReplicas, OnLiveness: receiver.RecordLiveness, GetClusterVersion: directory.GetClusterVersion,
 	})
 	require.NoError(t, err)
 	require.NoError(t, host.Start())
-	s.Start(host)
+	s := Start(Config{
+		Host: host, Receiver: receiver, Shards: new(noDataShards),
+		Identity:  plan.Identity{Name: name, Address: network.Address(), StartedAt: time.Now().UnixNano()},
+		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1,
+	})
 	network.Serve()
 	t.Cleanup(func() {
 		require.NoError(t, s.Close())
@@ -75,7 +78,7 @@ func TestService_DestroyReplica_keepsCommittedMember(t *testing.T) {
 	for _, s := range services {
 		s.Network.Close()
 		require.Error(t, s.destroyReplica(t.Context(), model.SystemShard), "without a quorum")
-		require.NotNil(t, s.host.GetGroup(model.SystemShard))
+		require.NotNil(t, s.Host.GetGroup(model.SystemShard))
 	}
 }
 

@@ -60,9 +60,9 @@ func (s *Service) handleRecreateReplica(_ context.Context, request *recreateRequ
 		return nil, err
 	}
 	defer unlock()
-	if group := s.host.GetGroup(request.Shard); group != nil && group.GetStatus().Applied > 0 {
+	if group := s.Host.GetGroup(request.Shard); group != nil && group.GetStatus().Applied > 0 {
 		return nil, s.newHasDataError(s.self, request.Shard)
 	}
 	slog.Warn("recreating a lost shard without its data", "shard", request.Shard)
-	return &empty{}, s.host.Recreate(request.Shard, request.Voters)
+	return &empty{}, s.Host.Recreate(request.Shard, request.Voters)
 }

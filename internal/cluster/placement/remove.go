@@ -39,7 +39,7 @@ func (s *Service) isAnswering(ctx context.Context, node model.NodeID) bool {
 }
 
 func (s *Service) handleExemptVoter(_ context.Context, request *nodeRequest) (*empty, error) {
-	if group := s.host.GetGroup(model.SystemShard); group != nil {
+	if group := s.Host.GetGroup(model.SystemShard); group != nil {
 		group.ExemptVoter(model.NewNodeID(request.Name))
 	}
 	return &empty{}, nil

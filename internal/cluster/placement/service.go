@@ -20,11 +20,8 @@ import (
 	"gitfleet/internal/support/wait"
 )
 
-// DataShards is the part of the shard service that membership changes depend on.
+// DataShards describes the data that the node stores.
 type DataShards interface {
-	// GuardMembership runs change if a majority of resultingVoters has every published extent, and
-	// no other one is still copying them.
-	GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
 	// IsComplete reports whether the local replica has every published extent.
 	IsComplete(shard model.ShardID) bool
 	// ListStoredShards returns the shards that occupy disk space, with or without a replica.
@@ -40,7 +37,14 @@ type Config struct {
 	Seeds     []string
 	Directory *Directory
 	Network   *transport.Network
-	Shards    DataShards
+	// Host runs the node's Raft groups, and has been started.
+	Host *multiraft.Host
+	// Receiver is the one that Host reports to.
+	Receiver *Receiver
+	Shards   DataShards
+	// GuardMembership runs change if a majority of resultingVoters has every published extent, and
+	// no other one is still copying them.
+	GuardMembership func(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
 	// GracePeriod is how long a node is down before its replicas are replaced.
 	GracePeriod time.Duration
 	// MaxMovesPerNode bounds the moving shards that one node holds or receives.
@@ -53,15 +57,11 @@ type Config struct {
 // Service runs placement on one node.
 type Service struct {
 	Config
-	self    model.NodeID
-	host    *multiraft.Host
-	machine atomic.Pointer[stateMachine]
+	self model.NodeID
 
 	leader      leaderState
 	statusCache statusCache
 	prepared    preparedMap
-	// peerLiveness maps a model.NodeID to the last bool that multiraft reported.
-	peerLiveness sync.Map
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
 	lockedShards sync.Map
 	// completedMoves maps a model.ShardID to the version of the last move that this node completed.
@@ -70,22 +70,18 @@ type Service struct {
 	space           spaceClassifier
 	orphanCheckTime time.Time
 
-	nodeSignal, leaderSignal       wait.Signal
+	leaderSignal                   wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool
 	isOutOfSpace                   atomic.Bool
 	cancel                         context.CancelFunc
 	tasks                          sync.WaitGroup
 }
 
-// NewService returns a service that does nothing until Start.
-func NewService(config Config) *Service {
-	return &Service{Config: config, self: config.Network.Self(), nodeSignal: wait.NewSignal(), leaderSignal: wait.NewSignal()}
-}
-
-// Start registers the RPC handlers and starts the background loops. It is called after
-// host.Start and before Network.Serve.
-func (s *Service) Start(host *multiraft.Host) {
-	s.host = host
+// Start registers the RPC handlers and starts the background loops. It is called before
+// Network.Serve.
+func Start(config Config) *Service {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{Config: config, self: config.Network.Self(), leaderSignal: wait.NewSignal(), cancel: cancel}
 	mux := s.Network.Mux()
 	describeMethod.Handle(mux, s.handleDescribe)
 	discoverMethod.Handle(mux, s.handleDiscover)
@@ -104,16 +100,9 @@ func (s *Service) Start(host *multiraft.Host) {
 	beginEpochMethod.Handle(mux, s.handleBeginEpoch)
 
 	s.Directory.recordAnnouncement(s.Identity)
-	ctx, cancel := context.WithCancel(context.Background())
-	s.cancel = cancel
-	s.tasks.Go(func() { s.runLoop(ctx, s.nodeSignal, s.runNodeRound) })
+	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })
 	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
-}
-
-// RecordLiveness receives multiraft's verdict on a replica peer.
-func (s *Service) RecordLiveness(node model.NodeID, isLive bool) {
-	s.peerLiveness.Store(node, isLive)
-	s.nodeSignal.Notify()
+	return s
 }
 
 // BeginShutdown makes the node unready and stops it from accepting replicas and leadership.
@@ -133,12 +122,6 @@ func (s *Service) getCallerInfo() callerInfo {
 	return callerInfo{
 		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version,
 		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion,
-	}
-}
-
-func (s *Service) applyUpdate(update *plan.Update) {
-	if s.Directory.applyUpdate(update) {
-		s.nodeSignal.Notify()
 	}
 }
 

@@ -14,23 +14,23 @@ import (
 
 // stateMachine is the local replica of the system shard.
 type stateMachine struct {
-	service *Service
-	current atomic.Pointer[plan.Map]
+	receiver *Receiver
+	current  atomic.Pointer[plan.Map]
 	// checkpoint equals the checkpoint file. Peers are served from it, so later damage to the
 	// file does not block their snapshots.
 	checkpoint atomic.Pointer[storedMap]
 }
 
 // OpenStateMachine loads the state of the system shard.
-func (s *Service) OpenStateMachine() (multiraft.StateMachine, error) {
-	stored, err := readMapFile(s.Directory.getCheckpointPath())
+func (r *Receiver) OpenStateMachine() (multiraft.StateMachine, error) {
+	stored, err := readMapFile(r.directory.getCheckpointPath())
 	if err != nil {
 		return nil, err
 	}
-	machine := &stateMachine{service: s}
+	machine := &stateMachine{receiver: r}
 	machine.checkpoint.Store(stored)
 	machine.setMap(&stored.Map)
-	s.machine.Store(machine)
+	r.machine.Store(machine)
 	return machine, nil
 }
 
@@ -59,7 +59,7 @@ func (m *stateMachine) Apply(index uint64, data []byte) any {
 
 func (m *stateMachine) setMap(next *plan.Map) {
 	m.current.Store(next)
-	m.service.applyUpdate(next.GetChanges(m.service.getMap().Version))
+	m.receiver.applyUpdate(next.GetChanges(m.receiver.directory.view.Load().Version))
 }
 
 func (m *stateMachine) BeginCheckpoint(position multiraft.Position) func(context.Context) error {
@@ -68,7 +68,7 @@ func (m *stateMachine) BeginCheckpoint(position multiraft.Position) func(context
 }
 
 func (m *stateMachine) writeCheckpoint(stored *storedMap) error {
-	if err := writeMapFile(m.service.Directory.getCheckpointPath(), stored); err != nil {
+	if err := writeMapFile(m.receiver.directory.getCheckpointPath(), stored); err != nil {
 		return err
 	}
 	m.checkpoint.Store(stored)
@@ -76,7 +76,7 @@ func (m *stateMachine) writeCheckpoint(stored *storedMap) error {
 }
 
 func (m *stateMachine) FetchSnapshot(ctx context.Context, from model.NodeID) (multiraft.Position, func() error, error) {
-	stored, err := getCheckpointMethod.Call(ctx, m.service.Network.Peer(from), &empty{})
+	stored, err := getCheckpointMethod.Call(ctx, m.receiver.network.Peer(from), &empty{})
 	if err != nil {
 		return multiraft.Position{}, nil, err
 	}
@@ -90,10 +90,10 @@ func (m *stateMachine) FetchSnapshot(ctx context.Context, from model.NodeID) (mu
 	return stored.Position, install, nil
 }
 
-func (m *stateMachine) Destroy() error { return os.RemoveAll(m.service.Directory.getCheckpointPath()) }
+func (m *stateMachine) Destroy() error { return os.RemoveAll(m.receiver.directory.getCheckpointPath()) }
 
 func (s *Service) handleGetCheckpoint(context.Context, *empty) (*storedMap, error) {
-	machine := s.machine.Load()
+	machine := s.Receiver.machine.Load()
 	if machine == nil || machine.GetCheckpoint().Index == 0 {
 		return nil, status.Errorf(status.Unavailable, "node %s has no checkpoint of the system shard", s.Identity.Name)
 	}

@@ -53,7 +53,7 @@ func (s *Service) sendReport(ctx context.Context) error {
 		s.stopIfRejected(err)
 		return err
 	}
-	s.applyUpdate(response.Update)
+	s.Receiver.applyUpdate(response.Update)
 	lastReportGauge.SetToCurrentTime()
 	return nil
 }
@@ -64,7 +64,7 @@ func (s *Service) buildReport() *report {
 	s.isOutOfSpace.Store(freeBytes < minReadyFreeBytes)
 	built := &report{
 		CallerInfo: s.getCallerInfo(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod),
-		IsFaulty: s.Network.GetFault() != nil || s.host.IsLogFailing(),
+		IsFaulty: s.Network.GetFault() != nil || s.Host.IsLogFailing(),
 	}
 	var peers []model.NodeID
 	for id, group := range s.iterateGroups {
@@ -85,7 +85,7 @@ func (s *Service) buildReport() *report {
 	}
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
-		switch isLive, _ := s.peerLiveness.Load(peer); isLive {
+		switch isLive, _ := s.Receiver.peerLiveness.Load(peer); isLive {
 		case true:
 			built.Reachable = append(built.Reachable, peer)
 		case false:
@@ -150,8 +150,8 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 	if err := s.activatePreparedMap(response.Update.ClusterID); err != nil {
 		return err
 	}
-	s.applyUpdate(response.Update)
-	s.nodeSignal.Notify()
+	s.Receiver.applyUpdate(response.Update)
+	s.Receiver.nodeSignal.Notify()
 	return nil
 }
 
@@ -202,7 +202,7 @@ func (s *Service) stopIfRejected(err error) {
 // getLedGroup returns the local group of shard if it believes itself leader, otherwise
 // status.NotLeader.
 func (s *Service) getLedGroup(shard model.ShardID) (group *multiraft.Group, term uint64, err error) {
-	if group = s.host.GetGroup(shard); group == nil {
+	if group = s.Host.GetGroup(shard); group == nil {
 		return nil, 0, status.Errorf(status.NotLeader, "node %s has no replica of shard %d", s.Identity.Name, shard)
 	}
 	term, err = group.GetLeaderTerm()

@@ -1,0 +1,25 @@
+package owner
+
+import (
+	"context"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker"
+)
+
+// callActor runs method on the repository's actor.
+func callActor[Q, R any](ctx context.Context, l leader, id model.RepoID, method transport.Method[Q, R], request *Q) (*R, error) {
+	return runOnWorker(ctx, l, id, func() (*R, error) { return worker.Call(ctx, l.service.config.Workers, id, method, request) })
+}
+
+// runOnWorker calls use, which needs the repository's database and its inherited layers.
+func runOnWorker[R any](ctx context.Context, l leader, id model.RepoID, use func() (*R, error)) (*R, error) {
+	result, err := replica.RunWithRepair(ctx, l.replica, id, use)
+	if status.GetCode(err) == status.SnapshotLost {
+		return nil, l.shard.classifyLostSnapshot(ctx, id, err)
+	}
+	return result, err
+}

@@ -1,0 +1,39 @@
+package owner
+
+import (
+	"io"
+	"maps"
+	"net/http"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/shard/shardapi"
+)
+
+func (s *Service) serveContent(w http.ResponseWriter, request *http.Request) error {
+	var call shardapi.ContentCall
+	if err := transport.DecodeBody(request, &call); err != nil {
+		return err
+	}
+	l, err := s.findLeader(call.Target.FindShard)
+	if err != nil {
+		return err
+	}
+	ctx := request.Context()
+	repository, err := l.readRepository(ctx, &call.Target)
+	if err != nil {
+		return err
+	}
+	response, err := runOnWorker(ctx, l, repository.State.ID, func() (*http.Response, error) {
+		return s.config.Workers.RequestContent(ctx, repository.GetActorState(), call.RequestURI, call.Body)
+	})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	maps.Copy(w.Header(), response.Header)
+	w.WriteHeader(response.StatusCode)
+	// The gateway reads at the worker's speed, whatever that of its client.
+	_, err = io.Copy(w, response.Body)
+	transport.AbortStreamOnError(err)
+	return nil
+}

@@ -1,0 +1,45 @@
+package owner
+
+import (
+	"cmp"
+	"time"
+
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+)
+
+// runExpiry deletes repositories and rows whose time has passed, and continues the collection of
+// extents. Unlike runMaintenance it calls no other shard, so an unavailable one cannot delay it.
+func (s *shard) runExpiry() {
+	s.runLeaderLoop(s.observer.expirySignal, func(l leader) (time.Duration, error) {
+		// An expiry that is scheduled after expireRows has read the catalog must signal the loop.
+		s.observer.expiryCheckTime.Store(time.Now().Add(maintenanceInterval).UnixMilli())
+		interval, err := l.expireRows()
+		s.observer.expiryCheckTime.Store(time.Now().Add(interval).UnixMilli())
+		if isDue, _ := replica.QueryCatalog(s.replica, (*catalog.Catalog).NeedsCollection); isDue && err == nil {
+			_, err = l.propose(&catalog.Command{Collect: true})
+			return 0, err
+		}
+		return interval, err
+	})
+}
+
+// expireRows commits one batch of due expiries and returns the time until the next.
+func (l leader) expireRows() (time.Duration, error) {
+	next, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)
+	if err != nil || next == 0 {
+		return maintenanceInterval, err
+	}
+	now := l.readClock().earliest
+	if now == 0 {
+		return retryInterval, nil
+	}
+	if now < next {
+		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
+	}
+	count, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
+	if err = cmp.Or(err, l.service.maintenanceRate.WaitN(l.ctx, count)); err == nil {
+		_, err = l.propose(&catalog.Command{Time: now, Expire: true})
+	}
+	return 0, err
+}

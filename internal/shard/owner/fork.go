@@ -1,0 +1,115 @@
+package owner
+
+import (
+	"context"
+	"slices"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const (
+	// maxPrefetchExtentBytes admits indexes and small packs. Of a larger pack, a fork reads few chunks.
+	maxPrefetchExtentBytes = 128 << 20
+	maxPrefetchExtentCount = 32
+)
+
+// createFork takes repository from pending to live. If it stops early, maintenance aborts the
+// fork and releases its pin.
+func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repository *model.Repository) (response *shardapi.WriteResponse, err error) {
+	request, id := &call.Request, repository.State.ID
+	repository.Phase, repository.ParentID, repository.ParentName = model.PendingFork, request.Parent.ID, request.Parent.Name
+	l.shard.activeForks.Store(id, nil)
+	defer func() {
+		l.shard.activeForks.Delete(id)
+		if err != nil {
+			l.shard.observer.maintenanceSignal.Notify()
+		}
+	}()
+
+	// A pending fork has no result, so a result here is that of an earlier request.
+	response, err = l.proposeAttempt(&catalog.Command{Create: repository}, call.Attempt, request.Idempotency)
+	if err != nil || response.Result != nil {
+		return response, err
+	}
+	pinned, err := router.Call(ctx, l.service.router, pinMethod, &pinCall{Key: catalog.PinKey{Parent: request.Parent.ID, Fork: id}})
+	if status.GetCode(err) == status.NotFound {
+		return nil, shardapi.NewNotFoundError(request.Parent.Name)
+	} else if err != nil {
+		return nil, err
+	}
+	l.service.config.Chunks.Prefetch(pinned.Prefetch)
+
+	finish := &catalog.FinishFork{Repo: id, Pin: pinned.Pin}
+	if request.Ref != "" || request.Commit != "" {
+		state := model.RepoState{ID: id, Format: finish.Pin.Format, DefaultBranch: finish.Pin.DefaultBranch, Lineage: finish.Pin.Lineage}
+		state.Namespace = repository.GetActorState().Namespace
+		point, err := callActor(ctx, l, id, actorapi.ResolveForkPoint, &actorapi.ForkPointRequest{Repo: state, Ref: request.Ref, Commit: request.Commit, KeepsTags: request.KeepsTags})
+		if err != nil {
+			return nil, err
+		}
+		finish.Effect = &catalog.Effect{Change: point.Change, Data: point.Effect}
+		finish.Pin.DefaultBranch = point.DefaultBranch
+	}
+	return l.proposeAttempt(&catalog.Command{Time: repository.CreatedAt, FinishFork: finish}, call.Attempt, request.Idempotency)
+}
+
+func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error) {
+	return l.shard.pins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) { return l.commitPins(ctx, pins) })
+}
+
+func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinResponse, error) {
+	var ancestorCount int
+	var extents []model.Extent
+	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		if parent := c.GetRepository(pins.Parent); parent != nil {
+			ancestorCount, extents = len(parent.State.Lineage.Ancestors), c.ListVisibleExtents(pins.Parent, maxPrefetchExtentCount)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if ancestorCount > actorapi.MaxAncestors {
+		// If flattening fails, the fork is still correct and has a longer lineage.
+		select {
+		case <-l.startCompaction(pins.Parent, minorCompaction):
+		case <-ctx.Done():
+		}
+	}
+	outcome, err := l.propose(&catalog.Command{Pin: pins})
+	if err != nil {
+		return nil, err
+	}
+	extents = slices.DeleteFunc(extents, func(extent model.Extent) bool { return extent.Size > maxPrefetchExtentBytes })
+	responses := make([]pinResponse, len(outcome.Pins))
+	for index, pin := range outcome.Pins {
+		responses[index] = pinResponse{Pin: *pin, Prefetch: extents}
+	}
+	return responses, nil
+}
+
+func (l leader) removePin(ctx context.Context, call *pinCall) (*actorapi.Empty, error) {
+	if err := l.shard.unpinSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer l.shard.unpinSlots.Release(1)
+	_, err := l.propose(&catalog.Command{Unpin: &call.Key})
+	return nil, err
+}
+
+func (l leader) checkFork(ctx context.Context, call *checkForkCall) (*checkForkResponse, error) {
+	response := new(checkForkResponse)
+	return response, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		fork := c.GetRepository(call.Fork)
+		if fork == nil && c.GetRecovery().MayLackPins() {
+			return status.Errorf(status.Unavailable, "forks of %s may depend on its pin until shard %d has finished its recovery", call.Fork, l.shard.id)
+		}
+		response.Released = catalog.IsReleased(fork)
+		return nil
+	})
+}

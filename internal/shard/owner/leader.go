@@ -1,0 +1,112 @@
+package owner
+
+import (
+	"context"
+	"time"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+// leader is a replica that believes it leads in term. The term fences its proposals, and
+// it answers from its own state only in viewConfirmedCatalog.
+type leader struct {
+	service *Service
+	shard   *shard
+	replica *replica.Replica
+	// ctx ends when the replica stops.
+	ctx   context.Context
+	group *multiraft.Group
+	term  uint64
+	// termReport is what the gateway of the request verifies before it uses the response.
+	termReport model.TermReport
+}
+
+func (s *shard) getLeader() (leader, error) {
+	group, err := s.replica.GetGroup()
+	if err != nil {
+		return leader{}, err
+	}
+	term, err := group.GetLeaderTerm()
+	if err != nil {
+		return leader{}, err
+	}
+	l := leader{service: s.service, shard: s, replica: s.replica, ctx: s.replica.Context(), group: group, term: term}
+	return l, l.enterEpoch()
+}
+
+// viewConfirmedCatalog calls read with a state that contains every write acknowledged before the call.
+func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Catalog) error) error {
+	if _, err := l.group.ConfirmWithTermReport(ctx, l.termReport); err != nil {
+		return err
+	}
+	return l.replica.ViewCatalog(read)
+}
+
+// propose commits command and returns its outcome, or the outcome's error.
+func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
+	if command.Time == 0 {
+		command.Time = time.Now().UnixMilli()
+	}
+	if err := command.SetVersion(l.service.config.Directory.GetClusterVersion()); err != nil {
+		return catalog.Outcome{}, err
+	}
+	result, err := l.group.Propose(l.term, command.Encode())
+	if err != nil {
+		return catalog.Outcome{}, err
+	}
+	outcome := result.(catalog.Outcome)
+	return outcome, outcome.Err
+}
+
+// proposeAttempt commits command as the given attempt of a client's write.
+func (l leader) proposeAttempt(command *catalog.Command, attempt model.Attempt, idempotency *model.Idempotency) (*shardapi.WriteResponse, error) {
+	command.Attempts, command.Idempotency = []model.Attempt{attempt}, idempotency
+	outcome, err := l.propose(command)
+	if err != nil {
+		return nil, err
+	}
+	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index}, nil
+}
+
+// readRepository returns the current record of target.
+func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (repository *model.Repository, err error) {
+	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		repository, err = findTarget(c, target)
+		return err
+	})
+	if err == nil {
+		l.service.requests.recordRequest(repository.Name)
+	}
+	return repository, err
+}
+
+// findTarget returns the live repository that target names, if its token may use it.
+func findTarget(c *catalog.Catalog, target *shardapi.Target) (*model.Repository, error) {
+	if err := checkToken(c, target.TokenID); err != nil {
+		return nil, err
+	}
+	repository := c.FindRepository(target.Name)
+	if repository == nil || repository.Phase != model.Live || !target.ID.IsZero() && target.ID != repository.State.ID {
+		return nil, shardapi.NewNotFoundError(target.Name)
+	}
+	if !target.TokenRepo.IsZero() && target.TokenRepo != repository.State.ID {
+		return nil, status.Errorf(status.Forbidden, "the token belongs to another repository than %s", target.Name)
+	}
+	return repository, nil
+}
+
+func checkToken(c *catalog.Catalog, token model.TokenID) error {
+	switch {
+	case token == model.TokenID{}:
+	case c.IsRevoked(token):
+		return status.Errorf(status.Unauthenticated, "token %s was revoked", token)
+	case token.Shard() == model.SystemShard && c.GetRecovery().Phase == catalog.RestoringRevocations:
+		return status.Errorf(status.Unavailable, "the revocations of namespace tokens are being restored after a forced recovery")
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package owner
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/worker/actorapi"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// The methods that a shard's leader calls on other leaders and on its voters.
+var (
+	pinMethod       = transport.NewMethod[pinCall, pinResponse](110).WithTimeout(transport.WorkTimeout)
+	unpinMethod     = transport.NewMethod[pinCall, actorapi.Empty](111).WithTimeout(transport.ShortTimeout)
+	checkForkMethod = transport.NewMethod[checkForkCall, checkForkResponse](112).WithTimeout(transport.ShortTimeout)
+	clockMethod     = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
+)
+
+type pinCall struct{ Key catalog.PinKey }
+
+func (c *pinCall) FindShard(int) model.ShardID { return c.Key.Parent.Shard() }
+
+type pinResponse struct {
+	Pin catalog.Pin
+	// Prefetch lists the parent's extents that the fork's actor is likely to read.
+	Prefetch []model.Extent
+}
+
+type checkForkCall struct{ Fork model.RepoID }
+
+func (c *checkForkCall) FindShard(int) model.ShardID { return c.Fork.Shard() }
+
+type checkForkResponse struct{ Released bool }
+
+type unixMilliseconds int64

@@ -1,0 +1,124 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
+	request := &call.Request
+	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		if err := c.AdmitAttempt(call.Attempt); err != nil {
+			return err
+		}
+		return checkToken(c, request.Target.TokenID)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := l.service.config.Disk.CheckOwnerSpace(diskspace.MinForWrites); err != nil {
+		return nil, err
+	}
+	now, err := l.readExpiryBase(request.TTLSeconds)
+	if err != nil {
+		return nil, err
+	}
+	repository := &model.Repository{
+		State: model.RepoState{
+			ID: model.NewRepoID(l.shard.id), Format: request.Format,
+			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush,
+		},
+		Name: request.Target.Name, ReadOnly: request.ReadOnly,
+		CreatedAt: now, ExpiresAt: catalog.ComputeExpiry(now, request.TTLSeconds),
+	}
+	if request.Parent != nil {
+		return l.createFork(ctx, call, repository)
+	}
+	return l.proposeAttempt(&catalog.Command{Time: now, Create: repository}, call.Attempt, request.Idempotency)
+}
+
+func (l leader) updateRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command {
+		return &catalog.Command{Update: &catalog.Update{Repo: id, Settings: call.Settings}}
+	})
+}
+
+func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command {
+		return &catalog.Command{Delete: &id, ByRepositoryToken: !call.Target.TokenRepo.IsZero()}
+	})
+}
+
+// changeRepository commits the command that newCommand returns for the target of call.
+// A repeated request gets its first result even if the repository is gone.
+func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall, newCommand func(model.RepoID) *catalog.Command) (*shardapi.WriteResponse, error) {
+	var idempotencyRecord []byte
+	var repository *model.Repository
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
+		if err := checkToken(c, call.Target.TokenID); err != nil {
+			return err
+		}
+		if idempotencyRecord, err = c.GetIdempotencyRecord(call.Idempotency); idempotencyRecord != nil || err != nil {
+			return err
+		}
+		if repository, err = findTarget(c, &call.Target); err != nil {
+			return err
+		}
+		return c.AdmitAttempt(call.Attempt)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if idempotencyRecord != nil {
+		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex}, nil
+	}
+	command := newCommand(repository.State.ID)
+	if command.Time, err = l.readExpiryBase(*cmp.Or(call.Settings.TTLSeconds, new(int64))); err != nil {
+		return nil, err
+	}
+	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
+}
+
+func (l leader) resolveAttempt(ctx context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+	checkBase := func(c *catalog.Catalog) error {
+		if call.Attempt.BaseIndex > c.GetAppliedIndex() {
+			return status.Errorf(status.Conflict, "a forced recovery of shard %d dropped entry %d, the base of the attempt", l.shard.id, call.Attempt.BaseIndex)
+		}
+		return nil
+	}
+	if l.replica.ViewCatalog(checkBase) != nil {
+		if err := l.viewConfirmedCatalog(ctx, checkBase); err != nil {
+			return nil, err
+		}
+	}
+	outcome, err := l.propose(&catalog.Command{Resolve: &call.Attempt})
+	if err != nil {
+		return nil, err
+	}
+	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index, Aborted: !outcome.Repeated}, nil
+}
+
+func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
+	_, err := l.propose(&catalog.Command{Revoke: &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt}})
+	return nil, err
+}
+
+func (l leader) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
+	if call.Put {
+		outcome, err := l.propose(&catalog.Command{Time: l.readClock().latest, Idempotency: &call.Idempotency, PutIdempotencyRecord: call.IdempotencyRecord})
+		return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err
+	}
+	var idempotencyRecord []byte
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
+		idempotencyRecord, err = c.GetIdempotencyRecord(&call.Idempotency)
+		return err
+	})
+	return &shardapi.IdempotencyRecordResponse{Found: idempotencyRecord != nil, IdempotencyRecord: idempotencyRecord}, err
+}

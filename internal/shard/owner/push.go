@@ -1,0 +1,179 @@
+package owner
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
+	request := &call.Request
+	// A push that commits proves leadership, so only a refusal needs a confirmed read.
+	var repository *model.Repository
+	admit := func(c *catalog.Catalog) (err error) {
+		if repository, err = findTarget(c, &request.Target); err != nil {
+			return err
+		}
+		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
+			return err
+		}
+		return c.AdmitAttempt(call.Attempt)
+	}
+	if l.replica.ViewCatalog(admit) != nil {
+		if err := l.viewConfirmedCatalog(ctx, admit); err != nil {
+			return nil, err
+		}
+	}
+	write := &queuedWrite{
+		call: call,
+		mutation: actorapi.Mutation{
+			Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack,
+			AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs,
+		},
+	}
+	if call.Upload != 0 {
+		return l.publishUpload(repository.State.ID, write)
+	}
+	if len(request.Pack) <= model.MaxInlinePackBytes {
+		defer pacing.Writes.RecordLatency(time.Now())
+		return l.shard.writes.submit(repository.State.ID, write, l.shard.runBatch)
+	}
+	permit, err := l.service.rowBytes.Acquire(ctx, scheduler.Request{Key: new(repository.GetActorState()).GetKey(), Size: int64(len(request.Pack))})
+	if err != nil {
+		return nil, err
+	}
+	start, release := time.Now(), permit.ReleaseWithin(rowBytesQuantum)
+	defer func() { time.AfterFunc(pacing.Writes.RecordWrite(start), release) }()
+	return l.shard.writes.submit(repository.State.ID, write, l.shard.runBatch)
+}
+
+func (l leader) checkPushAllowed(repository *model.Repository, minFreeBytes int64) error {
+	if err := catalog.CheckWritable(repository); err != nil {
+		return err
+	}
+	return l.service.config.Disk.CheckOwnerSpace(minFreeBytes)
+}
+
+// runBatch gives every write of batch a response or an error.
+func (s *shard) runBatch(id model.RepoID, batch []*queuedWrite) {
+	l, err := s.getLeader()
+	if err == nil {
+		err = l.commitBatch(id, batch)
+	}
+	if err != nil {
+		for _, write := range batch {
+			write.response, write.err = nil, err
+		}
+	}
+}
+
+// commitBatch has the actor decide batch and commits the resulting effect. Any error except
+// OutcomeUnknown means that no write was applied.
+func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
+	request := &actorapi.PrepareRequest{Mutations: make([]actorapi.Mutation, len(batch)), ClusterVersion: l.service.config.Directory.GetClusterVersion()}
+	for i, write := range batch {
+		request.Mutations[i] = write.mutation
+	}
+	repository, err := l.replica.GetLiveRepository(id)
+	if err != nil {
+		return err
+	}
+	request.Repo = repository.GetActorState()
+	prepared, err := callActor(l.ctx, l, id, actorapi.Prepare, request)
+	if err != nil {
+		return err
+	}
+	if prepared.Backlogged {
+		l.startDueCompactions(id, prepared)
+		return &status.Error{Code: status.Unavailable, Message: "the repository's compaction is behind its pushes", Leader: uint64(l.service.config.Network.Self())}
+	}
+	command, err := newCommitCommand(&request.Repo, batch, prepared)
+	if err != nil {
+		return err
+	}
+	var index uint64
+	if len(prepared.Effect) == 0 {
+		index, err = l.confirmRejections(command.Commit)
+	} else if index, err = l.commitEffect(command, batch, prepared); err == nil {
+		l.service.recentPushes.addBatch(request, prepared)
+	}
+	for _, write := range batch {
+		write.response.Index = index
+	}
+	return err
+}
+
+// newCommitCommand builds the log entry of a prepared batch and the response of each write.
+func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *actorapi.PrepareResponse) (*catalog.Command, error) {
+	commit := &catalog.Commit{
+		Repo: state.ID, ExpectedSeq: state.Seq,
+		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush,
+		Effect: catalog.Effect{Change: prepared.Change, Data: prepared.Effect},
+	}
+	for _, index := range prepared.RowMutations {
+		commit.Effect.Rows = append(commit.Effect.Rows, catalog.RowBytes{Data: batch[index].getPack()})
+	}
+	command := &catalog.Command{Commit: commit}
+	for i, write := range batch {
+		result := &prepared.Results[i]
+		write.response = new(shardapi.WriteResponse)
+		isApplied := result.UnpackError == "" && len(result.Rejections) == 0
+		if !isApplied {
+			var err error
+			if write.response.Result, err = result.MarshalMsg(nil); err != nil {
+				return nil, err
+			}
+			isApplied = slices.Contains(result.Rejections, "")
+		}
+		if write.stage != nil {
+			commit.Stages = append(commit.Stages, write.stage.id.Index)
+		}
+		if isApplied && write.call != nil {
+			request := &write.call.Request
+			command.Attempts = append(command.Attempts, write.call.Attempt)
+			commit.Pushes = append(commit.Pushes, catalog.Push{Result: write.response.Result, Idempotency: request.Idempotency, IdempotencyRecord: request.IdempotencyRecord})
+		}
+	}
+	return command, nil
+}
+
+// confirmRejections verifies that the state on which a whole batch was rejected is current.
+func (l leader) confirmRejections(commit *catalog.Commit) (index uint64, err error) {
+	err = l.viewConfirmedCatalog(l.ctx, func(c *catalog.Catalog) error {
+		index = c.GetAppliedIndex()
+		return c.CheckCommit(commit)
+	})
+	return index, err
+}
+
+func (l leader) commitEffect(command *catalog.Command, batch []*queuedWrite, prepared *actorapi.PrepareResponse) (uint64, error) {
+	commit := command.Commit
+	if len(commit.Stages) > 0 {
+		l.shard.membershipMutex.RLock()
+		defer l.shard.membershipMutex.RUnlock()
+		membership := l.group.GetStatus()
+		for _, write := range batch {
+			if write.stage != nil && !write.stage.hasQuorum(membership) {
+				return 0, status.Errorf(status.Unavailable, "the replicas of shard %d changed while a pack was copied to them", l.shard.id)
+			}
+		}
+	}
+	outcome, err := l.propose(command)
+	if err != nil {
+		return 0, err
+	}
+	if prepared.Refs != nil {
+		l.service.refs.Set(commit.Repo, cachedRefs{seq: commit.ExpectedSeq + 1, list: prepared.Refs})
+	}
+	l.startDueCompactions(commit.Repo, prepared)
+	return outcome.Index, nil
+}

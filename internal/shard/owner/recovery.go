@@ -1,0 +1,196 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+)
+
+// After a forced recovery the leader restores what other shards rely on, in the phases of
+// catalog.RecoveryPhase. A new leader repeats the current phase. See journal/forced-recovery.md.
+
+const (
+	revocationPageSize   = 256
+	recoveryPollInterval = 100 * time.Millisecond
+	// restoredRevocationLifetime exceeds that of any token, also on a node whose clock is behind.
+	restoredRevocationLifetime = auth.MaxLifetime + 24*time.Hour
+)
+
+// errRevocationsComplete ends the copy from the other shards.
+var errRevocationsComplete = errors.New("a shard has supplied every revocation")
+
+// enterEpoch returns once the catalog is in the epoch of the leader's term. It precedes every
+// other command and read of that term.
+func (l leader) enterEpoch() error {
+	epoch := model.GetRecoveryEpoch(l.term)
+	if epoch == 0 || l.shard.enteredTerm.Load() == l.term || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion2 {
+		return nil
+	}
+	recovery, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetRecovery)
+	if err == nil && recovery.Epoch < epoch {
+		_, err = l.propose(&catalog.Command{Recovery: &catalog.Recovery{Epoch: epoch}})
+	}
+	if err != nil {
+		return status.Errorf(status.Unavailable, "begin recovery epoch %d of shard %d: %v", epoch, l.shard.id, err)
+	}
+	l.shard.enteredTerm.Store(l.term)
+	l.shard.recoverySignal.Notify()
+	return nil
+}
+
+func (s *shard) runRecovery() {
+	s.runLeaderLoop(s.recoverySignal, func(l leader) (time.Duration, error) {
+		recovery, err := replica.QueryCatalog(s.replica, (*catalog.Catalog).GetRecovery)
+		if err != nil {
+			return 0, err
+		}
+		switch recovery.Phase {
+		case catalog.RestoringRevocations:
+			if err = l.service.router.CallEachShard(l.ctx, l.copyRevocations); errors.Is(err, errRevocationsComplete) {
+				err = nil
+			}
+		case catalog.FindingLostExtents:
+			err = l.markLostExtents()
+		case catalog.RestoringPins:
+			err = l.service.router.CallEachShard(l.ctx, l.requestPinClaims)
+		case catalog.AwaitingShards:
+			err = l.service.router.CallEachShard(l.ctx, l.awaitPinClaims)
+		case catalog.ReleasingPins:
+			err = l.reconcileAllPins()
+		case catalog.Recovered:
+			return maintenanceInterval, nil
+		}
+		if recovery.Phase++; err == nil {
+			_, err = l.propose(&catalog.Command{Recovery: &recovery})
+		}
+		if err == nil && recovery.Phase == catalog.Recovered {
+			slog.Info("restored pins and revocations after a forced recovery", "shard", l.shard.id)
+		}
+		return maintenanceDelay, err
+	})
+}
+
+// repeatUntilComplete calls step until it reports completion, and keeps its progress for as long
+// as another shard is unavailable. It fails only when ctx or the leader's term ends.
+func (l leader) repeatUntilComplete(ctx context.Context, step func() (isComplete bool, err error)) error {
+	for ctx.Err() == nil {
+		if term, _ := l.group.GetLeaderTerm(); term != l.term {
+			return status.Errorf(status.NotLeader, "term %d of shard %d has ended", l.term, l.shard.id)
+		}
+		isComplete, err := step()
+		if err == nil && isComplete {
+			return nil
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("a recovered shard is waiting for another shard", "shard", l.shard.id, "error", err)
+			wait.Sleep(ctx, retryInterval)
+		}
+	}
+	return ctx.Err()
+}
+
+// copyRevocations adds the namespace revocations of source. Every shard stores an acknowledged
+// one, so a single source suffices unless it is being restored itself.
+func (l leader) copyRevocations(ctx context.Context, source model.ShardID) error {
+	call, hasAll := &revocationsCall{Shard: source}, true
+	err := l.repeatUntilComplete(ctx, func() (bool, error) {
+		page, err := router.Call(ctx, l.service.router, listRevocationsMethod, call)
+		if err == nil {
+			err = l.restoreRevocations(page.Tokens)
+		}
+		if err != nil {
+			return false, err
+		}
+		if hasAll = hasAll && page.Recovery.Phase > catalog.RestoringRevocations; len(page.Tokens) < revocationPageSize {
+			return true, nil
+		}
+		call.After = page.Tokens[len(page.Tokens)-1]
+		return false, nil
+	})
+	if err == nil && hasAll {
+		return errRevocationsComplete
+	}
+	return err
+}
+
+func (l leader) restoreRevocations(tokens []model.TokenID) error {
+	expiresAt := l.readClock().latest + restoredRevocationLifetime.Milliseconds()
+	var group errgroup.Group
+	for _, token := range tokens {
+		group.Go(func() error {
+			isRevoked, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) bool { return c.IsRevoked(token) })
+			if err == nil && !isRevoked {
+				_, err = l.propose(&catalog.Command{Revoke: &catalog.Revocation{Token: token, ExpiresAt: expiresAt}})
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (l leader) listRevocations(ctx context.Context, call *revocationsCall) (*revocationsResponse, error) {
+	response := new(revocationsResponse)
+	return response, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		response.Recovery, response.Tokens = c.GetRecovery(), c.ListNamespaceRevocations(call.After, revocationPageSize)
+		return nil
+	})
+}
+
+// requestPinClaims has forkShard claim the pins that this shard's recovery may have affected.
+func (l leader) requestPinClaims(ctx context.Context, forkShard model.ShardID) error {
+	call := &claimPinsCall{Shard: forkShard, Recovered: l.shard.id}
+	return l.repeatUntilComplete(ctx, func() (bool, error) {
+		page, err := router.Call(ctx, l.service.router, claimPinsMethod, call)
+		if err != nil {
+			return false, err
+		}
+		if !page.IsComplete && page.Last == call.After {
+			wait.Sleep(ctx, recoveryPollInterval)
+		}
+		call.After = page.Last
+		return page.IsComplete, nil
+	})
+}
+
+// awaitPinClaims returns once other, if it was recovered too, has had its pins claimed.
+func (l leader) awaitPinClaims(ctx context.Context, other model.ShardID) error {
+	return l.repeatUntilComplete(ctx, func() (bool, error) {
+		recovery, err := router.Call(ctx, l.service.router, getRecoveryMethod, &shardCall{Shard: other})
+		if err != nil || recovery.Phase > catalog.RestoringPins {
+			return true, err
+		}
+		wait.Sleep(ctx, recoveryPollInterval)
+		return false, nil
+	})
+}
+
+func (l leader) getRecovery(ctx context.Context, _ *shardCall) (*catalog.Recovery, error) {
+	recovery := new(catalog.Recovery)
+	return recovery, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		*recovery = c.GetRecovery()
+		return nil
+	})
+}
+
+func (l leader) reconcileAllPins() error {
+	var cursor catalog.PinKey
+	return l.repeatUntilComplete(l.ctx, func() (bool, error) {
+		next := cursor
+		err := l.reconcilePins(&next)
+		if err == nil {
+			cursor = next
+		}
+		return next == catalog.PinKey{}, err
+	})
+}

@@ -1,0 +1,125 @@
+package owner
+
+import (
+	"sync"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const (
+	maxQueuedWrites = 1024
+	maxBatchWrites  = 128
+	maxBatchBytes   = 1 << 20
+)
+
+// queuedWrite is a push or a compaction that waits for its repository's next batch.
+type queuedWrite struct {
+	mutation actorapi.Mutation
+	// call is nil for a compaction.
+	call *shardapi.PushCall
+	// stage is nil for a small push.
+	stage *stage
+
+	// mergedRows is the result of a compaction that becomes a row extent.
+	mergedRows []byte
+	// finished is closed once response or err is final. It is nil if the write did not wait.
+	finished chan struct{}
+	response *shardapi.WriteResponse
+	err      error
+}
+
+// getPack returns the pack that travels in the log.
+func (w *queuedWrite) getPack() []byte {
+	if w.call == nil {
+		return w.mergedRows
+	}
+	return w.mutation.Pack
+}
+
+// writeQueues runs one batch at a time for each repository.
+type writeQueues struct {
+	mutex sync.Mutex
+	// waiting has a key for each repository with a running batch.
+	waiting map[model.RepoID][]*queuedWrite
+}
+
+// submit returns once runBatch has processed write. An uncontended write runs on the caller's goroutine.
+func (q *writeQueues) submit(id model.RepoID, write *queuedWrite, runBatch func(model.RepoID, []*queuedWrite)) (*shardapi.WriteResponse, error) {
+	q.mutex.Lock()
+	waiting, isRunning := q.waiting[id]
+	switch {
+	case len(waiting) >= maxQueuedWrites:
+		q.mutex.Unlock()
+		return nil, status.Errorf(status.Overloaded, "the repository already has %d pushes waiting", maxQueuedWrites)
+	case isRunning:
+		write.finished = make(chan struct{})
+		q.waiting[id] = append(waiting, write)
+		q.mutex.Unlock()
+		<-write.finished
+		return write.response, write.err
+	case q.waiting == nil:
+		q.waiting = map[model.RepoID][]*queuedWrite{}
+	}
+	q.waiting[id] = nil
+	q.mutex.Unlock()
+
+	runGuardedBatch(id, []*queuedWrite{write}, runBatch)
+	if batch := q.takeBatch(id); batch != nil {
+		go func() {
+			for ; batch != nil; batch = q.takeBatch(id) {
+				runGuardedBatch(id, batch, runBatch)
+				for _, write := range batch {
+					close(write.finished)
+				}
+			}
+		}()
+	}
+	return write.response, write.err
+}
+
+// runGuardedBatch confines a panic to batch, so that the repository's queue keeps moving.
+func runGuardedBatch(id model.RepoID, batch []*queuedWrite, runBatch func(model.RepoID, []*queuedWrite)) {
+	if err := panics.CatchPanic(status.OutcomeUnknown, func() error { runBatch(id, batch); return nil }); err != nil {
+		for _, write := range batch {
+			write.response, write.err = nil, err
+		}
+	}
+}
+
+// takeBatch removes the oldest waiting writes. If there are none, it marks the repository idle.
+func (q *writeQueues) takeBatch(id model.RepoID) []*queuedWrite {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waiting := q.waiting[id]
+	if len(waiting) == 0 {
+		delete(q.waiting, id)
+		return nil
+	}
+	count := countBatchWrites(waiting)
+	q.waiting[id] = waiting[count:]
+	return waiting[:count:count]
+}
+
+// countBatchWrites returns how many of waiting form the next batch. An effect holds only one
+// compaction, so a second one starts another batch. One with mergedRows is alone.
+func countBatchWrites(waiting []*queuedWrite) (count int) {
+	hasCompaction := false
+	for byteCount := 0; count < min(len(waiting), maxBatchWrites); count++ {
+		write := waiting[count]
+		byteCount += write.mutation.Msgsize()
+		if count > 0 && (byteCount > maxBatchBytes || len(write.mergedRows)+len(waiting[0].mergedRows) > 0) {
+			break
+		}
+		if write.call == nil && write.stage != nil {
+			if hasCompaction {
+				break
+			}
+			hasCompaction = true
+		}
+	}
+	return count
+}

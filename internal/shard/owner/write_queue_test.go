@@ -1,0 +1,71 @@
+package owner
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+func TestWriteQueues_batchWaitingWritesAndRefuseOverflow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queues writeQueues
+		var batchSizes []int
+		unblocked := make(chan struct{})
+		runBatch := func(_ model.RepoID, batch []*queuedWrite) {
+			<-unblocked
+			batchSizes = append(batchSizes, len(batch))
+			for _, write := range batch {
+				write.response = new(shardapi.WriteResponse)
+			}
+		}
+		var writers sync.WaitGroup
+		for range 1 + maxQueuedWrites {
+			writers.Go(func() {
+				response, err := queues.submit(model.RepoID{1}, new(queuedWrite), runBatch)
+				assert.NoError(t, err)
+				assert.NotNil(t, response)
+			})
+		}
+		synctest.Wait()
+		_, err := queues.submit(model.RepoID{1}, new(queuedWrite), runBatch)
+		require.Equal(t, status.Overloaded, status.GetCode(err))
+
+		close(unblocked)
+		writers.Wait()
+		synctest.Wait()
+		require.Len(t, batchSizes, 1+maxQueuedWrites/maxBatchWrites)
+		require.Empty(t, queues.waiting)
+	})
+}
+
+func TestCountBatchWrites_stopsBeforeSecondCompaction(t *testing.T) {
+	push, compaction := &queuedWrite{call: new(shardapi.PushCall)}, &queuedWrite{stage: new(stage)}
+	require.Equal(t, 3, countBatchWrites([]*queuedWrite{push, compaction, push, compaction, push}))
+}
+
+func TestWriteQueues_panicFailsOnlyItsBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queues writeQueues
+		unblocked := make(chan struct{})
+		var writers sync.WaitGroup
+		// The first batch runs on its writer's goroutine, and the second on the queue's.
+		for range 3 {
+			writers.Go(func() {
+				_, err := queues.submit(model.RepoID{1}, new(queuedWrite), func(model.RepoID, []*queuedWrite) { <-unblocked; panic("injected") })
+				assert.Equal(t, status.OutcomeUnknown, status.GetCode(err))
+			})
+		}
+		synctest.Wait()
+		close(unblocked)
+		writers.Wait()
+		_, err := queues.submit(model.RepoID{1}, new(queuedWrite), func(model.RepoID, []*queuedWrite) {})
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
+)
+
+const (
+	maxEffectBatchBytes = 4 << 20
+	// maxReplayBatchBytes can be decoded within the limits of a shared worker.
+	maxReplayBatchBytes = 1 << 20
+	// A checkpoint of more than largeCheckpointDatabaseCount databases also defers the first
+	// effects of a repository to the journal, so that it keeps up with a burst of new repositories.
+	largeCheckpointDatabaseCount = 32
+	// A checkpoint writes one database at a time, and one more after each writerGrowthInterval.
+	// At full concurrency from the start it would delay requests. See journal/cold-repositories.md.
+	writerGrowthInterval = time.Second
+)
+
+// journalWriter is repodb.AppendEffects or repodb.CreateWithJournal.
+type journalWriter func(dataDirectory string, request *actorapi.CheckpointRequest) (isWritten bool, err error)
+
+// BeginCheckpoint implements multiraft.StateMachine.
+func (r *Replica) BeginCheckpoint(position multiraft.Position) func(context.Context) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	checkpoint := r.catalog.BeginCheckpoint()
+	return func(ctx context.Context) error {
+		err := r.writeCheckpoint(ctx, position, checkpoint)
+		checkpointCounter.RecordResult(err)
+		return err
+	}
+}
+
+// runEarlyCheckpoints bounds the activation of a busy repository, whose effects could otherwise fill the log.
+func (r *Replica) runEarlyCheckpoints() {
+	for r.checkpointSignal.Wait(r.ctx) {
+		isNeeded, _ := QueryCatalog(r, (*catalog.Catalog).NeedsCheckpoint)
+		if group, err := r.GetGroup(); isNeeded && err == nil {
+			_ = group.Checkpoint(r.ctx) // A failure is logged, and later effects signal again.
+		}
+	}
+}
+
+// writeCheckpoint stores the catalog rows last: until then a restart replays the log,
+// and a database that is ahead of the catalog skips what it already has.
+func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Position, checkpoint *catalog.Checkpoint) error {
+	for _, id := range checkpoint.Released {
+		if err := r.removeDatabase(id); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(r.updateDatabases(ctx, checkpoint.Databases), ctx.Err(), r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints)); err != nil {
+		return err
+	}
+	for _, stored := range checkpoint.Unpinned {
+		r.shrinkDatabase(ctx, stored)
+	}
+	if err := r.rows.Write(position, checkpoint.ListRows()); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.checkpoint = position
+	r.catalog.FinishCheckpoint(checkpoint)
+	return nil
+}
+
+func (r *Replica) updateDatabases(ctx context.Context, updates []catalog.DatabaseUpdate) error {
+	if len(updates) == 0 {
+		return nil
+	}
+	ticks := time.Tick(writerGrowthInterval)
+	err := runPacedTasks(ctx, r.store.databaseWriteSlots, ticks, updates, func(ctx context.Context, update catalog.DatabaseUpdate) error {
+		writeJournal := repodb.AppendEffects
+		if update.Effects.FirstSeq == 1 && len(updates) > largeCheckpointDatabaseCount {
+			writeJournal = repodb.CreateWithJournal
+		}
+		err := r.updateDatabase(ctx, update, writeJournal)
+		databaseCounter.RecordResult(err)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return durable.SyncDirectory(repodb.GetShardDirectory(r.config.DataDirectory, r.id))
+}
+
+// updateDatabase makes the effects of update independent of the log. A database that is damaged
+// on every replica fails only its own repository: no replay could restore it, so the log need not wait.
+func (r *Replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpdate, writeJournal journalWriter) error {
+	_, err := RunWithRepair(ctx, r, update.Repo, func() (*actorapi.Empty, error) { return nil, r.writeEffects(ctx, update, writeJournal) })
+	if !errors.Is(err, errDatabaseLost) {
+		return err
+	}
+	slog.Error("the database of a repository is damaged on every replica", "repository_id", update.Repo, "error", err)
+	r.config.Workers.Evict(update.Repo) // An active actor would continue to accept pushes.
+	return r.writeEffectBatches(update, r.preserveEffects)
+}
+
+// preserveEffects appends the effects of request, and then their row extents, to a damaged database.
+func (r *Replica) preserveEffects(request *actorapi.CheckpointRequest) error {
+	err := repodb.PreserveEffects(r.config.DataDirectory, request)
+	for _, located := range request.RowIndexes {
+		effect, readErr := r.readLoggedEffect(located.Index)
+		if err = cmp.Or(err, readErr); err != nil {
+			return err
+		}
+		for _, rows := range effect.Rows {
+			err = cmp.Or(err, repodb.PreserveEffects(r.config.DataDirectory, &actorapi.CheckpointRequest{Repo: request.Repo, FirstSeq: located.Seq, Effects: [][]byte{rows.Data}}))
+		}
+	}
+	return err
+}
+
+// writeEffects durably adds logged effects to a repository's database. The node writes them to
+// the journal if it can; otherwise a worker updates the tables.
+func (r *Replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate, writeJournal journalWriter) error {
+	return r.writeEffectBatches(update, func(request *actorapi.CheckpointRequest) error {
+		isWritten, err := writeJournal(r.config.DataDirectory, request)
+		if !isWritten && err == nil {
+			err = r.updateTables(ctx, request)
+		}
+		return err
+	})
+}
+
+// writeEffectBatches calls write, with the database locked, for each batch of the effects of update.
+func (r *Replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*actorapi.CheckpointRequest) error) error {
+	defer r.lockDatabase(update.Repo).Unlock()
+	for logged := update.Effects; len(logged.Indexes) > 0; {
+		effects, rowIndexes, err := r.readLoggedEffects(logged, maxEffectBatchBytes)
+		if err != nil {
+			return err
+		}
+		request := &actorapi.CheckpointRequest{Repo: update.Repo, FirstSeq: logged.FirstSeq, Effects: effects, RowIndexes: rowIndexes}
+		if err := write(request); err != nil {
+			return err
+		}
+		logged = logged.Skip(len(effects))
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
+)
+
+const databasePath = "/database"
+
+// errDatabaseLost means that every other replica has reported its own copy as damaged.
+var errDatabaseLost = status.Errorf(status.Unavailable, "every replica of the database is damaged")
+
+// RunWithRepair calls use, and once more after a repair if it finds the database damaged.
+func RunWithRepair[R any](ctx context.Context, r *Replica, id model.RepoID, use func() (*R, error)) (*R, error) {
+	result, err := use()
+	if status.GetCode(err) != status.Corrupt {
+		return result, err
+	}
+	if err := r.repairDatabase(ctx, id, err); err != nil {
+		return nil, err
+	}
+	if result, err = use(); status.GetCode(err) == status.Corrupt {
+		return nil, status.Errorf(status.Unavailable, "the database of repository %s is damaged after a repair: %v", id, err)
+	}
+	return result, err
+}
+
+// repairDatabase replaces a database with a peer's copy that reaches the log's first effect.
+func (r *Replica) repairDatabase(ctx context.Context, id model.RepoID, damage error) error {
+	logged, err := r.getLoggedEffects(id)
+	if err != nil {
+		return err
+	}
+	_, err, _ = r.repairs.Do(string(id[:]), func() (any, error) {
+		if r.rewindDatabase(ctx, id) {
+			return nil, nil
+		}
+		slog.Warn("replacing a damaged repository database", "repository_id", id, "error", damage)
+		err := r.replaceDatabase(ctx, model.Snapshot{Repo: id, Seq: logged.FirstSeq - 1})
+		repairCounter.RecordResult(err)
+		return nil, err
+	})
+	return err
+}
+
+// rewindDatabase reports whether the logged effects have replaced those of a history that a forced
+// recovery dropped. The peers may have copies of the same file, or be gone.
+func (r *Replica) rewindDatabase(ctx context.Context, id model.RepoID) bool {
+	var update catalog.DatabaseUpdate
+	var state *model.RepoState
+	err := r.viewUnreleased(id, func(c *catalog.Catalog, repository *model.Repository) {
+		update, state = c.GetDatabaseUpdate(repository), &repository.State
+	})
+	return err == nil && len(state.Epochs) > 0 && len(update.Effects.Indexes) > 0 &&
+		r.writeEffects(ctx, update, repodb.AppendEffects) == nil && r.verifyDatabase(ctx, state.GetSnapshot()) == nil
+}
+
+func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) error {
+	if snapshot.Seq == 0 {
+		return r.removeDatabase(snapshot.Repo) // The log still has every effect.
+	}
+	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	if err := repodb.CreateShardDirectory(directory); err != nil {
+		return status.Errorf(status.Unavailable, "create the directory for the database of repository %s: %v", snapshot.Repo, err)
+	}
+	var failures error
+	replicas := r.config.Directory.GetReplicas(r.id)
+	isLost := len(replicas) > 0
+	for _, node := range replicas {
+		if node == r.config.Network.Self() {
+			continue
+		}
+		_, err := r.copyDatabase(ctx, node, snapshot)
+		if err == nil {
+			return durable.SyncDirectory(directory)
+		}
+		failures, isLost = errors.Join(failures, err), isLost && status.GetCode(err) == status.Corrupt
+	}
+	if isLost {
+		return fmt.Errorf("repository %s at seq %d: %w", snapshot.Repo, snapshot.Seq, errDatabaseLost)
+	}
+	return status.Errorf(status.Unavailable, "no replica supplied an intact database of repository %s: %v", snapshot.Repo, failures)
+}
+
+// getCopyDirectory returns the directory of unfinished database copies, which Open removes.
+func getCopyDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "repos", "tmp")
+}
+
+// copyDatabase replaces the local file with that of node, which is at snapshot.Seq or
+// later, and returns its size. The caller creates and syncs the directory.
+func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot) (int64, error) {
+	body, err := snapshot.MarshalMsg(nil)
+	if err != nil {
+		return 0, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, databasePath, bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	response, err := r.config.Network.DoHTTP(node, request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo)
+	copyDirectory := getCopyDirectory(r.config.DataDirectory)
+	if err := os.MkdirAll(copyDirectory, 0o700); err != nil {
+		return 0, err
+	}
+	file, err := os.CreateTemp(copyDirectory, "")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(file.Name())
+	size, err := io.Copy(file, response.Body)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	defer r.lockDatabase(snapshot.Repo).Unlock()
+	if err := repodb.CheckSchemaVersion(r.config.DataDirectory, snapshot.Repo); err != nil {
+		return 0, err
+	}
+	return size, os.Rename(file.Name(), path)
+}
+
+// serveDatabase sends a verified database file that contains the requested snapshot.
+// It answers NotFound only if the repository is released or not yet known here, and Corrupt
+// only if the file lacks something that this replica has applied.
+func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) error {
+	var snapshot model.Snapshot
+	if err := transport.DecodeBody(request, &snapshot); err != nil {
+		return err
+	}
+	snapshot.EffectID = 0 // The file may have pruned that version.
+	r, err := s.getReplica(snapshot.Repo.Shard())
+	if err != nil {
+		return err
+	}
+	var update catalog.DatabaseUpdate
+	err = r.viewUnreleased(snapshot.Repo, func(c *catalog.Catalog, repository *model.Repository) { update = c.GetDatabaseUpdate(repository) })
+	if err != nil {
+		return err
+	}
+	if appliedSeq := update.Effects.FirstSeq - 1 + uint64(len(update.Effects.Indexes)); appliedSeq < snapshot.Seq {
+		return status.Errorf(status.Unavailable, "the replica has applied seq %d of repository %s, expected %d", appliedSeq, snapshot.Repo, snapshot.Seq)
+	}
+	// This replica does not repair here: two damaged replicas would wait for each other.
+	if update.Effects.FirstSeq <= snapshot.Seq {
+		if err := r.writeEffects(request.Context(), update, repodb.AppendEffects); err != nil {
+			return err
+		}
+	}
+	if err := r.verifyDatabase(request.Context(), snapshot); err != nil {
+		return err
+	}
+	file, err := os.Open(repodb.GetPath(s.config.DataDirectory, snapshot.Repo))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(w, file)
+	transport.AbortStreamOnError(err)
+	return nil
+}
+
+func (r *Replica) verifyDatabase(ctx context.Context, snapshot model.Snapshot) error {
+	_, err := worker.Call(ctx, r.config.Workers, snapshot.Repo, actorapi.VerifyDatabase, &snapshot)
+	return err
+}
+
+func (r *Replica) lockDatabase(id model.RepoID) *sync.Mutex {
+	mutex := &r.databaseLocks[int(id[len(id)-1])%len(r.databaseLocks)]
+	mutex.Lock()
+	return mutex
+}
+
+func (r *Replica) removeDatabase(id model.RepoID) error {
+	defer r.lockDatabase(id).Unlock()
+	return repodb.Remove(r.config.DataDirectory, id)
+}

@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/wait"
+)
+
+// The catalog's events keep a replica's files equal to the published extents and those of open stages. A scan
+// compares them all after a checkpoint was loaded, and later only as a paced repair.
+const (
+	// extentSyncDelay lets the copies that the leader has started finish first.
+	extentSyncDelay    = 100 * time.Millisecond
+	extentScanInterval = 5 * time.Minute
+	extentPageSize     = 256
+	extentPagePause    = 50 * time.Millisecond
+)
+
+// pendingExtents is a replica's work on its files. Its mutex is acquired after the replica's.
+type pendingExtents struct {
+	mutex sync.Mutex
+	// unchecked has the published extents that may be missing here.
+	unchecked map[model.ExtentID]catalog.PublishedExtent
+	// scanned is the catalog for which unchecked is complete.
+	scanned *catalog.Catalog
+}
+
+func (p *pendingExtents) reset() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.unchecked, p.scanned = map[model.ExtentID]catalog.PublishedExtent{}, nil
+}
+
+func (p *pendingExtents) listUnchecked() []catalog.PublishedExtent {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Collect(maps.Values(p.unchecked))
+}
+
+func (p *pendingExtents) isScanned(c *catalog.Catalog) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.scanned == c
+}
+
+func (p *pendingExtents) removeUnchecked(id model.ExtentID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.unchecked, id)
+}
+
+// OnExtentChange implements catalog.Observer.
+func (r *Replica) OnExtentChange(extent catalog.PublishedExtent) {
+	r.extents.mutex.Lock()
+	defer r.extents.mutex.Unlock()
+	r.extents.unchecked[extent.Extent.ID] = extent
+	r.extentSignal.Notify()
+}
+
+// OnExtentDrop implements catalog.Observer.
+func (r *Replica) OnExtentDrop(key catalog.ExtentKey) {
+	r.extents.removeUnchecked(key.Extent)
+	r.config.Extents.Retire(key.Extent)
+}
+
+// OnStageClose implements catalog.Observer.
+func (r *Replica) OnStageClose(index, nonce uint64, published []model.Extent) {
+	for ordinal := range uint64(model.StageExtentCount) {
+		id := model.Stage{Shard: r.id, Index: index, Nonce: nonce}.NewExtentID(ordinal)
+		if !slices.ContainsFunc(published, func(extent model.Extent) bool { return extent.ID == id }) {
+			r.config.Extents.Retire(id)
+		}
+	}
+}
+
+// retireIfGarbage follows a copy, which cancels a retirement.
+func (r *Replica) retireIfGarbage(key catalog.ExtentKey) (isGarbage bool) {
+	if isGarbage, _ = QueryCatalog(r, func(c *catalog.Catalog) bool { return c.IsGarbage(key) }); isGarbage {
+		r.config.Extents.Retire(key.Extent)
+	}
+	return isGarbage
+}
+
+func (r *Replica) runExtentSync() {
+	for r.extentSignal.Wait(r.ctx) && wait.Sleep(r.ctx, extentSyncDelay) {
+		if err := r.syncExtents(); err != nil {
+			slog.Debug("extent synchronization will be retried", "shard", r.id, "error", err)
+			wait.Sleep(r.ctx, retryInterval)
+			r.extentSignal.Notify()
+		}
+	}
+}
+
+// syncExtents copies the unchecked extents that are missing. It tries a lost one once for each scan.
+func (r *Replica) syncExtents() (failures error) {
+	for _, published := range r.extents.listUnchecked() {
+		extent := published.Extent
+		var err error
+		if !r.config.Extents.Has(extent.ID) && !r.retireIfGarbage(published.Key) {
+			if err = r.config.Disk.CheckFreeBytes(diskspace.MinForWrites + extent.Size); err == nil {
+				err = r.config.Extents.PullLimited(r.ctx, extent.ID, extent)
+			}
+		}
+		if r.retireIfGarbage(published.Key) || err == nil || published.IsLost {
+			r.extents.removeUnchecked(extent.ID)
+		} else {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return failures
+}
+
+func (r *Replica) runExtentScans() {
+	for interval := extentScanInterval; r.scanSignal.WaitWithTimeout(r.ctx, interval); {
+		interval = extentScanInterval
+		if err := r.scanExtents(); err != nil {
+			slog.Debug("the scan of extents will be retried", "shard", r.id, "error", err)
+			interval = retryInterval
+		}
+	}
+}
+
+// scanExtents marks the missing extents as unchecked, and retires the files that are garbage.
+func (r *Replica) scanExtents() error {
+	var scanned *catalog.Catalog
+	var openStages map[uint64]uint64
+	var appliedIndex uint64
+	err := r.ViewCatalog(func(c *catalog.Catalog) error {
+		scanned, openStages, appliedIndex = c, c.ListStages(), c.GetAppliedIndex()
+		return nil
+	})
+	stored, listErr := r.config.Extents.List(r.id)
+	if err = errors.Join(err, listErr); err != nil {
+		return err
+	}
+	// unpublished tells whether each file that the catalog has not listed yet is readable.
+	unpublished := make(map[model.ExtentID]bool, len(stored))
+	for _, id := range r.config.Extents.ListUnreliable(r.id) {
+		unpublished[id] = false
+	}
+	for _, id := range stored {
+		unpublished[id] = true
+	}
+	err = r.VisitExtents(func() bool { return r.extents.isScanned(scanned) }, func(extent catalog.PublishedExtent) {
+		if !unpublished[extent.Extent.ID] {
+			r.OnExtentChange(extent)
+		}
+		delete(unpublished, extent.Extent.ID)
+	})
+	if err != nil {
+		return err
+	}
+	for id := range unpublished {
+		// Only a stage that was closed before the first page can have left garbage.
+		if stage := id.Stage().Index; stage <= appliedIndex && openStages[stage] == 0 {
+			r.config.Extents.Retire(id)
+		}
+	}
+	r.extents.mutex.Lock()
+	defer r.extents.mutex.Unlock()
+	r.extents.scanned = scanned
+	return nil
+}
+
+// VisitExtents calls visit, with the catalog locked, for each extent that stays published meanwhile.
+// It releases the lock after each page, and then pauses if isPaced is not nil and returns true.
+func (r *Replica) VisitExtents(isPaced func() bool, visit func(catalog.PublishedExtent)) error {
+	for cursor := (catalog.ExtentKey{}); ; {
+		count, err := QueryCatalog(r, func(c *catalog.Catalog) int {
+			page := c.ListExtents(cursor, extentPageSize)
+			for _, extent := range page {
+				visit(extent)
+				cursor = extent.Key
+			}
+			return len(page)
+		})
+		if count < extentPageSize {
+			return err
+		}
+		if isPaced != nil && isPaced() {
+			wait.Sleep(r.ctx, extentPagePause)
+		}
+	}
+}
+
+// holdsExtents reports whether this replica has every extent that is published at appliedIndex and not lost.
+func (r *Replica) holdsExtents() (appliedIndex uint64, isComplete bool, err error) {
+	var unchecked []catalog.PublishedExtent
+	damaged := map[model.ExtentID]bool{}
+	err = r.ViewCatalog(func(c *catalog.Catalog) error {
+		appliedIndex, isComplete, unchecked = c.GetAppliedIndex(), r.extents.isScanned(c), r.extents.listUnchecked()
+		for _, id := range r.config.Extents.ListUnreliable(r.id) {
+			if c.IsStageClosed(id.Stage().Index) {
+				damaged[id] = true
+			}
+		}
+		return nil
+	})
+	isMissing := func(extent catalog.PublishedExtent) bool {
+		return !extent.IsLost && !r.config.Extents.Has(extent.Extent.ID)
+	}
+	isComplete = isComplete && !slices.ContainsFunc(unchecked, isMissing)
+	if err == nil && isComplete && len(damaged) > 0 {
+		err = r.VisitExtents(nil, func(extent catalog.PublishedExtent) {
+			isComplete = isComplete && (extent.IsLost || !damaged[extent.Extent.ID])
+		})
+	}
+	return appliedIndex, isComplete, err
+}

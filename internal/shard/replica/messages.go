@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/worker/actorapi"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// The methods that a shard's owner calls on its replicas.
+var (
+	GetStatus          = transport.NewMethod[model.ShardID, Status](113).WithTimeout(transport.ShortTimeout)
+	PullExtent         = transport.NewMethod[PullExtentCall, actorapi.Empty](115)
+	FindMissingExtents = transport.NewMethod[ExtentList, ExtentList](184)
+)
+
+// Status is the response of GetStatus.
+type Status struct {
+	AppliedIndex uint64
+	// Complete is set if the replica holds every extent that is published at AppliedIndex.
+	Complete bool
+	// IsDiskFull is set if the replica may lack the space to become complete.
+	IsDiskFull bool
+}
+
+// PullExtentCall asks a replica to store a copy of Source as ID.
+type PullExtentCall struct {
+	ID     model.ExtentID
+	Source model.Extent
+	// Repo is the repository of the stage. Release 0b2bdf3 omits it.
+	Repo model.RepoID
+}
+
+// ExtentList is the request and the response of FindMissingExtents.
+type ExtentList struct {
+	Extents []catalog.ExtentKey `msg:"Blobs"`
+}

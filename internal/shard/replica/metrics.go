@@ -1,0 +1,11 @@
+package replica
+
+import (
+	"gitfleet/internal/support/metrics"
+)
+
+var (
+	checkpointCounter = metrics.NewResultCounter("gitfleet_shard_checkpoints_total", "Checkpoints of data shard replicas.")
+	databaseCounter   = metrics.NewResultCounter("gitfleet_shard_database_updates_total", "Repository databases written by checkpoints.")
+	repairCounter     = metrics.NewResultCounter("gitfleet_shard_database_repairs_total", "Damaged repository databases replaced from a peer.")
+)

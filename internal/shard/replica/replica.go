@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"golang.org/x/sync/singleflight"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/catalogdb"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/repodb"
+)
+
+// Observer is told of the changes that concern a shard's owner. Its methods must not block or call the Replica.
+type Observer interface {
+	// OnNewTerm reports the first entry of a leader.
+	OnNewTerm()
+	// OnRelease reports a deleted repository whose data is no longer kept.
+	OnRelease(id model.RepoID)
+	// OnReset reports that the replica skips entries or is destroyed, so any repository may be gone.
+	OnReset()
+	// OnCollectionDue and OnExpiryChange are those of catalog.Observer.
+	OnCollectionDue()
+	OnExpiryChange(expiresAt int64)
+}
+
+// Replica is this node's copy of one data shard, and its multiraft.StateMachine.
+type Replica struct {
+	id       model.ShardID
+	config   Config
+	store    *Store
+	host     *multiraft.Host
+	observer Observer
+	rows     *catalogdb.Shard
+	// ctx ends when the replica stops.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+
+	mutex      sync.RWMutex
+	catalog    *catalog.Catalog
+	checkpoint multiraft.Position
+	// watchers has an entry for each repository whose next change a request is waiting for.
+	watchers map[model.RepoID]*watcher
+
+	// databaseLocks serialize the update, replacement and removal of a database file.
+	databaseLocks    [64]sync.Mutex
+	repairs          singleflight.Group
+	checkpointSignal wait.Signal
+
+	extents                  pendingExtents
+	extentSignal, scanSignal wait.Signal
+}
+
+// OpenReplica loads the last checkpoint of shard, if there is one. host runs the shard's Raft group.
+func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer Observer) (*Replica, error) {
+	if previous, err := s.getReplica(shard); err == nil {
+		previous.stop()
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &Replica{
+		id: shard, config: s.config, store: s, host: host, observer: observer, rows: s.catalogs.GetShard(shard), ctx: ctx, cancel: cancel,
+		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(), extentSignal: wait.NewSignal(), scanSignal: wait.NewSignal(),
+	}
+	if err := r.loadCheckpoint(); err != nil {
+		cancel()
+		return nil, err
+	}
+	for _, run := range []func(){r.runExtentSync, r.runExtentScans, r.runScrub, r.runEarlyCheckpoints} {
+		r.StartTask(run)
+	}
+	s.replicas.Store(shard, r)
+	return r, nil
+}
+
+// Context returns a context that ends when the replica stops.
+func (r *Replica) Context() context.Context { return r.ctx }
+
+// StartTask calls run on a goroutine that the replica waits for when it stops. run must return
+// once Context ends. StartTask is called before the replica is given to its host.
+func (r *Replica) StartTask(run func()) { r.background.Go(run) }
+
+// loadCheckpoint resets the catalog to the stored rows. The caller excludes other users of it.
+func (r *Replica) loadCheckpoint() error {
+	position, err := r.rows.GetPosition()
+	if err != nil {
+		return err
+	}
+	r.checkpoint, r.catalog = position, catalog.New(r.rows, position.Index, r)
+	r.extents.reset()
+	r.scanSignal.Notify()
+	return nil
+}
+
+func (r *Replica) stop() {
+	r.store.replicas.CompareAndDelete(r.id, r)
+	r.mutex.Lock() // No reader of the catalog store outlives this.
+	r.cancel()
+	r.mutex.Unlock()
+	r.background.Wait()
+}
+
+// Destroy implements multiraft.StateMachine.
+func (r *Replica) Destroy() error {
+	r.stop()
+	r.observer.OnReset()
+	// A failed write of the catalog would end the process. Rows that remain are removed later,
+	// because ListStoredShards lists their shard.
+	err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints)
+	if err == nil {
+		err = r.rows.Remove()
+	}
+	return errors.Join(err, os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Extents.RemoveShard(r.id))
+}
+
+// GetCheckpoint implements multiraft.StateMachine.
+func (r *Replica) GetCheckpoint() multiraft.Position {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.checkpoint
+}
+
+// Apply implements multiraft.StateMachine. It returns a catalog.Outcome.
+func (r *Replica) Apply(index uint64, data []byte) any {
+	var command *catalog.Command
+	if len(data) == 0 {
+		r.observer.OnNewTerm() // A new leader's first entry is empty.
+	} else {
+		var err error
+		if command, err = catalog.DecodeCommand(data); err != nil {
+			panic(fmt.Sprintf("apply entry %d of shard %d: %v", index, r.id, err))
+		}
+		// An entry can arrive before the placement map that announces its version. After a failure
+		// the next entry or map repeats the attempt.
+		if command.Version > model.ClusterVersion1 {
+			if err := r.config.Directory.RaiseClusterVersion(command.Version); err != nil {
+				slog.Error("cannot raise the cluster version", "error", err)
+			}
+		}
+		if command.Commit != nil && len(command.Commit.Stages)+len(command.Commit.Effect.Rows) == 0 {
+			pacing.Writes.RecordSmallPush()
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	outcome := r.catalog.Apply(index, command)
+	if r.catalog.NeedsCheckpoint() {
+		r.checkpointSignal.Notify()
+	}
+	return outcome
+}
+
+// OnRepositoryChange implements catalog.Observer.
+func (r *Replica) OnRepositoryChange(repository *model.Repository) {
+	id := repository.State.ID
+	if watcher, found := r.watchers[id]; found {
+		close(watcher.changed)
+		delete(r.watchers, id)
+	}
+	if catalog.IsReleased(repository) {
+		r.observer.OnRelease(id)
+	}
+}
+
+// OnCollectionDue implements catalog.Observer.
+func (r *Replica) OnCollectionDue() { r.observer.OnCollectionDue() }
+
+// OnExpiryChange implements catalog.Observer.
+func (r *Replica) OnExpiryChange(expiresAt int64) { r.observer.OnExpiryChange(expiresAt) }
+
+// ViewCatalog calls read with the applied state. It fails once the replica has stopped.
+func (r *Replica) ViewCatalog(read func(*catalog.Catalog) error) error {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.ctx.Err() != nil {
+		return NewNoReplicaError(r.id)
+	}
+	return read(r.catalog)
+}
+
+// QueryCatalog is ViewCatalog for a query that cannot fail.
+func QueryCatalog[T any](r *Replica, query func(*catalog.Catalog) T) (result T, err error) {
+	err = r.ViewCatalog(func(c *catalog.Catalog) error {
+		result = query(c)
+		return nil
+	})
+	return result, err
+}
+
+// GetGroup returns the Raft group of the replica. It fails with NotLeader while the host has none.
+func (r *Replica) GetGroup() (*multiraft.Group, error) {
+	if group := r.host.GetGroup(r.id); group != nil {
+		return group, nil
+	}
+	return nil, NewNoReplicaError(r.id)
+}
+
+// GetLiveRepository returns the record of a live repository. A failure needs no confirmation of
+// leadership, because a deletion is final.
+func (r *Replica) GetLiveRepository(id model.RepoID) (repository *model.Repository, err error) {
+	err = r.ViewCatalog(func(c *catalog.Catalog) error {
+		repository, err = c.GetLiveRepository(id)
+		return err
+	})
+	return repository, err
+}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
+)
+
+const pinPageSize = 1024
+
+// listPinnedSeqs returns at least the seqs of a repository that stay pinned during the call. A new
+// pin is at the newest seq, which a database keeps anyway.
+func (r *Replica) listPinnedSeqs(id model.RepoID) (seqs []uint64, err error) {
+	for firstSeq := uint64(0); ; firstSeq = seqs[len(seqs)-1] + 1 {
+		page, err := QueryCatalog(r, func(c *catalog.Catalog) []uint64 { return c.ListPinnedSeqs(id, firstSeq, pinPageSize) })
+		if seqs = append(seqs, page...); len(page) < pinPageSize {
+			return seqs, err
+		}
+	}
+}
+
+// updateTables has a worker move the journal and the effects of request into the tables. The caller locks the database.
+func (r *Replica) updateTables(ctx context.Context, request *actorapi.CheckpointRequest) (err error) {
+	if request.PinnedSeqs, err = r.listPinnedSeqs(request.Repo); err == nil {
+		_, err = worker.Call(ctx, r.config.Workers, request.Repo, actorapi.Checkpoint, request)
+	}
+	return err
+}
+
+// shrinkDatabase rewrites a database that has reached stored.Seq if enough of its versions have lost
+// their pins. A failure costs only space, and the scrub tries again.
+func (r *Replica) shrinkDatabase(ctx context.Context, stored model.Snapshot) {
+	defer r.lockDatabase(stored.Repo).Unlock()
+	pinnedSeqs, err := r.listPinnedSeqs(stored.Repo)
+	isDue := false
+	if err == nil {
+		isDue, err = repodb.NeedsPruning(r.config.DataDirectory, stored, pinnedSeqs)
+	}
+	if isDue && err == nil {
+		err = r.updateTables(ctx, &actorapi.CheckpointRequest{Repo: stored.Repo, FirstSeq: stored.Seq + 1})
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("cannot remove the unpinned versions of a database", "repository_id", stored.Repo, "error", err)
+	}
+}

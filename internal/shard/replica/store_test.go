@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/filestore"
+)
+
+type ignoringObserver struct{}
+
+func (ignoringObserver) OnNewTerm()             {}
+func (ignoringObserver) OnRelease(model.RepoID) {}
+func (ignoringObserver) OnReset()               {}
+func (ignoringObserver) OnCollectionDue()       {}
+func (ignoringObserver) OnExpiryChange(int64)   {}
+
+// newTestReplica returns a replica of shard 1 without a Raft group or background work.
+func newTestReplica(t *testing.T, config Config, rows catalog.Store) *Replica {
+	r := &Replica{id: 1, config: config, store: &Store{config: config}, observer: ignoringObserver{}, ctx: t.Context(), watchers: map[model.RepoID]*watcher{}}
+	r.store.replicas.Store(r.id, r)
+	r.extents.reset()
+	r.catalog = catalog.New(rows, 0, r)
+	return r
+}
+
+func TestOpen_removesUnfinishedDatabaseCopies(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(getCopyDirectory(directory), "unfinished")
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	store, err := Open(Config{DataDirectory: directory})
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	require.NoFileExists(t, path)
+}
+
+func TestIsComplete_isFalseOnceExtentIsFoundDamaged(t *testing.T) {
+	cluster, directory := new(transporttest.Cluster), t.TempDir()
+	extents, err := filestore.Open(filepath.Join(directory, "blobs"), cluster.StartNetwork(t, 1), cluster)
+	require.NoError(t, err)
+	defer extents.Close()
+	extent, damagedPath := model.Extent{ID: model.Stage{Shard: 1, Index: 1}.NewExtentID(0)}, filepath.Join(directory, "damaged")
+	require.NoError(t, os.WriteFile(damagedPath, []byte("no trailer"), 0o600))
+	require.NoError(t, extents.Install(extent.ID, damagedPath))
+
+	r := newTestReplica(t, Config{Extents: extents, Disk: diskspace.NewMonitor(directory)}, catalog.MemoryStore{})
+	effect := catalog.Effect{Change: model.Change{AddedExtents: []model.Extent{extent}}}
+	require.NoError(t, r.catalog.Apply(1, &catalog.Command{Create: &model.Repository{Name: "a/b"}}).Err)
+	require.NoError(t, r.catalog.Apply(2, &catalog.Command{Commit: &catalog.Commit{Effect: effect}}).Err)
+	require.False(t, r.store.IsComplete(r.id), "before the first scan")
+	require.NoError(t, errors.Join(r.scanExtents(), r.syncExtents()))
+	require.True(t, r.store.IsComplete(r.id))
+
+	_, err = extents.Acquire(extent.ID)
+	require.Error(t, err)
+	require.Equal(t, []model.ExtentID{extent.ID}, extents.ListUnreliable(r.id))
+	require.False(t, r.store.IsComplete(r.id))
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/catalogdb"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/repodb"
+)
+
+const (
+	catalogPath             = "/catalogs/"
+	databaseCopyConcurrency = 8
+	// databaseCopyRampInterval keeps the copy of a small shard from delaying the syncs of the log.
+	databaseCopyRampInterval = time.Second
+)
+
+// serveCatalog streams the rows of a shard's last checkpoint.
+func (s *Store) serveCatalog(w http.ResponseWriter, request *http.Request) error {
+	shard, err := strconv.ParseUint(request.PathValue("shard"), 10, 32)
+	if err != nil {
+		return err
+	}
+	r, err := s.getReplica(model.ShardID(shard))
+	if err != nil {
+		return err
+	}
+	// The replica, and so the store, stays open until the stream ends.
+	if err := r.ViewCatalog(func(*catalog.Catalog) error { r.background.Add(1); return nil }); err != nil {
+		return err
+	}
+	defer r.background.Done()
+	defer context.AfterFunc(r.ctx, func() { _ = http.NewResponseController(w).SetWriteDeadline(time.Now()) })()
+	transport.AbortStreamOnError(r.rows.Export(w))
+	return nil
+}
+
+// FetchSnapshot implements multiraft.StateMachine. It copies the catalog checkpoint of
+// source and each database at that checkpoint or later. A database that is ahead of the
+// catalog is harmless, so files are replaced at once and a repeated call skips them.
+// Extents follow after the installation.
+func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multiraft.Position, func() error, error) {
+	var databases []model.Snapshot
+	imported, err := r.importCatalog(ctx, source, func(key string, value []byte) {
+		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
+			databases = append(databases, repository.State.GetSnapshot())
+		}
+	})
+	if err == nil {
+		err = r.copyDatabases(ctx, source, databases)
+	}
+	if err != nil {
+		return multiraft.Position{}, nil, err
+	}
+	install := func() error {
+		r.observer.OnReset()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if err := imported.Commit(); err != nil {
+			return err
+		}
+		return r.loadCheckpoint()
+	}
+	return imported.Position, install, nil
+}
+
+func (r *Replica) importCatalog(ctx context.Context, source model.NodeID, visit func(key string, value []byte)) (*catalogdb.Import, error) {
+	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints); err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, catalogPath+strconv.Itoa(int(r.id)), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := r.config.Network.DoHTTP(source, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return r.rows.ReadExport(response.Body, visit)
+}
+
+// copyDatabases makes the shard's directory hold the given databases and nothing else.
+func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot) error {
+	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	if err := repodb.CreateShardDirectory(directory); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	stored := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		stored[filepath.Join(directory, entry.Name())] = true
+	}
+	slots := semaphore.NewWeighted(databaseCopyConcurrency)
+	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, snapshot model.Snapshot) error {
+		if path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo); stored[path] && r.verifyDatabase(ctx, snapshot) == nil {
+			return durable.SyncFile(path) // An earlier process may have died before it synced an append.
+		}
+		return r.copyDatabaseLimited(ctx, source, snapshot)
+	})
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range databases {
+		delete(stored, repodb.GetPath(r.config.DataDirectory, snapshot.Repo))
+	}
+	for path := range stored {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return errors.Join(err, durable.SyncDirectory(directory))
+}
+
+func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, snapshot model.Snapshot) error {
+	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForWrites); err != nil {
+		return err
+	}
+	size, err := r.copyDatabase(ctx, source, snapshot)
+	switch status.GetCode(err) {
+	case "":
+		for limiter := r.config.Extents.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {
+			err = limiter.WaitN(ctx, min(int(size), limiter.Burst()))
+		}
+	case status.NotFound:
+		return nil // The log after the checkpoint releases the repository.
+	case status.Corrupt:
+		if err = r.replaceDatabase(ctx, snapshot); errors.Is(err, errDatabaseLost) {
+			return nil // Only this repository fails, here as on the other replicas.
+		}
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"gitfleet/internal/cluster/health"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const (
+	// derivedIdleTimeout removes the results of deleted repositories, which a builder is not told of.
+	derivedIdleTimeout = 3 * time.Minute
+	// derivedLocationLifetime bounds how long a node hands out extents that their builder has lost.
+	derivedLocationLifetime = time.Second
+	maxBuilderCandidates    = 2
+	// builderGenerationSpan consecutive generations of a history have one builder, which then has close neighbors for each.
+	builderGenerationSpan = 512
+)
+
+type (
+	derivedKey    = [16]byte
+	derivedCache  = otter.Cache[derivedKey, *actorapi.DeriveResponse]
+	derivedLoader = otter.LoaderFunc[derivedKey, *actorapi.DeriveResponse]
+)
+
+// derivedCaches holds the results that this node built, and those it was told of.
+type derivedCaches struct{ built, located *derivedCache }
+
+func newDerivedCaches() derivedCaches {
+	options := otter.Options[derivedKey, *actorapi.DeriveResponse]{
+		MaximumWeight:    uint64(quota.DerivedCache.GetBytes()),
+		ExpiryCalculator: otter.ExpiryAccessing[derivedKey, *actorapi.DeriveResponse](derivedIdleTimeout),
+		Weigher:          func(_ derivedKey, response *actorapi.DeriveResponse) uint32 { return uint32(256 + response.Msgsize()) },
+	}
+	expiring := options
+	expiring.ExpiryCalculator = otter.ExpiryCreating[derivedKey, *actorapi.DeriveResponse](derivedLocationLifetime)
+	return derivedCaches{built: otter.Must(&options), located: otter.Must(&expiring)}
+}
+
+// derivedService has each derived pack built once in the cluster.
+type derivedService struct {
+	config Config
+	caches derivedCaches
+}
+
+// locateDerived returns a result to a worker. All nodes ask the same rendezvous-hashed builder.
+func (s *derivedService) locateDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	locate := func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+		ctx = context.WithoutCancel(ctx) // Other callers share this load.
+		nodes := slices.Clone(s.config.Directory.ListLiveNodes())
+		builderKey := key[:]
+		if historyPosition := request.HistoryPosition; historyPosition != (actorapi.HistoryPosition{}) {
+			builderKey = binary.BigEndian.AppendUint32(historyPosition.FirstPack[:], historyPosition.Generation/builderGenerationSpan)
+		}
+		var builders []model.NodeID
+		for range min(len(nodes), maxBuilderCandidates) {
+			node := model.ChooseNode(nodes, builderKey)
+			nodes, builders = slices.DeleteFunc(nodes, func(other model.NodeID) bool { return other == node }), append(builders, node)
+		}
+		build := func(ctx context.Context, node model.NodeID) (*actorapi.DeriveResponse, error) {
+			return buildDerivedMethod.Call(ctx, s.config.Network.Peer(node), request)
+		}
+		read := health.HedgedRead[*actorapi.DeriveResponse]{Network: s.config.Network, Sources: builders, Read: build, IsFinal: isDerivationRefused}
+		if response, err := read.Run(ctx); err == nil || isDerivationRefused(err) {
+			return response, err
+		}
+		return s.buildDerived(ctx, request)
+	}
+	return s.caches.located.Get(ctx, request.Key, derivedLoader(locate))
+}
+
+func isDerivationRefused(err error) bool {
+	code := status.GetCode(err)
+	return code == status.Invalid || code == status.LimitExceeded
+}
+
+func (s *derivedService) buildDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	key := request.Key
+	if cached, found := s.caches.built.GetIfPresent(key); found && !s.holdsExtents(cached) {
+		s.caches.built.Invalidate(key)
+	}
+	return s.caches.built.Get(ctx, key, derivedLoader(func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+		completed := *request
+		for _, neighbor := range findNeighbors(s.caches.built.Values(), request.HistoryPosition) {
+			if neighbor != nil && s.holdsExtents(neighbor) {
+				completed.Neighbors = append(completed.Neighbors, neighbor.Data)
+			}
+		}
+		// The key stands in for a repository id, which only selects the worker.
+		return worker.Call(context.WithoutCancel(ctx), s.config.Workers, key, actorapi.BuildDerived, &completed)
+	}))
+}
+
+// holdsExtents also delays the expiry of the extents.
+func (s *derivedService) holdsExtents(built *actorapi.DeriveResponse) bool {
+	return !slices.ContainsFunc(built.Extents, func(extent model.Extent) bool { return !s.config.Chunks.Holds(extent) })
+}
+
+// findNeighbors returns the results that are nearest before and after historyPosition. Either may be nil.
+func findNeighbors(results iter.Seq[*actorapi.DeriveResponse], historyPosition actorapi.HistoryPosition) (nearest [2]*actorapi.DeriveResponse) {
+	if historyPosition == (actorapi.HistoryPosition{}) {
+		return nearest
+	}
+	for result := range results {
+		switch generation := result.HistoryPosition.Generation; {
+		case result.HistoryPosition.FirstPack != historyPosition.FirstPack:
+		case generation <= historyPosition.Generation && (nearest[0] == nil || generation > nearest[0].HistoryPosition.Generation):
+			nearest[0] = result
+		case generation > historyPosition.Generation && (nearest[1] == nil || generation < nearest[1].HistoryPosition.Generation):
+			nearest[1] = result
+		}
+	}
+	return nearest
+}

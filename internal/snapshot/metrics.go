@@ -1,0 +1,15 @@
+package snapshot
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	layerSentBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "gitfleet_layer_sent_bytes_total", Help: "Bytes of inherited refs and small packs sent to other nodes as replica or cache_peer.",
+	}, []string{"role"})
+	layerReceivedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "gitfleet_layer_received_bytes_total", Help: "Bytes of inherited refs and small packs received from other nodes.",
+	})
+)
