@@ -115,6 +115,9 @@ func (a *application) StartCheckpoint(position Position) {
 			defer cancel()
 			startTime := time.Now()
 			err := save(ctx)
+			if err != nil && ctx.Err() == nil {
+				checkpointErrorsTotal.Inc()
+			}
 			checkpointSeconds.Observe(time.Since(startTime).Seconds())
 			a.dropTruncatedLocations()
 			a.host.executor.submit(func() { a.replica.ReportCheckpoint(err) })

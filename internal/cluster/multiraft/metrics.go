@@ -13,12 +13,13 @@ var (
 	logBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "gitfleet_raft_log_bytes",
 		Help: "Size of the records in the shared log."})
 
-	syncErrorsTotal     = newCounter("gitfleet_raft_log_sync_errors_total", "Failed writes or syncs of the shared log.")
-	corruptionsTotal    = newCounter("gitfleet_raft_log_corruptions_total", "Damaged ranges found in the shared log.")
-	demotionsTotal      = newCounter("gitfleet_raft_demotions_total", "Silent or unhealthy voters that this node demoted as a leader.")
-	droppedBatchesTotal = newCounter("gitfleet_raft_dropped_batches_total", "Received batches dropped because the queue was full.")
-	electionsWonTotal   = newCounter("gitfleet_raft_elections_won_total", "Terms in which this node began to serve as a leader.")
-	snapshotsTotal      = newCounter("gitfleet_raft_snapshots_installed_total", "Snapshots installed on this node.")
+	syncErrorsTotal       = newCounter("gitfleet_raft_log_sync_errors_total", "Failed writes or syncs of the shared log.")
+	checkpointErrorsTotal = newCounter("gitfleet_raft_checkpoint_errors_total", "Failed checkpoints of any group.")
+	corruptionsTotal      = newCounter("gitfleet_raft_log_corruptions_total", "Damaged ranges found in the shared log.")
+	demotionsTotal        = newCounter("gitfleet_raft_demotions_total", "Silent or unhealthy voters that this node demoted as a leader.")
+	droppedBatchesTotal   = newCounter("gitfleet_raft_dropped_batches_total", "Received batches dropped because the queue was full.")
+	electionsWonTotal     = newCounter("gitfleet_raft_elections_won_total", "Terms in which this node began to serve as a leader.")
+	snapshotsTotal        = newCounter("gitfleet_raft_snapshots_installed_total", "Snapshots installed on this node.")
 )
 
 func newCounter(name, help string) prometheus.Counter {

@@ -11,7 +11,7 @@ import (
 // runExpiry deletes repositories and rows whose time has passed, and continues the collection of
 // extents. Unlike runMaintenance it calls no other shard, so an unavailable one cannot delay it.
 func (s *shard) runExpiry() {
-	s.runLeaderLoop(s.observer.expirySignal, func(l leader) (time.Duration, error) {
+	s.runLeaderLoop("expiry", s.observer.expirySignal, func(l leader) (time.Duration, error) {
 		// An expiry that is scheduled after expireRows has read the catalog must signal the loop.
 		s.observer.expiryCheckTime.Store(time.Now().Add(maintenanceInterval).UnixMilli())
 		interval, err := l.expireRows()

@@ -47,6 +47,11 @@ func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Cat
 	return l.replica.ViewCatalog(read)
 }
 
+func (l leader) hasTermEnded() bool {
+	term, _ := l.group.GetLeaderTerm()
+	return term != l.term
+}
+
 // propose commits command and returns its outcome, or the outcome's error.
 func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
 	if command.Time == 0 {

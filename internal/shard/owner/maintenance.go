@@ -3,7 +3,6 @@ package owner
 import (
 	"cmp"
 	"errors"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -34,14 +33,19 @@ const (
 // runLeaderLoop calls runRound while the replica leads: after a signal, and after the interval
 // that the last round returned. Every step of a round is a log command that is safe to repeat,
 // so a new leader continues where the last one stopped.
-func (s *shard) runLeaderLoop(signal wait.Signal, runRound func(leader) (time.Duration, error)) {
-	for interval := maintenanceInterval; signal.WaitWithTimeout(s.replica.Context(), interval) && wait.Sleep(s.replica.Context(), maintenanceDelay); {
+func (s *shard) runLeaderLoop(task string, signal wait.Signal, runRound func(leader) (time.Duration, error)) {
+	ctx, reporter := s.replica.Context(), s.replica.NewTaskReporter(task)
+	for interval := maintenanceInterval; signal.WaitWithTimeout(ctx, interval) && wait.Sleep(ctx, maintenanceDelay); {
 		l, err := s.getLeader()
 		if err != nil {
 			interval = maintenanceInterval
-		} else if interval, err = runRound(l); err != nil {
-			slog.Debug("shard maintenance will be retried", "shard", s.id, "error", err)
+			continue
+		}
+		if interval, err = runRound(l); err != nil {
 			interval = retryInterval
+		}
+		if !l.hasTermEnded() {
+			reporter.ReportResult(err)
 		}
 	}
 }
@@ -50,7 +54,7 @@ func (s *shard) runLeaderLoop(signal wait.Signal, runRound func(leader) (time.Du
 func (s *shard) runMaintenance() {
 	var pinCursor catalog.PinKey
 	reconciledAt := time.Now()
-	s.runLeaderLoop(s.observer.maintenanceSignal, func(l leader) (time.Duration, error) {
+	s.runLeaderLoop("collection", s.observer.maintenanceSignal, func(l leader) (time.Duration, error) {
 		err := errors.Join(l.discardStages(), l.finalizeRepositories())
 		if time.Since(reconciledAt) >= maintenanceInterval {
 			reconciledAt = time.Now()

@@ -36,8 +36,12 @@ func waitUntil(t *testing.T, condition func() bool) {
 }
 
 // startLeader returns the only replica of shard 1. handleUnpin stands for all other shards.
-func startLeader(t *testing.T, handleUnpin func(context.Context, *pinCall) (*actorapi.Empty, error)) (l leader) {
-	cluster, directory := &transporttest.Cluster{Replicas: []model.NodeID{1}}, t.TempDir()
+func startLeader(t *testing.T, handleUnpin func(context.Context, *pinCall) (*actorapi.Empty, error)) leader {
+	return startLeaderInDirectory(t, t.TempDir(), handleUnpin)
+}
+
+func startLeaderInDirectory(t *testing.T, directory string, handleUnpin func(context.Context, *pinCall) (*actorapi.Empty, error)) (l leader) {
+	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
 	network := cluster.StartNetwork(t, 1)
 	unpinMethod.Handle(network.Mux(), handleUnpin)
 	clockMethod.Handle(network.Mux(), readWallClock)

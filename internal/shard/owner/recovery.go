@@ -50,7 +50,7 @@ func (l leader) enterEpoch() error {
 }
 
 func (s *shard) runRecovery() {
-	s.runLeaderLoop(s.recoverySignal, func(l leader) (time.Duration, error) {
+	s.runLeaderLoop("recovery", s.recoverySignal, func(l leader) (time.Duration, error) {
 		recovery, err := replica.QueryCatalog(s.replica, (*catalog.Catalog).GetRecovery)
 		if err != nil {
 			return 0, err
@@ -85,7 +85,7 @@ func (s *shard) runRecovery() {
 // as another shard is unavailable. It fails only when ctx or the leader's term ends.
 func (l leader) repeatUntilComplete(ctx context.Context, step func() (isComplete bool, err error)) error {
 	for ctx.Err() == nil {
-		if term, _ := l.group.GetLeaderTerm(); term != l.term {
+		if l.hasTermEnded() {
 			return status.Errorf(status.NotLeader, "term %d of shard %d has ended", l.term, l.shard.id)
 		}
 		isComplete, err := step()

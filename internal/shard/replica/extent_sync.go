@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -90,9 +89,10 @@ func (r *Replica) retireIfGarbage(key catalog.ExtentKey) (isGarbage bool) {
 }
 
 func (r *Replica) runExtentSync() {
+	reporter := r.NewTaskReporter("extent_sync")
 	for r.extentSignal.Wait(r.ctx) && wait.Sleep(r.ctx, extentSyncDelay) {
-		if err := r.syncExtents(); err != nil {
-			slog.Debug("extent synchronization will be retried", "shard", r.id, "error", err)
+		err := r.syncExtents()
+		if reporter.ReportResult(err); err != nil {
 			wait.Sleep(r.ctx, retryInterval)
 			r.extentSignal.Notify()
 		}
@@ -119,10 +119,11 @@ func (r *Replica) syncExtents() (failures error) {
 }
 
 func (r *Replica) runExtentScans() {
+	reporter := r.NewTaskReporter("extent_scan")
 	for interval := extentScanInterval; r.scanSignal.WaitWithTimeout(r.ctx, interval); {
 		interval = extentScanInterval
-		if err := r.scanExtents(); err != nil {
-			slog.Debug("the scan of extents will be retried", "shard", r.id, "error", err)
+		err := r.scanExtents()
+		if reporter.ReportResult(err); err != nil {
 			interval = retryInterval
 		}
 	}

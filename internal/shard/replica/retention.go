@@ -44,7 +44,10 @@ func (r *Replica) shrinkDatabase(ctx context.Context, stored model.Snapshot) {
 	if isDue && err == nil {
 		err = r.updateTables(ctx, &actorapi.CheckpointRequest{Repo: stored.Repo, FirstSeq: stored.Seq + 1})
 	}
-	if err != nil && ctx.Err() == nil {
+	if ctx.Err() != nil {
+		return
+	}
+	if taskCounter.RecordResult(err, "database_pruning"); err != nil {
 		slog.Warn("cannot remove the unpinned versions of a database", "repository_id", stored.Repo, "error", err)
 	}
 }
