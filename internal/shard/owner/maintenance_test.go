@@ -3,7 +3,6 @@ package owner
 import (
 	"context"
 	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/leaktest"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker"
@@ -27,7 +27,7 @@ import (
 
 func TestMain(m *testing.M) {
 	worker.RunIfRequested()
-	os.Exit(m.Run())
+	leaktest.RunTests(m)
 }
 
 func waitUntil(t *testing.T, condition func() bool) {
