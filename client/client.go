@@ -81,6 +81,9 @@ func (c *Client) WithToken(token string) *Client {
 	return &copied
 }
 
+// CloseIdleConnections closes the connections that c keeps for later calls. c remains usable.
+func (c *Client) CloseIdleConnections() { c.config.HTTPClient.CloseIdleConnections() }
+
 type idempotencyKey struct{}
 
 // WithIdempotencyKey makes the mutation that receives the returned context use key instead

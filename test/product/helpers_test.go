@@ -45,6 +45,7 @@ func startFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f.admin, err = client.New(config)
 	require.NoError(t, err)
+	t.Cleanup(f.admin.CloseIdleConnections)
 	return f
 }
 

@@ -144,6 +144,7 @@ func writeCursors(d *dataSet, namespace string) {
 	d.checks = append(d.checks, func(node *testcluster.Node) {
 		watcher, err := client.New(client.Config{URLs: []string{node.URL}, Token: d.cluster.AdminToken})
 		require.NoError(d.t, err)
+		defer watcher.CloseIdleConnections()
 		ctx, cancel := context.WithTimeout(d.t.Context(), testcluster.Timeout)
 		defer cancel()
 		var updates []api.RefUpdate

@@ -4,6 +4,7 @@ package leaktest
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -40,7 +41,8 @@ func RunTests(m *testing.M) {
 
 func waitForExits(initialGoroutines goleak.Option) error {
 	for deadline := time.Now().Add(exitTimeout); ; time.Sleep(pollInterval) {
-		runtime.GC() // The expiry goroutine of an otter cache exits when the cache is collected.
+		http.DefaultClient.CloseIdleConnections() // Its pool belongs to no single test.
+		runtime.GC()                              // The expiry goroutine of an otter cache exits when the cache is collected.
 		if err := errors.Join(goleak.Find(initialGoroutines), findProcesses()); err == nil || time.Now().After(deadline) {
 			return err
 		}

@@ -44,6 +44,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 func (w *Workload) DeleteAll(ctx context.Context) error {
 	admin, err := w.newSession(ctx).newClient(w.config.AdminToken)
 	if err == nil {
+		defer admin.CloseIdleConnections()
 		_, err = admin.DeleteNamespace(ctx, w.namespace, nil)
 	}
 	return err
@@ -111,6 +112,7 @@ func (s *session) auditNames() error {
 	if err != nil {
 		return err
 	}
+	defer admin.CloseIdleConnections()
 	listed, mayExpire := map[string]string{}, map[string]bool{}
 	for _, operation := range s.ListOperations() {
 		if operation.Name != "" {

@@ -26,6 +26,7 @@ func (s *session) recordListing() {
 	if err != nil {
 		return
 	}
+	defer admin.CloseIdleConnections()
 	start, ids := s.getTime(), map[string]string{}
 	for entry, err := range admin.ListRepositories(s.ctx, s.namespace) {
 		if err != nil {

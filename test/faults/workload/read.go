@@ -145,6 +145,7 @@ func (s *session) readFeed(target *repository, timeout time.Duration, lastCommit
 	operation := history.Operation{Kind: history.Feed, Outcome: history.OK, Name: target.name, Repo: target.id, Start: s.getTime()}
 	feedClient, err := s.newClient(target.token)
 	if err == nil {
+		defer feedClient.CloseIdleConnections()
 		var event api.RefEvent
 		for event, err = range feedClient.WatchRefs(ctx, target.name, api.FirstEventCursor) {
 			var updates []history.Update
