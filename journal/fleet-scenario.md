@@ -48,7 +48,7 @@ Wrong guess: that a handshake costs its public-key operations. With the rest of 
 | --- | --- | --- |
 | [One HTTP server](http-server.md) | -9% (profile) | Kept |
 | [A push on one connection](git-over-http.md#the-silently-repeated-push) | -7% (profile) | Kept |
-| [Leader and follower asked at once](read-witness.md#any-gateway) | 0% | Kept for its round trip |
+| [Leader and follower asked at once](term-reports.md#any-gateway) | 0% | Kept for its round trip |
 | Shared workers that grow | With 2,500 sessions a node, activations per push fell from 1.0 to 0.12 within a minute, and to 0.02 with eight fixed workers. Worker CPU fell by 41 and 52%, and all CPU by 11 and 27% (profile, one run each) | Kept |
 | Timer slack of 3 ms instead of 1 | -2, -5 and -6% (quiet) | Kept. [10 ms](shortcuts.md) lowers throughput |
 | Without reused goroutines (`idlepool`) | +2, +3 and +8% (time-sliced) | Kept: the mean is at the limit of 5%, and two packages share it |
