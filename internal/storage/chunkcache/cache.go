@@ -47,6 +47,7 @@ type Cache struct {
 	estimatedBytes atomic.Int64
 	evictionSignal wait.Signal
 	prefetcher     prefetcher
+	dirtyChunks    chan dirtyChunk
 	// lastOriginRead is when a chunk of one of this node's own extents was last sent.
 	lastOriginRead atomic.Pointer[time.Time]
 
@@ -67,6 +68,7 @@ func Open(config Config) (*Cache, error) {
 		config:         config,
 		evictionSignal: wait.NewSignal(),
 		prefetcher:     prefetcher{callCounts: map[model.Extent]int{}, queue: make(chan model.Extent, maxQueuedPrefetches)},
+		dirtyChunks:    make(chan dirtyChunk, maxQueuedWritebacks),
 		files:          map[model.Extent]*chunkfile.File{},
 	}
 	for _, directory := range []string{c.getFileDirectory(), c.getTemporaryDirectory()} {
@@ -78,6 +80,7 @@ func Open(config Config) (*Cache, error) {
 	c.registerPeerMethods()
 	c.background.Go(c.runSweeps)
 	c.background.Go(c.runPrefetches)
+	c.background.Go(c.runWriteback)
 	return c, nil
 }
 

@@ -95,6 +95,7 @@ func (c *Cache) fillChunk(ctx context.Context, extent model.Extent, index int, s
 		}
 		filledBytes.Add(float64(len(chunk.Data)))
 		c.addStoredBytes(int64(len(chunk.Data)))
+		c.queueWriteback(extent, index)
 		return nil
 	}
 	self, peer := c.config.Network.Self(), c.chooseChunkPeer(extent, index)

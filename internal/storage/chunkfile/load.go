@@ -185,6 +185,11 @@ func (f *File) storeChunk(index int, chunk Chunk) error {
 	return nil
 }
 
+// WriteBackChunk passes the dirty pages of a chunk to the device and waits for it. The chunk does not become durable.
+func (f *File) WriteBackChunk(index int) error {
+	return syncRange(f.file, int64(index)*ChunkBytes, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
 // WaitForChunk implements Source.
 func (f *File) WaitForChunk(ctx context.Context, index int) error {
 	return f.Load(ctx, index, index+1)

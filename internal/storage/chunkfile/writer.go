@@ -148,8 +148,11 @@ func (w *Writer) Finish() error {
 	if err := errors.Join(w.endChunk(), w.table.moveTo(w.file)); err != nil {
 		return err
 	}
-	_, err := w.file.Write(encodeTrailer(w.size, w.checksums))
-	return err
+	if _, err := w.file.Write(encodeTrailer(w.size, w.checksums)); err != nil || w.dirtyBytes > 0 {
+		return err
+	}
+	// Otherwise the ends of many short files would add up to a burst.
+	return syncRange(w.file, w.writebackOffset, 0, unix.SYNC_FILE_RANGE_WRITE)
 }
 
 // Close closes the file and removes it unless it has been renamed. It is idempotent.
