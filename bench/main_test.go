@@ -20,7 +20,7 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
-	m.Run()
+	testcluster.RunTests(m)
 }
 
 func runBench(t *testing.T, arguments ...string) (string, error) {

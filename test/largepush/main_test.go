@@ -1,0 +1,9 @@
+package largepush
+
+import (
+	"testing"
+
+	"gitfleet/test/testcluster"
+)
+
+func TestMain(m *testing.M) { testcluster.RunTests(m) }

@@ -1,0 +1,9 @@
+package upgrade
+
+import (
+	"testing"
+
+	"gitfleet/test/testcluster"
+)
+
+func TestMain(m *testing.M) { testcluster.RunTests(m) }
