@@ -164,7 +164,7 @@ func (n *node) startWorkers() (err error) {
 	n.workerMux = transport.NewMux()
 	n.cache.RegisterWorkerMethods(n.workerMux)
 	config := worker.Config{
-		DataDirectory: n.config.DataDirectory, Mux: n.workerMux,
+		DataDirectory: n.config.DataDirectory, ExtentDirectories: n.cache.GetWriterDirectories(), Mux: n.workerMux,
 		Counts: n.memory.workers, ActorsPerWorker: n.config.ActorsPerWorker,
 	}
 	if n.config.UseCgroups {

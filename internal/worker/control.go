@@ -3,6 +3,7 @@ package worker
 import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -22,10 +23,11 @@ const (
 )
 
 type settings struct {
-	DataDirectory  string
-	SpillDirectory string
-	Exclusive      bool
-	MaxActors      int
+	DataDirectory     string
+	SpillDirectory    string
+	ExtentDirectories chunkcache.WriterDirectories
+	Exclusive         bool
+	MaxActors         int
 }
 
 type evictRequest struct {

@@ -20,12 +20,15 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/worker/cgroup"
 )
 
 // Config configures a Pool.
 type Config struct {
 	DataDirectory string
+	// ExtentDirectories receive the files that workers write for the node's chunk cache and file store.
+	ExtentDirectories chunkcache.WriterDirectories
 	// Mux serves the methods that workers call on their node.
 	Mux *transport.Mux
 	// Counts is a result of ComputeCounts.
@@ -51,7 +54,10 @@ type Pool struct {
 
 // NewPool starts the shared workers.
 func NewPool(config Config) (*Pool, error) {
-	base := settings{DataDirectory: config.DataDirectory, SpillDirectory: filepath.Join(config.DataDirectory, "spill"), MaxActors: config.ActorsPerWorker}
+	base := settings{
+		DataDirectory: config.DataDirectory, SpillDirectory: filepath.Join(config.DataDirectory, "spill"),
+		ExtentDirectories: config.ExtentDirectories, MaxActors: config.ActorsPerWorker,
+	}
 	if err := cmp.Or(os.RemoveAll(base.SpillDirectory), os.MkdirAll(base.SpillDirectory, 0o700)); err != nil {
 		return nil, err
 	}

@@ -15,10 +15,17 @@ const (
 	exclusiveQuantum = 2 * time.Second
 )
 
-// exclusiveQueues separates the calls that need an exclusive worker. A call waits only for calls
-// of a queue further down, on any node, so the queues cannot deadlock.
+// exclusiveQueues separates the calls that need an exclusive worker. The queues form four levels.
+// A call waits only for calls of a lower level, on any node, so the queues cannot deadlock.
 type exclusiveQueues struct {
-	upload, content, fetch, write, derive, deriveLeaf, database *scheduler.Queue
+	// The calls on actors never wait for each other. They are separate so that one kind cannot starve another.
+	upload, content, fetch, write *scheduler.Queue
+	// derive builds reachable sets, which wait for change tables.
+	derive *scheduler.Queue
+	// deriveLeaf builds clones and change tables, which wait for layers and row extents.
+	deriveLeaf *scheduler.Queue
+	// database exports layers and writes or verifies databases. Its calls wait for no worker.
+	database *scheduler.Queue
 }
 
 func newExclusiveQueues(heavyCallCount int) exclusiveQueues {

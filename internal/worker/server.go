@@ -59,13 +59,14 @@ func Run() error {
 		})
 	}
 	host := actor.NewHost(actor.Config{
-		DataDirectory:    config.DataDirectory,
-		SpillDirectory:   config.SpillDirectory,
-		Node:             node,
-		WaitForOutput:    waitForOutput,
-		Quota:            calls,
-		MaxResidentBytes: getBudget(config.Exclusive).residentBytes,
-		MaxActors:        config.MaxActors,
+		DataDirectory:     config.DataDirectory,
+		SpillDirectory:    config.SpillDirectory,
+		ExtentDirectories: config.ExtentDirectories,
+		Node:              node,
+		WaitForOutput:     waitForOutput,
+		Quota:             calls,
+		MaxResidentBytes:  getBudget(config.Exclusive).residentBytes,
+		MaxActors:         config.MaxActors,
 	})
 	registerActorMethods(mux, host, threads)
 	registerControlMethods(mux, host)

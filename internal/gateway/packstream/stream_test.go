@@ -42,7 +42,7 @@ func newFixture(t testing.TB) *fixture {
 		require.NoError(t, err)
 		t.Cleanup(cache.Close)
 		cache.RegisterWorkerMethods(network.Mux())
-		return cache, chunkcache.NewClient(network.Mux())
+		return cache, chunkcache.NewClient(network.Mux(), cache.GetWriterDirectories())
 	}
 	gateway, _ := startNode(1)
 	origin, client := startNode(2)

@@ -115,6 +115,28 @@ func TestServeStoredPushes_convertsRefDeltasWithinOnePush(t *testing.T) {
 	require.Less(t, len(data), len(push.Pack), "an offset is shorter than an id")
 }
 
+// The node calls ServeStoredPushes outside a worker's memory limit.
+func TestServeStoredPushes_inflatesNoObject(t *testing.T) {
+	s, pushes := newPushedServer(t)
+	var erased []uploadpack.StoredPush
+	for number, push := range pushes {
+		push.Pack = slices.Clone(push.Pack)
+		index := s.store.ListPacks()[number+1].Index
+		for position := range index.Len() {
+			entry := index.GetEntry(position)
+			clear(push.Pack[entry.Offset+int64(entry.HeaderLength) : entry.Offset+entry.Length])
+		}
+		erased = append(erased, push)
+	}
+	for _, newest := range pushes {
+		body := encodeFetch("thin-pack", "ofs-delta", "want "+newest.Commit.String(), "have "+pushes[0].Parent.String())
+		expected, _ := uploadpack.ServeStoredPushes(pushes, object.SHA1, body, true)
+		actual, isServed := uploadpack.ServeStoredPushes(erased, object.SHA1, body, true)
+		require.True(t, isServed)
+		require.Len(t, s.encodePack(actual.Plan), len(s.encodePack(expected.Plan)))
+	}
+}
+
 func FuzzServeStoredPushes(f *testing.F) {
 	_, pushes := newPushedServer(f)
 	want, have := "want "+pushes[2].Commit.String(), "have "+pushes[0].Commit.String()

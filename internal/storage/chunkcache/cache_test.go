@@ -52,7 +52,7 @@ func startNodes(t *testing.T, nodeCount int) []testNode {
 		t.Cleanup(cache.Close)
 		mux := transport.NewMux()
 		cache.RegisterWorkerMethods(mux)
-		nodes = append(nodes, testNode{Cache: cache, client: NewClient(mux)})
+		nodes = append(nodes, testNode{Cache: cache, client: NewClient(mux, cache.GetWriterDirectories())})
 	}
 	return nodes
 }

@@ -15,11 +15,25 @@ const localDirtyBytes = 12 << 20
 
 // Client gives a worker access to extents. Only control messages go through the node.
 type Client struct {
-	node transport.Endpoint
+	node        transport.Endpoint
+	directories WriterDirectories
 }
 
-// NewClient returns a client of the node that called RegisterWorkerMethods.
-func NewClient(node transport.Endpoint) *Client { return &Client{node: node} }
+// WriterDirectories locates the unfinished files of node-local and of durable extents.
+type WriterDirectories struct{ Local, Durable string }
+
+func (d WriterDirectories) selectDirectory(id model.ExtentID) string {
+	if isNodeLocal(id) {
+		return d.Local
+	}
+	return d.Durable
+}
+
+// NewClient returns a client of the node that called RegisterWorkerMethods. directories is
+// the result of that node's GetWriterDirectories.
+func NewClient(node transport.Endpoint, directories WriterDirectories) *Client {
+	return &Client{node: node, directories: directories}
+}
 
 // Writer writes a new extent without buffering. If its process ends before Commit, the
 // node removes the file.
@@ -48,11 +62,7 @@ func (c *Client) CreateLocal(ctx context.Context, shared bool) (*Writer, error) 
 }
 
 func (c *Client) createWriter(ctx context.Context, id model.ExtentID, dirtyBytes int64) (*Writer, error) {
-	response, err := createMethod.Call(ctx, c.node, &createRequest{ID: id})
-	if err != nil {
-		return nil, err
-	}
-	file, err := chunkfile.NewWriter(response.Directory, dirtyBytes)
+	file, err := chunkfile.NewWriter(c.directories.selectDirectory(id), dirtyBytes)
 	if err != nil {
 		return nil, err
 	}

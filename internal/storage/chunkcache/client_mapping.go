@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 )
 
@@ -65,6 +66,17 @@ func (m *mapping) verifyContent(maxAge time.Duration) error {
 	}
 	m.verifiedAt = time.Now()
 	return nil
+}
+
+// OpenMapped is Open followed by Map, with one call to the node instead of two.
+func (c *Client) OpenMapped(extent model.Extent) (*File, []byte, error) {
+	f := &File{node: c.node, extent: extent}
+	data, err := f.Map()
+	if err != nil {
+		_ = f.Close()
+		return nil, nil, err
+	}
+	return f, data, nil
 }
 
 // Map loads and verifies the whole extent and returns a read-only mapping, which is valid until Close.

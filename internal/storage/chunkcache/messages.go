@@ -17,7 +17,6 @@ var (
 var (
 	loadMethod   = transport.NewMethod[loadRequest, loadResponse](50)
 	followMethod = transport.NewMethod[followRequest, followResponse](51)
-	createMethod = transport.NewMethod[createRequest, createResponse](52)
 	commitMethod = transport.NewMethod[commitRequest, model.Extent](53)
 )
 
@@ -57,15 +56,7 @@ type followResponse struct {
 	Complete bool
 }
 
-type createRequest struct {
-	ID model.ExtentID
-}
-
-type createResponse struct {
-	Directory string
-}
-
-// commitRequest names a finished file in the directory of the createResponse.
+// commitRequest names a finished file in one of the WriterDirectories.
 type commitRequest struct {
 	Extent   model.Extent `msg:"Blob"`
 	FileName string

@@ -17,9 +17,6 @@ func (c *Cache) RegisterWorkerMethods(mux *transport.Mux) {
 		progress, err := c.config.Store.WaitForBytes(ctx, request.ID, request.Offset)
 		return (*followResponse)(&progress), err
 	})
-	createMethod.Handle(mux, func(_ context.Context, request *createRequest) (*createResponse, error) {
-		return &createResponse{Directory: c.getWriterDirectory(request.ID)}, nil
-	})
 }
 
 func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResponse, error) {
@@ -44,16 +41,14 @@ func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResp
 	return &loadResponse{Path: file.Path(), Inode: file.Inode(), Loaded: loaded}, nil
 }
 
-func (c *Cache) getWriterDirectory(id model.ExtentID) string {
-	if isNodeLocal(id) {
-		return c.getTemporaryDirectory()
-	}
-	return c.config.Store.GetTemporaryDirectory()
+// GetWriterDirectories returns the directories in which a Client creates files.
+func (c *Cache) GetWriterDirectories() WriterDirectories {
+	return WriterDirectories{Local: c.getTemporaryDirectory(), Durable: c.config.Store.GetTemporaryDirectory()}
 }
 
 func (c *Cache) handleCommit(_ context.Context, request *commitRequest) (*model.Extent, error) {
 	extent := request.Extent
-	path := filepath.Join(c.getWriterDirectory(extent.ID), filepath.Base(request.FileName))
+	path := filepath.Join(c.GetWriterDirectories().selectDirectory(extent.ID), filepath.Base(request.FileName))
 	if !isNodeLocal(extent.ID) {
 		return &extent, c.config.Store.Install(extent.ID, path)
 	}

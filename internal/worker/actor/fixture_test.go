@@ -109,7 +109,10 @@ func (n *testNode) readRows(_ context.Context, request *chunkcache.RowsRequest) 
 }
 
 func (n *testNode) restartHosts() {
-	config := Config{DataDirectory: n.directory, SpillDirectory: n.directory, Node: n.mux, WaitForOutput: func() {}, MaxResidentBytes: 32 << 20}
+	config := Config{
+		DataDirectory: n.directory, SpillDirectory: n.directory, ExtentDirectories: n.cache.GetWriterDirectories(),
+		Node: n.mux, WaitForOutput: func() {}, MaxResidentBytes: 32 << 20,
+	}
 	n.exclusiveHost = NewHost(config)
 	config.Quota = quota.NewPool(func(int) {})
 	n.host = NewHost(config)

@@ -23,6 +23,8 @@ type Config struct {
 	// DataDirectory contains the node's databases. SpillDirectory is for temporary files.
 	DataDirectory  string
 	SpillDirectory string
+	// ExtentDirectories receive the files of new extents.
+	ExtentDirectories chunkcache.WriterDirectories
 	// Node serves the worker-to-node methods of actorapi and chunkcache.
 	Node transport.Endpoint
 	// WaitForOutput blocks while earlier responses occupy too much memory.
@@ -67,7 +69,7 @@ func NewHost(config Config) *Host {
 		quota:         config.Quota,
 		node:          config.Node,
 		waitForOutput: config.WaitForOutput,
-		extents:       chunkcache.NewClient(config.Node),
+		extents:       chunkcache.NewClient(config.Node, config.ExtentDirectories),
 		objects:       objects,
 		derived:       newDerivedCache(),
 		resident:      newResidentSet(config, objects),

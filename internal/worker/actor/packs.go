@@ -66,7 +66,7 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	if stored.IsInline() {
 		return openInlinePack(stored)
 	}
-	index, indexFile, err := h.openIndex(ctx, stored)
+	index, indexFile, err := h.openIndex(stored)
 	if err != nil {
 		return nil, fmt.Errorf("open the index of pack %s: %w", stored.DataExtent.ID, err)
 	}
@@ -81,24 +81,20 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	return opened, nil
 }
 
-func (h *Host) openIndex(ctx context.Context, stored *layer.Pack) (*pack.Index, *chunkcache.File, error) {
+func (h *Host) openIndex(stored *layer.Pack) (*pack.Index, *chunkcache.File, error) {
 	if stored.IndexExtent != nil {
-		return h.mapIndex(ctx, *stored.IndexExtent)
+		return h.mapIndex(*stored.IndexExtent)
 	}
 	index, err := pack.ParseIndex(stored.Index)
 	return index, nil, err
 }
 
-func (h *Host) mapIndex(ctx context.Context, extent model.Extent) (*pack.Index, *chunkcache.File, error) {
-	file, err := h.extents.Open(ctx, extent)
+func (h *Host) mapIndex(extent model.Extent) (*pack.Index, *chunkcache.File, error) {
+	file, data, err := h.extents.OpenMapped(extent)
 	if err != nil {
 		return nil, nil, err
 	}
-	var index *pack.Index
-	data, err := file.Map()
-	if err == nil {
-		index, err = pack.ParseIndex(data)
-	}
+	index, err := pack.ParseIndex(data)
 	if err != nil {
 		closeExtentFile(file)
 		return nil, nil, err

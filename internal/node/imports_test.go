@@ -1,0 +1,55 @@
+package node
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// listImports maps each package that matches patterns to the paths in field, which is Imports or
+// Deps. All paths are relative to internal.
+func listImports(t *testing.T, field string, patterns ...string) map[string][]string {
+	command := exec.Command("go", append([]string{"list", "-f", `{{.ImportPath}} {{join .` + field + ` " "}}`}, patterns...)...)
+	command.Dir = ".."
+	output, err := command.Output()
+	require.NoError(t, err)
+	imports := map[string][]string{}
+	for line := range strings.Lines(strings.ReplaceAll(string(output), "gitfleet/internal/", "")) {
+		paths := strings.Fields(line)
+		imports[paths[0]] = paths[1:]
+	}
+	require.NotEmpty(t, imports)
+	return imports
+}
+
+func TestImports_keepObjectWorkInWorkers(t *testing.T) {
+	// Package owner calls uploadpack.ServeStoredPushes, which copies entries without inflating them.
+	allowed := map[string]string{"shard/owner": "git/uploadpack"}
+	objectPackages := []string{
+		"git/inflate", "git/ingest", "git/odb", "git/repack", "git/revision", "git/revwalk", "git/uploadpack", "git/visibility",
+		"worker/actor", "worker/content",
+	}
+	for name, imports := range listImports(t, "Imports", "./cluster/...", "./gateway/...", "./node/...", "./shard/...", "./snapshot", "./storage/...") {
+		for _, imported := range imports {
+			require.False(t, slices.Contains(objectPackages, imported) && allowed[name] != imported, "%s imports %s", name, imported)
+		}
+	}
+}
+
+func TestImports_separateThePartsOfAShard(t *testing.T) {
+	dependencies := listImports(t, "Deps", "./shard/...", "./snapshot")
+	for name, forbidden := range map[string][]string{
+		"shard/catalog": {"cluster/transport", "shard/catalogdb"},
+		"shard/replica": {"shard/owner", "snapshot", "cluster/router"},
+		"shard/owner":   {"snapshot"},
+		"snapshot":      {"shard/owner", "shard/replica", "shard/catalog"},
+	} {
+		require.NotEmpty(t, dependencies[name], name)
+		for _, imported := range forbidden {
+			require.NotContains(t, dependencies[name], imported, name)
+		}
+	}
+}
