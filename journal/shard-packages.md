@@ -50,3 +50,8 @@ A builder in another worker loads the layer, the index and the pack again.
   Sending those fetches to the actor costs [11% of the main job's CPU](shortcuts.md).
 - **Replay of effects for exported layers.** It decodes refs and copies packs as bytes, four replays at a time.
   See [layer-distribution.md](layer-distribution.md).
+
+## Speed
+
+Four clusters of four nodes ran [time-sliced](fleet-scenario.md#method) sessions with TLS on a busy guest. Two of 38277f6,
+before the new layout and the split, needed 1,443 and 1,463 µs an operation. Two of 7316f04 needed 1,423 and 1,448.
