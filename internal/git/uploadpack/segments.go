@@ -24,7 +24,7 @@ const (
 	maxKeptRangeCount = 8192
 	// A range of a shared spool is kept from minSharedRangeBytes, while there are fewer than
 	// maxSharedSegmentCount segments. That leaves a response room for the segments of a fork's own objects.
-	minSharedRangeBytes   = 16 << 10
+	minSharedRangeBytes   = 6 << 10
 	maxSharedSegmentCount = 768
 )
 
