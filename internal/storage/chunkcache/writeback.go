@@ -1,8 +1,6 @@
 package chunkcache
 
 import (
-	"log/slog"
-
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 )
@@ -34,15 +32,19 @@ func (c *Cache) runWriteback() {
 	for {
 		select {
 		case chunk := <-c.dirtyChunks:
-			if file := c.acquireExisting(chunk.extent); file != nil {
-				// Reads detect a chunk that the device has lost, and fetch it again.
-				if err := file.WriteBackChunk(chunk.index); err != nil {
-					slog.Debug("write back a cached chunk", "extent", chunk.extent.ID, "index", chunk.index, "error", err)
-				}
-				file.Release()
-			}
+			c.writeBackChunk(chunk)
 		case <-c.lifetime.Done():
 			return
 		}
+	}
+}
+
+// writeBackChunk takes no reference to the file, because that would count as a use and delay its eviction.
+func (c *Cache) writeBackChunk(chunk dirtyChunk) {
+	c.mutex.Lock()
+	file := c.files[chunk.extent]
+	c.mutex.Unlock()
+	if file != nil {
+		_ = file.WriteBackChunk(chunk.index) // A read detects a chunk that the device has lost, and fetches it again.
 	}
 }

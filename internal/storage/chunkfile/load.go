@@ -185,7 +185,8 @@ func (f *File) storeChunk(index int, chunk Chunk) error {
 	return nil
 }
 
-// WriteBackChunk passes the dirty pages of a chunk to the device and waits for it. The chunk does not become durable.
+// WriteBackChunk passes the dirty pages of a chunk to the device and waits for it. The chunk does not become
+// durable. The caller needs no reference: the call fails if the file has been closed.
 func (f *File) WriteBackChunk(index int) error {
 	return syncRange(f.file, int64(index)*ChunkBytes, ChunkBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }

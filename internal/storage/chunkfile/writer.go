@@ -132,7 +132,14 @@ func (w *Writer) startWriteback() error {
 
 // syncRange only paces writeback, so a kernel without the system call is not an error.
 func syncRange(file *os.File, offset, length int64, flags int) error {
-	err := unix.SyncFileRange(int(file.Fd()), offset, length, flags)
+	connection, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// Control keeps the descriptor open during a concurrent Close.
+	if closedErr := connection.Control(func(descriptor uintptr) { err = unix.SyncFileRange(int(descriptor), offset, length, flags) }); closedErr != nil {
+		return closedErr
+	}
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}
