@@ -55,3 +55,17 @@ throttled: in one of two runs, push p99 was 101 ms instead of 42. The queue now 
 and a half times the usual number of the others. Three alternating runs on 4 vCPUs then gave 9,098, 7,601 and 7,810
 operations/s, against 9,187, 8,287 and 7,034 without a throttle. The other version waited 4 s before it declared overload if
 busy repositories were queued. Forks always are, so `overload` had a push p99 of 6.5 s; two runs without that rule gave 3.2 s, on a much busier machine, and 242 ms.
+
+## At half of the peak
+
+On 4 vCPUs at 3,300 operations/s, tenants with few and costly requests still got the main job refused.
+
+- **They raised the usual number of other requests,** by making those slow, and so were no flood. Requests that take three times
+  as long as the others are now a flood in any number, and that number does not rise meanwhile.
+- **One slot was too many** for requests of 100 ms. At its narrowest, the queue now pauses after each costly one.
+- **A stall made 500 sessions busy,** and they then shared one slot with the tenant. The queue now keeps a slot for every four
+  repositories that have only just become busy.
+- **Content calls did their harm before they were detected.** They now always pass the queue, like large pushes. That alone took
+  `many-file-commits` from a p99 of 1.9 s to 104 ms.
+- **Overload was declared while the main job caught up.** A backlog may now last 5 s if busy repositories ask for a quarter of
+  the slots, which the main job's forks did not in `overload`. That replaced 4,000 refusals by latency.

@@ -39,18 +39,18 @@ func newSharedWorker(processes *supervisor, config settings, isPermanent bool, u
 		databaseCalls: newSharedBudget("shared-database", quota.MaxDatabaseCalls, quota.DatabaseRequestsBytes),
 		throttle: scheduler.NewThrottle(usage, scheduler.Config{
 			Name: "shared-busy", Capacity: quota.MaxActorCalls, MaxWaiting: maxQueueLength, Timeout: queueTimeout, Quantum: busyCallQuantum,
-		}, computeBusyCallCount),
+		}, computeBusyLimits),
 	}
 }
 
-func computeBusyCallCount(window scheduler.ThrottleWindow) int64 {
+func computeBusyLimits(window scheduler.ThrottleWindow) scheduler.ThrottleLimits {
 	switch {
 	case !window.IsMixed:
-		return quota.MaxActorCalls
-	case !window.IsFlooded():
-		return window.UsualCount + maxBusyCallCount
+		return scheduler.ThrottleLimits{Capacity: quota.MaxActorCalls}
+	case !window.IsFlooded:
+		return scheduler.ThrottleLimits{Capacity: window.UsualCount + maxBusyCallCount}
 	default:
-		return maxBusyCallCount
+		return scheduler.ThrottleLimits{Capacity: maxBusyCallCount}
 	}
 }
 

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -11,8 +10,8 @@ import (
 )
 
 const (
-	// While the others are slow and the processors contended, busy repositories together keep one in slotsPerBusySlot of the slots in use.
-	slotsPerBusySlot = 16
+	// A stall makes many ordinary repositories busy for a moment. A slot for every sharesPerBusySlot lets them catch up.
+	sharesPerBusySlot = 4
 	// minIdleBusySlots is the capacity that the first busy repositories find.
 	minIdleBusySlots = 4
 	// A request that holds the throttle for busyQuantum is waiting in a queue of its owner.
@@ -28,31 +27,31 @@ type busyController struct {
 	slots *scheduler.Queue
 	// isContended reports whether work has waited for a processor since its last call.
 	isContended func() bool
-	mutex       sync.Mutex
 }
 
 func newThrottle(slots *scheduler.Queue, isContended func() bool) *scheduler.Throttle {
 	config := scheduler.Config{Name: "busy", Capacity: maxSlots, MaxWaiting: maxBacklog, Timeout: time.Minute, Quantum: busyQuantum}
-	return scheduler.NewThrottle(scheduler.NewUsageMeter(), config, (&busyController{slots: slots, isContended: isContended}).computeCapacity)
+	return scheduler.NewThrottle(scheduler.NewUsageMeter(), config, (&busyController{slots: slots, isContended: isContended}).computeLimits)
 }
 
-// computeCapacity always leaves a part of the slots to the others, which then wait in no backlog.
-func (c *busyController) computeCapacity(window scheduler.ThrottleWindow) int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	limit := max(c.slots.GetCapacity()*7/8, 1)
+// computeLimits always leaves a part of the slots to the others, which then wait in no backlog.
+func (c *busyController) computeLimits(window scheduler.ThrottleWindow) (limits scheduler.ThrottleLimits) {
+	minCapacity := max(window.WaitingShareCount/sharesPerBusySlot, 1)
 	// Reading in each window of a flood keeps the meter's interval short.
-	isContended := window.IsMixed && window.IsFlooded() && c.isContended()
-	switch heldSlots, _ := c.slots.GetUsage(); {
+	switch isContended := window.IsMixed && window.IsFlooded && c.isContended(); {
 	case !window.IsMixed:
-		return limit
-	case !window.IsFlooded():
-		return min(window.UsualCount+minIdleBusySlots, limit)
+		limits.Capacity = maxSlots
+	case !window.IsFlooded:
+		limits.Capacity = window.UsualCount + minIdleBusySlots
 	case window.IsSlow && isContended:
-		return min(max(min(window.Capacity, window.HeldUnits)/2, heldSlots/slotsPerBusySlot, 1), limit)
+		limits.Capacity, limits.IsPausing = min(window.Capacity, window.HeldUnits)/2, window.Capacity <= minCapacity
+	case window.HasPause:
+		limits.Capacity, limits.IsPausing = window.Capacity, true
 	default:
-		return min(min(window.Capacity, window.HeldUnits+minIdleBusySlots)*5/4+1, limit)
+		limits.Capacity = min(window.Capacity, window.HeldUnits+minIdleBusySlots)*5/4 + 1
 	}
+	limits.Capacity = max(min(max(limits.Capacity, minCapacity), c.slots.GetCapacity()*7/8), 1)
+	return limits
 }
 
 // contentionMeter reads the idle time of the processors, and the runtime's scheduling delay. That delay

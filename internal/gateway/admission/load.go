@@ -36,6 +36,10 @@ const (
 	overloadWait     = 25 * time.Millisecond
 	burstDuration    = time.Second
 	recoveryDuration = time.Second
+	// If busy repositories ask for one slot in slotsPerFloodRequest, a backlog is what they left before
+	// they were detected, and may last for floodBurstDuration.
+	slotsPerFloodRequest = 4
+	floodBurstDuration   = 5 * time.Second
 	// Under overload, handshakes are refused while the scheduling delay exceeds maxHandshakeDelay, or
 	// more than one operation in admissionsPerRefusal is refused after its handshake.
 	admissionsPerRefusal = 8
@@ -72,10 +76,10 @@ type loadController struct {
 	// shedFraction holds the bits of the fraction of connections that AdmitHandshake refuses.
 	shedFraction atomic.Uint64
 
-	mutex                         sync.Mutex
-	slots                         int64
-	quantum                       time.Duration
-	lastShortBacklog, lastRefusal time.Duration
+	mutex                                    sync.Mutex
+	slots                                    int64
+	quantum                                  time.Duration
+	lastShortBacklog, lastRefusal, lastFlood time.Duration
 }
 
 func newLoadController(queue, content *scheduler.Queue, throttle *scheduler.Throttle, minSlots, maxSlots int64) *loadController {
@@ -153,10 +157,17 @@ func (l *loadController) advanceWindow() {
 	if wasIdle || 2*backlogged <= admitted+refused {
 		l.lastShortBacklog = now
 	}
+	if l.throttle.GetDemand()*slotsPerFloodRequest >= l.slots {
+		l.lastFlood = now
+	}
+	allowedDuration := burstDuration
+	if l.lastFlood > 0 && now-l.lastFlood < burstDuration {
+		allowedDuration = floodBurstDuration
+	}
 	if refused > 0 && !wasIdle {
 		l.lastRefusal = now
 	}
-	isOverloaded := now-l.lastShortBacklog > burstDuration || l.lastRefusal > 0 && now-l.lastRefusal < recoveryDuration
+	isOverloaded := now-l.lastShortBacklog > allowedDuration || l.lastRefusal > 0 && now-l.lastRefusal < recoveryDuration
 	shedFraction := 0.0
 	if l.isHandshakeFiltered.Load() && !wasIdle && (isOverloaded || l.shedFraction.Load() != 0) {
 		shedFraction = l.adaptShedFraction(admitted, refused, delay)

@@ -65,13 +65,14 @@ func (t *Reservation) EnterUpload(ctx context.Context, isLong bool) error {
 
 // acquireSlot passes the throttle first, so that busy repositories cause no backlog in queue.
 func (t *Reservation) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong bool) (err error) {
-	if t.throttle, err = t.controller.load.throttle.Acquire(ctx, t.key, queue == t.controller.uploads); err == nil {
+	isCostly := queue == t.controller.uploads || queue == t.controller.Content
+	if t.throttle, err = t.controller.load.throttle.Acquire(ctx, t.key, isCostly); err == nil {
 		t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
 	}
 	return err
 }
 
-// EnterLoggedUpload precedes EnterUpload for a push of size bytes that travels in the log. Small
+// EnterLoggedUpload follows EnterUpload for a push of size bytes that travels in the log. Small
 // requests wait behind it on the connection to its owner, so few are sent at once. The caller calls end.
 func (t *Reservation) EnterLoggedUpload(ctx context.Context, size int64) (end func(), err error) {
 	permit, err := t.controller.loggedBytes.Acquire(ctx, scheduler.Request{Key: t.key, Size: size})

@@ -139,6 +139,9 @@ func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, sp
 		defer panics.Recover(&push.err, status.OutcomeUnknown)
 		reservation := e.Admission.NewReservation(context.Background(), e.target.Name)
 		defer reservation.Release()
+		if push.err = reservation.EnterUpload(ctx, isLong); push.err != nil {
+			return
+		}
 		if spool == nil {
 			var endUpload func()
 			if endUpload, push.err = reservation.EnterLoggedUpload(ctx, received.Size()); push.err != nil {
@@ -147,10 +150,7 @@ func (e *exchange) startPush(ctx context.Context, received *admission.Buffer, sp
 			defer endUpload()
 		}
 		var rest []byte
-		if push.err = reservation.EnterUpload(ctx, isLong); push.err == nil {
-			push.commands, rest, push.err = loadPush(ctx, &reservation, received)
-		}
-		if push.err != nil {
+		if push.commands, rest, push.err = loadPush(ctx, &reservation, received); push.err != nil {
 			return
 		}
 		request := e.newPushRequest(push.commands)

@@ -22,11 +22,11 @@ type throttledServer struct {
 
 func newThrottledServer() *throttledServer {
 	config := Config{Capacity: 1000, MaxWaiting: Unlimited, Quantum: time.Second}
-	return &throttledServer{turn: make(chan struct{}, 1), Throttle: NewThrottle(NewUsageMeter(), config, func(window ThrottleWindow) int64 {
+	return &throttledServer{turn: make(chan struct{}, 1), Throttle: NewThrottle(NewUsageMeter(), config, func(window ThrottleWindow) ThrottleLimits {
 		if window.IsMixed {
-			return 2
+			return ThrottleLimits{Capacity: 2}
 		}
-		return config.Capacity
+		return ThrottleLimits{Capacity: config.Capacity}
 	})}
 }
 
@@ -100,9 +100,9 @@ func TestThrottleWindow_IsFlooded_notByTheBusiestPartOfALoad(t *testing.T) {
 	for busyCount, isFlooded := range map[int]bool{30: false, 100: true} {
 		synctest.Test(t, func(t *testing.T) {
 			var last ThrottleWindow
-			throttle := NewThrottle(NewUsageMeter(), Config{Capacity: 1000, Quantum: time.Hour}, func(window ThrottleWindow) int64 {
+			throttle := NewThrottle(NewUsageMeter(), Config{Capacity: 1000, Quantum: time.Hour}, func(window ThrottleWindow) ThrottleLimits {
 				last = window
-				return window.Capacity
+				return ThrottleLimits{Capacity: window.Capacity}
 			})
 			for index := range 30 + busyCount {
 				_, err := throttle.Acquire(t.Context(), NewKey(fmt.Sprint("a/", index)), index < busyCount)
@@ -112,9 +112,30 @@ func TestThrottleWindow_IsFlooded_notByTheBusiestPartOfALoad(t *testing.T) {
 				time.Sleep(throttleWindow)
 				throttle.advanceWindow(throttle.usage.getTime())
 			}
-			require.Equal(t, isFlooded, last.IsFlooded())
+			require.Equal(t, isFlooded, last.IsFlooded)
 		})
 	}
+}
+
+func TestThrottlePermit_Release_pausesOnlyAfterCostlyRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := NewThrottle(NewUsageMeter(), Config{Capacity: 1, MaxWaiting: 1, Quantum: time.Hour}, func(ThrottleWindow) ThrottleLimits {
+			return ThrottleLimits{Capacity: 1, IsPausing: true}
+		})
+		time.Sleep(throttleWindow)
+		measureWait := func(duration time.Duration) time.Duration {
+			start := time.Now()
+			permit, err := throttle.Acquire(t.Context(), NewKey("a/b"), true)
+			require.NoError(t, err)
+			defer permit.Release()
+			defer time.Sleep(duration)
+			return time.Since(start)
+		}
+		measureWait(100 * time.Millisecond)
+		require.Equal(t, pauseFactor*100*time.Millisecond, measureWait(time.Minute))
+		require.Equal(t, maxPause, measureWait(time.Millisecond))
+		require.Zero(t, measureWait(time.Millisecond))
+	})
 }
 
 func TestThrottle_Acquire_detectsFloodBeforeItsFirstResponse(t *testing.T) {
