@@ -69,3 +69,7 @@ On 4 vCPUs at 3,300 operations/s, tenants with few and costly requests still got
   `many-file-commits` from a p99 of 1.9 s to 104 ms.
 - **Overload was declared while the main job caught up.** A backlog may now last 5 s if busy repositories ask for a quarter of
   the slots, which the main job's forks did not in `overload`. That replaced 4,000 refusals by latency.
+- **The finding "costly" then narrowed the queue for the main job's hottest sessions** at its peak: one run of two had a push
+  p99 of 217 ms instead of 58. Up to the usual number, repositories that are not persistently busy now skip the queue. Three
+  alternating runs gave 7,518, 6,740 and 8,456 operations/s with a push p99 of 50 to 63 ms, against 7,166, 7,125 and 7,500
+  with 55 to 62 ms without a throttle.

@@ -36,6 +36,8 @@ type Throttle struct {
 	// windowMutex is held while a window ends.
 	windowMutex sync.Mutex
 	statistics  throttleStatistics
+	// Up to usualCount requests of repositories that are not persistently busy skip the queue. skippingCount are running.
+	usualCount, skippingCount atomic.Int64
 	// minPausedDuration is 0 unless the throttle pauses.
 	minPausedDuration atomic.Int64
 }
@@ -59,6 +61,7 @@ type ThrottlePermit struct {
 	throttle   *Throttle
 	permit     Permit
 	repository uint64
+	isSkipping bool
 	// level is that of the repository's bucket at arrival. The request has run since start.
 	arrival, level, start time.Duration
 }
@@ -76,6 +79,9 @@ func (t *Throttle) Acquire(ctx context.Context, key Key, isCostly bool) (acquire
 	}
 	if key.Family = 0; acquired.level > persistentLevel {
 		key.Family = persistentFamily
+	} else if acquired.isSkipping = !isCostly && t.skippingCount.Load() < t.usualCount.Load(); acquired.isSkipping {
+		t.skippingCount.Add(1)
+		return acquired, nil
 	}
 	if acquired.permit, err = t.queue.Acquire(ctx, Request{Key: key}); err != nil {
 		return ThrottlePermit{}, err
@@ -92,6 +98,7 @@ func (t *Throttle) advanceWindow(now time.Duration) {
 	t.windowMutex.Lock()
 	defer t.windowMutex.Unlock()
 	window := t.statistics.endWindow(t.queue)
+	t.usualCount.Store(window.UsualCount)
 	limits := t.computeLimits(window)
 	if !limits.IsPausing {
 		t.minPausedDuration.Store(0)
@@ -121,13 +128,15 @@ func (p *ThrottlePermit) Release() {
 		return
 	}
 	end := t.usage.getTime()
-	if t.statistics.addEnd(p.permit.IsHeld(), end-p.start); !p.permit.IsHeld() {
+	if p.isSkipping {
+		t.skippingCount.Add(-1)
+	} else if t.statistics.addEnd(p.permit.IsHeld(), end-p.start); !p.permit.IsHeld() {
 		t.usage.changeLevel(p.repository, p.start, -runningLevel)
 		t.usage.addRequest(p.repository, p.start, end, 0)
 		return
 	}
 	t.usage.addRequest(p.repository, p.start, end, min(p.level+(end-p.arrival)/throttledTimePerLifetime, busyLevel+maxBusyLifetime))
-	if minDuration := time.Duration(t.minPausedDuration.Load()); minDuration > 0 && end-p.start > minDuration {
+	if minDuration := time.Duration(t.minPausedDuration.Load()); minDuration > 0 && !p.isSkipping && end-p.start > minDuration {
 		if p.level > persistentLevel {
 			t.statistics.hasCostlyRequest.Store(true)
 		}

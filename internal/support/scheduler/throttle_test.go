@@ -117,6 +117,20 @@ func TestThrottleWindow_IsFlooded_notByTheBusiestPartOfALoad(t *testing.T) {
 	}
 }
 
+func TestThrottle_Acquire_brieflyBusyRepositoriesSkipTheQueueUpToTheUsualCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := newThrottledServer()
+		throttle.usualCount.Store(3)
+		for index := range 5 {
+			key := NewKey(fmt.Sprint("a/", index))
+			throttle.usage.changeLevel(key.Repository, 0, busyLevel+minBusyLifetime)
+			_, err := throttle.Acquire(t.Context(), key, false)
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, 2, throttle.GetDemand())
+	})
+}
+
 func TestThrottlePermit_Release_pausesOnlyAfterCostlyRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		throttle := NewThrottle(NewUsageMeter(), Config{Capacity: 1, MaxWaiting: 1, Quantum: time.Hour}, func(ThrottleWindow) ThrottleLimits {
