@@ -106,7 +106,7 @@ func loadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
 	return &tls.Config{
 		Certificates: []tls.Certificate{certificate},
 		// HTTP/2 is not offered: a push relies on the order of the requests in a connection.
-		NextProtos: []string{"http/1.1"},
+		NextProtos: []string{"http/1.1", "http/1.0"},
 		// No git process can use the session ticket of another.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

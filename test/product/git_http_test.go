@@ -1,9 +1,11 @@
 package product
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -120,6 +122,24 @@ func TestClientTLS(t *testing.T) {
 	commit := workTree.CommitFile("large", testcluster.GenerateBytes(1, 3<<20))
 	workTree.RunGit("push", repository.GetAuthenticatedRemote(), "main")
 	require.Equal(t, commit, testcluster.CloneWorkTree(t, repository.GetAuthenticatedRemote(), "--config=http.sslCAInfo="+certificatePath).RunGit("rev-parse", "HEAD"))
+}
+
+func TestClientTLS_negotiatesHTTPVersion(t *testing.T) {
+	t.Parallel()
+	cluster, issuer, _ := startTLSCluster(t)
+	for expected, offered := range map[string][]string{"http/1.0": {"http/1.0"}, "http/1.1": {"h2", "http/1.0", "http/1.1"}} {
+		config := issuer.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+		config.NextProtos = offered
+		conn, err := tls.Dial("tcp", strings.TrimPrefix(cluster.Nodes[0].URL, "https://"), config)
+		require.NoError(t, err)
+		require.Equal(t, expected, conn.ConnectionState().NegotiatedProtocol)
+		_, err = fmt.Fprint(conn, "GET /healthz HTTP/1.0\r\n\r\n")
+		require.NoError(t, err)
+		response, err := io.ReadAll(conn)
+		require.NoError(t, err)
+		require.Contains(t, string(response), " 200 OK\r\n")
+		conn.Close()
+	}
 }
 
 func TestGit_acceptsTokenAsUserName(t *testing.T) {
