@@ -20,7 +20,7 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 		return nil, err
 	}
 	if forPush {
-		r.getRoute(target.FindShard(r.directory.GetShardCount())).committedIndex.Store(response.Index)
+		r.getRoute(target.FindShard(r.directory.GetShardCount())).base.setIndex(response.Index)
 	}
 	return &response.Advertisement, nil
 }

@@ -47,8 +47,8 @@ type Router struct {
 
 // route is what this node last learned about a shard.
 type route struct {
-	leader         atomic.Uint64
-	committedIndex atomic.Uint64
+	leader atomic.Uint64
+	base   baseIndex
 	// termReport is the last answer of a follower, or nil.
 	termReport          atomic.Pointer[model.TermReport]
 	isSearchingReporter atomic.Bool
@@ -119,7 +119,7 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		retryCounter.WithLabelValues(string(failure.Code)).Inc()
 		switch {
 		case failure.Code == status.AttemptExpired:
-			route.committedIndex.Store(failure.Index)
+			route.base.setIndex(failure.Index)
 		case failure.Leader != 0:
 			node = model.NodeID(failure.Leader)
 		default:
@@ -168,7 +168,11 @@ func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send se
 	var unresolved error
 	err := r.tryLeader(ctx, target.FindShard, func(shard model.ShardID, node model.NodeID) error {
 		route := r.getRoute(shard)
-		attempt := model.Attempt{Nonce: rand.Uint64(), BaseIndex: route.committedIndex.Load()}
+		baseIndex, err := r.getBaseIndex(ctx, shard, node)
+		if err != nil {
+			return err
+		}
+		attempt := model.Attempt{Nonce: rand.Uint64(), BaseIndex: baseIndex}
 		response, err := send(r.network.Peer(node), attempt)
 		if status.GetCode(err) == status.OutcomeUnknown {
 			response, unresolved = Call(ctx, r, shardapi.Resolve, &shardapi.ResolveCall{Shard: shard, Attempt: attempt})
@@ -181,7 +185,9 @@ func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send se
 		} else if err != nil {
 			return err
 		}
-		route.committedIndex.Store(response.Index)
+		if response.Index != baseIndex { // The response to a replay only repeats baseIndex.
+			route.base.setIndex(response.Index)
+		}
 		result = response.Result
 		return nil
 	})

@@ -16,11 +16,31 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
+// appliedIndex is what the replica of startRouter answers to GetBaseIndex.
+const appliedIndex = 7
+
 // startRouter returns a router and the methods of the only replica of its only shard.
 func startRouter(t *testing.T) (*Router, *transport.Mux) {
 	cluster := &transporttest.Cluster{Replicas: []model.NodeID{1}}
 	network := cluster.StartNetwork(t, 1)
+	shardapi.GetBaseIndex.Handle(network.Mux(), func(context.Context, *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+		return &shardapi.WriteResponse{Index: appliedIndex}, nil
+	})
 	return New(network, cluster), network.Mux()
+}
+
+func TestDelete_renewsMissingOrExpiredBaseIndex(t *testing.T) {
+	router, mux := startRouter(t)
+	var baseIndexes []uint64
+	shardapi.Delete.Handle(mux, func(_ context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+		baseIndexes = append(baseIndexes, call.Attempt.BaseIndex)
+		return &shardapi.WriteResponse{Index: appliedIndex + 1}, nil
+	})
+	require.NoError(t, router.Delete(t.Context(), shardapi.Target{}, nil))
+	require.NoError(t, router.Delete(t.Context(), shardapi.Target{}, nil))
+	router.getRoute(1).base.expiry.Add(-int64(maxBaseAge))
+	require.NoError(t, router.Delete(t.Context(), shardapi.Target{}, nil))
+	require.Equal(t, []uint64{appliedIndex, appliedIndex + 1, appliedIndex}, baseIndexes)
 }
 
 func TestPush_resolvesUnansweredAttempt(t *testing.T) {

@@ -86,6 +86,14 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
 }
 
+func (l leader) getBaseIndex(context.Context, *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
+	response := new(shardapi.WriteResponse)
+	return response, l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		response.Index = c.GetAppliedIndex()
+		return nil
+	})
+}
+
 func (l leader) resolveAttempt(ctx context.Context, call *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
 	checkBase := func(c *catalog.Catalog) error {
 		if call.Attempt.BaseIndex > c.GetAppliedIndex() {

@@ -95,6 +95,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.Fetch, leader.serveFetch)
 	handleOnLeader(s, shardapi.Upload, leader.uploadSpool)
 	handleOnLeader(s, shardapi.Push, leader.servePush)
+	handleOnLeader(s, shardapi.GetBaseIndex, leader.getBaseIndex)
 	handleOnLeader(s, shardapi.Resolve, leader.resolveAttempt)
 	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)

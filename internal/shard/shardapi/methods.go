@@ -24,6 +24,9 @@ var (
 	IdempotencyRecord = transport.NewMethod[IdempotencyRecordCall, IdempotencyRecordResponse](103).WithTimeout(transport.ShortTimeout)
 )
 
+// GetBaseIndex returns only WriteResponse.Index, and ignores ResolveCall.Attempt. It needs cluster version 2.
+var GetBaseIndex = transport.NewMethod[ResolveCall, WriteResponse](106).WithTimeout(transport.ShortTimeout)
+
 // ListHotRepositories returns the busiest repositories that one node owns.
 var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104).WithTimeout(transport.ShortTimeout)
 
