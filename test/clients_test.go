@@ -63,6 +63,7 @@ func (c gitClient) runOperation(t *testing.T, operation, remote string) {
 }
 
 func TestClients_cloneFetchAndPush(t *testing.T) {
+	t.Parallel()
 	installation := findClientInstallation(t)
 	cluster := testcluster.Start(t, testcluster.Options{})
 	source := gittest.NewRepository(t, object.SHA1)

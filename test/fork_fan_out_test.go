@@ -11,6 +11,7 @@ import (
 
 // Six nodes are the fewest with a cache peer. Whole layers would grow with the square of pushCount.
 func TestFork_movingParentSendsDeltasAndSurvivesLostCaches(t *testing.T) {
+	t.Parallel()
 	const nodeCount, pushCount, fileBytes = 6, 60, 8 << 10
 	cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ShardCount: 12})
 	cluster.WaitUntilBalanced()

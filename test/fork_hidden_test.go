@@ -13,6 +13,7 @@ import (
 
 // The store of a restricted fork finds hidden objects, so each endpoint that takes an id has to check it.
 func TestFork_restRefusesHiddenIDsInEveryParameter(t *testing.T) {
+	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{}).Nodes[0]
 	node.CreateRepository("team/parent")
 	source := testcluster.NewWorkTree(t)

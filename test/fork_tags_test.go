@@ -11,6 +11,7 @@ import (
 )
 
 func TestFork_keepsOnlyTagsOfItsHistory(t *testing.T) {
+	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{}).Nodes[0]
 	node.CreateRepository("team/parent")
 	source := testcluster.NewWorkTree(t)

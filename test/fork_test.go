@@ -47,6 +47,7 @@ func requireHiddenCommit(t *testing.T, node *testcluster.Node, name string, sour
 }
 
 func TestFork_sourceTreeSurvivesDeletedParent(t *testing.T) {
+	t.Parallel()
 	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
 	require.NoError(t, err)
 	for name, test := range map[string]struct{ directory, actorsPerWorker string }{
@@ -76,6 +77,7 @@ func TestFork_sourceTreeSurvivesDeletedParent(t *testing.T) {
 }
 
 func TestFork_sharesNoLaterWrite(t *testing.T) {
+	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{}).Nodes[0]
 	node.CreateRepository("team/parent")
 	source := testcluster.NewWorkTree(t)
@@ -104,6 +106,7 @@ func TestFork_sharesNoLaterWrite(t *testing.T) {
 }
 
 func TestFork_options(t *testing.T) {
+	t.Parallel()
 	node := testcluster.Start(t, testcluster.Options{}).Nodes[0]
 	node.CreateRepository("team/parent")
 	source, content := testcluster.NewWorkTree(t), testcluster.GenerateBytes(1, 10_000)
@@ -148,6 +151,7 @@ func TestFork_options(t *testing.T) {
 }
 
 func TestFork_flattenedChainSurvivesDeletedAncestorsAndCrash(t *testing.T) {
+	t.Parallel()
 	const depth = 2*actorapi.MaxAncestors + 8
 	cluster := testcluster.Start(t, testcluster.Options{})
 	node, source := cluster.Nodes[0], testcluster.NewWorkTree(t)

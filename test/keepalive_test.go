@@ -59,6 +59,7 @@ func startKeepaliveCounter(t *testing.T, remote string, count *atomic.Int64) (pr
 
 // TestClients_acceptKeepalivesDuringPlanning holds every plan until each clone has received a keepalive.
 func TestClients_acceptKeepalivesDuringPlanning(t *testing.T) {
+	t.Parallel()
 	installation, holdPath := findClientInstallation(t), filepath.Join(t.TempDir(), string(failpoint.Planning))
 	node := testcluster.Start(t, testcluster.Options{ConfigureNode: func(node *testcluster.Node) {
 		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(holdPath))

@@ -30,6 +30,7 @@ func startSingleWorkerCluster(t *testing.T, flags ...string) singleWorkerCluster
 	if testcluster.HasRaceDetector() {
 		t.Skip("the race detector multiplies memory use")
 	}
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: append(flags, "--workers=1", "--checkpoint-bytes=33554432")})
 	endpoint, err := gitclient.NewEndpoint(cluster.Nodes[0].URL)
 	require.NoError(t, err)
