@@ -78,7 +78,9 @@ func (t *Throttle) Acquire(ctx context.Context, key Key, isCostly bool) (acquire
 		return acquired, nil
 	}
 	if key.Family = 0; acquired.level > persistentLevel {
-		key.Family = persistentFamily
+		if key.Family = persistentFamily; isCostly {
+			t.statistics.hasCostlyRequest.Store(true)
+		}
 	} else if acquired.isSkipping = !isCostly && t.skippingCount.Load() < t.usualCount.Load(); acquired.isSkipping {
 		t.skippingCount.Add(1)
 		return acquired, nil
@@ -97,7 +99,7 @@ func (t *Throttle) advanceWindow(now time.Duration) {
 	}
 	t.windowMutex.Lock()
 	defer t.windowMutex.Unlock()
-	window := t.statistics.endWindow(t.queue)
+	window := t.statistics.endWindow(t.queue, t.skippingCount.Load())
 	t.usualCount.Store(window.UsualCount)
 	limits := t.computeLimits(window)
 	if !limits.IsPausing {
@@ -135,6 +137,7 @@ func (p *ThrottlePermit) Release() {
 		t.usage.addRequest(p.repository, p.start, end, 0)
 		return
 	}
+	t.advanceWindow(end) // Without arrivals, the waiting requests would keep the limits of an earlier load.
 	t.usage.addRequest(p.repository, p.start, end, min(p.level+(end-p.arrival)/throttledTimePerLifetime, busyLevel+maxBusyLifetime))
 	if minDuration := time.Duration(t.minPausedDuration.Load()); minDuration > 0 && !p.isSkipping && end-p.start > minDuration {
 		if p.level > persistentLevel {

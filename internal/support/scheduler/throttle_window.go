@@ -107,7 +107,7 @@ func (s *throttleStatistics) addEnd(isThrottled bool, duration time.Duration) {
 	}
 }
 
-func (s *throttleStatistics) endWindow(queue *Queue) ThrottleWindow {
+func (s *throttleStatistics) endWindow(queue *Queue, skippingCount int64) ThrottleWindow {
 	window, demand := queue.describeThrottle()
 	window.costlyDuration = max(costlyFactor*s.otherDurations.endWindow(), slowLatency)
 	if s.costlyWindowCount = max(s.costlyWindowCount-1, 0); s.throttledDurations.endWindow() > window.costlyDuration || s.hasCostlyRequest.Swap(false) {
@@ -116,7 +116,7 @@ func (s *throttleStatistics) endWindow(queue *Queue) ThrottleWindow {
 	isCostly, runningCount := demand > 0 && s.costlyWindowCount > 0, s.runningCount.Load()
 	// Throttled requests that are costly or outnumber the others are what makes those accumulate.
 	sample := min(float64(runningCount), 2*s.usualRunningCount+maxSampleExcess)
-	if sample < s.usualRunningCount || demand <= runningCount && !isCostly {
+	if sample < s.usualRunningCount || demand+skippingCount <= runningCount && !isCostly {
 		s.usualRunningCount += (sample - s.usualRunningCount) / averagedWindowCount
 	}
 	window.UsualCount = int64(s.usualRunningCount * 3 / 2)
