@@ -73,3 +73,29 @@ On 4 vCPUs at 3,300 operations/s, tenants with few and costly requests still got
   p99 of 217 ms instead of 58. Up to the usual number, repositories that are not persistently busy now skip the queue. Three
   alternating runs gave 7,518, 6,740 and 8,456 operations/s with a push p99 of 50 to 63 ms, against 7,166, 7,125 and 7,500
   with 55 to 62 ms without a throttle.
+- **Skipping requests raised the usual number,** and a run at 4,092 operations/s had p99s of 2 to 9 s beside `compressible-pushes`,
+  `mid-sized-pushes` and `listings`, and 527 refusals beside `creation-storm`. They now count as its cause. The run below
+  followed at a lower rate, so the gain of that change is not separated from that of the rate.
+
+## Results
+
+    go run ./bench neighbours --files 256 --commits 20 --warmup 3s --duration 4s --server-cpus CPUS --rate RATE
+
+Three nodes with cgroups, one namespace, one run each, on a machine with a load average of 50 to 70. The ratio is the main
+job's p99 beside the tenant divided by that without it. No worker died and no answer was wrong.
+
+| Code, vCPUs, operations/s | Undisturbed p99, ms | Ratios |
+| --- | --- | --- |
+| Final, 4, 3,300 | 12 to 97 | `many-forks` 1.5, `creation-storm` 1.8, `idle-connections` 2.0, `compressible-pushes` 2.7, `shallow-clones` 3.8, `listings` 6.0, `mid-sized-pushes` 7.0, `mid-sized-actors` 162, `ref-churn` 39 with 4,917 refusals, `many-refs` 253 with 534 refusals |
+| Final, 2, 700 | 16 to 186 | `long-ref-names` 0.3, `slow-raw-files` 0.7, `idle-feeds` 1.7, `hidden-haves` 3.1, `fork-chains` 5.1 |
+| Before the last change, 4, 4,092 | 23 to 87 | `invalid-tokens` 0.8, `slow-small-pushes` 0.9, `huge-fetch-requests` 1.2, `token-storm` 1.2, `slow-large-pushes` 1.3, `pipelined-requests` 2.9, `abandoned-requests` 3.3, `restricted-forks` 3.6, `wide-commits` 3.7 |
+| Before the last change, 2, 1,061 | 33 to 1,163 | No refusal beside the other eleven tenants. The machine was too busy for ratios |
+
+The figure for `long-ref-names` says little: at 3,500 operations/s on 4 vCPUs, earlier versions had a p99 of 3 to 5 s beside it.
+
+## What remains
+
+`mid-sized-actors` has a ratio of 4.3 after a warm-up of 18 s, so its stall passes. The guess, for `many-refs` and `ref-churn` too,
+is the checkpoint of many refs: it runs on every replica, at normal priority, after the request that a throttle could have
+delayed. It was not profiled. A flood of cheap requests to many repositories still runs unthrottled for about its first second.
+A client that spreads each repository over several gateways is never persistently busy, and no tenant does that yet.
