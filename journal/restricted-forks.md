@@ -95,4 +95,4 @@ disk, so single runs differ by more than some of these changes.
 
 With the logs off that disk, 4 of 10,470 pushes took more than 50 ms on the servers, instead of 109 of 10,496.
 The wrong guess was that pacing the writes would meet the target of 50 ms. It does not reduce them. What should is a derived pack
-that refers to its neighbor's bytes instead of copying them, or a gateway that relays one without storing it. Neither was built.
+that refers to its neighbor's bytes instead of copying them, or a gateway that relays one without storing it. [batch-writes.md](batch-writes.md) has the first.
