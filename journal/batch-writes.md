@@ -28,9 +28,10 @@ the same disk. So the cache sizes are reliable, and the latencies of neighboring
 | And workers wait for the writeback of each chunk (not kept) | 4.2 | 44, 43, 40 | 46, 55, 78 |
 | The chosen one as committed, alternating with the last two runs of the first row | 4.1 | 47, 48, 40 | 46, 42, 47 |
 | The same for git/git | 3.2 | 47 | 46 |
+| django after later changes to the throttle, at a load average of 18 | 4.2 | 43 | 41 |
 
 Server CPU for each operation was 8.5 to 8.8 ms, against 8.6 to 11.1 ms before. The margin to the target is small: one of the
-five django runs of the chosen design missed it. On vCPUs that other programs saturate, the throttle slows the forks:
+six django runs of the chosen design missed it. On vCPUs that other programs saturate, the throttle slows the forks:
 their p99 was 200 to 530 ms, and the run of 83 s used only 3.3 cores.
 
 These were not built:
@@ -55,5 +56,5 @@ expiring, and is derived again if one is lost.
 ## Five nodes
 
 `burst --push-rate 30` with five nodes on 8 vCPUs has one derived pack, so it writes little. The parent's p99 was 28, 27 and 24 ms
-at a load average of 17 to 32, against 22 ms before these changes. At a load average above 110 it was 34 ms, 55 ms without the
+at a load average of 17 to 32, against 22 and 41 ms before these changes. At a load average above 110 it was 34 ms, 55 ms without the
 throttle, and 50 ms before.
