@@ -20,7 +20,12 @@ func (h *harness) forceRecovery() {
 	if h.damaged != nil {
 		h.emptyDisk()
 	}
-	h.waitForStatus(func(status *api.Cluster) bool { return status.UnderReplicatedShards == 0 && status.Recovery.Balanced })
+	// A member that is ready but not yet live would receive replicas after selectNamesOn.
+	h.waitForStatus(func(status *api.Cluster) bool {
+		return status.UnderReplicatedShards == 0 && status.Recovery.Balanced && !slices.ContainsFunc(status.Nodes, func(node api.Node) bool {
+			return node.State != api.NodeLive && slices.Contains(h.members, h.cluster.GetNode(node.ID))
+		})
+	})
 	replicas := h.getReplicas(pickElement(h, h.load.ListPermanentNames()))
 	h.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	survivor, lost := replicas[0], replicas[1:]
