@@ -2,6 +2,40 @@
 
 [Testing](../docs/testing.md) describes the fault harness and the simulation.
 
+## The last check, on 5c07db8
+
+All runs used virtual machines with 4 or 8 vCPUs. The harness ran with `-rate 250` and cgroups.
+
+| Run | Faults | Operations | Result |
+| --- | --- | --- | --- |
+| Harness, seeds 2309 to 2316, each with half of the 47 kinds | 188 | 1,382,247 | Six passed; 2314 and 2316 failed |
+| Harness, seed 1401 | 47 | 384,131 | Passed |
+| `faultload --rate 300`, 5 machines | Power loss of all 4 times and of one 3 times, 15 partitions, 5 pauses | 152,492 | No violation; longest stall 3.2 s |
+| The same, 3 machines | Power loss of all 3 times and of one 4 times, 15 partitions | 157,253 | No violation; longest stall 2.1 s |
+| Simulation, seeds 2,300,001 to 2,500,000 | | | No violation |
+
+`overload` had 38,894 pushes refused after their pack was sent. The slowest liveness check of the first eight seeds took 8 s.
+Shortly before, the 8 planted bugs of the harness and the 9 patches of the simulation were all caught.
+
+**Seed 2314** reported 61 violations, through an error of the harness. `force-recover` selected the shards that would be rolled
+back while a node was ready but still listed as dead. That node then joined shard 3, which kept its quorum and lost nothing, but
+the checker expected a loss. With shard 3 held to the full promises, the same history has no violation. The fault now waits until
+every member is live.
+
+**Seed 2316** had no violation, but after everything was deleted one replica kept the 16,412-byte database of a fork. The fork had
+expired while that node was killed and restarted in `stale-voter`. **The cause is not known, and it is not fixed.** Only the copy of a
+snapshot removes a database that the catalog no longer names.
+
+## Bugs that seed 1401 found
+
+- A moving shard has four voters. After the loss of one, the other three were full copies, so the status called the shard healthy
+  before the demotion, and a restart at that moment waited for the lost node. The status now counts an unreachable voter.
+- With that fixed, three REST writes got 504 during one broken link. Their gateway had just started, so it sent the base index 0, whose
+  attempt records were gone, and an unanswered attempt could not be resolved. A gateway now asks the leader for an index if its own
+  is older than 30 s. That costs such a write one round trip. A push gets the index with its advertisement.
+
+The runs below precede these fixes.
+
 ## One machine
 
 Seeds 1401, 1542, 1804 and 1805 with `-faults 47 -rate 250` ran on AMD EPYC guests with 8 vCPUs. The last three had
