@@ -23,8 +23,9 @@ the checker expected a loss. With shard 3 held to the full promises, the same hi
 every member is live.
 
 **Seed 2316** had no violation, but after everything was deleted one replica kept the 16,412-byte database of a fork. The fork had
-expired while that node was killed and restarted in `stale-voter`. **The cause is not known, and it is not fixed.** Only the copy of a
-snapshot removes a database that the catalog no longer names.
+expired while that node was killed and restarted in `stale-voter`. **The cause is not confirmed.** Only the transfer of a
+snapshot removes a database that the catalog no longer names. It listed the directory before the copy, during which a checkpoint of
+the previous state could still create one. It now lists it at the installation. That race was found by reading, and not reproduced.
 
 ## Bugs that seed 1401 found
 

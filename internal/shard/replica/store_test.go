@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/worker/repodb"
 )
 
 type ignoringObserver struct{}
@@ -41,6 +42,19 @@ func TestOpen_removesUnfinishedDatabaseCopies(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
 	require.NoFileExists(t, path)
+}
+
+func TestReplica_removeOtherDatabases(t *testing.T) {
+	directory := t.TempDir()
+	r := newTestReplica(t, Config{DataDirectory: directory}, catalog.MemoryStore{})
+	require.NoError(t, repodb.CreateShardDirectory(repodb.GetShardDirectory(directory, r.id)))
+	listed, unlisted := model.NewRepoID(r.id), model.NewRepoID(r.id)
+	for _, id := range []model.RepoID{listed, unlisted} {
+		require.NoError(t, os.WriteFile(repodb.GetPath(directory, id), nil, 0o600))
+	}
+	require.NoError(t, r.removeOtherDatabases([]model.Snapshot{{Repo: listed}}))
+	require.FileExists(t, repodb.GetPath(directory, listed))
+	require.NoFileExists(t, repodb.GetPath(directory, unlisted))
 }
 
 func TestIsComplete_isFalseOnceExtentIsFoundDamaged(t *testing.T) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -67,6 +68,10 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		return multiraft.Position{}, nil, err
 	}
 	install := func() error {
+		// Checkpoints of the previous state create databases until the installation starts.
+		if err := r.removeOtherDatabases(databases); err != nil {
+			slog.Warn("failed to remove the databases that a snapshot lacks", "shard", r.id, "error", err)
+		}
 		r.observer.OnReset()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -94,19 +99,15 @@ func (r *Replica) importCatalog(ctx context.Context, source model.NodeID, visit 
 	return r.rows.ReadExport(response.Body, visit)
 }
 
-// copyDatabases makes the shard's directory hold the given databases and nothing else.
+// copyDatabases makes the shard's directory hold the given databases.
 func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot) error {
 	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
 	if err := repodb.CreateShardDirectory(directory); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(directory)
+	stored, err := listPaths(directory)
 	if err != nil {
 		return err
-	}
-	stored := make(map[string]bool, len(entries))
-	for _, entry := range entries {
-		stored[filepath.Join(directory, entry.Name())] = true
 	}
 	slots := semaphore.NewWeighted(databaseCopyConcurrency)
 	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, snapshot model.Snapshot) error {
@@ -118,6 +119,13 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 	if err != nil {
 		return err
 	}
+	return durable.SyncDirectory(directory)
+}
+
+// removeOtherDatabases removes every file of the shard's directory except the given databases.
+func (r *Replica) removeOtherDatabases(databases []model.Snapshot) error {
+	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	stored, err := listPaths(directory)
 	for _, snapshot := range databases {
 		delete(stored, repodb.GetPath(r.config.DataDirectory, snapshot.Repo))
 	}
@@ -125,6 +133,15 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return errors.Join(err, durable.SyncDirectory(directory))
+}
+
+func listPaths(directory string) (map[string]bool, error) {
+	entries, err := os.ReadDir(directory)
+	paths := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		paths[filepath.Join(directory, entry.Name())] = true
+	}
+	return paths, err
 }
 
 func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, snapshot model.Snapshot) error {
