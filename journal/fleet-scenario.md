@@ -75,7 +75,8 @@ cost is memory, 128 MiB for each 300 active repositories, up to a third of what 
 
 ## What the gains cost
 
-Three plain nodes became slower. The parser and poller that only they used are gone, and they pay for the scheduler,
+Three plain nodes became slower: 374 to 391 µs against 320 to 334 on the quiet guest, before the change of the timer slack, and
+717 to 775 µs against 535 to 580 time-sliced on the busy one, at 7316f04. The parser and poller that only they used are gone, and they pay for the scheduler,
 the memory accounts and the connection limit like everyone else. In their profile `http.ReadRequest` is 3.7%, the
 runtime's poller about 4%, and lingering 1.5%. Their target of 1.55x would need 212 µs, of which sockets, the log and
 the workers alone take about 185.
