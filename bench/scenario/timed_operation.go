@@ -28,8 +28,6 @@ func (r *Run) timeOperation(operation, repository string, perform func(*attempt)
 	if err := a.recordResult(perform(&a)); err != nil {
 		return fmt.Errorf("%s: %w", a.Operation, err)
 	}
-	for _, used := range meter.Update() {
-		r.Recorder.AddServerCPU(a.Operation, used)
-	}
+	r.Recorder.AddServerCPU(a.Operation, meter.Sum())
 	return nil
 }
