@@ -7,8 +7,10 @@ type ClusterVersion uint8
 const (
 	// ClusterVersion1 is the version of release 0b2bdf3, which omits it from every message.
 	ClusterVersion1 ClusterVersion = 1
-	// ClusterVersion2 is described in docs/formats.md.
+	// ClusterVersion2 is the version of release 679e562.
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 is described in docs/formats.md.
+	ClusterVersion3 ClusterVersion = 3
 	// SupportedClusterVersion is the highest version that this release reads.
 	SupportedClusterVersion = ClusterVersion2
 )
