@@ -12,7 +12,7 @@ const (
 	// ClusterVersion3 is described in docs/formats.md.
 	ClusterVersion3 ClusterVersion = 3
 	// SupportedClusterVersion is the highest version that this release reads.
-	SupportedClusterVersion = ClusterVersion2
+	SupportedClusterVersion = ClusterVersion3
 )
 
 // Normalize returns ClusterVersion1 for the zero value of an omitted field, and otherwise v.

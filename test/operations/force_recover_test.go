@@ -236,7 +236,7 @@ func TestForceRecover_restoresDroppedPins(t *testing.T) {
 }
 
 func TestForceRecover_restoresPinsAndRevocationsWhenClusterVersionRises(t *testing.T) {
-	d := startDataLossWith(t, testcluster.GetReleasedExecutable(t))
+	d := startDataLossWith(t, testcluster.GetReleasedExecutable(t, testcluster.LatestRelease))
 	for _, node := range []*testcluster.Node{d.gateway, d.survivor} {
 		node.Command[0] = testcluster.GetExecutable(t)
 	}
@@ -257,11 +257,11 @@ func TestForceRecover_restoresPinsAndRevocationsWhenClusterVersionRises(t *testi
 		d.gateway.Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil)
 	})
 	d.recoverAllShards()
-	require.EqualValues(t, model.ClusterVersion1, d.gateway.GetStatus().ClusterVersion)
+	require.EqualValues(t, model.ClusterVersion2, d.gateway.GetStatus().ClusterVersion)
 	for _, node := range d.lost {
 		testcluster.WaitUntil(t, func() error { return d.gateway.TryCall(http.MethodDelete, getNodePath(node), nil, nil) })
 	}
-	d.WaitForStatus(func(status *api.Cluster) bool { return status.ClusterVersion > int(model.ClusterVersion1) })
+	d.WaitForStatus(func(status *api.Cluster) bool { return status.ClusterVersion > int(model.ClusterVersion2) })
 
 	d.waitForLogLine(fmt.Sprintf(`restored pins.* shard=%d\b`, d.rolledBackShard))
 	require.Equal(t, http.StatusUnauthorized, d.gateway.WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+parent, nil).StatusCode)

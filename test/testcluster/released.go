@@ -11,28 +11,37 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// releasedCommit is the latest release, whose data and nodes this checkout must accept.
-const releasedCommit = "0b2bdf3"
+// The releases, named by their commits.
+const (
+	// FirstRelease wrote cluster version 1. This checkout must open its data after a full stop.
+	FirstRelease = "0b2bdf3"
+	// LatestRelease writes cluster version 2. This checkout must accept its data and its nodes.
+	LatestRelease = "679e562"
+)
 
-// GetReleasedExecutable returns the path of a gitfleet binary of the latest release. It is built
+var releaseBuildMutex sync.Mutex
+
+// GetReleasedExecutable returns the path of a gitfleet binary of release. It is built
 // from the history of this repository, and kept in bin/test.
-func GetReleasedExecutable(t testing.TB) string {
+func GetReleasedExecutable(t testing.TB, release string) string {
 	t.Helper()
-	path, err := buildReleasedExecutable()
+	path, err := buildReleasedExecutable(release)
 	require.NoError(t, err)
 	return path
 }
 
-var buildReleasedExecutable = sync.OnceValues(func() (string, error) {
+func buildReleasedExecutable(release string) (string, error) {
+	releaseBuildMutex.Lock()
+	defer releaseBuildMutex.Unlock()
 	root, err := findModuleRoot()
 	if err != nil {
 		return "", err
 	}
-	path := filepath.Join(root, "bin", "test", "gitfleet-"+releasedCommit)
+	path := filepath.Join(root, "bin", "test", "gitfleet-"+release)
 	if _, err := os.Stat(path); err == nil {
 		return path, nil
 	}
-	source, err := os.MkdirTemp("", "gitfleet-"+releasedCommit)
+	source, err := os.MkdirTemp("", "gitfleet-"+release)
 	if err != nil {
 		return "", err
 	}
@@ -40,13 +49,13 @@ var buildReleasedExecutable = sync.OnceValues(func() (string, error) {
 	// The rename keeps another test package from running a partly written binary.
 	partialPath := fmt.Sprintf("%s.%d", path, os.Getpid())
 	for _, arguments := range [][]string{
-		{"git", "-C", root, "archive", "--output=" + filepath.Join(source, "source.tar"), releasedCommit},
+		{"git", "-C", root, "archive", "--output=" + filepath.Join(source, "source.tar"), release},
 		{"tar", "-C", source, "-xf", filepath.Join(source, "source.tar")},
 		{"go", "build", "-C", source, "-buildvcs=false", "-o", partialPath, "./cmd/gitfleet"},
 	} {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
-			return "", fmt.Errorf("build commit %s, which a shallow clone lacks: %q: %w\n%s", releasedCommit, arguments, err, output)
+			return "", fmt.Errorf("build commit %s, which a shallow clone lacks: %q: %w\n%s", release, arguments, err, output)
 		}
 	}
 	return path, os.Rename(partialPath, path)
-})
+}

@@ -14,7 +14,7 @@ import (
 // requireRefusal starts the released binary as node, and expects it to exit with expectedError.
 func requireRefusal(t *testing.T, node *testcluster.Node, expectedError string) {
 	t.Helper()
-	node.Command[0] = testcluster.GetReleasedExecutable(t)
+	node.Command[0] = testcluster.GetReleasedExecutable(t, testcluster.LatestRelease)
 	node.Start()
 	testcluster.WaitUntil(t, func() error {
 		if node.IsRunning() {
@@ -33,7 +33,7 @@ func TestClusterVersion_newClusterStartsAtSupportedVersion(t *testing.T) {
 	require.EqualValues(t, model.SupportedClusterVersion, status.ClusterVersion)
 	require.EqualValues(t, model.SupportedClusterVersion, status.Nodes[0].SupportedVersion)
 	cluster.KillAll()
-	requireRefusal(t, cluster.Nodes[0], "has format version 2")
+	requireRefusal(t, cluster.Nodes[0], "has format version 3")
 }
 
 func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
@@ -49,12 +49,12 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	}
 	last.Stop()
 	testcluster.WaitUntil(t, func() error {
-		require.EqualValues(t, model.ClusterVersion1, d.node.GetStatus().ClusterVersion)
+		require.EqualValues(t, model.ClusterVersion2, d.node.GetStatus().ClusterVersion)
 		return d.node.TryCall(http.MethodDelete, "/v1/cluster/nodes/"+last.ID, nil, nil)
 	})
 	waitForSupportedVersion(cluster)
 
-	const joinError = "the cluster is at version 2, but the release on node n3 supports only version 1"
+	const joinError = "the cluster is at version 3, but the release on node n3 supports only version 2"
 	requireRefusal(t, last, joinError)
 	last.RemoveData()
 	requireRefusal(t, last, joinError)
@@ -63,5 +63,5 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	last.WaitUntilReady()
 	d.verify(cluster.Nodes...)
 	last.Stop()
-	requireRefusal(t, last, "has format version 2")
+	requireRefusal(t, last, "has format version 3")
 }

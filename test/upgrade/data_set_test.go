@@ -150,7 +150,7 @@ func (d *dataSet) recordResponse(expectedStatus int, sent request) {
 	expected := sendRequest(d.node)
 	// If this checkout has written the response, it may have keys that the release omits.
 	isMixed := slices.ContainsFunc(d.cluster.Nodes, func(node *testcluster.Node) bool {
-		return node.Command[0] != testcluster.GetReleasedExecutable(d.t)
+		return node.Command[0] != testcluster.GetReleasedExecutable(d.t, testcluster.LatestRelease)
 	})
 	d.checks = append(d.checks, func(node *testcluster.Node) {
 		requireJSONSubset(d.t, expected, sendRequest(node), isMixed, sent.method+" "+sent.path+" through "+node.ID+": ")

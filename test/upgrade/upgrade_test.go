@@ -24,7 +24,7 @@ const (
 
 // startReleasedCluster has four nodes, so that each shard has a gateway without a replica.
 func startReleasedCluster(t *testing.T) *testcluster.Cluster {
-	executable := testcluster.GetReleasedExecutable(t)
+	executable := testcluster.GetReleasedExecutable(t, testcluster.LatestRelease)
 	return testcluster.Start(t, testcluster.Options{
 		NodeCount: 4, NodeFlags: []string{smallLogFlag}, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
 	})
@@ -169,7 +169,7 @@ func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		load.waitForRounds()
 		if node.Index > 0 {
-			require.EqualValues(t, model.ClusterVersion1, cluster.Nodes[0].GetStatus().ClusterVersion)
+			require.EqualValues(t, model.ClusterVersion2, cluster.Nodes[0].GetStatus().ClusterVersion)
 		}
 		if node.Index == len(cluster.Nodes)/2 {
 			d.verify(cluster.Nodes...)
@@ -208,6 +208,6 @@ func TestUpgrade_eachReleaseReadsAndCopiesWhatTheOtherWrites(t *testing.T) {
 	for _, node := range []*testcluster.Node{released[1], upgraded[1], upgraded[0]} {
 		emptyNode(cluster, node)
 	}
-	require.EqualValues(t, model.ClusterVersion1, upgraded[1].GetStatus().ClusterVersion)
+	require.EqualValues(t, model.ClusterVersion2, upgraded[1].GetStatus().ClusterVersion)
 	d.verify(cluster.Nodes...)
 }
