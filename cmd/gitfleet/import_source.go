@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 const branchPrefix = "refs/heads/"
@@ -16,7 +17,7 @@ var importedRefPrefixes = []string{branchPrefix, "refs/tags/", "refs/notes/"}
 // importSource describes what an import copies from a local repository.
 type importSource struct {
 	directory, objectFormat, defaultBranch string
-	// refs maps the names that the import creates, converted to valid UTF-8, to object ids.
+	// refs maps the names that the import creates to object ids.
 	refs     map[string]string
 	refspecs []string
 }
@@ -45,6 +46,9 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 	branch, err := chooseDefaultBranch(refs, head, strings.TrimPrefix(options.DefaultBranch, branchPrefix))
 	if err != nil {
 		return nil, err
+	}
+	if !utf8.ValidString(branch) {
+		return nil, fmt.Errorf("the name of the default branch %q is not UTF-8: pass --default-branch with another branch", branch)
 	}
 	var refspecs, revisions []string
 	for _, prefix := range importedRefPrefixes {
@@ -77,7 +81,7 @@ func (s *session) readSourceRefs(directory string) (refs map[string]string, skip
 	for line := range strings.Lines(listing) {
 		id, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
 		if slices.ContainsFunc(importedRefPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
-			refs[string([]rune(name))] = id
+			refs[name] = id
 		} else {
 			skippedNames = append(skippedNames, name)
 		}

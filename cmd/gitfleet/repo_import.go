@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"os"
@@ -131,13 +133,16 @@ func (s *session) verifyImport(owner *client.Client, source *importSource, name 
 		if err != nil {
 			return nil, err
 		}
-		// JSON replaces the bytes of a name that are not UTF-8, as the keys of source.refs do.
-		if missing[ref.Name] == ref.ID {
-			delete(missing, ref.Name)
+		exactName, err := base64.StdEncoding.DecodeString(ref.NameBase64)
+		if err != nil {
+			return nil, fmt.Errorf("decode name_base64 of ref %q: %w", ref.Name, err)
+		}
+		if refName := cmp.Or(string(exactName), ref.Name); missing[refName] == ref.ID {
+			delete(missing, refName)
 		}
 	}
 	if len(missing) > 0 {
-		return nil, fmt.Errorf("after the push, %d refs are missing or differ from the source, such as %s", len(missing), slices.Min(slices.Collect(maps.Keys(missing))))
+		return nil, fmt.Errorf("after the push, %d refs are missing or differ from the source, such as %q", len(missing), slices.Min(slices.Collect(maps.Keys(missing))))
 	}
 	return owner.GetRepository(s.ctx, name)
 }

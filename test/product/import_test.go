@@ -1,7 +1,9 @@
 package product
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -46,6 +48,7 @@ func TestImport_copiesSourceOrLeavesNoRepository(t *testing.T) {
 		"mistyped-branch":      {prepare: runGit(), flags: []string{"--default-branch=trnuk"}, expectedError: `"trnuk" does not exist`},
 		"remote-tracking-only": {prepare: runGit("update-ref refs/remotes/origin/a HEAD", "update-ref -d HEAD"), expectedError: "refs/remotes/origin/a", isLocalOnly: true},
 		"unusual-names":        {prepare: runGit("branch caf\xe9\xe9", "branch a\u00a0b"), expectedBranch: "trunk"},
+		"non-utf8-head":        {prepare: runGit("checkout -b caf\xe9"), expectedError: "is not UTF-8"},
 		"lfs":                  {prepare: addOldPointer, expectedError: "1 Git LFS pointers"},
 		"lfs-allowed":          {prepare: addOldPointer, flags: []string{"--allow-lfs-pointers"}, expectedBranch: "trunk"},
 		"lfs-quoted": {expectedBranch: "trunk", prepare: func(source *testcluster.WorkTree) {
@@ -100,4 +103,21 @@ func TestImport_emptyPartialAndOverriddenSource(t *testing.T) {
 	cli.environment = append(cli.environment, "GIT_DIR="+testcluster.NewWorkTree(t, "--bare").Directory)
 	imported := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app")
 	require.Equal(t, source.RunGit("ls-remote", "."), source.RunGit("ls-remote", imported.GetAuthenticatedRemote()))
+}
+
+func TestImport_distinguishesRefNamesThatAreNotUTF8(t *testing.T) {
+	cli := startFixture(t).newCommandLine()
+	source := testcluster.NewWorkTree(t)
+	source.CommitFile("a", []byte("a"))
+	source.RunGit("branch", "caf\xe8")
+	source.RunGit("branch", "caf\xe9")
+
+	// This git omits one of the two branches from a push, and succeeds.
+	gitPath, err := exec.LookPath("git")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *--porcelain*) %[1]q -C %[2]q branch -D 'caf\xe8' >&2;; esac\nexec %[1]q \"$@\"\n", gitPath, source.Directory)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "git"), []byte(script), 0o700))
+	cli.environment = append(cli.environment, "PATH="+directory+":"+os.Getenv("PATH"))
+	cli.requireFailure("1 refs are missing", "repo", "import", source.Directory, "team/names")
 }
