@@ -57,11 +57,6 @@ was accepted that Git refuses, apart from the documented checks. It corrected th
 - Git stops reading a blob at a byte order mark, although it reads the same file in a work tree past it.
 - Git accepts `https://host:80:80:` as a submodule URL.
 
-## Not done
-
-Tree depth is not limited. A push can put one new tree above a stored chain, so a check needs each tree's height in the
-pack index.
-
 ## Tree depth
 
 Git 2.56 refuses to walk more than 2,048 nested directories, so such a push broke every later fetch and checkout.
@@ -69,5 +64,12 @@ Git 2.56 refuses to walk more than 2,048 nested directories, so such a push brok
 | Option | Verdict |
 | --- | --- |
 | Walk each pushed commit's tree, as Git does | Not built: it reads every tree twice, and stored trees on every push |
-| Store each tree's height in the pack index | Not built: exact, but a format change, and stored packs lack it |
-| Find the longest chain among the links that the pack adds, and read trees only below level 64 | Chosen. It costs 4 bytes a link and 8 a subtree link while indexing. Pushes that each add fewer than 64 levels escape it |
+| Store each tree's exact height in the pack index | Not built: it needs every subtree link, and the indexer collects only those that a tree's delta base lacks |
+| Find the longest chain among the links that the pack adds, and read trees only below level 64 | Released in 679e562, and wrong: pushes that each add fewer than 64 levels escape it, and so does a chain that passes through a link kept from a delta base |
+| Store an upper bound of each tree's height | Chosen |
+
+A tree's bound is the larger of its delta base's bound, if the two share a subtree, and one more than the bound of each new
+subtree. It fits in a field of the index record that only commits used, so the format keeps its version. A tree is read only
+if its bound exceeds the limit or depends on itself, as when a directory is a delta on its own parent. The verdict is therefore
+exact. A tree in an older index is assumed to be 64 levels below the limit, so an upgraded baseline is not walked; only one that
+is really within those 64 levels can still be nested too deep.

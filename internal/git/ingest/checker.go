@@ -19,7 +19,8 @@ type checker struct {
 	config     *pack.IndexerConfig
 	violations violations
 	// links has one buffer per thread. A record is the expected type, the position of the
-	// object that has the link, and a binary id.
+	// object that has the link, and a binary id. A link from a tree to itself states that it
+	// shares a subtree with its delta base.
 	links []*spill.Buffer
 	// linked has a bit for each position that a commit or a tree of the pack names.
 	linked positionSet
@@ -35,15 +36,6 @@ const (
 
 // hashOffset is the offset of the id in a record.
 const hashOffset = 1 + positionBytes
-
-// positionSet has a bit for each object of a pack.
-type positionSet []uint64
-
-func newPositionSet(index *pack.Index) positionSet { return make(positionSet, index.Len()/64+1) }
-
-func (s positionSet) add(position uint32) { s[position/64] |= 1 << (position % 64) }
-
-func (s positionSet) contains(position uint32) bool { return s[position/64]>>(position%64)&1 != 0 }
 
 func newChecker(store *odb.Store, config *pack.IndexerConfig, admitted []object.ID) *checker {
 	admitted = slices.Clone(admitted)
@@ -102,6 +94,9 @@ func (c *checker) collectLinks(links *spill.Buffer, visited *pack.Object) (*obje
 				appendLink(links, visited.Position, entryType, validator.Entry.Hash)
 			}
 		}
+		if validator.SharesSubtree {
+			appendLink(links, visited.Position, object.TypeTree, visited.ID.Bytes())
+		}
 		return validator.Violation, validator.Err()
 	}
 	return nil, nil
@@ -116,8 +111,11 @@ func appendLink(links *spill.Buffer, source uint32, expectedType object.Type, ha
 func (c *checker) verifyPack(ctx context.Context, index *pack.Index) error {
 	loader := &objectLoader{store: c.store, config: c.config, index: index}
 	controlFiles := controlFileChecker{objectLoader: loader, violations: &c.violations}
-	depths := newDepthChecker(loader)
-	defer depths.edges.Release()
+	depths, err := newDepthChecker(loader)
+	if err != nil {
+		return err
+	}
+	defer depths.release()
 	c.linked = newPositionSet(index)
 	for _, buffer := range c.links {
 		records, err := buffer.Map()
@@ -128,11 +126,8 @@ func (c *checker) verifyPack(ctx context.Context, index *pack.Index) error {
 		queries := pack.Queries{Count: len(records) / size, GetHash: func(query int) []byte { return records[query*size:][hashOffset:size] }}
 		queries.AcceptResult = func(query int, position uint32, isInPack bool) error {
 			record := records[query*size:][:size]
-			if isInPack && object.Type(record[0]) == object.TypeTree {
-				depths.addLink(binary.LittleEndian.Uint32(record[1:]), position)
-			}
 			files := object.ControlFiles(record[0]&^byte(fromTag)) >> controlFilesShift
-			if err := c.verifyLink(index, record, position, isInPack); err != nil || files == 0 {
+			if err := c.verifyLink(index, &depths, record, position, isInPack); err != nil || files == 0 {
 				return err
 			}
 			if err := ctx.Err(); err != nil {
@@ -172,7 +167,12 @@ func (c *checker) hasUnlinkedObject(index *pack.Index) bool {
 	return false
 }
 
-func (c *checker) verifyLink(index *pack.Index, record []byte, position uint32, isInPack bool) error {
+func (c *checker) verifyLink(index *pack.Index, depths *depthChecker, record []byte, position uint32, isInPack bool) error {
+	source := binary.LittleEndian.Uint32(record[1:])
+	if isInPack && position == source {
+		depths.inheriting.add(source)
+		return nil
+	}
 	expectedType, hash := object.Type(record[0]), record[hashOffset:]
 	isFromTag := expectedType&fromTag != 0
 	expectedType &= typeMask
@@ -182,8 +182,14 @@ func (c *checker) verifyLink(index *pack.Index, record []byte, position uint32, 
 		if !isFromTag {
 			c.linked.add(position)
 		}
+		if actualType == object.TypeTree {
+			depths.addLink(source, position)
+		}
 	} else if location, found := c.store.FindHash(hash); found {
 		actualType = c.store.GetType(location)
+		if actualType == object.TypeTree {
+			depths.addStoredLink(source, location)
+		}
 	} else {
 		return fmt.Errorf("%w: %s %x", pack.ErrMissingObject, expectedType, hash)
 	}

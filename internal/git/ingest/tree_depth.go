@@ -1,11 +1,14 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/spill"
 )
@@ -13,111 +16,223 @@ import (
 const (
 	// MaxTreeDepth is Git's default core.maxTreeDepth: the number of directories above a file.
 	MaxTreeDepth = 2048
-	// recheckDepth is the depth from which trees are read again. Above it, only the links
-	// that the pack adds are followed, so an ordinary push reads no stored tree.
-	recheckDepth = 64
+	// maxHeight also counts the root tree.
+	maxHeight = MaxTreeDepth + 1
+	// unrecordedHeight is assumed for a tree whose index has no height. Such a tree is read only
+	// when it becomes nested more than 64 levels deep.
+	unrecordedHeight = maxHeight - 64
+	// maxPassCount bounds the passes over the links. Each one completes at least one level.
+	maxPassCount = 64
+	// maxMeasuredTrees bounds the memory that saves repeated reads of stored trees.
+	maxMeasuredTrees = 1 << 16
 
 	positionBytes = 4
 	edgeBytes     = 2 * positionBytes
 )
 
-// depthChecker refuses a pack that nests trees deeper than MaxTreeDepth.
+// depthChecker refuses a pack that nests trees deeper than MaxTreeDepth, and records an upper
+// bound of each tree's height in the index, for the check of later packs.
+//
+// The bounds follow from the collected links, so an ordinary push reads no tree. A tree is read
+// if its bound exceeds the limit, or depends on itself through a delta base.
 type depthChecker struct {
 	*objectLoader
-	// edges holds the positions of a tree and a subtree for each link within the pack. It is nil
-	// if the pack has too few objects to reach recheckDepth.
+	// heights has a bound for each tree, by position. It is incomplete while the tree is in pending.
+	heights       []uint16
+	heightsBuffer *spill.Buffer
+	pending       positionSet
+	// inheriting holds the trees that share a subtree with their delta base. No link is collected for it.
+	inheriting positionSet
+	// edges holds the positions of a tree and a subtree for each link within the pack.
 	edges *spill.Buffer
+	// storedHeights holds the bounds of the stored trees that were read.
+	storedHeights map[object.ID]int
 }
 
-func newDepthChecker(loader *objectLoader) depthChecker {
-	if loader.index.Len() <= recheckDepth {
-		return depthChecker{}
+func newDepthChecker(loader *objectLoader) (depthChecker, error) {
+	heights, buffer, err := spill.NewArray[uint16](loader.config.Space, int(loader.index.Len()))
+	if err != nil {
+		return depthChecker{}, err
 	}
-	return depthChecker{objectLoader: loader, edges: loader.config.Space.NewBuffer(0)}
+	c := depthChecker{
+		objectLoader: loader, heights: heights, heightsBuffer: buffer, edges: loader.config.Space.NewBuffer(0),
+		pending: newPositionSet(loader.index), inheriting: newPositionSet(loader.index),
+	}
+	for position := range c.index.Len() {
+		if c.index.GetType(position) == object.TypeTree {
+			heights[position] = 1
+			c.pending.add(position)
+		}
+	}
+	return c, nil
 }
 
-// addLink records that the commit or tree at position source names the tree at position target.
+func (c *depthChecker) release() {
+	c.heightsBuffer.Release()
+	c.edges.Release()
+}
+
+// addLink records that the object at position source names the tree at position target.
 func (c *depthChecker) addLink(source, target uint32) {
-	if c.edges != nil && c.index.GetType(source) == object.TypeTree {
+	if c.pending.contains(source) {
 		var edge [edgeBytes]byte
 		c.edges.Append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(edge[:0], source), target))
 	}
 }
 
-func (c *depthChecker) checkDepth(ctx context.Context) error {
-	if c.edges == nil {
-		return nil
+// addStoredLink records that the object at position source names the stored tree target.
+func (c *depthChecker) addStoredLink(source uint32, target odb.Location) {
+	if c.pending.contains(source) {
+		c.raiseHeight(source, c.getRecordedHeight(target)+1)
 	}
+}
+
+func (c *depthChecker) getRecordedHeight(tree odb.Location) int {
+	return cmp.Or(c.store.GetEntry(tree).TreeHeight, unrecordedHeight)
+}
+
+// raiseHeight saturates above maxHeight.
+func (c *depthChecker) raiseHeight(position uint32, height int) {
+	c.heights[position] = max(c.heights[position], uint16(min(height, maxHeight+1)))
+}
+
+func (c *depthChecker) checkDepth(ctx context.Context) error {
+	if err := c.propagateHeights(); err != nil {
+		return err
+	}
+	for position := range c.index.Len() {
+		if c.heights[position] == 0 {
+			continue
+		}
+		height, err := c.boundPushedTree(ctx, position, maxHeight)
+		if err != nil {
+			return err
+		}
+		c.index.SetTreeHeight(position, height)
+	}
+	return nil
+}
+
+// propagateHeights completes the bounds from the leaves upwards.
+func (c *depthChecker) propagateHeights() error {
 	edges, err := c.edges.Map()
 	if err != nil {
 		return err
 	}
-	// After each pass, the target of every remaining edge is at least at that depth.
-	targets := newPositionSet(c.index)
-	for depth := 2; depth <= recheckDepth && len(edges) > 0; depth++ {
-		clear(targets)
-		for offset := 0; offset < len(edges); offset += edgeBytes {
-			targets.add(binary.LittleEndian.Uint32(edges[offset+positionBytes:]))
-		}
+	blocked := newPositionSet(c.index)
+	for range maxPassCount {
+		clear(blocked)
 		remaining := edges[:0]
-		for offset := 0; offset < len(edges); offset += edgeBytes {
-			if targets.contains(binary.LittleEndian.Uint32(edges[offset:])) {
-				remaining = append(remaining, edges[offset:offset+edgeBytes]...)
+		for edge := range slices.Chunk(edges, edgeBytes) {
+			source, target := binary.LittleEndian.Uint32(edge), binary.LittleEndian.Uint32(edge[positionBytes:])
+			if c.pending.contains(target) {
+				blocked.add(source)
+				remaining = append(remaining, edge...)
+			} else {
+				c.raiseHeight(source, int(c.heights[target])+1)
 			}
 		}
 		edges = remaining
+		if c.completeTrees(blocked) == 0 {
+			break
+		}
 	}
-	search := heightSearch{objectLoader: c.objectLoader, heights: map[object.ID]int{}}
-	for offset := 0; offset < len(edges) && err == nil; offset += edgeBytes {
-		_, err = search.measureHeight(ctx, c.index.GetID(binary.LittleEndian.Uint32(edges[offset+positionBytes:])), recheckDepth)
-	}
-	return err
+	return nil
 }
 
-// heightSearch reads trees of the pack and of the repository. Beyond maxSearchedTrees subtree
-// entries, it takes every tree for a leaf.
-type heightSearch struct {
-	*objectLoader
-	heights      map[object.ID]int
-	subtreeCount int
+// completeTrees removes from pending the trees that wait neither for a subtree nor for their base.
+func (c *depthChecker) completeTrees(blocked positionSet) (completedCount int) {
+	for position := range c.pending.iterate {
+		if blocked.contains(position) || c.inheriting.contains(position) && !c.inheritHeight(position) {
+			continue
+		}
+		c.pending.remove(position)
+		completedCount++
+	}
+	return completedCount
 }
 
-// measureHeight returns the number of directory levels below the tree id, which is at depth.
-func (s *heightSearch) measureHeight(ctx context.Context, id object.ID, depth int) (int, error) {
-	height, isMeasured := s.heights[id]
-	if depth+height > MaxTreeDepth {
-		return 0, fmt.Errorf("%w: directories are nested more than %d levels deep at tree %s, which Git cannot check out", pack.ErrLimitExceeded, MaxTreeDepth, id)
+// inheritHeight raises the bound of a tree to that of its delta base, and reports whether that is known.
+func (c *depthChecker) inheritHeight(position uint32) bool {
+	base := c.index.GetEntry(position).Base
+	if !c.index.IsExternal(base) {
+		c.raiseHeight(position, int(c.heights[base]))
+		return !c.pending.contains(base)
 	}
-	if isMeasured || max(s.subtreeCount, len(s.heights)) >= maxSearchedTrees {
-		return height, ctx.Err()
+	location, found := c.store.FindHash(c.index.GetHash(base))
+	if found {
+		c.raiseHeight(position, c.getRecordedHeight(location))
 	}
-	subtrees, err := s.listSubtrees(id)
+	return found
+}
+
+// boundPushedTree returns a bound of at most limit for the height of the tree at position.
+func (c *depthChecker) boundPushedTree(ctx context.Context, position uint32, limit int) (int, error) {
+	if c.pending.contains(position) || int(c.heights[position]) > limit {
+		height, err := c.measureTree(ctx, c.index.GetID(position), limit)
+		if err != nil {
+			return 0, err
+		}
+		c.heights[position] = uint16(height)
+		c.pending.remove(position)
+	}
+	return int(c.heights[position]), nil
+}
+
+// boundTree is boundPushedTree for a tree of the pack or of the repository.
+func (c *depthChecker) boundTree(ctx context.Context, id object.ID, limit int) (int, error) {
+	if position, isInPack := c.index.FindHash(id.Bytes()); isInPack {
+		return c.boundPushedTree(ctx, position, limit)
+	}
+	location, err := c.store.Locate(id)
 	if err != nil {
 		return 0, err
 	}
-	for _, subtree := range subtrees {
-		subtreeHeight, err := s.measureHeight(ctx, subtree, depth+1)
+	if height := cmp.Or(c.storedHeights[id], c.getRecordedHeight(location)); height <= limit {
+		return height, nil
+	}
+	height, err := c.measureTree(ctx, id, limit)
+	if c.storedHeights == nil || len(c.storedHeights) == maxMeasuredTrees {
+		c.storedHeights = map[object.ID]int{}
+	}
+	c.storedHeights[id] = height
+	return height, err
+}
+
+// measureTree reads the tree id, and fails if its height exceeds limit.
+func (c *depthChecker) measureTree(ctx context.Context, id object.ID, limit int) (int, error) {
+	if limit == 0 {
+		return 0, fmt.Errorf("%w: directories are nested more than %d levels deep at tree %s, which Git cannot check out", pack.ErrLimitExceeded, MaxTreeDepth, id)
+	}
+	subtrees := c.config.Space.NewBuffer(0)
+	defer subtrees.Release()
+	hashes, err := c.listSubtrees(id, subtrees)
+	if err != nil {
+		return 0, err
+	}
+	height := 1
+	for hash := range slices.Chunk(hashes, c.store.GetFormat().Size()) {
+		subtreeHeight, err := c.boundTree(ctx, object.NewID(hash), limit-1)
 		if err != nil {
 			return 0, err
 		}
 		height = max(height, subtreeHeight+1)
 	}
-	s.heights[id] = height
-	return height, nil
+	return height, ctx.Err()
 }
 
-func (s *heightSearch) listSubtrees(id object.ID) (subtrees []object.ID, err error) {
-	_, isStored := s.store.Find(id)
-	tree, err := s.loadObject(id, isStored)
+// listSubtrees returns the concatenated binary ids of the subtrees of id, which it stores in output.
+func (c *depthChecker) listSubtrees(id object.ID, output *spill.Buffer) ([]byte, error) {
+	_, isStored := c.store.Find(id)
+	tree, err := c.loadObject(id, isStored)
 	if err != nil {
 		return nil, err
 	}
 	defer tree.Buffer.Release()
-	for entries := s.store.GetFormat().IterateTree(tree.Content); s.subtreeCount < maxSearchedTrees && entries.Next(); {
+	for entries := c.store.GetFormat().IterateTree(tree.Content); entries.Next(); {
 		if entries.Entry.Mode.GetType() == object.TypeTree {
-			subtrees = append(subtrees, entries.Entry.GetID())
-			s.subtreeCount++
+			output.Append(entries.Entry.Hash)
 		}
 	}
-	return subtrees, nil
+	return output.Map()
 }

@@ -12,6 +12,8 @@ type TreeValidator struct {
 	TreeIterator
 	// Violation is the first check that the entries so far have failed, or nil.
 	Violation *Violation
+	// SharesSubtree is set once an entry that names a tree has been skipped because the base has it.
+	SharesSubtree bool
 
 	base     TreeIterator
 	previous TreeEntry
@@ -47,6 +49,7 @@ func (v *TreeValidator) Next() bool {
 		if !v.consumeBaseEntry() {
 			return true
 		}
+		v.SharesSubtree = v.SharesSubtree || v.Entry.Mode.GetType() == TypeTree
 	}
 	return false
 }

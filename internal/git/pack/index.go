@@ -78,6 +78,9 @@ type Entry struct {
 	Base uint32
 	// Depth is the length of the delta chain, across packs, when the pack was indexed.
 	Depth int
+	// TreeHeight is an upper bound of the number of nested trees from a tree downwards, itself
+	// included. It is 0 for other objects, and in indexes of release 679e562 or earlier.
+	TreeHeight int
 }
 
 // getFanoutBits returns the number of leading id bits that select about 8 lookup rows.
@@ -208,6 +211,7 @@ const (
 	dataSizeField = 12 // u32
 	baseField     = 16 // u32
 	commitField   = 20 // u32: word offset in the commit section
+	heightField   = 20 // u32: TreeHeight, in the record of a tree
 )
 
 var deltaKinds = [4]Kind{1: OffsetDelta, 2: RefDelta}
@@ -229,6 +233,7 @@ func encodeEntry(record *[entryRecordSize]byte, entry *Entry) {
 	}
 	byteOrder.PutUint32(record[sizeField:], uint32(entry.Size))
 	byteOrder.PutUint32(record[dataSizeField:], uint32(entry.DataSize))
+	byteOrder.PutUint32(record[heightField:], uint32(entry.TreeHeight))
 	encodeResolution(record, entry)
 }
 
@@ -252,7 +257,15 @@ func (x *Index) GetEntry(position uint32) Entry {
 	}
 	entry.Length = x.GetOffset(position+1) - entry.Offset
 	entry.Kind = cmp.Or(x.getDeltaKind(position), Kind(entry.Type))
+	if entry.Type == object.TypeTree {
+		entry.TreeHeight = int(byteOrder.Uint32(record[heightField:]))
+	}
 	return entry
+}
+
+// SetTreeHeight sets Entry.TreeHeight of the tree at position. It must precede encoding or sharing the index.
+func (x *Index) SetTreeHeight(position uint32, height int) {
+	byteOrder.PutUint32(x.getRecord(position)[heightField:], uint32(height))
 }
 
 // GetOffset returns the offset of the entry at position. For position Len it returns

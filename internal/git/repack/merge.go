@@ -183,7 +183,7 @@ func (m *merger) getDepth(location odb.Location) int {
 
 func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	source := m.store.GetEntry(location)
-	entry := pack.Entry{Offset: m.output.offset, Type: source.Type, Size: source.Size}
+	entry := pack.Entry{Offset: m.output.offset, Type: source.Type, Size: source.Size, TreeHeight: source.TreeHeight}
 	header := pack.EntryHeader{DataSize: source.DataSize}
 	switch {
 	case !hasBase || m.getDepth(base) >= MaxDepth:

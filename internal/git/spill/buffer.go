@@ -189,7 +189,7 @@ func (b *Buffer) Release() {
 }
 
 // NewArray returns count zeroed elements for random access and the buffer that holds them.
-func NewArray[T uint8 | uint32 | uint64](space *Space, count int) ([]T, *Buffer, error) {
+func NewArray[T uint8 | uint16 | uint32 | uint64](space *Space, count int) ([]T, *Buffer, error) {
 	if count == 0 {
 		return nil, nil, nil
 	}
