@@ -51,10 +51,6 @@ func (s *Server) forkRepository(c *call) error {
 	if err := c.claims.AuthorizeForkName(input.Name); err != nil {
 		return err
 	}
-	// An owner of release 0b2bdf3 would ignore the option.
-	if input.KeepTags && s.config.Directory.GetClusterVersion() < model.ClusterVersion2 {
-		return status.Errorf(status.Unavailable, "keep_tags requires cluster version 2; finish upgrading every node")
-	}
 	return s.sendCreated(c, &shardapi.CreateRequest{
 		Target:        shardapi.Target{Name: input.Name, TokenID: c.claims.ID},
 		Parent:        new(c.getTarget()),

@@ -6,6 +6,7 @@ type ClusterVersion uint8
 
 const (
 	// ClusterVersion1 is the version of release 0b2bdf3, which omits it from every message.
+	// Its data is read, but no node runs at it.
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 is the version of release 679e562.
 	ClusterVersion2 ClusterVersion = 2

@@ -14,7 +14,7 @@ func (n *node) startHealthMonitor() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.addCloser(cancel)
 	disk := health.StartDiskProbe(ctx, n.config.DataDirectory)
-	connections := health.StartConnectionProbe(ctx, n.network, n.directory)
+	connections := health.StartConnectionProbe(ctx, n.network)
 	monitor := health.NewMonitor(health.Config{
 		Network: n.network, Directory: n.directory, OnChange: n.applyHealth,
 		Resources: []health.Resource{

@@ -31,7 +31,7 @@ func estimateRequestBytes(methodID uint8, request any) (size int) {
 		for index := range request.Mutations {
 			mutation := &request.Mutations[index]
 			size += requestCopyCount*mutation.Msgsize() + len(mutation.Updates)*refUpdateBytes
-			if request.ClusterVersion >= model.ClusterVersion2 && len(mutation.Pack) > model.MaxInlinePackBytes {
+			if len(mutation.Pack) > model.MaxInlinePackBytes {
 				size -= len(mutation.Pack) // A row extent is not part of the effect.
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/model"
 	"gitfleet/internal/support/wait"
 )
 
@@ -18,10 +17,9 @@ const (
 // StartConnectionProbe measures the time for which this node cannot dial any peer, or no peer can
 // dial it. Calls and Raft messages hide that, because they use a connection of either direction,
 // but streams fail. A firewall rule or a wrong --advertise causes it.
-func StartConnectionProbe(ctx context.Context, network *transport.Network, directory model.Directory) *Probe {
+func StartConnectionProbe(ctx context.Context, network *transport.Network) *Probe {
 	return startProbe(ctx, connectionProbeInterval, func() {
-		// An older node does not relay.
-		for hasFailed := false; directory.GetClusterVersion() >= model.ClusterVersion2; hasFailed = true {
+		for hasFailed := false; ; hasFailed = true {
 			isConclusive, err := network.DialSelf(ctx)
 			// The start of a fault closes every connection, which must not end the stall.
 			if err == nil || !isConclusive && (!hasFailed || network.GetFault() == nil) || !wait.Sleep(ctx, redialInterval) {

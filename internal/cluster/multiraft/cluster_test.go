@@ -126,7 +126,6 @@ func (c *testCluster) newConfig(network *transport.Network) Config {
 			key := replicaKey{node, shard}
 			return &checksumMachine{c, key, c.loadCheckpoint(key)}, nil
 		},
-		GetClusterVersion: c.networks.GetClusterVersion,
 		GetReplicas: func(shard model.ShardID) []model.NodeID {
 			first := int(shard-1) % len(c.networks.Replicas)
 			return append(append([]model.NodeID(nil), c.networks.Replicas[first:]...), c.networks.Replicas[:first]...)

@@ -26,11 +26,18 @@ func computeClusterVersion(current *plan.Map, reports map[model.NodeID]*report) 
 }
 
 // checkVersions refuses a caller that cannot read what this node may already have written.
-// status.NameExists is the code on which a node of any release stops.
+// status.NameExists is the code on which a node of any release stops. It is used only once the map
+// has risen: a node starts at version 2 by itself, and must not stop a running cluster of version 1.
 func (s *Service) checkVersions(caller *callerInfo) error {
-	if version, supported := s.Directory.GetClusterVersion(), caller.SupportedVersion.Normalize(); supported < version {
+	name, supported := caller.Identity.Name, caller.SupportedVersion.Normalize()
+	switch version := s.Directory.GetClusterVersion(); {
+	case supported >= version:
+		return nil
+	case supported < s.getMap().ClusterVersion:
 		return status.Errorf(status.NameExists, "the cluster is at version %d, but the release on node %s supports only version %d; upgrade that node",
-			version, caller.Identity.Name, supported)
+			version, name, supported)
+	default:
+		return status.Errorf(status.Unavailable, "node %s is at cluster version %d, but the release on node %s supports only version %d; upgrade that node",
+			s.Identity.Name, version, name, supported)
 	}
-	return nil
 }

@@ -55,7 +55,7 @@ func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.
 				node = plan.NewNode(node.Identity)
 			}
 		}
-		if hasReported && current.ClusterVersion >= model.ClusterVersion2 {
+		if hasReported {
 			node.Space = received.Space
 		}
 		vote := votes[node.ID]

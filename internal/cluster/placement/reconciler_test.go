@@ -31,7 +31,7 @@ func startService(t *testing.T, name string) *Service {
 		OpenStateMachine: func(*multiraft.Host, model.ShardID) (multiraft.StateMachine, error) {
 			return receiver.OpenStateMachine()
 		},
-		GetReplicas: directory.GetReplicas, OnLiveness: receiver.RecordLiveness, GetClusterVersion: directory.GetClusterVersion,
+		GetReplicas: directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
 	})
 	require.NoError(t, err)
 	require.NoError(t, host.Start())

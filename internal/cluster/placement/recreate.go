@@ -18,10 +18,6 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 	if int(shard) >= len(view.Shards) {
 		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, len(view.Shards)-1)
 	}
-	if version := s.Directory.GetClusterVersion(); version < model.ClusterVersion2 {
-		return status.Errorf(status.Conflict, "recreating a shard needs cluster version %d, but the cluster is at version %d; upgrade or remove every node",
-			model.ClusterVersion2, version)
-	}
 	holders := view.Shards[shard].ListHolders()
 	observed := s.observeNodes(ctx, view.Map, holders)
 	for _, replica := range observed.replicas[shard] {

@@ -35,8 +35,7 @@ func (s *Service) GetStatus(ctx context.Context) (*api.Cluster, error) {
 	if err != nil {
 		return s.collectStatus(ctx), nil
 	}
-	// A leader that supports only version 1 omits the field.
-	cluster := &api.Cluster{ClusterVersion: int(model.ClusterVersion1)}
+	cluster := &api.Cluster{}
 	return cluster, json.Unmarshal(response.JSON, cluster)
 }
 

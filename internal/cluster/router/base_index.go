@@ -32,7 +32,7 @@ func (b *baseIndex) setIndex(index uint64) {
 // maxBaseAge, which the advertisement before a push prevents.
 func (r *Router) getBaseIndex(ctx context.Context, shard model.ShardID, leader model.NodeID) (uint64, error) {
 	base := &r.getRoute(shard).base
-	if int64(time.Since(processStart)) >= base.expiry.Load() && r.directory.GetClusterVersion() >= model.ClusterVersion2 {
+	if int64(time.Since(processStart)) >= base.expiry.Load() {
 		response, err := shardapi.GetBaseIndex.Call(ctx, r.network.Peer(leader), &shardapi.ResolveCall{Shard: shard})
 		if err != nil {
 			return 0, err

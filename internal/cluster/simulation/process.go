@@ -147,8 +147,6 @@ func (p *process) GetReplicas(shard model.ShardID) []model.NodeID {
 	return p.node.placement.Shards[shard].ListHolders()
 }
 
-func (p *process) GetClusterVersion() model.ClusterVersion { return model.SupportedClusterVersion }
-
 // ReportLiveness is unused: faults mark nodes as dead directly, whether they are or not.
 func (p *process) ReportLiveness(model.NodeID, bool) {}
 

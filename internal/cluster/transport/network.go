@@ -195,9 +195,6 @@ func (n *Network) dial(ctx context.Context, to destination, protocol string) (*s
 	if to.seedAddress == "" {
 		config.ServerName = formatHostName(to.node)
 	}
-	if protocol == protocolRelayedFrames {
-		config.NextProtos = append(config.NextProtos, protocolFrames) // A node of cluster version 1 knows only this one.
-	}
 	conn, err := n.openSocket(ctx, to)
 	if err != nil {
 		return nil, err
@@ -228,7 +225,7 @@ func (n *Network) verifyPeerVersion(state tls.ConnectionState) error {
 		return nil
 	}
 	if supported, version := state.PeerCertificates[0].SerialNumber.Int64(), n.config.GetClusterVersion(); supported < int64(version) {
-		return fmt.Errorf("the peer supports cluster version %d, but the cluster is at version %d", supported, version)
+		return fmt.Errorf("the peer supports only cluster version %d, but this node is at version %d; stop and upgrade the peer", supported, version)
 	}
 	return nil
 }

@@ -46,8 +46,7 @@ func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) 
 	for err != nil && wait.Sleep(ctx, time.Second) {
 		negotiated, err = e.Backend.Fetch(ctx, call)
 	}
-	// An owner of cluster version 1 ignores OmitsPack.
-	if err != nil || !negotiated.SideBand || negotiated.Plan != nil {
+	if err != nil || !negotiated.SideBand {
 		return nil
 	}
 	e.response.Begin(Header{ContentType: fetchResultType, ContentLength: -1})

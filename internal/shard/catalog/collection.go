@@ -10,8 +10,8 @@ import (
 // than maxCollectionSteps for that, each a few seeks. It leaves the rest as a row of
 // collectionTable, which Collect commands continue. See journal/bounded-apply.md.
 //
-// A replica of cluster version 1 knows neither that table nor retiredTable. So until the shard's
-// first command of version 2, each command sweeps the whole repository.
+// A log may still hold commands of cluster version 1, which another replica has applied without that
+// table and retiredTable. So until the shard's first later command, each sweeps the whole repository.
 const maxCollectionSteps = 256
 
 // The kinds of rows in collectionTable.

@@ -24,7 +24,7 @@ var (
 	IdempotencyRecord = transport.NewMethod[IdempotencyRecordCall, IdempotencyRecordResponse](103).WithTimeout(transport.ShortTimeout)
 )
 
-// GetBaseIndex returns only WriteResponse.Index, and ignores ResolveCall.Attempt. It needs cluster version 2.
+// GetBaseIndex returns only WriteResponse.Index, and ignores ResolveCall.Attempt.
 var GetBaseIndex = transport.NewMethod[ResolveCall, WriteResponse](106).WithTimeout(transport.ShortTimeout)
 
 // ListHotRepositories returns the busiest repositories that one node owns.

@@ -50,11 +50,11 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return nil, err
 	}
 	isFlattening := input.AncestorCount > 0
-	if work.Pack, err = h.mergePacks(ctx, request, source, first, end, getMaxLoggedMergeBytes(request, isFlattening, packs)); err != nil {
+	if work.Pack, err = h.mergePacks(ctx, request, source, first, end, getMaxLoggedMergeBytes(isFlattening, packs)); err != nil {
 		return nil, err
 	}
 	rows := work.Pack.Data
-	if request.ClusterVersion < model.ClusterVersion2 || isFlattening && len(rows) <= model.MaxInlinePackBytes {
+	if isFlattening && len(rows) <= model.MaxInlinePackBytes {
 		rows = nil
 	} else {
 		work.Pack.Data, work.RowBytes = nil, int64(len(rows))
@@ -100,23 +100,18 @@ func computeKeyDigest(packs []*odb.Pack) uint64 {
 }
 
 // getMaxLoggedMergeBytes returns the size up to which the result of merging packs travels in the log.
-func getMaxLoggedMergeBytes(request *actorapi.StageRequest, isFlattening bool, packs []*odb.Pack) int {
-	maxBytes := 0
-	switch _, isExtent := packs[0].Data.(*extentReader); {
-	case isExtent && len(packs) == 1 && !isFlattening: // The merge moves a row extent out of the database.
-	case request.ClusterVersion >= model.ClusterVersion2:
-		maxBytes = model.MaxRowMergeBytes
-	case isFlattening: // A fork is waiting, and one log entry is faster than two replicated files.
-		maxBytes = model.MaxSmallPushBytes
+func getMaxLoggedMergeBytes(isFlattening bool, packs []*odb.Pack) int {
+	if _, isExtent := packs[0].Data.(*extentReader); isExtent && len(packs) == 1 && !isFlattening {
+		return 0 // The merge moves a row extent out of the database.
 	}
 	var packBytes int64
 	for _, opened := range packs {
 		packBytes += opened.Index.GetPackSize()
 	}
-	if packBytes > int64(maxBytes) {
+	if packBytes > model.MaxRowMergeBytes {
 		return 0
 	}
-	return min(maxBytes, 2*int(packBytes)) // A delta whose base is a duplicate may be rebuilt.
+	return min(model.MaxRowMergeBytes, 2*int(packBytes)) // A delta whose base is a duplicate may be rebuilt.
 }
 
 // mergePacks merges the packs [first, end) of store. The result is in memory if it has at most
@@ -139,7 +134,7 @@ func (h *Host) mergePacks(ctx context.Context, request *actorapi.StageRequest, s
 	}
 	merged := new(layer.Pack)
 	if _, merged.DataExtent, err = data.commit(0); err == nil {
-		merged.Index, merged.IndexExtent, err = index.commit(getMaxFileIndexBytes(request.ClusterVersion))
+		merged.Index, merged.IndexExtent, err = index.commit(maxFileIndexBytes)
 	}
 	return merged, err
 }

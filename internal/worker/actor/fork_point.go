@@ -50,7 +50,7 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 			return nil, err
 		}
 	}
-	d := h.newEffectBuilder(&request.Repo, &version{own: parent.own}, model.ClusterVersion1)
+	d := h.newEffectBuilder(&request.Repo, &version{own: parent.own})
 	d.addRefChanges(append(changes, tags.changes...))
 	if tags.listPack != nil {
 		d.addPack(tags.listPack, d.nextOrdinal)

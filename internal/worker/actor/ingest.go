@@ -62,14 +62,13 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 	// The indexer reports a pack over the limit; this reader only counts.
 	const readLimit = 2 * pack.MaxPackBytes
 	stream := &io.LimitedReader{R: file, N: readLimit}
-	maxIndexBytes := getMaxFileIndexBytes(request.ClusterVersion)
-	index := h.newPartWriter(ctx, request.Stage.NewExtentID(indexOrdinal), maxIndexBytes)
+	index := h.newPartWriter(ctx, request.Stage.NewExtentID(indexOrdinal), maxFileIndexBytes)
 	defer index.abort()
 	err = ingest.IndexLargePack(ctx, view.Store, stream, file, index, request.AdmittedObjects...)
 	if failpoint.WaitIfHeld(failpoint.Indexing); err != nil {
 		return nil, err
 	}
 	pushed := &layer.Pack{DataExtent: &model.Extent{ID: packID, Size: readLimit - stream.N}}
-	pushed.Index, pushed.IndexExtent, err = index.commit(maxIndexBytes)
+	pushed.Index, pushed.IndexExtent, err = index.commit(maxFileIndexBytes)
 	return pushed, err
 }

@@ -74,11 +74,3 @@ func (w *partWriter) abort() {
 		w.file.Abort()
 	}
 }
-
-// getMaxFileIndexBytes returns 0 while a node of the cluster expects a file's index in a file.
-func getMaxFileIndexBytes(version model.ClusterVersion) int {
-	if version < model.ClusterVersion2 {
-		return 0
-	}
-	return maxFileIndexBytes
-}

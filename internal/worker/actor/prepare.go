@@ -19,8 +19,6 @@ type effectBuilder struct {
 	state *model.RepoState
 	// base is the committed own layer.
 	base *layer.Layer
-	// canAddRows is set once every node of the cluster reads row extents.
-	canAddRows bool
 
 	inherited    *inheritance
 	store        *odb.Store
@@ -32,9 +30,9 @@ type effectBuilder struct {
 	rowMutations []int
 }
 
-func (h *Host) newEffectBuilder(state *model.RepoState, committed *version, clusterVersion model.ClusterVersion) *effectBuilder {
+func (h *Host) newEffectBuilder(state *model.RepoState, committed *version) *effectBuilder {
 	d := &effectBuilder{
-		host: h, state: state, base: committed.own, canAddRows: clusterVersion >= model.ClusterVersion2,
+		host: h, state: state, base: committed.own,
 		inherited: committed.inherited, store: committed.store, refs: committed.refs,
 	}
 	if packs := d.base.Packs; len(packs) > 0 {
@@ -52,7 +50,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	d := h.newEffectBuilder(&request.Repo, committed, request.ClusterVersion)
+	d := h.newEffectBuilder(&request.Repo, committed)
 	d.store = committed.getStore(ctx)
 	defer runtime.KeepAlive(d)
 	pendingPacks, err := d.addCompactions(ctx, request.Mutations)

@@ -121,7 +121,7 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pus
 		return err
 	}
 	if needsPack {
-		if d.canAddRows && len(pushed.Data) > model.MaxInlinePackBytes {
+		if len(pushed.Data) > model.MaxInlinePackBytes {
 			pushed = d.newRowPack(pushed.Index, pushed.GetSize(), p.mutationIndex)
 		}
 		d.addPack(pushed, d.nextOrdinal)

@@ -82,30 +82,12 @@ func TestHost_Compact_storesRowsUpToTheirLimitAndFilesAbove(t *testing.T) {
 	require.Empty(t, merged.Change.RetiredExtents)
 }
 
-func TestHost_writesOnlyInlinePacksAndPairsOfFilesAtClusterVersion1(t *testing.T) {
-	r := newTestNode(t).createRepository()
-	r.node.clusterVersion = model.ClusterVersion1
-	require.Empty(t, r.pushAccepted(newFileCommit("inline", newRandomContent(model.MaxInlinePackBytes))).RowMutations)
-	large := newFileCommit("large", []byte("content"))
-	require.Len(t, r.pushLarge(large.Pack, large.Updates...).Change.AddedExtents, 2)
-	for range compactionPackCount {
-		r.pushCommit(mainBranch)
-	}
-	merged := r.compact()
-	require.Empty(t, merged.RowMutations)
-	require.Len(t, merged.Change.AddedExtents, 2)
-	require.Len(t, merged.Change.RetiredExtents, 2)
-}
-
 // BenchmarkActivation_packSizes loads a repository with five packs of one size from its database.
 func BenchmarkActivation_packSizes(b *testing.B) {
-	for _, kind := range []string{"inline", "rows", "files"} {
+	for _, kind := range []string{"rows", "files"} {
 		for _, size := range []int{300 << 10, 1000 << 10} {
 			b.Run(fmt.Sprint(kind, "/", size>>10, "KiB"), func(b *testing.B) {
 				r := newTestNode(b).createRepository()
-				if kind == "inline" {
-					r.node.clusterVersion = model.ClusterVersion1
-				}
 				for number := range 5 {
 					if mutation := newFileCommit(fmt.Sprint(number), newRandomContent(size)); kind == "files" {
 						r.pushLarge(mutation.Pack, mutation.Updates...)

@@ -31,16 +31,11 @@ func (r *Replica) demoteLostVoter() {
 	}
 }
 
-// allowsDemotion is false while a leader may run a release without isDepartingAcknowledgment.
-func (n *Node) allowsDemotion() bool {
-	return n.config.Environment.GetClusterVersion() >= model.ClusterVersion2
-}
-
 // canDemote reports whether f is lost and a quorum without it is in better condition. A voter that
 // is unhealthy but still answers is kept unless that quorum is healthy.
 func (r *Replica) canDemote(f *follower) bool {
 	isSilent := r.node.now-min(f.lastHeardTick, f.peer.lastHeardTick) >= lossTimeoutTicks
-	return (isSilent || r.node.isLost(f.peer) && r.node.isHealthy()) && r.node.allowsDemotion() && r.checkMembershipIsStable() == nil &&
+	return (isSilent || r.node.isLost(f.peer) && r.node.isHealthy()) && r.checkMembershipIsStable() == nil &&
 		r.hasQuorum(func(other *follower) bool {
 			return other != f && (isSilent || !other.peer.isUnhealthy) && r.isCaughtUp(other, r.getProgress(other.peer.id))
 		})
@@ -88,7 +83,7 @@ func (d demotion) Complete(_ any, err error) {
 // one of its groups is about to demote a voter or to regain its third one.
 func (n *Node) HasPendingVoterChanges() bool {
 	n.advanceReplicas()
-	return n.allowsDemotion() && slices.ContainsFunc(n.replicas, (*Replica).hasPendingVoterChange)
+	return slices.ContainsFunc(n.replicas, (*Replica).hasPendingVoterChange)
 }
 
 func (r *Replica) hasPendingVoterChange() bool {

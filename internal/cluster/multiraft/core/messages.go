@@ -12,7 +12,7 @@ const (
 	messageRaft = iota + 1
 	// messageHeartbeat: whether the sender expects heartbeats, whether it can lead. It follows all
 	// claims and supports that the sender has for the receiver, in the same batch. Its shard field
-	// holds flags, which cluster version 1 sends as 0 and ignores.
+	// holds flags.
 	messageHeartbeat
 	// messageClaim: term, commit index. The sender leads the group.
 	messageClaim
