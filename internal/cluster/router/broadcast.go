@@ -2,61 +2,177 @@ package router
 
 import (
 	"context"
-	"slices"
-	"sync/atomic"
+	"sync"
 
+	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
 
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/status"
-	"gitfleet/internal/worker/actorapi"
 )
 
-const broadcastConcurrency = 64
+// directCallConcurrency bounds the calls that one request sends to single shards.
+const directCallConcurrency = 64
+
+// broadcast is a request for many shards that is safe to repeat. It travels down a tree of replica
+// peers, with one message for each node, and the responses are merged on the way up. So it opens no
+// connection, and no node handles more messages than it has peers. See journal/broadcasts.md.
+//
+// *Request and *Response must have msgp's MarshalMsg and UnmarshalMsg methods.
+type broadcast[Request, Response any] struct {
+	method transport.Method[broadcastCall, broadcastResponse]
+	// callShard must not modify request.
+	callShard      func(ctx context.Context, leader transport.Endpoint, shard model.ShardID, request *Request) (*Response, error)
+	mergeResponses func(request *Request, responses []Response) Response
+}
+
+func newBroadcastMethod(id uint8) transport.Method[broadcastCall, broadcastResponse] {
+	return transport.NewMethod[broadcastCall, broadcastResponse](id).WithTimeout(transport.ShortTimeout)
+}
+
+// HandleBroadcasts makes a node take part in the broadcasts of others.
+func HandleBroadcasts(network *transport.Network) {
+	listBroadcast.handleCalls(network)
+	revokeBroadcast.handleCalls(network)
+	hotRepositoriesBroadcast.handleCalls(network)
+}
+
+func (b *broadcast[Request, Response]) handleCalls(network *transport.Network) {
+	b.method.Handle(network.Mux(), func(ctx context.Context, call *broadcastCall) (*broadcastResponse, error) {
+		run := &broadcastRun[Request, Response]{broadcast: b, network: network, request: new(Request), encodedRequest: call.Request}
+		if _, err := any(run.request).(msgp.Unmarshaler).UnmarshalMsg(call.Request); err != nil {
+			return nil, err
+		}
+		run.callTree(ctx, call.Tree)
+		encoded, err := any(new(run.getResponse())).(msgp.Marshaler).MarshalMsg(nil)
+		return &broadcastResponse{Response: encoded, FailedShards: run.failedShards}, err
+	})
+}
+
+// callOnce sends request to the keys of shardsByLeader, and repeats nothing.
+func (b *broadcast[Request, Response]) callOnce(ctx context.Context, r *Router, shardsByLeader map[model.NodeID][]model.ShardID, request *Request) (*broadcastRun[Request, Response], error) {
+	if len(shardsByLeader) == 0 {
+		return nil, errNoPlacementMap
+	}
+	encoded, err := any(request).(msgp.Marshaler).MarshalMsg(nil)
+	if err != nil {
+		return nil, err
+	}
+	run := &broadcastRun[Request, Response]{broadcast: b, network: r.network, request: request, encodedRequest: encoded}
+	run.callTree(ctx, buildTree(r.directory, r.network.Self(), shardsByLeader))
+	return run, nil
+}
+
+// callShards returns the merged response of all shards, and hides failovers.
+func (b *broadcast[Request, Response]) callShards(ctx context.Context, r *Router, shards []model.ShardID, request *Request) (response Response, err error) {
+	run, err := b.callOnce(ctx, r, r.groupByLeader(shards), request)
+	if err != nil {
+		return response, err
+	}
+	err = callConcurrently(ctx, run.failedShards, func(ctx context.Context, shard model.ShardID) error { return run.retryShard(ctx, r, shard) })
+	return run.getResponse(), err
+}
+
+func (r *Router) groupByLeader(shards []model.ShardID) map[model.NodeID][]model.ShardID {
+	shardsByLeader := map[model.NodeID][]model.ShardID{}
+	for _, shard := range shards {
+		leader := r.getPresumedLeader(shard, r.getRoute(shard))
+		shardsByLeader[leader] = append(shardsByLeader[leader], shard)
+	}
+	return shardsByLeader
+}
+
+// broadcastRun collects the responses to one request on one node.
+type broadcastRun[Request, Response any] struct {
+	*broadcast[Request, Response]
+	network        *transport.Network
+	request        *Request
+	encodedRequest []byte
+	calls          sync.WaitGroup
+
+	mutex        sync.Mutex
+	responses    []Response
+	failedShards []model.ShardID
+}
+
+// callTree returns when every shard of tree, whose root is this node, has answered or failed.
+func (run *broadcastRun[Request, Response]) callTree(ctx context.Context, tree *subtree) {
+	run.startChildCalls(ctx, tree)
+	for _, shard := range tree.Shards {
+		run.calls.Go(func() {
+			response, err := run.callShard(ctx, run.network.Mux(), shard, run.request)
+			if err != nil {
+				run.recordResult(nil, shard)
+				return
+			}
+			run.recordResult(response)
+		})
+	}
+	run.calls.Wait()
+}
+
+// startChildCalls calls the children of a child that fails in its place.
+func (run *broadcastRun[Request, Response]) startChildCalls(ctx context.Context, parent *subtree) {
+	for _, child := range parent.Children {
+		run.calls.Go(func() {
+			if err := run.callChild(ctx, child); err != nil {
+				run.recordResult(nil, child.Shards...)
+				run.startChildCalls(ctx, child)
+			}
+		})
+	}
+}
+
+func (run *broadcastRun[Request, Response]) callChild(ctx context.Context, child *subtree) error {
+	result, err := run.method.Call(ctx, run.network.Peer(child.Node), &broadcastCall{Request: run.encodedRequest, Tree: child})
+	if err != nil {
+		return err
+	}
+	response := new(Response)
+	if _, err := any(response).(msgp.Unmarshaler).UnmarshalMsg(result.Response); err != nil {
+		return err
+	}
+	run.recordResult(response, result.FailedShards...)
+	return nil
+}
+
+// retryShard finds the leader of a failed shard and calls it directly. That corrects the route, or yields the error.
+func (run *broadcastRun[Request, Response]) retryShard(ctx context.Context, r *Router, shard model.ShardID) error {
+	return r.tryLeader(ctx, func(int) model.ShardID { return shard }, func(_ model.ShardID, node model.NodeID) error {
+		response, err := run.callShard(ctx, r.network.Peer(node), shard, run.request)
+		run.recordResult(response)
+		return err
+	})
+}
+
+// recordResult accepts a nil response.
+func (run *broadcastRun[Request, Response]) recordResult(response *Response, failedShards ...model.ShardID) {
+	run.mutex.Lock()
+	defer run.mutex.Unlock()
+	if response != nil {
+		run.responses = append(run.responses, *response)
+	}
+	run.failedShards = append(run.failedShards, failedShards...)
+}
+
+func (run *broadcastRun[Request, Response]) getResponse() Response {
+	return run.mergeResponses(run.request, run.responses)
+}
 
 // CallEachShard runs call for every data shard and returns the first error.
 func (r *Router) CallEachShard(ctx context.Context, call func(context.Context, model.ShardID) error) error {
-	shardCount := r.directory.GetShardCount()
-	if shardCount == 0 {
+	shards := listDataShards(r.directory)
+	if len(shards) == 0 {
 		return errNoPlacementMap
 	}
+	return callConcurrently(ctx, shards, call)
+}
+
+func callConcurrently(ctx context.Context, shards []model.ShardID, call func(context.Context, model.ShardID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(broadcastConcurrency)
-	for index := range shardCount {
-		group.Go(func() error { return call(ctx, model.ShardID(index+1)) })
+	group.SetLimit(directCallConcurrency)
+	for _, shard := range shards {
+		group.Go(func() error { return call(ctx, shard) })
 	}
 	return group.Wait()
-}
-
-// RevokeToken implements shardapi.Backend. A failure is a refusal only if no shard can have
-// applied the revocation.
-func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error {
-	var mayBeApplied atomic.Bool
-	revoke := func(ctx context.Context, shard model.ShardID) error {
-		call := &shardapi.RevokeCall{Shard: shard, Token: token, ExpiresAt: expiresAt}
-		return r.tryLeader(ctx, call.FindShard, func(_ model.ShardID, node model.NodeID) error {
-			_, err := shardapi.RevokeToken.Call(ctx, r.network.Peer(node), call)
-			if err == nil || status.GetCode(err) == status.OutcomeUnknown {
-				mayBeApplied.Store(true)
-			}
-			return err
-		})
-	}
-	var err error
-	if token.Shard() == model.SystemShard {
-		err = r.CallEachShard(ctx, revoke)
-	} else {
-		err = revoke(ctx, token.Shard())
-	}
-	if err != nil && mayBeApplied.Load() {
-		return status.Errorf(status.OutcomeUnknown, "token %s may be revoked for some repositories only; repeat the request: %v", token, err)
-	}
-	return err
-}
-
-// ListHotRepositories implements shardapi.Backend. Nodes that do not answer are left out.
-func (r *Router) ListHotRepositories(ctx context.Context) []shardapi.RepoRate {
-	parts := shardapi.ListHotRepositories.CallEach(ctx, r.network, r.directory.ListLiveNodes(), &actorapi.Empty{})
-	return slices.Concat(parts...).KeepHighest()
 }

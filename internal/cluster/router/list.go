@@ -2,99 +2,97 @@ package router
 
 import (
 	"context"
-	"maps"
+	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
-// incompleteListTimeout is how long a listing that may omit a shard waits for it. It covers a failover.
+// incompleteListTimeout is how long a listing that may omit shards waits for them. It covers a failover.
 const incompleteListTimeout = 3 * time.Second
 
-// listing is one page of a listing in progress.
-type listing struct {
-	*Router
-	allowsIncomplete bool
-
-	mutex       sync.Mutex
-	unavailable []model.ShardID
+var listBroadcast = broadcast[listRound, shardapi.Repositories]{
+	method: newBroadcastMethod(141),
+	callShard: func(ctx context.Context, leader transport.Endpoint, shard model.ShardID, round *listRound) (*shardapi.Repositories, error) {
+		call := round.Call
+		call.Shards = []model.ShardID{shard}
+		return shardapi.List.Call(ctx, leader, &call)
+	},
+	mergeResponses: mergePages,
 }
 
-// List implements shardapi.Backend with one call for each node that leads shards.
+func mergePages(round *listRound, pages []shardapi.Repositories) shardapi.Repositories {
+	page := slices.Concat(pages...)
+	slices.SortFunc(page, func(a, b *model.Repository) int { return strings.Compare(a.Name, b.Name) })
+	page = slices.CompactFunc(page, func(a, b *model.Repository) bool { return a.Name == b.Name })
+	return page[:min(len(page), round.PageSize)]
+}
+
+// List implements shardapi.Backend. Names are spread evenly, so each shard is asked for a little
+// more than its share of the page, and again only while it may hold further names of the page.
 func (r *Router) List(ctx context.Context, request shardapi.ListRequest) (*shardapi.ListPage, error) {
-	call := shardapi.ListCall{Token: request.Token, Prefix: request.Prefix, AfterName: request.AfterName, Limit: request.Limit}
-	shardsByLeader := map[model.NodeID][]model.ShardID{}
-	for index := range r.directory.GetShardCount() {
-		shard := model.ShardID(index + 1)
-		leader := r.getPresumedLeader(shard, r.getRoute(shard))
-		call.Shards, shardsByLeader[leader] = append(call.Shards, shard), append(shardsByLeader[leader], shard)
-	}
-	if len(call.Shards) == 0 {
-		return nil, errNoPlacementMap
-	}
-	l := &listing{Router: r, allowsIncomplete: request.AllowsIncomplete}
-	repositories, err := l.listGroups(ctx, &call, slices.Collect(maps.Values(shardsByLeader)))
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(l.unavailable)
-	return &shardapi.ListPage{Repositories: repositories, UnavailableShards: slices.Compact(l.unavailable)}, nil
-}
-
-func (l *listing) listGroups(ctx context.Context, call *shardapi.ListCall, groups [][]model.ShardID) (shardapi.Repositories, error) {
-	return call.MergeParts(groups, func(calls []shardapi.ListCall) ([]shardapi.Repositories, error) {
-		parts := make([]shardapi.Repositories, len(calls))
-		tasks, ctx := errgroup.WithContext(ctx)
-		tasks.SetLimit(broadcastConcurrency)
-		for index := range calls {
-			tasks.Go(func() (err error) {
-				parts[index], err = l.listOnLeader(ctx, &calls[index])
-				return err
-			})
+	shards := listDataShards(r.directory)
+	share := float64(request.Limit) / float64(max(len(shards), 1))
+	round := &listRound{Call: shardapi.ListCall{Token: request.Token, Prefix: request.Prefix, AfterName: request.AfterName}, PageSize: request.Limit}
+	page := &shardapi.ListPage{}
+	for shardLimit := int(share+3*math.Sqrt(share)) + 3; ; shardLimit *= 4 {
+		round.Call.Limit = min(shardLimit, request.Limit)
+		part, err := r.listShards(ctx, shards, round, request.AllowsIncomplete)
+		if err != nil {
+			return nil, err
 		}
-		return parts, tasks.Wait()
-	})
+		page.Repositories = mergePages(round, []shardapi.Repositories{page.Repositories, part.Repositories})
+		page.UnavailableShards = append(page.UnavailableShards, part.UnavailableShards...)
+		shards = round.listTruncatedShards(part.Repositories)
+		if len(shards) == 0 || shardLimit >= request.Limit {
+			slices.Sort(page.UnavailableShards)
+			return page, nil
+		}
+	}
 }
 
-// listOnLeader sends call to the presumed leader of its shards. If that node does not lead them
-// all, each shard is called separately, which also corrects the routes.
-func (l *listing) listOnLeader(ctx context.Context, call *shardapi.ListCall) (shardapi.Repositories, error) {
-	first := call.Shards[0]
-	if len(call.Shards) == 1 {
-		return l.listShard(ctx, call)
+// listTruncatedShards returns the shards whose last allowed repository is within page.
+func (round *listRound) listTruncatedShards(page shardapi.Repositories) (shards []model.ShardID) {
+	counts := map[model.ShardID]int{}
+	for _, repository := range page {
+		shard := repository.State.ID.Shard()
+		counts[shard]++
+		if counts[shard] == round.Call.Limit {
+			shards = append(shards, shard)
+		}
 	}
-	part, err := shardapi.List.Call(ctx, l.network.Peer(l.getPresumedLeader(first, l.getRoute(first))), call)
-	if getRetryableFailure(err) != nil {
-		return l.listGroups(ctx, call, call.SplitShards())
+	return shards
+}
+
+func (r *Router) listShards(ctx context.Context, shards []model.ShardID, round *listRound, allowsIncomplete bool) (page shardapi.ListPage, err error) {
+	if !allowsIncomplete {
+		page.Repositories, err = listBroadcast.callShards(ctx, r, shards, round)
+		return page, err
 	}
+	treeContext, cancelTree := context.WithTimeout(ctx, incompleteListTimeout)
+	defer cancelTree()
+	run, err := listBroadcast.callOnce(treeContext, r, r.groupByLeader(shards), round)
 	if err != nil {
-		return nil, err
+		return page, err
 	}
-	return *part, nil
-}
-
-func (l *listing) listShard(ctx context.Context, call *shardapi.ListCall) (shardapi.Repositories, error) {
-	callContext := ctx
-	if l.allowsIncomplete {
-		var cancel context.CancelFunc
-		callContext, cancel = context.WithTimeout(ctx, incompleteListTimeout)
-		defer cancel()
-	}
-	part, err := Call(callContext, l.Router, shardapi.List, call)
-	if err == nil {
-		return *part, nil
-	}
-	if !l.allowsIncomplete || status.GetCode(err) != status.Unavailable || ctx.Err() != nil {
-		return nil, err
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.unavailable = append(l.unavailable, call.Shards[0])
-	return nil, nil
+	var mutex sync.Mutex
+	err = callConcurrently(ctx, run.failedShards, func(ctx context.Context, shard model.ShardID) error {
+		retryContext, cancelRetry := context.WithTimeout(ctx, incompleteListTimeout)
+		defer cancelRetry()
+		if err := run.retryShard(retryContext, r, shard); status.GetCode(err) != status.Unavailable || ctx.Err() != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		page.UnavailableShards = append(page.UnavailableShards, shard)
+		return nil
+	})
+	page.Repositories = run.getResponse()
+	return page, err
 }

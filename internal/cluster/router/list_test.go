@@ -21,10 +21,9 @@ func TestList_returnsFullPageFromSkewedShards(t *testing.T) {
 	router, mux := startRouter(t)
 	router.directory = shardedDirectory{router.directory}
 	var all shardapi.Repositories
-	var leadsAllShards bool
-	var callCount atomic.Int32
+	var remainingFailureCount atomic.Int32
 	shardapi.List.Handle(mux, func(_ context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
-		if callCount.Add(1); len(call.Shards) > 1 && !leadsAllShards {
+		if remainingFailureCount.Add(-1) >= 0 {
 			return nil, status.Errorf(status.NotLeader, "a shard has another leader")
 		}
 		var part shardapi.Repositories
@@ -36,17 +35,16 @@ func TestList_returnsFullPageFromSkewedShards(t *testing.T) {
 		return &part, nil
 	})
 	propertytest.Check(t, func(t *rapid.T) {
-		all, leadsAllShards = nil, rapid.Bool().Draw(t, "leadsAllShards")
+		all = nil
 		for index, shard := range rapid.SliceOfN(rapid.IntRange(-20, 8), 20, 200).Draw(t, "shards") {
 			state := model.RepoState{ID: model.NewRepoID(model.ShardID(max(shard, 1)))}
 			all = append(all, &model.Repository{Name: fmt.Sprintf("a/%03d", index), State: state})
 		}
 		limit := rapid.IntRange(1, 100).Draw(t, "limit")
-		callCount.Store(0)
+		remainingFailureCount.Store(rapid.Int32Range(0, 8).Draw(t, "failureCount"))
 		page, err := router.List(t.Context(), shardapi.ListRequest{Prefix: "a/", AfterName: "a/009", Limit: limit})
 		require.NoError(t, err)
 		require.Equal(t, &shardapi.ListPage{Repositories: all[10:min(10+limit, len(all))]}, page)
-		require.Equal(t, leadsAllShards, callCount.Load() == 1)
 	})
 }
 

@@ -89,6 +89,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.Create, leader.createRepository)
 	handleOnLeader(s, shardapi.Get, leader.readRepository)
 	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)
+	handleOnLeader(s, shardapi.List, leader.listRepositories)
 	handleOnLeader(s, shardapi.Update, leader.updateRepository)
 	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
 	handleOnLeader(s, shardapi.Advertise, leader.serveAdvertise)
@@ -110,9 +111,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 
 	network := s.config.Network
 	shardapi.GetTermReport.HandleInline(network.Mux(), func(call *shardapi.TermReportCall) *model.TermReport { return new(host.GetTermReport(call.Shard)) })
-	shardapi.List.Handle(network.Mux(), func(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
-		return s.listRepositories(ctx, host, call)
-	})
+	router.HandleBroadcasts(network)
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	clockMethod.Handle(network.Mux(), readWallClock)
 	network.HandleHTTP("POST "+shardapi.ContentPath, transport.StreamHandler(s.serveContent))

@@ -1,0 +1,43 @@
+package router
+
+import (
+	"context"
+
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+var revokeBroadcast = broadcast[shardapi.RevokeCall, actorapi.Empty]{
+	method: newBroadcastMethod(142),
+	callShard: func(ctx context.Context, leader transport.Endpoint, shard model.ShardID, request *shardapi.RevokeCall) (*actorapi.Empty, error) {
+		call := *request
+		call.Shard = shard
+		return shardapi.RevokeToken.Call(ctx, leader, &call)
+	},
+	mergeResponses: func(*shardapi.RevokeCall, []actorapi.Empty) actorapi.Empty { return actorapi.Empty{} },
+}
+
+// RevokeToken implements shardapi.Backend. A failure is a refusal only if no shard can have
+// applied the revocation.
+func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) (err error) {
+	call := &shardapi.RevokeCall{Shard: token.Shard(), Token: token, ExpiresAt: expiresAt}
+	mayBeApplied := false
+	if token.Shard() == model.SystemShard {
+		shards := listDataShards(r.directory)
+		mayBeApplied = len(shards) > 0
+		_, err = revokeBroadcast.callShards(ctx, r, shards, call)
+	} else {
+		err = r.tryLeader(ctx, call.FindShard, func(_ model.ShardID, node model.NodeID) error {
+			_, err := shardapi.RevokeToken.Call(ctx, r.network.Peer(node), call)
+			mayBeApplied = mayBeApplied || status.GetCode(err) == status.OutcomeUnknown
+			return err
+		})
+	}
+	if err != nil && mayBeApplied {
+		return status.Errorf(status.OutcomeUnknown, "token %s may be revoked for some repositories only; repeat the request: %v", token, err)
+	}
+	return err
+}
