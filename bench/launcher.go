@@ -30,6 +30,7 @@ type launcher struct {
 	nodeCount       int
 	port            int
 	cpus            string
+	pinsNodes       bool
 	parentDirectory string
 	// directory is a temporary directory beneath parentDirectory.
 	directory string
@@ -42,6 +43,7 @@ func (l *launcher) addFlags(flags *pflag.FlagSet) {
 	addCountFlag(flags, &l.nodeCount, "nodes", 3, "nodes of a started cluster")
 	addCountFlag(flags, &l.port, "port", 8500, "first port of a started target")
 	flags.StringVar(&l.cpus, "server-cpus", "", "pin a started target to these CPUs, such as 0-7")
+	flags.BoolVar(&l.pinsNodes, "pin-nodes", false, "give each node of a started cluster its own part of the servers' CPUs")
 	flags.StringVar(&l.parentDirectory, "data-dir", "", "directory for the temporary data of started targets (default: $TMPDIR)")
 }
 
@@ -85,6 +87,11 @@ func (l *launcher) launchTarget(ctx context.Context, name string, measure func(c
 		return err
 	}
 	defer process.Stop()
+	if l.pinsNodes {
+		if err := process.PinNodes(); err != nil {
+			return err
+		}
+	}
 	if err := measure(ctx, target{name: name, deployment: process.Deployment, certificateFile: certificateFile, isTemporary: true}); err != nil {
 		return fmt.Errorf("%w\nend of the servers' output:\n%s", err, process.ReadLogTail())
 	}

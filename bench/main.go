@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newFleetCommand(), newSessionCommand(), newOverloadCommand(), newColdCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(), newGrowthCommand(),
+	root.AddCommand(newMixedCommand(), newFleetCommand(), newSessionCommand(), newOverloadCommand(), newColdCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(), newGrowthCommand(),
 		newEvaluationCommand(), newSoakCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newPackSizesCommand(), newPinnedVersionsCommand(), newNeighboursCommand(), newNeighbourCommand(), newMergeCommand(), newPeerCommand())
 	return root
 }

@@ -81,6 +81,18 @@ func TestFleet_reportsThreeWindows(t *testing.T) {
 	}
 }
 
+func TestMixed_reportsEveryKindOfLoad(t *testing.T) {
+	t.Parallel()
+	arguments := "mixed --nodes=3 --server-cpus= --sessions=8 --clients=4 --warmup=0s --duration=500ms --scale=0.001 --forks=4 --burst-duration=1s --clone-clients=2 --writers=2"
+	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t)+"+tls", "--dataset-dir", t.TempDir())
+	require.Contains(t, output, "0 refused, 0 failed")
+	operations := reports[1].Operations
+	require.EqualValues(t, 4, operations["burst: clone depth-1"].Outcomes[report.Completed])
+	for _, name := range []string{"burst: push", "race: push won", "large push"} {
+		require.Positive(t, operations[name].Outcomes[report.Completed], name)
+	}
+}
+
 func TestNeighbours_runsEveryTenant(t *testing.T) {
 	arguments := "neighbours --scale=0.002 --rate=50 --sessions=8 --clients=4 --warmup=0s --duration=200ms"
 	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t))

@@ -89,14 +89,24 @@ func newFleetCommand() *cobra.Command {
 		flags.DurationVar(&s.OpenLoopDuration, "open-loop-duration", 330*time.Second, "length of the window at 70% of saturation; 0 omits it")
 		flags.DurationVar(&s.KillDuration, "kill-duration", time.Minute, "length of a last window at 70% in which a node is killed; 0 omits it")
 	})
-	for name, value := range map[string]string{"duration": "330s", "nodes": "12", "server-cpus": "0-11"} {
-		flag := command.Flag(name)
-		flag.DefValue, _ = value, flag.Value.Set(value) // The values are valid.
-	}
+	setDefault(command, "duration", "330s")
+	setFleetDefaults(command)
+	return command
+}
+
+// setDefault requires a value that is valid for the flag.
+func setDefault(command *cobra.Command, name, value string) {
+	flag := command.Flag(name)
+	flag.DefValue, _ = value, flag.Value.Set(value)
+}
+
+// setFleetDefaults selects 12 nodes with client TLS on 12 CPUs.
+func setFleetDefaults(command *cobra.Command) {
+	setDefault(command, "nodes", "12")
+	setDefault(command, "server-cpus", "0-11")
 	targets := command.Flag("targets")
 	_ = targets.Value.(pflag.SliceValue).Replace([]string{"gitfleet+tls"}) // Any string is valid.
 	targets.DefValue = targets.Value.String()
-	return command
 }
 
 func newHotRepositoryCommand() *cobra.Command {

@@ -109,10 +109,13 @@ func (r *burstRun) measureBurst(ctx context.Context, useFork func(ctx context.Co
 	if err := r.run.waitForStart(ctx); err != nil {
 		return err
 	}
-	return r.run.measureWindow(func() error { return r.runBurst(ctx, useFork) })
+	return r.run.measureWindow(func() error {
+		return r.pushDuring(ctx, func(ctx context.Context) error { return runTasks(ctx, r.ForkCount, r.ClientCount, useFork) })
+	})
 }
 
-func (r *burstRun) runBurst(ctx context.Context, useFork func(ctx context.Context, index int) error) error {
+// pushDuring pushes to the parent for as long as task runs.
+func (r *burstRun) pushDuring(ctx context.Context, task func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pushContext, stopPushes := context.WithCancel(ctx)
 	defer stopPushes()
@@ -121,7 +124,7 @@ func (r *burstRun) runBurst(ctx context.Context, useFork func(ctx context.Contex
 	}
 	group.Go(func() error {
 		defer stopPushes()
-		return runTasks(ctx, r.ForkCount, r.ClientCount, useFork)
+		return task(ctx)
 	})
 	return group.Wait()
 }
@@ -144,11 +147,21 @@ func (r *burstRun) pushToParent(ctx context.Context) error {
 }
 
 func (r *burstRun) forkAndClone(ctx context.Context, index int) error {
-	forkStart, minHeight := time.Now(), r.history.getHeight()
-	fork, err := r.run.forkWithRetries(ctx, r.ref.repository.name, r.run.formatName("fork-%d", index))
+	request, err := r.createFork(ctx, index, time.Now())
 	if err != nil {
 		return err
 	}
+	return retryStep(ctx, func() error { return r.run.cloneRepository(request, time.Now()) })
+}
+
+// createFork returns the request that clones the new fork. Latency counts from start.
+func (r *burstRun) createFork(ctx context.Context, index int, start time.Time) (cloneRequest, error) {
+	minHeight := r.history.getHeight()
+	var fork repository
+	err := retryStep(ctx, func() (err error) {
+		fork, err = r.run.forkRepository(r.ref.repository.name, r.run.formatName("fork-%d", index), start)
+		return err
+	})
 	// The parent's single writer has at most one push in flight.
 	maxHeight := r.history.getHeight() + 1
 	checkRefs := func(refs gitclient.Refs) error {
@@ -158,7 +171,5 @@ func (r *burstRun) forkAndClone(ctx context.Context, index int) error {
 		}
 		return errors.Join(r.history.checkRead(pushed, minHeight, maxHeight), checkRef(refs, "HEAD", expectedHead))
 	}
-	return retryStep(ctx, func() error {
-		return r.run.cloneRepository(cloneRequest{fork, r.CloneKind, forkStart, checkRefs}, time.Now())
-	})
+	return cloneRequest{fork, r.CloneKind, start, checkRefs}, err
 }

@@ -49,38 +49,55 @@ type branchWriter struct {
 	pack bytes.Buffer
 }
 
+// branchRace is a repository and the writers that race on its main branch.
+type branchRace struct {
+	run     *Run
+	target  repository
+	history *refHistory
+	writers []branchWriter
+}
+
 // Execute implements Scenario.
 func (s *HotBranch) Execute(ctx context.Context, run *Run) error {
-	baseline := workload.NewBaseline(run.Seed, s.Shape)
+	race, err := newBranchRace(ctx, run, s.Shape, s.ClientCount)
+	if err != nil {
+		return err
+	}
+	if err := run.applyLoad(ctx, s.Load, race.runStep); err != nil {
+		return err
+	}
+	if err := race.checkWinners(ctx); err != nil {
+		return err
+	}
+	return run.cleanUpRepository(ctx, race.target.name)
+}
+
+func newBranchRace(ctx context.Context, run *Run, shape workload.Shape, writerCount int) (*branchRace, error) {
+	baseline := workload.NewBaseline(run.Seed, shape)
 	target, err := run.createBaseline(ctx, run.formatName("hot"), baseline)
-	if err != nil {
-		return err
-	}
-	history, writers := newRefHistory(baseline.GetTip()), make([]branchWriter, s.ClientCount)
+	race := &branchRace{run: run, target: target, history: newRefHistory(baseline.GetTip()), writers: make([]branchWriter, writerCount)}
 	commits := &sharedCommits{branch: baseline.NewBranch(run.Seed)}
-	for index := range writers {
-		writers[index] = branchWriter{run: run, target: target, history: history, commits: commits, tips: []object.ID{baseline.GetTip()}}
+	for index := range race.writers {
+		race.writers[index] = branchWriter{run: run, target: target, history: race.history, commits: commits, tips: []object.ID{baseline.GetTip()}}
 	}
-	err = run.applyLoad(ctx, s.Load, func(index int, start time.Time) error {
-		if err := writers[index].fetchTip(start); err != nil {
-			return err
-		}
-		return writers[index].pushCommit()
-	})
-	if err != nil {
+	return race, err
+}
+
+func (r *branchRace) runStep(writerIndex int, start time.Time) error {
+	if err := r.writers[writerIndex].fetchTip(start); err != nil {
 		return err
 	}
-	// A complete clone of the last winner contains every earlier one.
+	return r.writers[writerIndex].pushCommit()
+}
+
+// checkWinners clones the last winner completely, which contains every earlier one.
+func (r *branchRace) checkWinners(ctx context.Context) error {
 	checkRefs := func(refs gitclient.Refs) error {
-		return history.checkRead(refs.Find("HEAD"), history.getHeight(), math.MaxInt)
+		return r.history.checkRead(refs.Find("HEAD"), r.history.getHeight(), math.MaxInt)
 	}
-	err = retryStep(ctx, func() error {
-		return run.cloneRepository(cloneRequest{source: target, kind: verify.FullClone, checkRefs: checkRefs}, time.Now())
+	return retryStep(ctx, func() error {
+		return r.run.cloneRepository(cloneRequest{source: r.target, kind: verify.FullClone, checkRefs: checkRefs}, time.Now())
 	})
-	if err != nil {
-		return err
-	}
-	return run.cleanUpRepository(ctx, target.name)
 }
 
 func (r *branchWriter) addTip(tip object.ID) {

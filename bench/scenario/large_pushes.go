@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"gitfleet/bench/large/dataset"
@@ -38,19 +37,8 @@ func (s *LargePushes) Execute(ctx context.Context, run *Run) error {
 	err = s.runSessions(ctx, run, func(sessions *sessionRun, load Load) error {
 		var phase atomic.Pointer[Run]
 		phase.Store(run.withLabel("alone"))
-		loadCtx, stopLoad := context.WithCancel(ctx)
-		defer stopLoad()
-		var rounds errgroup.Group
-		rounds.Go(func() error {
-			defer stopLoad()
-			return s.runRounds(loadCtx, run, source, &phase)
-		})
-		load.Duration = 24 * time.Hour
-		err := run.applyLoad(loadCtx, load, func(_ int, start time.Time) error { return sessions.runStep(phase.Load(), start) })
-		if loadCtx.Err() == nil {
-			return err
-		}
-		return rounds.Wait()
+		step := func(_ int, start time.Time) error { return sessions.runStep(phase.Load(), start) }
+		return run.applyLoadDuring(ctx, load, step, func(ctx context.Context) error { return s.runRounds(ctx, run, source, &phase) })
 	})
 	if err != nil {
 		return err
@@ -61,8 +49,7 @@ func (s *LargePushes) Execute(ctx context.Context, run *Run) error {
 }
 
 func (s *LargePushes) runRounds(ctx context.Context, run *Run, source string, phase *atomic.Pointer[Run]) error {
-	_ = sleepUntil(ctx, run.StartAt) // The first round reports a cancellation.
-	_ = sleepUntil(ctx, time.Now().Add(s.Warmup))
+	_ = sleepUntil(ctx, time.Now().Add(s.Warmup)) // The first round reports a cancellation.
 	return runTasks(ctx, s.RoundCount, 1, func(ctx context.Context, round int) error {
 		if err := sleepUntil(ctx, time.Now().Add(s.Duration)); err != nil {
 			return err
@@ -72,7 +59,8 @@ func (s *LargePushes) runRounds(ctx context.Context, run *Run, source string, ph
 			if err := lowerThreadPriority(); err != nil {
 				return err
 			}
-			return run.pushMirror(ctx, source, run.formatName(largeNameFormat, round*s.PushCount+index))
+			_, err := run.pushMirror(ctx, source, run.formatName(largeNameFormat, round*s.PushCount+index))
+			return err
 		})
 	})
 }
@@ -84,26 +72,24 @@ func lowerThreadPriority() error {
 	return unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), lowestPriority)
 }
 
-// pushMirror creates a repository, pushes source to it with git, and compares the refs.
-func (r *Run) pushMirror(ctx context.Context, source, name string) error {
-	target, err := r.createRepository(ctx, name)
-	if err != nil {
-		return err
+// pushMirror creates a repository, pushes source to it with git, and compares the refs. It returns the time of the push.
+func (r *Run) pushMirror(ctx context.Context, source, name string) (time.Duration, error) {
+	if _, err := r.createRepository(ctx, name); err != nil {
+		return 0, err
 	}
 	expected, err := stockgit.Run(source, nil, "ls-remote", "--refs", ".")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	a := r.beginAttempt("large push", name, time.Now())
 	a.IsAuxiliary = true
-	remote := a.node.FormatRemote(name, target.token)
-	if _, err := stockgit.Run(source, nil, "push", "--quiet", "--mirror", remote); err != nil {
-		return a.recordResult(err)
+	if err := a.runGit(source, nil, "push", "--quiet", "--mirror", placeholderURL); err != nil {
+		return 0, a.recordResult(err)
 	}
 	a.stopTimer()
-	actual, err := stockgit.Run(source, nil, "ls-remote", "--refs", remote)
+	actual, err := a.readGitOutput(source, nil, "ls-remote", "--refs", placeholderURL)
 	if err == nil && actual != expected {
 		err = verify.Errorf("the refs of %s differ from the pushed ones", name)
 	}
-	return a.recordResult(err)
+	return a.Latency, a.recordResult(err)
 }

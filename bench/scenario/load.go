@@ -21,6 +21,8 @@ const (
 	retryTimeout = time.Minute
 	// maxArrivalDelay is how long an open-loop request may wait for a client before it counts as failed.
 	maxArrivalDelay = 10 * time.Second
+	// unboundedDuration is the length of a load that ends by cancellation.
+	unboundedDuration = 24 * time.Hour
 )
 
 // Load describes traffic of a fixed duration.
@@ -58,6 +60,25 @@ func (r *Run) applyLoad(ctx context.Context, load Load, step stepFunc) error {
 		clients.Wait()
 		return ctx.Err()
 	})
+}
+
+// applyLoadDuring is applyLoad for as long as task runs. task starts with the warm-up.
+func (r *Run) applyLoadDuring(ctx context.Context, load Load, step stepFunc, task func(context.Context) error) error {
+	ctx, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	var tasks errgroup.Group
+	tasks.Go(func() error {
+		defer stopLoad()
+		if err := sleepUntil(ctx, r.StartAt); err != nil {
+			return err
+		}
+		return task(ctx)
+	})
+	load.Duration = unboundedDuration
+	if err := r.applyLoad(ctx, load, step); ctx.Err() == nil {
+		return err
+	}
+	return tasks.Wait()
 }
 
 func runClosedLoop(ctx context.Context, end time.Time, step func(start time.Time) error) {

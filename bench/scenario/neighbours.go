@@ -120,6 +120,7 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 	if err := tenant.StartClients(); err != nil {
 		return result, err
 	}
+	load.Warmup = 0 // The onset of the tenant counts.
 	if result.contended, err = measure(ctx, "beside "+name, load); err != nil {
 		return result, err
 	}
@@ -138,7 +139,7 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 		_ = probes.Wait() // The report has the failures.
 		result.slowestProbe = time.Since(start)
 	}}
-	load.Warmup, load.Duration = 0, 24*time.Hour
+	load.Duration = unboundedDuration
 	result.probed, _ = measure(probing, "with probes beside "+name, load) // It ends by cancellation.
 	return result, ctx.Err()
 }

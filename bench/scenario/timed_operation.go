@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"gitfleet/bench/stockgit"
@@ -12,13 +13,18 @@ const placeholderURL = "bench://origin"
 
 // runGit runs real git against the attempt's repository.
 func (a *attempt) runGit(directory string, environment []string, arguments ...string) error {
+	_, err := a.readGitOutput(directory, environment, arguments...)
+	return err
+}
+
+func (a *attempt) readGitOutput(directory string, environment []string, arguments ...string) (string, error) {
 	url := a.node.FormatRemote(a.Repository, a.run.Deployment.AdminToken)
 	settings := []string{"-c", "url." + url + ".insteadOf=" + placeholderURL, "-c", "core.fsync=none", "-c", "maintenance.auto=false"}
 	if a.run.CertificateFile != "" {
 		settings = append(settings, "-c", "http.sslCAInfo="+a.run.CertificateFile)
 	}
-	_, err := stockgit.RunWithEnvironment(directory, environment, nil, append(settings, arguments...)...)
-	return err
+	output, err := stockgit.RunWithEnvironment(directory, environment, nil, append(settings, arguments...)...)
+	return strings.TrimSpace(string(output)), err
 }
 
 // timeOperation records an operation that runs alone, with the servers' CPU time meanwhile.
