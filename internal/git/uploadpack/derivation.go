@@ -30,6 +30,8 @@ type Derivation struct {
 type DerivedPack struct {
 	// Objects and Repeated are the encoded results of revwalk.Walker.SelectHistory.
 	Objects, Repeated []byte
+	// ThinBases is the encoded set of the client's objects on which entries depend.
+	ThinBases []byte
 	// The ExtentIndex of a segment is the index of a pack in the store, -1 for Spool, or -2-i for SharedSpools[i].
 	Segments []model.Segment
 	Size     int64
@@ -146,8 +148,12 @@ func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, co
 	}
 	defer rowsBuffer.Release()
 	var row [entryRowBytes]byte
+	var thinBases revwalk.Set
 	writer.recordEntry = func(ordinal int, written encodedEntry) {
 		copy(rows[ordinal*rowBytes:][:rowBytes], appendEntryRow(row[:0], writer.table.getLocation(ordinal), &written))
+		if written.kind == pack.RefDelta && !objects.Contains(written.base) {
+			thinBases.Add(written.base)
+		}
 	}
 	if err := writer.addObjects(objects, counterparts); err != nil {
 		return err
@@ -160,6 +166,9 @@ func (p *DerivedPack) writeEntries(writer *entryWriter, objects *revwalk.Set, co
 		if err := writer.appendToSpool(rows); err != nil {
 			return err
 		}
+	}
+	if p.ThinBases, err = thinBases.MarshalBinary(); err != nil {
+		return err
 	}
 	p.Segments, p.Size, p.SharedSpools = writer.segments, writer.size, writer.shared.listReferenced(writer.segments)
 	p.Spool, err = writer.finishSegments()

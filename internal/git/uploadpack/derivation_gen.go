@@ -131,13 +131,16 @@ func (z *Derivation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DerivedPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "Objects"
-	o = append(o, 0x89, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
+	o = append(o, 0x8a, 0xa7, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 	o = msgp.AppendBytes(o, z.Objects)
 	// string "Repeated"
 	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x65, 0x61, 0x74, 0x65, 0x64)
 	o = msgp.AppendBytes(o, z.Repeated)
+	// string "ThinBases"
+	o = append(o, 0xa9, 0x54, 0x68, 0x69, 0x6e, 0x42, 0x61, 0x73, 0x65, 0x73)
+	o = msgp.AppendBytes(o, z.ThinBases)
 	// string "Segments"
 	o = append(o, 0xa8, 0x53, 0x65, 0x67, 0x6d, 0x65, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Segments)))
@@ -211,6 +214,12 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Repeated, bts, err = msgp.ReadBytesBytes(bts, z.Repeated)
 			if err != nil {
 				err = msgp.WrapError(err, "Repeated")
+				return
+			}
+		case "ThinBases":
+			z.ThinBases, bts, err = msgp.ReadBytesBytes(bts, z.ThinBases)
+			if err != nil {
+				err = msgp.WrapError(err, "ThinBases")
 				return
 			}
 		case "Segments":
@@ -308,7 +317,7 @@ func (z *DerivedPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DerivedPack) Msgsize() (s int) {
-	s = 1 + 8 + msgp.BytesPrefixSize + len(z.Objects) + 9 + msgp.BytesPrefixSize + len(z.Repeated) + 9 + msgp.ArrayHeaderSize
+	s = 1 + 8 + msgp.BytesPrefixSize + len(z.Objects) + 9 + msgp.BytesPrefixSize + len(z.Repeated) + 10 + msgp.BytesPrefixSize + len(z.ThinBases) + 9 + msgp.ArrayHeaderSize
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}

@@ -40,6 +40,9 @@ type entryWriter struct {
 	// recordEntry, unless nil, receives each written entry, with its offset among the entries.
 	recordEntry func(ordinal int, written encodedEntry)
 
+	// entryCount is the number of entries so far.
+	entryCount uint32
+
 	// table and counterparts are valid during addObjects.
 	table        entryTable
 	counterparts counterpartTable
@@ -55,6 +58,7 @@ func (w *entryWriter) addObjects(objects *revwalk.Set, counterparts *counterpart
 		return err
 	}
 	defer w.counterparts.release()
+	w.entryCount += uint32(w.table.countEntries())
 	stack := make([]int, 0, 16)
 	for ordinal := range w.table.countEntries() {
 		if w.table.getOffset(ordinal) == unwrittenOffset {

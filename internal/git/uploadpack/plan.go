@@ -13,7 +13,11 @@ import (
 // responseLimits bounds a plan that crosses the network once.
 var responseLimits = planLimits{inlineBytes: 1 << 20, segmentCount: 1024, sharedBytes: math.MaxInt64}
 
-// buildPlan writes each selected object once, with the entries of derived where possible.
+// buildPlan writes each selected object at most once, with the entries of derived where possible.
+//
+// The base of each delta is either an earlier entry, or an object of the client's that has no entry.
+// A pack with this property has no cycle. entryWriter guarantees it for the entries that it writes, and
+// addDerivedEntries extends it to the entries that are copied from another writer's result.
 func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartLog) (*model.Plan, error) {
 	writer := &entryWriter{
 		segmentWriter: segmentWriter{
@@ -37,7 +41,9 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 	if err != nil {
 		return nil, err
 	}
-	return e.resolveSources(writer.segments, spool), nil
+	plan := e.resolveSources(writer.segments, spool)
+	plan.ObjectCount = writer.entryCount
+	return plan, nil
 }
 
 // allowsThinPack is false for a partial clone without offset deltas. Given a thin pack, such a client
@@ -56,7 +62,7 @@ func newThinBaseTest(selection *revwalk.Selection, allowsThin bool) func(odb.Loc
 
 // resolveSources replaces the sources of segments with indexes into the plan's extents.
 func (e *exchange) resolveSources(segments []model.Segment, spool model.Extent) *model.Plan {
-	plan := &model.Plan{Format: e.request.Format, ObjectCount: uint32(e.selection.Objects.Len()), Segments: segments}
+	plan := &model.Plan{Format: e.request.Format, Segments: segments}
 	for index := range segments {
 		segment, extent := &segments[index], spool
 		switch {
@@ -82,8 +88,15 @@ func (e *exchange) addDerivedEntries(writer *entryWriter, derived *derivedEntrie
 	case !derived.isCopiedWhole:
 		return &e.selection.Objects, derived.loadEntryRows(e.Store)
 	}
+	var thinBases revwalk.Set
+	if err := thinBases.UnmarshalBinary(derived.ThinBases); err != nil {
+		return nil, err
+	}
 	remaining := &revwalk.Set{}
 	remaining.AddAll(&e.selection.Objects)
 	remaining.RemoveAll(&derived.objects)
+	remaining.RemoveAll(&thinBases)
+	e.selection.Bases.AddAll(&thinBases)
+	writer.entryCount = uint32(derived.objects.Len())
 	return remaining, derived.copyRange(&writer.segmentWriter, 0, derived.Size)
 }

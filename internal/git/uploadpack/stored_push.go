@@ -115,7 +115,7 @@ func (e *exchange) planPushChain(chain []*odb.Pack) (*model.Plan, error) {
 		return nil, err
 	}
 	_, err := writer.finishSegments()
-	return &model.Plan{Format: e.request.Format, ObjectCount: uint32(objects.Len()), Segments: writer.segments}, err
+	return &model.Plan{Format: e.request.Format, ObjectCount: writer.entryCount, Segments: writer.segments}, err
 }
 
 func hasInternalRefDelta(index *pack.Index) bool {

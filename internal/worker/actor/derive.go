@@ -28,7 +28,7 @@ const (
 	// key, so workers of different versions never use each other's results.
 	reachableSetVersion = 1
 	changeTableVersion  = 128
-	derivedCloneVersion = 4
+	derivedCloneVersion = 5
 )
 
 // derivedCache holds the results that the actors of one worker share.
