@@ -54,10 +54,10 @@ func (c gitClient) buildCommand(operation, remote string) []string {
 	}[c.name]
 }
 
-func (c gitClient) runOperation(t *testing.T, operation, remote string) {
+func (c gitClient) runOperation(t *testing.T, operation, remote string, environment ...string) {
 	arguments := c.buildCommand(operation, remote)
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-	command.Env = gittest.BuildEnvironment("NODE_PATH=" + c.installation + "/node_modules")
+	command.Env = gittest.BuildEnvironment(append(environment, "NODE_PATH="+c.installation+"/node_modules")...)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s of %s: %s", operation, c.name, output)
 }

@@ -80,8 +80,6 @@ type differentialRun struct {
 	referenceURL string
 	name         string
 	clients      []clientPair
-	// protocolVersions contains 2 only if there are so many refs that gitfleet answers in v2.
-	protocolVersions []int
 }
 
 func newDifferentialRun(t *testing.T, cluster *testcluster.Cluster, seed int) *differentialRun {
@@ -95,10 +93,6 @@ func newDifferentialRun(t *testing.T, cluster *testcluster.Cluster, seed int) *d
 	r.reference.RunGit("config", "uploadpack.allowAnySHA1InWant", "true")
 	r.referenceURL = serveWithStockGit(t, r.reference)
 	r.chooseNode().Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: r.name, ObjectFormat: format.String()}, nil)
-	r.protocolVersions = chooseElement(random, []int{0}, []int{0, 2, 2})
-	if slices.Contains(r.protocolVersions, 2) {
-		addPaddingRefs(t, r.history.Directory, r.history.ResolveID("main").String())
-	}
 	r.push()
 	return r
 }
@@ -194,7 +188,7 @@ func (r *differentialRun) fetch() {
 func (r *differentialRun) runOnBoth(pair clientPair, command string) (succeeded bool) {
 	// Which tags a v0 client follows depends on whether it unpacks, so both clients must agree on that.
 	command = fmt.Sprintf("-c protocol.version=%d -c fetch.unpackLimit=%d %s",
-		chooseElement(r.random, r.protocolVersions...), chooseElement(r.random, 1, 1, 1, 100_000), command)
+		chooseElement(r.random, 0, 2, 2), chooseElement(r.random, 1, 1, 1, 100_000), command)
 	runGit := func(client *testcluster.WorkTree, remote string) (string, error) {
 		return client.TryGit(append([]string{"-c", "url." + remote + ".insteadOf=server:repository"}, strings.Fields(command)...)...)
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -68,7 +69,6 @@ func TestClients_acceptKeepalivesDuringPlanning(t *testing.T) {
 	source.AddCommits(5, 100, 400)
 	node.CreateRepository("slow/v0")
 	source.RunGit("push", "--mirror", node.GetRemote("slow/v0"))
-	addPaddingRefs(t, source.Directory, source.RunGit("rev-parse", "main"))
 	node.CreateRepository("slow/v2")
 	source.RunGit("push", "--mirror", node.GetRemote("slow/v2"))
 
@@ -85,7 +85,7 @@ func TestClients_acceptKeepalivesDuringPlanning(t *testing.T) {
 				clones.Go(func() {
 					t.Run(name+"/"+operation+"/"+clientName, func(t *testing.T) {
 						client := gitClient{testcluster.NewEmptyDirectory(t), clientName, installation}
-						client.runOperation(t, operation, remote)
+						client.runOperation(t, operation, remote, "GIT_CONFIG_PARAMETERS='protocol.version="+strings.TrimPrefix(name, "slow/v")+"'")
 						client.RunGit("fsck", "--full", "HEAD")
 					})
 				})

@@ -119,7 +119,6 @@ func checkFormerTips(f *protocolFixture) {
 }
 
 func checkPushNegotiation(f *protocolFixture) {
-	f.forceProtocolV2()
 	f.RunGit("branch", "old", "main~1")
 	stale := testcluster.CloneWorkTree(f, "file://"+f.Directory, "--single-branch", "--branch=old")
 	stale.CommitFile("stale", []byte("stale"))

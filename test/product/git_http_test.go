@@ -26,23 +26,18 @@ import (
 func TestAdvertisementSelectsProtocolVersion(t *testing.T) {
 	node := startFixture(t).Nodes[0]
 	node.Call("POST", "/v1/repos", api.CreateRequest{Name: "team/app", DefaultBranch: "trunk"}, nil)
-	isVersion2 := func(userAgent string) bool {
-		response, err := node.TrySend("GET", "/team/app.git/info/refs?service=git-upload-pack", nil, http.Header{"Git-Protocol": {"version=2"}, "User-Agent": {userAgent}})
+	isVersion2 := func(gitProtocol string) bool {
+		response, err := node.TrySend("GET", "/team/app.git/info/refs?service=git-upload-pack", nil, http.Header{"Git-Protocol": {gitProtocol}, "User-Agent": {"git/2.39.5"}})
 		require.NoError(t, err)
 		return strings.Contains(string(response.Body), "version 2")
 	}
 	workTree := testcluster.CloneWorkTree(t, node.GetRemote("team/app"))
 	require.Equal(t, "trunk", workTree.RunGit("branch", "--show-current"), "only v2 names an unborn HEAD")
 	workTree.CommitFile("a", []byte("a"))
-	arguments := []string{"push", "origin", "trunk"}
-	workTree.RunGit(arguments...)
-	require.False(t, isVersion2("git/2.39.5"))
-	require.True(t, isVersion2("git/dulwich/1.2.0"))
-	for i := range 100 {
-		arguments = append(arguments, fmt.Sprintf("trunk:branch%d", i))
+	workTree.RunGit("push", "origin", "trunk")
+	for gitProtocol, expected := range map[string]bool{"version=2": true, "version=1:version=2:key": true, "": false, "version=1": false, "version=20": false} {
+		require.Equal(t, expected, isVersion2(gitProtocol), gitProtocol)
 	}
-	workTree.RunGit(arguments...)
-	require.True(t, isVersion2("git/2.39.5"))
 }
 
 func TestPushUsesNewConnectionAndAnonymousProbe(t *testing.T) {

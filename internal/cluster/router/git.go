@@ -11,10 +11,17 @@ import (
 )
 
 // Advertise implements shardapi.Backend.
-func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, refLimit int) (*shardapi.Advertisement, error) {
-	response, err := readWithTermReport(r, &target, func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
-		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, RefLimit: refLimit, TermReport: termReport})
-	})
+func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, protocolVersion int) (*shardapi.Advertisement, error) {
+	callOwner := func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
+		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, ProtocolVersion: protocolVersion, TermReport: termReport})
+	}
+	var response *shardapi.AdvertiseResponse
+	var err error
+	if protocolVersion == 0 {
+		response, err = readWithTermReport(r, &target, callOwner)
+	} else {
+		response, err = callOwner(model.TermReport{}) // The owner confirms its term only to refuse.
+	}
 	if err != nil {
 		r.overloaded.recordFailure(target.Name, err)
 		return nil, err

@@ -146,8 +146,6 @@ func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
 	return claims.NewTarget(request.Name), claims.Authorize(permission, request.Name)
 }
 
-func (r *Request) isProtocolV2() bool { return strings.Contains(r.GitProtocol, "version=2") }
-
 // maxPooledBytes is the largest response that is assembled in a pooled buffer and written at once.
 const maxPooledBytes = admission.SmallResponseBytes
 

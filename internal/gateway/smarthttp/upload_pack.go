@@ -27,9 +27,7 @@ const (
 func (e *exchange) serveFetch(ctx context.Context) error {
 	body, err := e.readFetchRequest(ctx)
 	if err == nil {
-		// A client that was answered in v0 may still send the v2 header. A v0 body starts with a want.
-		isV2 := e.request.isProtocolV2() && !bytes.HasPrefix(body[min(pktline.HeaderSize, len(body)):], []byte("want "))
-		err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: isV2, Body: body})
+		err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body})
 	}
 	if status.GetCode(err) == status.LimitExceeded && !e.response.HasBegun() {
 		// Git displays an ERR packet but not the body of a failed POST.

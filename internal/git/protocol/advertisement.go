@@ -87,7 +87,7 @@ func AppendUploadPackAdvertisement(buffer []byte, format object.Format, defaultB
 // AppendCapabilitiesV2 appends the v2 response body of GET info/refs?service=git-upload-pack.
 func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 	buffer = appendServiceHeader(buffer, UploadPackService, 0)
-	for _, line := range [...]string{"version 2", "ls-refs=unborn", "fetch=shallow filter wait-for-done"} {
+	for _, line := range [...]string{"version 2", "ls-refs=unborn", "fetch=shallow filter wait-for-done", "server-option"} {
 		buffer = pktline.AppendLine(buffer, line)
 	}
 	return pktline.AppendFlush(pktline.AppendLine(buffer, "object-format=", format.String()))

@@ -50,23 +50,25 @@ type UploadRequest struct {
 // Deepen describes the shallow boundary that a client asks for.
 type Deepen struct {
 	// Depth counts commits from the wants or, with Relative, from the client's boundary.
+	// The protocol defines a depth of 0 as no request.
 	Depth    int
 	Relative bool
-	// Since excludes the commits before this Unix time, unless it is 0.
-	Since int64
+	// Since excludes the commits before this Unix time, if HasSince is set.
+	Since    int64
+	HasSince bool
 	// Not excludes the commits reachable from these refs, whose names may be short.
 	Not []string
 }
 
 // IsRequested reports whether the client asks for a new shallow boundary.
-func (d *Deepen) IsRequested() bool { return d.Depth > 0 || d.Since != 0 || len(d.Not) > 0 }
+func (d *Deepen) IsRequested() bool { return d.Depth > 0 || d.HasSince || len(d.Not) > 0 }
 
-// Parse replaces r with the request in body, reusing the capacity of its id lists.
+// Parse replaces r with the request in body, reusing the capacity of its lists.
 // The text of an error is meant for AppendFetchError.
 func (r *UploadRequest) Parse(body []byte, format object.Format, protocolV2 bool) error {
 	*r = UploadRequest{
 		ProtocolV2: protocolV2, Format: format, SideBand: protocolV2,
-		Wants: r.Wants[:0], Haves: r.Haves[:0], Shallows: r.Shallows[:0],
+		RefPrefixes: r.RefPrefixes[:0], Wants: r.Wants[:0], Haves: r.Haves[:0], Shallows: r.Shallows[:0],
 	}
 	inCapabilities, isTerminated := protocolV2, true
 	for len(body) > 0 {
@@ -95,7 +97,7 @@ func (r *UploadRequest) Parse(body []byte, format object.Format, protocolV2 bool
 }
 
 func (r *UploadRequest) validate() error {
-	if r.Deepen.Depth > 0 && (r.Deepen.Since != 0 || len(r.Deepen.Not) > 0) {
+	if r.Deepen.Depth > 0 && (r.Deepen.HasSince || len(r.Deepen.Not) > 0) {
 		return errors.New("deepen cannot be combined with deepen-since or deepen-not")
 	}
 	if r.Command == NoCommand && len(r.Wants) > 0 {
@@ -153,6 +155,7 @@ func (r *UploadRequest) parseFetchArgument(line []byte) (err error) {
 		depth, err = parseCount(keyword, value)
 		r.Deepen.Depth = int(min(depth, InfiniteDepth))
 	case "deepen-since":
+		r.Deepen.HasSince = true
 		r.Deepen.Since, err = parseCount(keyword, value)
 	case "deepen-not":
 		r.Deepen.Not = append(r.Deepen.Not, string(value))

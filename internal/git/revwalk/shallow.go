@@ -39,7 +39,7 @@ func (w *Walker) CutByDepth(tips []odb.Location, depth int) (cut Cut, err error)
 // time since. A selected commit is on the boundary if one of its parents is not selected.
 func (w *Walker) CutByRange(commits *Range, since int64) (cut Cut, err error) {
 	err = w.WalkCommits(commits, func(commit odb.Location) (bool, error) {
-		return (since == 0 || w.store.GetCommit(commit).Time >= since) && cut.Interior.Add(commit), nil
+		return w.store.GetCommit(commit).Time >= since && cut.Interior.Add(commit), nil
 	})
 	if err != nil {
 		return cut, err

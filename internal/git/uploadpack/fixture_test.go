@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -17,25 +16,13 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/pktline"
-	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 )
 
-type refList []model.Ref
-
-func (l refList) Find(name string) (model.Ref, bool) {
-	if index, found := protocol.SearchRefs(l, name); found {
-		return l[index], true
-	}
-	return model.Ref{}, false
-}
-
-func (l refList) Iterate(prefix string) iter.Seq[model.Ref] {
-	return slices.Values(slices.DeleteFunc(slices.Clone(l), func(ref model.Ref) bool { return !strings.HasPrefix(ref.Name, prefix) }))
-}
+type refList = uploadpack.SortedRefs
 
 // server is a store filled from a real repository, and an Environment with extents in memory.
 type server struct {

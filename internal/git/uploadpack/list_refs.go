@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
@@ -13,8 +14,30 @@ import (
 // responseByteCost accounts for the memory of a response rather than for its CPU time.
 const responseByteCost revwalk.Cost = 10
 
+// IsListRefsRequest reports whether the body of a v2 request starts with the command ls-refs.
+func IsListRefsRequest(body []byte) bool {
+	_, line, _, _ := pktline.Cut(body) // A malformed packet has no line.
+	return string(pktline.TrimNewline(line)) == "command=ls-refs"
+}
+
+// ServeListRefs answers a short and valid ls-refs request without a store. Any other request needs Serve.
+func ServeListRefs(refs Refs, defaultBranch string, format object.Format, body []byte) (response []byte, isServed bool) {
+	if len(body) > maxPooledRequestBytes {
+		return nil, false
+	}
+	e := exchanges.Get().(*exchange)
+	defer e.release()
+	if e.request.Parse(body, format, true) != nil || e.request.Command != protocol.ListRefsCommand {
+		return nil, false
+	}
+	e.Refs, e.DefaultBranch = refs, defaultBranch
+	e.response.Prefix = make([]byte, 0, usualPrefixBytes)
+	err := e.listRefs(func(revwalk.Cost) error { return nil })
+	return e.response.Prefix, err == nil
+}
+
 // listRefs answers the v2 command ls-refs.
-func (e *exchange) listRefs() error {
+func (e *exchange) listRefs(spendCost func(revwalk.Cost) error) error {
 	prefixes := removeCoveredPrefixes(e.request.RefPrefixes)
 	if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix("HEAD", prefix) }) {
 		e.appendHead()
@@ -23,7 +46,7 @@ func (e *exchange) listRefs() error {
 		for ref := range e.Refs.Iterate(prefix) {
 			previousSize := len(e.response.Prefix)
 			e.appendRef(&ref, "")
-			if err := e.walker.Spend(responseByteCost * revwalk.Cost(len(e.response.Prefix)-previousSize)); err != nil {
+			if err := spendCost(responseByteCost * revwalk.Cost(len(e.response.Prefix)-previousSize)); err != nil {
 				return err
 			}
 		}

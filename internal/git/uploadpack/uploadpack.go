@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"sync"
 
 	"gitfleet/internal/git/object"
@@ -20,13 +19,6 @@ import (
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 )
-
-// Refs is an immutable set of refs.
-type Refs interface {
-	Find(name string) (model.Ref, bool)
-	// Iterate returns the refs whose name starts with prefix, in byte order.
-	Iterate(prefix string) iter.Seq[model.Ref]
-}
 
 // Repository is the immutable state that a request is answered from.
 type Repository struct {
@@ -145,7 +137,7 @@ func (e *exchange) serveRequest(request Request) error {
 	}
 	switch e.request.Command {
 	case protocol.ListRefsCommand:
-		return e.listRefs()
+		return e.listRefs(e.walker.Spend)
 	case protocol.FetchCommand:
 		return e.fetch(request.OmitsPack)
 	default:

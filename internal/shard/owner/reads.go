@@ -5,6 +5,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
@@ -14,7 +15,8 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// cachedRefs is the ref list of a repository at seq or later.
+// cachedRefs is the ref list of a repository at seq or later. A list of more than
+// actorapi.MaxCachedRefs is cached as omitted.
 type cachedRefs struct {
 	seq  uint64
 	list *model.RefList
@@ -31,6 +33,9 @@ func newRefCache() *refCache {
 
 func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 	l.termReport = call.TermReport
+	if call.ProtocolVersion != 0 {
+		return l.advertiseCapabilities(ctx, &call.Target)
+	}
 	repository, err := l.readRepository(ctx, &call.Target)
 	if err != nil {
 		return nil, err
@@ -45,7 +50,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 			return nil, err
 		}
 	}
-	refs, err := l.listRefs(ctx, state, call.RefLimit)
+	refs, err := l.listRefs(ctx, state, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -53,18 +58,50 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	return response, nil
 }
 
-func (l leader) listRefs(ctx context.Context, state *model.RepoState, limit int) (*model.RefList, error) {
-	if cached, found := l.service.refs.GetIfPresent(state.ID); found && cached.seq >= state.Seq {
-		if limit > 0 && len(cached.list.Refs) > limit {
-			return &model.RefList{Omitted: true}, nil
+// advertiseCapabilities returns the object format, which is all that protocol v2 advertises. Only a
+// refusal needs a confirmed read, because each later request repeats the checks of target and format.
+func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Target) (*shardapi.AdvertiseResponse, error) {
+	response := &shardapi.AdvertiseResponse{}
+	readFormat := func(c *catalog.Catalog) error {
+		repository, err := findTarget(c, target)
+		if err == nil {
+			response.Advertisement.Format = repository.State.Format
 		}
+		return err
+	}
+	if l.replica.ViewCatalog(readFormat) == nil {
+		return response, nil
+	}
+	return response, l.viewConfirmedCatalog(ctx, readFormat)
+}
+
+// listRefs takes a limit of actorapi.MaxCachedRefs, or 0 for none.
+func (l leader) listRefs(ctx context.Context, state *model.RepoState, limit int) (*model.RefList, error) {
+	cached, found := l.service.refs.GetIfPresent(state.ID)
+	if found && cached.seq >= state.Seq && (limit > 0 || !cached.list.Omitted) {
 		return cached.list, nil
 	}
 	refs, err := callActor(ctx, l, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state, Limit: limit})
-	if err == nil && !refs.Omitted && len(refs.Refs) <= actorapi.MaxCachedRefs {
+	if err == nil && len(refs.Refs) <= actorapi.MaxCachedRefs {
 		l.service.refs.Set(state.ID, cachedRefs{seq: state.Seq, list: refs})
 	}
 	return refs, err
+}
+
+// serveListRefs answers ls-refs from the cached refs. The actor answers it if there are too many.
+func (l leader) serveListRefs(ctx context.Context, request *actorapi.FetchRequest) (*actorapi.FetchResponse, error) {
+	state := &request.Repo
+	refs, err := l.listRefs(ctx, state, actorapi.MaxCachedRefs)
+	if err != nil {
+		return nil, err
+	}
+	if !refs.Omitted {
+		response, isServed := uploadpack.ServeListRefs(uploadpack.SortedRefs(refs.Refs), state.DefaultBranch, state.Format, request.Body)
+		if isServed {
+			return &actorapi.FetchResponse{Prefix: response}, nil
+		}
+	}
+	return callActor(ctx, l, state.ID, actorapi.Fetch, request)
 }
 
 func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
@@ -74,6 +111,9 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 		return nil, err
 	}
 	request := &actorapi.FetchRequest{Repo: repository.GetActorState(), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
+	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
+		return l.serveListRefs(ctx, request)
+	}
 	if !call.OmitsPack {
 		if response := l.service.recentPushes.serveFetch(request); response != nil {
 			return response, nil

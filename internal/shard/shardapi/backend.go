@@ -21,9 +21,9 @@ type Backend interface {
 	// IsOwnerOverloaded reports whether the owner of name has just refused an Advertise for
 	// overload. It does not block.
 	IsOwnerOverloaded(name string) bool
-	// Advertise lists the refs. A refLimit of 0 means no limit. With forPush it refuses a
+	// Advertise lists the refs, unless protocolVersion is 2. With forPush it refuses a
 	// read-only repository and a full disk.
-	Advertise(ctx context.Context, target Target, forPush bool, refLimit int) (*Advertisement, error)
+	Advertise(ctx context.Context, target Target, forPush bool, protocolVersion int) (*Advertisement, error)
 	// Fetch answers a git-upload-pack request. It sets call.TermReport itself.
 	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)

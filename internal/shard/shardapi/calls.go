@@ -52,10 +52,12 @@ type UploadResponse struct {
 
 // AdvertiseCall holds the arguments of Backend.Advertise.
 type AdvertiseCall struct {
-	Target     Target
-	ForPush    bool
-	RefLimit   int
-	TermReport model.TermReport `msg:"Witness"`
+	Target  Target
+	ForPush bool
+	// ProtocolVersion is 0 for protocol v0. Release 679e562 reads its key as a limit on the number of
+	// refs, and sends 64 for protocol v2.
+	ProtocolVersion int              `msg:"RefLimit"`
+	TermReport      model.TermReport `msg:"Witness"`
 }
 
 // TermReportCall names the shard of GetTermReport.

@@ -25,7 +25,7 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.ForPush)
 	// string "RefLimit"
 	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.RefLimit)
+	o = msgp.AppendInt(o, z.ProtocolVersion)
 	// string "Witness"
 	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
 	o, err = z.TermReport.MarshalMsg(o)
@@ -67,9 +67,9 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "RefLimit":
-			z.RefLimit, bts, err = msgp.ReadIntBytes(bts)
+			z.ProtocolVersion, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RefLimit")
+				err = msgp.WrapError(err, "ProtocolVersion")
 				return
 			}
 		case "Witness":

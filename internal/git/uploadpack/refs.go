@@ -1,0 +1,38 @@
+package uploadpack
+
+import (
+	"iter"
+	"strings"
+
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+)
+
+// Refs is an immutable set of refs.
+type Refs interface {
+	Find(name string) (model.Ref, bool)
+	// Iterate returns the refs whose name starts with prefix, in byte order.
+	Iterate(prefix string) iter.Seq[model.Ref]
+}
+
+// SortedRefs is a list of refs in byte order of their names.
+type SortedRefs []model.Ref
+
+// Find implements Refs.
+func (r SortedRefs) Find(name string) (model.Ref, bool) {
+	index, found := protocol.SearchRefs(r, name)
+	if !found {
+		return model.Ref{}, false
+	}
+	return r[index], true
+}
+
+// Iterate implements Refs.
+func (r SortedRefs) Iterate(prefix string) iter.Seq[model.Ref] {
+	return func(yield func(model.Ref) bool) {
+		index, _ := protocol.SearchRefs(r, prefix)
+		for index < len(r) && strings.HasPrefix(r[index].Name, prefix) && yield(r[index]) {
+			index++
+		}
+	}
+}
