@@ -1,0 +1,68 @@
+package diff
+
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	// RenamePercent is the similarity from which Git pairs a deleted and an added file.
+	RenamePercent = 50
+	// Git cuts a file into chunks at each line feed and after maxChunkBytes, and hashes them modulo
+	// chunkHashModulus. Collisions raise the similarity of large files, so Signature has the same ones.
+	maxChunkBytes    = 64
+	chunkHashModulus = 107927
+)
+
+// Signature summarizes a file for rename detection, in at most a megabyte.
+type Signature struct {
+	fileBytes int
+	// chunks holds, in ascending order, a hash << 32 | the total size of the chunks with that hash.
+	chunks []uint64
+}
+
+// ComputeSignature returns the signature of a file.
+func ComputeSignature(content []byte) Signature {
+	sizes := map[uint32]uint32{}
+	isText := !IsBinary(content)
+	var state uint64
+	var size uint32
+	for offset, character := range content {
+		isLast := offset == len(content)-1
+		if isText && character == '\r' && !isLast && content[offset+1] == '\n' {
+			continue
+		}
+		state = bits.RotateLeft64(state, 7) + uint64(character)<<32
+		size++
+		if size == maxChunkBytes || character == '\n' || isLast {
+			sizes[(uint32(state>>32)+0x61*uint32(state))%chunkHashModulus] += size
+			state, size = 0, 0
+		}
+	}
+	signature := Signature{fileBytes: len(content), chunks: make([]uint64, 0, len(sizes))}
+	for hash, size := range sizes {
+		signature.chunks = append(signature.chunks, uint64(hash)<<32|uint64(size))
+	}
+	slices.Sort(signature.chunks)
+	return signature
+}
+
+// GetSize returns the memory of the signature in bytes.
+func (s Signature) GetSize() int { return 8 * len(s.chunks) }
+
+// MeasureSimilarity returns the content that two files share, as a percentage of the larger one.
+func (s Signature) MeasureSimilarity(other Signature) int {
+	sharedBytes := 0
+	for first, second := s.chunks, other.chunks; len(first) > 0 && len(second) > 0; {
+		switch {
+		case first[0]>>32 < second[0]>>32:
+			first = first[1:]
+		case first[0]>>32 > second[0]>>32:
+			second = second[1:]
+		default:
+			sharedBytes += int(uint32(min(first[0], second[0])))
+			first, second = first[1:], second[1:]
+		}
+	}
+	return 100 * sharedBytes / max(s.fileBytes, other.fileBytes, 1)
+}

@@ -1,0 +1,137 @@
+package merge
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/ingest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+)
+
+var (
+	historyCount   = flag.Int("merge.histories", 1500, "number of seeded random histories to compare with git")
+	realRepository = flag.String("merge.repository", "", "Git directory of a repository whose merges are compared with git")
+)
+
+// loadStore returns the objects of all refs of repository.
+func loadStore(t *testing.T, repository *gittest.Repository) *odb.Store {
+	data := repository.RunGitWithInput(nil, "pack-objects", "--all", "--stdout", "--delta-base-offset")
+	store := gittest.NewStore(t, object.SHA1, 64<<20)
+	var index bytes.Buffer
+	require.NoError(t, ingest.IndexLargePack(t.Context(), store, bytes.NewReader(data), pack.Bytes(data), &index))
+	return store.WithPack(gittest.OpenPack(t, index.Bytes(), data))
+}
+
+func locateCommit(t *testing.T, store *odb.Store, text string) odb.Location {
+	id, err := object.SHA1.ParseID([]byte(text))
+	require.NoError(t, err)
+	location, err := store.Locate(id)
+	require.NoError(t, err)
+	return location
+}
+
+// mergeWithGit returns for each pair "1" or "0" for a clean or a failed merge, the tree and the
+// conflicting paths, separated by NUL. Git crashes on a few combinations of renames, which counts as failed.
+func mergeWithGit(t *testing.T, repository *gittest.Repository, pairs []string) []string {
+	command := exec.Command("git", "merge-tree", "--stdin", "--name-only", "--no-messages", "--allow-unrelated-histories")
+	command.Dir, command.Env, command.Stdin = repository.Directory, gittest.BuildEnvironment(), strings.NewReader(strings.Join(pairs, "\n")+"\n")
+	output, err := command.Output()
+	switch {
+	case command.ProcessState == nil || command.ProcessState.Exited():
+		require.NoError(t, err)
+		return strings.Split(strings.TrimSuffix(string(output), "\x00\x00"), "\x00\x00")
+	case len(pairs) == 1:
+		return []string{"0"}
+	}
+	return append(mergeWithGit(t, repository, pairs[:len(pairs)/2]), mergeWithGit(t, repository, pairs[len(pairs)/2:])...)
+}
+
+// compareMerges merges each pair "OURS THEIRS" of commit ids here and with git, and counts the outcomes.
+func compareMerges(t *testing.T, repository *gittest.Repository, pairs []string, outcomes map[string]int) {
+	store := loadStore(t, repository)
+	records := mergeWithGit(t, repository, pairs)
+	require.Len(t, records, len(pairs))
+	for index, pair := range pairs {
+		fields, ids := strings.Split(records[index], "\x00"), strings.Fields(pair)
+		workspace := NewWorkspace(t.Context(), store)
+		ourCommit, theirCommit := locateCommit(t, store, ids[0]), locateCommit(t, store, ids[1])
+		bases, err := workspace.newWalker().FindMergeBases(ourCommit, theirCommit)
+		require.NoError(t, err)
+		tree, err := workspace.MergeCommits(ourCommit, theirCommit, bases)
+		refusal, isRefused := errors.AsType[*Refusal](err)
+		switch {
+		case !isRefused:
+			require.NoError(t, err)
+			assert.Equal(t, fields, []string{"1", tree.String()}, "status and tree of merge %d, of %s", index, pair)
+			outcomes["clean"]++
+		case fields[0] == "0":
+			outcomes["conflict"]++
+		case len(refusal.Conflicts) > 0:
+			outcomes["only git merges: "+refusal.Conflicts[0].Reason]++
+		default:
+			outcomes["only git merges: "+refusal.Reason]++
+		}
+	}
+}
+
+func logOutcomes(t *testing.T, outcomes map[string]int) {
+	for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
+		t.Logf("%6d %s", outcomes[outcome], outcome)
+	}
+}
+
+func TestMergeCommits_matchesGitOnRandomHistories(t *testing.T) {
+	t.Parallel()
+	const batchSize = 5000
+	outcomes := map[string]int{}
+	for firstSeed := 0; firstSeed < *historyCount; firstSeed += batchSize {
+		t.Run(fmt.Sprint(firstSeed), func(t *testing.T) {
+			count := min(batchSize, *historyCount-firstSeed)
+			repository := gittest.NewRepository(t, object.SHA1)
+			repository.AddDivergences(firstSeed, count)
+			var names []byte
+			for seed := firstSeed; seed < firstSeed+count; seed++ {
+				names = fmt.Appendf(names, "ours-%d\ntheirs-%[1]d\n", seed)
+			}
+			var pairs []string
+			for ids := range slices.Chunk(strings.Fields(string(repository.RunGitWithInput(names, "cat-file", "--batch-check=%(objectname)"))), 2) {
+				pairs = append(pairs, strings.Join(ids, " "))
+			}
+			compareMerges(t, repository, pairs, outcomes)
+		})
+	}
+	logOutcomes(t, outcomes)
+	require.Greater(t, outcomes["conflict"], *historyCount/10)
+	require.Greater(t, outcomes["clean"], (*historyCount-outcomes["conflict"])*8/10)
+}
+
+func TestMergeCommits_matchesGitOnRealMerges(t *testing.T) {
+	if *realRepository == "" {
+		t.Skip("needs -merge.repository")
+	}
+	t.Parallel()
+	// Git writes its results to a temporary repository that borrows the objects.
+	repository := gittest.NewRepository(t, object.SHA1)
+	require.NoError(t, os.WriteFile(filepath.Join(repository.Directory, "objects/info/alternates"), []byte(filepath.Join(*realRepository, "objects")), 0o600))
+	repository.RunGitWithInput(repository.RunGitWithInput(nil, "--git-dir", *realRepository, "for-each-ref", "--format=create %(refname) %(objectname)", "refs/heads"), "update-ref", "--stdin")
+	pairs := strings.Split(repository.RunGit("log", "--all", "--min-parents=2", "--max-parents=2", "--format=%P"), "\n")
+	outcomes := map[string]int{}
+	compareMerges(t, repository, pairs, outcomes)
+	logOutcomes(t, outcomes)
+	require.Positive(t, outcomes["clean"])
+}

@@ -1,0 +1,114 @@
+// Package merge computes three-way merges of trees, and the commits that bring a source commit onto a branch.
+//
+// Invariant: a result has the tree that Git's default strategy, ort, produces. Whatever could make
+// Git produce another tree or a conflict is a *Refusal. See journal/server-side-merge.md.
+package merge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+)
+
+const (
+	// maxCreatedBytes bounds the new objects of one workspace, which are in memory.
+	maxCreatedBytes = 32 << 20
+	// maxReadBytes bounds the work of one workspace, since a few objects can describe exponentially many directories.
+	maxReadBytes = 1 << 30
+	// objectOverheadBytes is what reading or creating an object counts as, besides its content.
+	objectOverheadBytes = 512
+	// scanSpeedup is how much faster a byte of a tree is compared than inflated and hashed.
+	scanSpeedup = 4
+)
+
+// Conflict is a path that cannot be merged.
+type Conflict struct{ Path, Reason string }
+
+// Refusal is the error of a merge that conflicts, is not supported or exceeds a limit.
+type Refusal struct {
+	Reason string
+	// Conflicts has up to MaxConflicts elements, in path order. It is empty if no path is the cause.
+	Conflicts []Conflict
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+func newRefusal(format string, arguments ...any) error {
+	return &Refusal{Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// Workspace is a store together with the objects that merges have created. It stores nothing.
+type Workspace struct {
+	// MergesContent allows a file to be changed on both sides.
+	MergesContent bool
+
+	ctx                     context.Context
+	store                   *odb.Store
+	format                  object.Format
+	created                 map[object.ID][]byte
+	createdBytes, readBytes int64
+}
+
+// NewWorkspace returns a workspace that reads store and charges its account.
+func NewWorkspace(ctx context.Context, store *odb.Store) *Workspace {
+	return &Workspace{MergesContent: true, ctx: ctx, store: store, format: store.GetFormat(), created: map[object.ID][]byte{}}
+}
+
+// Release refunds the memory of the objects that the workspace has read and created.
+func (w *Workspace) Release() { w.store.GetAccount().Uncharge(w.createdBytes + w.readBytes) }
+
+// getSize returns the size of an object without reading it.
+func (w *Workspace) getSize(id object.ID) (int64, error) {
+	if content, found := w.created[id]; found {
+		return int64(len(content)), nil
+	}
+	location, err := w.store.Locate(id)
+	if err != nil {
+		return 0, err
+	}
+	return w.store.GetEntry(location).Size, nil
+}
+
+// readObject returns the content of id, which is empty for the zero id.
+func (w *Workspace) readObject(id object.ID) ([]byte, error) {
+	if content, found := w.created[id]; found || id.IsZero() {
+		return content, nil
+	}
+	if w.readBytes > maxReadBytes {
+		return nil, newRefusal("limit exceeded: the merge reads more than %d bytes of objects", maxReadBytes)
+	}
+	location, err := w.store.Locate(id)
+	if err := cmp.Or(err, w.ctx.Err()); err != nil {
+		return nil, err
+	}
+	content, err := w.store.Read(location)
+	w.readBytes += objectOverheadBytes + int64(len(content))
+	account := w.store.GetAccount()
+	return content, cmp.Or(err, account.Charge(objectOverheadBytes), account.Spend(int64(len(content))/scanSpeedup))
+}
+
+func (w *Workspace) openTree(id object.ID) (object.TreeIterator, error) {
+	content, err := w.readObject(id)
+	return w.format.IterateTree(content), err
+}
+
+// addObject takes over content.
+func (w *Workspace) addObject(objectType object.Type, content []byte) (object.ID, error) {
+	size := objectOverheadBytes + int64(len(content))
+	w.createdBytes += size
+	if err := cmp.Or(w.store.GetAccount().Charge(size), w.store.GetAccount().Spend(size)); err != nil {
+		return object.ID{}, err
+	}
+	if w.createdBytes > maxCreatedBytes {
+		return object.ID{}, newRefusal("limit exceeded: the merge creates more than %d bytes of files, directories and commits", maxCreatedBytes)
+	}
+	id, err := w.format.ComputeID(objectType, content)
+	if err != nil {
+		return id, newRefusal("hash the merged %s: %v", objectType, err)
+	}
+	w.created[id] = content
+	return id, nil
+}
