@@ -12,7 +12,12 @@ import (
 var (
 	hostPattern       = regexp.MustCompile(`^([A-Za-z0-9._-]+|\[[0-9A-Fa-f:.]+\])(:[0-9]{1,5})?$`)
 	pathPrefixPattern = regexp.MustCompile(`^(/[A-Za-z0-9_~-][A-Za-z0-9._~-]*)+$`)
+	// forwardedPairPattern matches a parameter of the Forwarded header (RFC 7239). A quoted value may contain separators.
+	forwardedPairPattern = regexp.MustCompile(`([^\s,;="]+)=("(?:[^"\\]|\\.)*"|[^\s,;"]*)`)
 )
+
+// forwarding is what proxies report about the client's URL. In each list, the proxy nearest to the client comes first.
+type forwarding struct{ schemes, hosts, ports []string }
 
 // getBaseURL returns the URL by which the client reached the cluster.
 //
@@ -22,24 +27,39 @@ func (s *Server) getBaseURL(request *http.Request) string {
 	if s.config.PublicURL != "" {
 		return s.config.PublicURL
 	}
-	header := request.Header
-	host := request.Host
-	if forwarded := cmp.Or(listForwardedValues(header, "host", "X-Forwarded-Host")...); hostPattern.MatchString(forwarded) {
-		host = forwarded
+	forwarded := parseForwarding(request.Header)
+	host := cmp.Or(forwarded.hosts...)
+	if !hostPattern.MatchString(host) {
+		host = request.Host
 	}
-	portText := cmp.Or(listHeaderValues(header, "X-Forwarded-Port")...)
+	port, err := strconv.ParseUint(cmp.Or(forwarded.ports...), 10, 16)
 	hasPort := strings.LastIndex(host, ":") > strings.LastIndex(host, "]")
-	if port, err := strconv.ParseUint(portText, 10, 16); err == nil && !hasPort && port != 80 && port != 443 {
-		host += ":" + portText
+	if err == nil && !hasPort && !slices.Contains([]uint64{0, 80, 443}, port) {
+		host += ":" + strconv.FormatUint(port, 10)
 	}
-	isForwardedHTTPS := slices.ContainsFunc(listForwardedValues(header, "proto", "X-Forwarded-Proto"), func(scheme string) bool {
-		return strings.EqualFold(scheme, "https")
-	})
-	if request.TLS != nil || isForwardedHTTPS || portText == "443" || strings.HasSuffix(host, ":443") {
+	isForwardedHTTPS := slices.ContainsFunc(forwarded.schemes, func(scheme string) bool { return strings.EqualFold(scheme, "https") })
+	if request.TLS != nil || isForwardedHTTPS || port == 443 || strings.HasSuffix(host, ":443") {
 		return "https://" + host + getPathPrefix(request)
 	}
 	return "http://" + host + getPathPrefix(request)
 }
+
+// parseForwarding reads either the X-Forwarded headers or Forwarded, because the two may describe
+// different hops. It prefers the former: a proxy that sets them passes on a client's Forwarded.
+func parseForwarding(header http.Header) forwarding {
+	legacy := forwarding{
+		schemes: listHeaderValues(header, "X-Forwarded-Proto"),
+		hosts:   listHeaderValues(header, "X-Forwarded-Host"),
+		ports:   listHeaderValues(header, "X-Forwarded-Port"),
+	}
+	standard := forwarding{schemes: listForwardedValues(header, "proto"), hosts: listForwardedValues(header, "host")}
+	if legacy.hasOrigin() || !standard.hasOrigin() {
+		return legacy
+	}
+	return standard
+}
+
+func (f forwarding) hasOrigin() bool { return len(f.schemes)+len(f.hosts) > 0 }
 
 // getPathPrefix returns what a proxy removed from the start of the request's path.
 func getPathPrefix(request *http.Request) string {
@@ -50,17 +70,16 @@ func getPathPrefix(request *http.Request) string {
 	return prefix
 }
 
-// listForwardedValues returns the values of parameter in the Forwarded header (RFC 7239), and
-// then those of legacyHeader. In each, the proxy nearest to the client comes first.
-func listForwardedValues(header http.Header, parameter, legacyHeader string) (values []string) {
-	for _, element := range listHeaderValues(header, "Forwarded") {
-		for pair := range strings.SplitSeq(element, ";") {
-			if name, value, _ := strings.Cut(strings.TrimSpace(pair), "="); strings.EqualFold(name, parameter) {
-				values = append(values, strings.Trim(value, `"`))
+// listForwardedValues returns the values of parameter in the Forwarded header.
+func listForwardedValues(header http.Header, parameter string) (values []string) {
+	for _, line := range header.Values("Forwarded") {
+		for _, pair := range forwardedPairPattern.FindAllStringSubmatch(line, -1) {
+			if strings.EqualFold(pair[1], parameter) {
+				values = append(values, strings.Trim(pair[2], `"`))
 			}
 		}
 	}
-	return append(values, listHeaderValues(header, legacyHeader)...)
+	return values
 }
 
 // listHeaderValues returns the comma-separated elements of every header line with the given name.

@@ -137,6 +137,11 @@ func TestRemote_followsForwardingHeaders(t *testing.T) {
 		{"X-Forwarded-Proto: https|X-Forwarded-Host: [::1]|X-Forwarded-Port: 8443|X-Forwarded-Prefix: /a/b/", "https://[::1]:8443/a/b"},
 		{`Forwarded: for=192.0.2.1;Proto=https;host="git.test:8443", proto=http;host=inner.test`, "https://git.test:8443"},
 		{"Forwarded: for=192.0.2.1|X-Forwarded-Proto: https", "https://" + host},
+		{"Forwarded: host=git.test;proto=https|X-Forwarded-Port: 8080", "https://git.test"},
+		{"Forwarded: host=client.test;proto=https|X-Forwarded-Host: git.test|X-Forwarded-Proto: http", "http://git.test"},
+		{"Forwarded: host=client.test|X-Forwarded-Proto: https", "https://" + host},
+		{`Forwarded: by="a,host=client.test;";host=git.test`, "http://git.test"},
+		{"X-Forwarded-Host: git.test|X-Forwarded-Port: 0", "http://git.test"},
 		{"X-Forwarded-Proto: ftp|X-Forwarded-Host: a@b/c|X-Forwarded-Port: x|X-Forwarded-Prefix: /../a b", "http://" + host},
 	} {
 		// Every request but the first replays the stored result.
