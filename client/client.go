@@ -122,6 +122,9 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 	}
 	if r.key != "" {
 		httpRequest.Header.Set(api.IdempotencyKeyHeader, r.key)
+		// net/http silently resends a request with this header if it can rewind the body or has
+		// none, which would hide an unanswered attempt from retryAttempts.
+		httpRequest.Body, httpRequest.GetBody = io.NopCloser(bytes.NewReader(r.body)), nil
 	}
 	response, err := c.config.HTTPClient.Do(httpRequest)
 	if err != nil {
