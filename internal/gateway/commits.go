@@ -25,23 +25,34 @@ func (s *Server) createCommit(c *call) error {
 		return err
 	}
 	record, err := s.backend.Get(c.ctx, c.getTarget())
-	if err != nil {
-		return err
-	}
-	commit, found, err := findIdempotencyRecord[api.Commit](s, c, c.subject)
-	if !found && err == nil {
-		commit, err = s.pushCommit(c, record, &input)
-		// A concurrent request with the same key may have been applied instead of this one.
-		if first, found, recordErr := findIdempotencyRecord[api.Commit](s, c, c.subject); found {
-			commit, err = first, nil
-		} else if recordErr != nil {
-			err = status.Errorf(status.OutcomeUnknown, "read the result of the commit: %v", recordErr)
-		}
+	var commit api.Commit
+	if err == nil {
+		commit, err = s.commitOnce(c, record, &input)
+	} else {
+		commit, err = findResultAfterDeletion[api.Commit](s, c, c.subject, err)
 	}
 	if err != nil {
 		return err
 	}
 	return c.sendJSON(http.StatusCreated, commit)
+}
+
+// commitOnce returns the commit that is recorded under the call's key, or pushes a new one.
+func (s *Server) commitOnce(c *call, record *model.Repository, input *api.CommitRequest) (api.Commit, error) {
+	first, found, err := findIdempotencyRecord[api.Commit](s, c, c.subject)
+	if found || err != nil {
+		return first, err
+	}
+	commit, pushErr := s.pushCommit(c, record, input)
+	// A concurrent request with the same key may have been applied instead of this one.
+	first, found, err = findIdempotencyRecord[api.Commit](s, c, c.subject)
+	switch {
+	case found:
+		return first, nil
+	case err != nil:
+		return commit, status.Errorf(status.OutcomeUnknown, "read the result of the commit: %v", err)
+	}
+	return commit, pushErr
 }
 
 func (s *Server) pushCommit(c *call, record *model.Repository, input *api.CommitRequest) (commit api.Commit, err error) {
@@ -116,6 +127,8 @@ func convertPushResult(update model.RefUpdate, result *model.PushResult) error {
 		return status.Errorf(status.Invalid, "the commit was rejected: %s", result.UnpackError)
 	case reason == "":
 		return nil
+	case reason == protocol.PossibleCopyReason:
+		return status.Errorf(status.OutcomeUnknown, "another request with this Idempotency-Key was in progress; repeat the request")
 	case reason == protocol.HasRefsReason:
 		return status.Errorf(status.Invalid, "branch %q does not exist: set expected_parent and create_branch to start it from a commit, or orphan to start an unrelated history",
 			strings.TrimPrefix(update.Name, protocol.BranchPrefix))

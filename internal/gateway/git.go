@@ -9,6 +9,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
 )
@@ -41,7 +42,11 @@ func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, respo
 		}
 		return s.git.Serve(ctx, request, response)
 	}
-	switch err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve); {
+	err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve)
+	if request.MayBeResent && isRetryable(status.GetCode(err)) {
+		err = status.Errorf(status.OutcomeUnknown, "the push came through a proxy, so %s; this copy was refused: %v", protocol.PossibleCopyReason, err)
+	}
+	switch {
 	case err == nil:
 		record.recordOutcome(ctx, nil)
 	case errors.Is(err, smarthttp.ErrNoCredentials):

@@ -16,21 +16,20 @@ import (
 // adaptGitRequest passes a Git request to package smarthttp.
 func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
 	s.serveGit(request.Context(), &smarthttp.Request{
-		Operation:        operation,
-		Name:             name,
-		Method:           request.Method,
-		Path:             request.URL.Path,
-		RemoteAddress:    getRemoteAddress(request),
-		Authorization:    request.Header.Get("Authorization"),
-		GitProtocol:      request.Header.Get("Git-Protocol"),
-		UserAgent:        request.UserAgent(),
-		ContentEncoding:  request.Header.Get("Content-Encoding"),
-		RequestID:        request.Header.Get(api.RequestIDHeader),
-		IsDirect:         operation == smarthttp.AdvertisePush && request.ProtoMinor > 0 && !request.Close && !isForwarded(request.Header),
-		StartsConnection: httpserver.StartsConnection(writer),
-		IsAdmitted:       httpserver.WasAdmitted(writer),
-		ContentLength:    request.ContentLength,
-		Body:             openBody(writer, request),
+		Operation:       operation,
+		Name:            name,
+		Method:          request.Method,
+		Path:            request.URL.Path,
+		RemoteAddress:   getRemoteAddress(request),
+		Authorization:   request.Header.Get("Authorization"),
+		GitProtocol:     request.Header.Get("Git-Protocol"),
+		UserAgent:       request.UserAgent(),
+		ContentEncoding: request.Header.Get("Content-Encoding"),
+		RequestID:       request.Header.Get(api.RequestIDHeader),
+		MayBeResent:     operation == smarthttp.Push && isForwarded(request.Header),
+		IsAdmitted:      httpserver.WasAdmitted(writer),
+		ContentLength:   request.ContentLength,
+		Body:            openBody(writer, request),
 	}, &gitResponse{ResponseWriter: writer, slot: pacing.FindSlot(writer)})
 }
 

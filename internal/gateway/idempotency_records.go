@@ -3,6 +3,8 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
+
+	"gitfleet/internal/support/status"
 )
 
 const idempotencyRecordVersion = 1
@@ -38,6 +40,19 @@ func findIdempotencyRecord[T any](s *Server, c *call, name string) (result T, fo
 	}
 	result, err = decodeIdempotencyRecord[T](data)
 	return result, err == nil, err
+}
+
+// findResultAfterDeletion returns the recorded result of a call whose repository has been deleted
+// or replaced since. If there is none, it returns lookupErr, the error of the repository's lookup.
+func findResultAfterDeletion[T any](s *Server, c *call, name string, lookupErr error) (result T, err error) {
+	if code := status.GetCode(lookupErr); code != status.NotFound && code != status.Forbidden {
+		return result, lookupErr
+	}
+	result, found, err := findIdempotencyRecord[T](s, c, name)
+	if !found && err == nil {
+		err = lookupErr
+	}
+	return result, err
 }
 
 // recordOnce returns the result recorded under the call's key, or records that of compute.

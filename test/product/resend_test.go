@@ -1,143 +1,187 @@
 package product
 
 import (
-	"bufio"
-	"bytes"
-	"io"
-	"net"
+	"errors"
+	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/test/lossyproxy"
 	"gitfleet/test/testcluster"
 )
 
-// disconnectingProxy is a TCP proxy that can close a connection at the POST of a push.
-type disconnectingProxy struct {
-	address         string
-	connectionCount atomic.Int32
-	// dropsRequest and dropsResponse apply to the next push.
-	dropsRequest, dropsResponse atomic.Bool
-}
+func getAddress(node *testcluster.Node) string { return strings.TrimPrefix(node.URL, "http://") }
 
-func startDisconnectingProxy(t *testing.T, target string) *disconnectingProxy {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func startLossyProxy(t *testing.T, target string) *lossyproxy.Proxy {
+	proxy, err := lossyproxy.Start(target)
 	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	p := &disconnectingProxy{address: listener.Addr().String()}
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			p.connectionCount.Add(1)
-			go p.relayConnection(client, target)
-		}
-	}()
-	return p
+	t.Cleanup(proxy.Close)
+	return proxy
 }
 
-// filterWriter fails instead of writing the bytes that isDropped selects.
-type filterWriter struct {
-	output    io.Writer
-	isDropped func([]byte) bool
-}
+// lossyPath starts proxies for the address target, and returns the address of the first.
+type lossyPath func(t *testing.T, target string) (address string, lossy *lossyproxy.Proxy)
 
-func (w filterWriter) Write(data []byte) (int, error) {
-	if w.isDropped(data) {
-		return 0, io.ErrClosedPipe
+func newHAProxyPath(directives string) lossyPath {
+	return func(t *testing.T, target string) (string, *lossyproxy.Proxy) {
+		lossy := startLossyProxy(t, target)
+		return testcluster.StartHAProxy(t, lossy.Address, directives), lossy
 	}
-	return w.output.Write(data)
 }
 
-func (p *disconnectingProxy) relayConnection(client net.Conn, target string) {
-	defer client.Close()
-	server, err := net.Dial("tcp", target)
-	if err != nil {
-		return
-	}
-	go func() {
-		defer server.Close()
-		_, _ = io.Copy(filterWriter{server, func(data []byte) bool {
-			if !bytes.HasPrefix(data, []byte("POST")) || !p.dropsRequest.Swap(false) {
-				return false
-			}
-			// Git does not resend a request that it could not finish sending.
-			if request, err := http.ReadRequest(bufio.NewReader(io.MultiReader(bytes.NewReader(data), client))); err == nil {
-				_, _ = io.Copy(io.Discard, request.Body)
-			}
-			return true
-		}}, client)
-	}()
-	_, _ = io.Copy(filterWriter{client, func(data []byte) bool {
-		return bytes.Contains(data, []byte("receive-pack-result")) && p.dropsResponse.Swap(false)
-	}}, server)
+var lossyPaths = map[string]lossyPath{
+	"tcp": func(t *testing.T, target string) (string, *lossyproxy.Proxy) {
+		lossy := startLossyProxy(t, target)
+		return lossy.Address, lossy
+	},
+	"haproxy":          newHAProxyPath(""),
+	"retrying-haproxy": newHAProxyPath("option forwardfor\nretry-on empty-response"),
+	"nginx": func(t *testing.T, target string) (string, *lossyproxy.Proxy) {
+		lossy := startLossyProxy(t, testcluster.StartNginx(t, target, "proxy_set_header X-Forwarded-For $remote_addr;"))
+		return lossy.Address, lossy
+	},
 }
 
-func TestPush_resentByGitIsNeverReportedAsRejected(t *testing.T) {
-	node := startFixture(t).Nodes[0]
-	node.CreateRepository("team/app")
-	_, address, _ := strings.Cut(node.URL, "://")
-	proxy := startDisconnectingProxy(t, address)
-	remote := strings.Replace(node.GetRemote("team/app"), address, proxy.address, 1)
-	workTree := testcluster.NewWorkTree(t)
-	workTree.RunGit("config", "http.postBuffer", "8m") // Git does not resend a push that exceeds it.
-	requireTip := func(expected string) {
-		t.Helper()
-		require.Contains(t, workTree.RunGit("ls-remote", node.GetRemote("team/app"), "main"), expected)
-	}
-
-	tip := workTree.CommitFile("a", []byte("a"))
-	workTree.RunGit("push", remote, "main")
-	requireTip(tip)
-	require.EqualValues(t, 1, proxy.connectionCount.Load())
-
-	for seed, size := range []int{100, 600 << 10, 4 << 20} {
-		tip = workTree.CommitFile("lost-request", testcluster.GenerateBytes(uint64(2*seed), size))
-		proxy.dropsRequest.Store(true)
-		workTree.RunGit("push", remote, "main")
-		requireTip(tip)
-		require.False(t, proxy.dropsRequest.Load())
-
-		tip = workTree.CommitFile("lost-response", testcluster.GenerateBytes(uint64(2*seed+1), size))
-		proxy.dropsResponse.Store(true)
-		_, err := workTree.TryGit("push", remote, "main")
-		require.ErrorContains(t, err, "an earlier copy may have been applied")
-		require.NotContains(t, err.Error(), "rejected]")
-		requireTip(tip)
-	}
-
-	requireLostRace(t, workTree, remote, node.GetRemote("team/app"))
-}
-
-func TestPush_losesRaceBehindProxyWithoutHeadersOrKeepAlive(t *testing.T) {
-	node := startFixture(t).Nodes[0]
-	direct := node.GetRemote(node.CreateRepository("team/app").Name)
-	target, err := url.Parse(node.URL)
-	require.NoError(t, err)
-	proxy := httptest.NewServer(&httputil.ReverseProxy{
-		Rewrite: func(request *httputil.ProxyRequest) { request.SetURL(target) }, Transport: &http.Transport{MaxIdleConnsPerHost: -1},
-	})
-	defer proxy.Close()
-	workTree := testcluster.NewWorkTree(t)
-	workTree.CommitFile("a", nil)
-	workTree.CommitFile("b", nil)
-	workTree.RunGit("push", direct, "main")
-	requireLostRace(t, workTree, strings.Replace(direct, target.Host, proxy.Listener.Addr().String(), 1), direct)
-}
-
-// requireLostRace pushes to remote while a hook moves the branch, through direct, between the advertisement and the POST.
-func requireLostRace(t *testing.T, workTree *testcluster.WorkTree, remote, direct string) {
+// requireUnknownOutcome pushes refspec, and calls onLoss before git notices that the response is lost.
+func requireUnknownOutcome(t *testing.T, workTree *testcluster.WorkTree, lossy *lossyproxy.Proxy, remote, refspec string, onLoss func()) {
 	t.Helper()
+	var wasLost atomic.Bool
+	lossy.LoseNextReport(func() {
+		onLoss()
+		wasLost.Store(true)
+	})
+	_, err := workTree.TryGit("push", remote, refspec)
+	require.True(t, wasLost.Load(), "%v", err)
+	require.Error(t, err)
+	require.NotRegexp(t, `rejected\]|HTTP (429|503)|not applied`, err.Error())
+}
+
+func TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	for pathName, startPath := range lossyPaths {
+		address, lossy := startPath(t, getAddress(node))
+		direct := node.GetRemote(node.CreateRepository("team/" + pathName).Name)
+		remote := strings.Replace(direct, getAddress(node), address, 1)
+		workTree := testcluster.NewWorkTree(t)
+		a, b, c := workTree.CommitFile("a", nil), workTree.CommitFile("b", nil), workTree.CommitFile("c", nil)
+		rows, file := workTree.CommitFile("rows", testcluster.GenerateBytes(1, 600<<10)), workTree.CommitFile("file", testcluster.GenerateBytes(2, 2<<20))
+		workTree.RunGit("config", "http.postBuffer", "8m") // Git does not resend a push that exceeds it.
+		// The branch goes from old to pushed, and another client then moves it to final.
+		for name, values := range map[string]struct{ old, pushed, final string }{
+			"kept": {a, b, b}, "advanced": {a, b, c}, "rewound": {a, b, a}, "deleted": {"", b, ""}, "recreated": {a, "", a},
+			"rewound-rows": {a, rows, a}, "rewound-file": {a, file, a},
+		} {
+			t.Run(pathName+"/"+name, func(t *testing.T) {
+				destination := ":refs/heads/" + name
+				workTree.RunGit("push", direct, values.old+destination)
+				requireUnknownOutcome(t, workTree, lossy, remote, values.pushed+destination, func() {
+					_, err := workTree.TryGit("push", "--force", direct, values.final+destination)
+					assert.NoError(t, err)
+				})
+				tip, _, _ := strings.Cut(workTree.RunGit("ls-remote", direct, name), "\t")
+				require.Equal(t, values.final, tip)
+
+				// A new command repeats the update.
+				workTree.RunGit("push", "--force", remote, values.pushed+destination)
+				tip, _, _ = strings.Cut(workTree.RunGit("ls-remote", direct, name), "\t")
+				require.Equal(t, values.pushed, tip)
+			})
+		}
+		t.Run(pathName+"/races", func(t *testing.T) {
+			require.ErrorContains(t, pushAfterRival(t, workTree, remote, b+":refs/heads/raced", direct, a+":refs/heads/raced"), "raced (fetch first)")
+			require.Error(t, pushAfterRival(t, workTree, remote, a+":refs/locks/x", direct, a+":refs/locks/x"), "two clients hold the lock")
+		})
+	}
+}
+
+// pushAfterRival pushes refspec while a hook pushes rivalRefspec between the advertisement and the POST.
+func pushAfterRival(t *testing.T, workTree *testcluster.WorkTree, remote, refspec, rivalRemote, rivalRefspec string) error {
 	hooks := t.TempDir()
-	hook := "#!/bin/sh\ngit push -q --no-verify --force " + direct + " main~2:main\n"
-	require.NoError(t, os.WriteFile(filepath.Join(hooks, "pre-push"), []byte(hook), 0o700))
-	workTree.CommitFile("loser", nil)
-	_, err := workTree.TryGit("-c", "core.hooksPath="+hooks, "push", remote, "main")
-	require.ErrorContains(t, err, "main -> main (fetch first)")
+	require.NoError(t, os.WriteFile(filepath.Join(hooks, "pre-push"), fmt.Appendf(nil, "#!/bin/sh\ngit push -q --no-verify %s %s\n", rivalRemote, rivalRefspec), 0o700))
+	_, err := workTree.TryGit("-c", "core.hooksPath="+hooks, "push", remote, refspec)
+	return err
+}
+
+func TestPush_copyIsRecognizedByNextOwner(t *testing.T) {
+	f := startFixture(t)
+	f.Nodes[0].CreateRepository("team/app")
+	owner := f.GetOwner("team/app")
+	gateway := f.Nodes[(owner.Index+1)%len(f.Nodes)]
+	address, lossy := lossyPaths["nginx"](t, getAddress(gateway))
+	direct, workTree := gateway.GetRemote("team/app"), testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", nil)
+	requireUnknownOutcome(t, workTree, lossy, strings.Replace(direct, getAddress(gateway), address, 1), "main:topic", func() {
+		workTree.RunGit("push", direct, ":topic")
+		owner.Kill()
+	})
+	require.Empty(t, workTree.RunGit("ls-remote", direct))
+}
+
+func TestPush_faultyGatewayDoesNotRefuseAppliedPush(t *testing.T) {
+	t.Parallel()
+	probePath := filepath.Join(t.TempDir(), string(failpoint.DiskProbe))
+	cluster := testcluster.Start(t, testcluster.Options{ConfigureNode: func(node *testcluster.Node) {
+		if node.Index == 0 {
+			node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(probePath))
+		}
+	}})
+	gateway := cluster.Nodes[0]
+	direct, workTree := gateway.GetRemote(gateway.CreateRepository("team/app").Name), testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", nil)
+
+	var appliedCount atomic.Int32
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	becameFaulty := make(chan struct{})
+	defer close(becameFaulty)
+	for name, startPath := range lossyPaths {
+		pushes.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				address, lossy := startPath(t, getAddress(gateway))
+				requireUnknownOutcome(t, workTree, lossy, strings.Replace(direct, getAddress(gateway), address, 1), "main:"+name, func() {
+					appliedCount.Add(1)
+					<-becameFaulty
+				})
+			})
+		})
+	}
+	testcluster.WaitUntil(t, func() error {
+		if count := int(appliedCount.Load()); count < len(lossyPaths) {
+			return fmt.Errorf("%d of %d pushes are applied", count, len(lossyPaths))
+		}
+		return nil
+	})
+	require.NoError(t, os.WriteFile(probePath, nil, 0o600))
+	testcluster.WaitUntil(t, func() error {
+		response, err := gateway.TrySend(http.MethodGet, "/v1/repos/team/app", nil, nil)
+		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
+			return errors.New("the gateway still serves requests")
+		}
+		return err
+	})
+}
+
+func TestCreateCommit_replayAfterDeletionReturnsFirstResult(t *testing.T) {
+	f := startFixture(t)
+	f.Nodes[0].CreateRepository("team/app")
+	ctx := client.WithIdempotencyKey(t.Context(), "key")
+	input := api.CommitRequest{Message: "m", Author: api.Signature{Name: "a", Email: "a@example.com"}, Changes: []api.FileChange{{Path: "a", ContentBase64: []byte("a")}}}
+	first, err := f.admin.CreateCommit(ctx, "team/app", input)
+	require.NoError(t, err)
+	f.Nodes[0].DeleteRepository("team/app")
+	replayed, err := f.admin.CreateCommit(ctx, "team/app", input)
+	require.NoError(t, err)
+	require.Equal(t, first, replayed)
 }

@@ -37,7 +37,8 @@ type stream interface {
 
 // buffers is the memory that connections reuse.
 type buffers struct {
-	// input reads from the connection's stream. Its limit is that of a head while one is parsed.
+	scanner headScanner
+	// input reads from scanner. Its limit is that of a head while one is parsed.
 	input    io.LimitedReader
 	reader   *bufio.Reader
 	response response
@@ -85,12 +86,12 @@ func (c *connection) serve() {
 	}
 	c.ctx = connlimit.NewContext(context.Background(), c.entry)
 	c.buffers = bufferPool.Get().(*buffers)
-	c.input.R = c.stream
+	c.scanner.source, c.input.R = c.stream, &c.scanner
 	c.reader.Reset(&c.input)
 	for c.serveRequest() {
 		c.extendReadDeadline()
 	}
-	c.input.R, c.response.state = nil, responseState{}
+	c.scanner.source, c.response.state = nil, responseState{}
 	bufferPool.Put(c.buffers)
 }
 

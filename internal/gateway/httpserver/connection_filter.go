@@ -29,5 +29,6 @@ func (c *connection) filterConnection(connectionFilter ConnectionFilter) bool {
 
 // WasAdmitted reports whether a ConnectionFilter has admitted the request that writer answers.
 func WasAdmitted(writer http.ResponseWriter) bool {
-	return StartsConnection(writer) && writer.(*response).state.conn.wasAdmitted
+	r, ok := writer.(*response)
+	return ok && r.state.conn.requestCount == 1 && r.state.conn.wasAdmitted
 }

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +34,8 @@ func formatRefusal(statusCode int, message string) []byte {
 // readRequest parses the next head. Its error is a *requestError if the client must be answered.
 func (c *connection) readRequest() (*http.Request, error) {
 	c.input.N = MaxHeadBytes + inputBufferBytes
+	buffered, _ := c.reader.Peek(c.reader.Buffered()) // This reads nothing.
+	c.scanner.beginHead(buffered)
 	if err := c.skipEmptyLines(); err != nil {
 		return nil, err
 	}
@@ -42,7 +45,7 @@ func (c *connection) readRequest() (*http.Request, error) {
 	}
 	c.input.N = math.MaxInt64
 	request.RemoteAddr, request.TLS = c.remoteAddress, c.tlsState
-	return request, validateRequest(request)
+	return request, cmp.Or(validateRequest(request), c.scanner.head.checkFraming(request))
 }
 
 // skipEmptyLines waits for a request. Some clients send a line end after a body (RFC 9112, 2.2).

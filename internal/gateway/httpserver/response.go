@@ -36,9 +36,9 @@ type responseState struct {
 	contentLength, writtenBytes int64
 	hasContentType              bool
 	isHeadSent, isChunked       bool
-	// isLast ends the connection after this response.
-	isLast bool
-	err    error
+	// isLast ends the connection after this response. With isCloseDelimited, only that ends the body.
+	isLast, isCloseDelimited bool
+	err                      error
 }
 
 func (r *response) reset(conn *connection, request *http.Request, cancelRequest context.CancelFunc) {
@@ -57,7 +57,8 @@ func (r *response) reset(conn *connection, request *http.Request, cancelRequest 
 func (r *response) Header() http.Header { return r.header }
 
 // WriteHeader encodes the head, except for the fields that depend on the body. A nil "Date"
-// omits that field, and a field with an invalid value is dropped.
+// omits that field, and a field with an invalid value is dropped. As in http.Server,
+// "Transfer-Encoding: identity" selects a body that ends with the connection.
 func (r *response) WriteHeader(statusCode int) {
 	s := &r.state
 	if s.statusCode != 0 {
@@ -84,6 +85,8 @@ func (r *response) addField(name, value string) {
 		}
 	case name == "Connection":
 		s.isLast = s.isLast || value == "close"
+	case name == "Transfer-Encoding" && value == "identity":
+		s.isLast, s.isCloseDelimited = true, true
 	case httpguts.ValidHeaderFieldValue(value):
 		s.hasContentType = s.hasContentType || name == "Content-Type"
 		r.output = append(append(append(append(r.output, "\r\n"...), name...), ": "...), value...)
@@ -107,6 +110,7 @@ func (r *response) endHead() {
 		r.addField("Content-Type", http.DetectContentType(r.body))
 	}
 	switch {
+	case s.isCloseDelimited:
 	case s.allowsBody() && s.contentLength >= 0:
 		r.output = strconv.AppendInt(append(r.output, "\r\nContent-Length: "...), s.contentLength, 10)
 	case s.sendsBody() && s.request.ProtoMinor > 0:
@@ -191,12 +195,6 @@ func (r *response) SetReadDeadline(deadline time.Time) error {
 // GetPacingSlot implements pacing.Writer.
 func (r *response) GetPacingSlot() *pacing.Slot { return r.state.conn.socket.GetPacingSlot() }
 
-// StartsConnection reports whether writer answers the first request of a connection of a Server.
-func StartsConnection(writer http.ResponseWriter) bool {
-	r, ok := writer.(*response)
-	return ok && r.state.conn.requestCount == 1
-}
-
 // finish sends the rest of the response and reports whether the connection can carry another
 // one. Unless isComplete, the client can tell that the response was aborted.
 func (r *response) finish(isComplete bool) (isReusable bool) {
@@ -212,8 +210,8 @@ func (r *response) finish(isComplete bool) (isReusable bool) {
 	switch {
 	case isComplete && s.isChunked:
 		r.output = append(r.output, "0\r\n\r\n"...)
-	case !isComplete && !s.isChunked && s.contentLength < 0 && s.statusCode != 0:
-		// An orderly close is the end of an HTTP/1.0 body.
+	case !isComplete && !s.isChunked && (s.contentLength < 0 || s.isCloseDelimited) && s.statusCode != 0:
+		// An orderly close is the end of such a body.
 		s.conn.socket.Reset()
 		s.err = http.ErrAbortHandler
 	}

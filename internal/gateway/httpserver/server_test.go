@@ -76,6 +76,11 @@ func TestServer_refusesInvalidHead(t *testing.T) {
 			"GET / HTTP/2.0\r\nHost: h\r\n":               "505",
 			"GET / HTTP/1.1\r\nHost: h\r\nExpect: no\r\n": "417",
 
+			"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n": "400",
+			"POST / HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n":                                 "400",
+			"POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding:\r\n chunked\r\n\r\n0\r\n":                  "400",
+			"POST / HTTP/1.1\r\nHost: h\r\nA: b\r\n\tContent-Length: 9\r\n":                              "400",
+
 			"POST / HTTP/1.1\r\nHost: h\r\nContent-Length : 1\r\n":                     "400",
 			"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\nContent-Length: 2\r\n": "400",
 			"POST / HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: gzip\r\n":                "400",
@@ -110,6 +115,7 @@ func TestServer_closesConnection(t *testing.T) {
 			formatRequest("/close", "1"):                         "200 1 <nil>",
 			formatRequest("/unread", strings.Repeat("x", 1<<20)): "403 ",
 			"GET / HTTP/1.0\r\n\r\n":                             "200  <nil>",
+			"GET / HTTP/1.1\nHost: h\n\n":                        "200  <nil>",
 			formatRequest("/abort", ""):                          "unexpected EOF",
 			formatRequest("/truncate", ""):                       "unexpected EOF",
 		} {

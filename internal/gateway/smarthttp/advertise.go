@@ -23,16 +23,18 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-upload-pack-advertisement"}, buffer)
 }
 
-// advertisePush closes the connection unless a copy of the push would be recognized; see resend.go.
+// advertisePush ends the connection, because libcurl silently resends a POST that gets no response on
+// a reused one. haproxy passes that end on to the client only if it also delimits the body.
+// See journal/resent-pushes.md.
 func (e *exchange) advertisePush(ctx context.Context) error {
 	advertisement, err := e.getAdvertisement(ctx, true, 0)
 	if err != nil {
 		return err
 	}
 	buffer := getBuffer()
-	keepsConnection := e.canKeepPushConnection(e.request)
-	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs, keepsConnection)
-	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: !keepsConnection}, buffer)
+	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs)
+	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true, IsCloseDelimited: usesLibcurl(e.request.UserAgent)}
+	return e.sendBuffer(ctx, header, buffer)
 }
 
 func (e *exchange) getAdvertisement(ctx context.Context, forPush bool, protocolVersion int) (*shardapi.Advertisement, error) {

@@ -17,7 +17,10 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-const keepaliveInterval = 5 * time.Second
+const (
+	keepaliveInterval = 5 * time.Second
+	notAppliedPrefix  = "the push was not applied: "
+)
 
 // PausableBody is an optional interface of Request.Body. When the commands of a push fill Git's
 // buffer, Git sends them and only then computes the pack, which can take minutes.
@@ -51,8 +54,7 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 	}
 	commands, packStart, err := parsePush(data)
 	if status.GetCode(err) == status.LimitExceeded && e.discardBody(rest) {
-		e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
-		return e.sendFatalError(err)
+		return e.sendFatalError(notAppliedPrefix + err.Error())
 	}
 	if err != nil {
 		return err
@@ -97,7 +99,7 @@ func loadPush(ctx context.Context, reservation *admission.Reservation, received 
 
 // rejectPush answers a push that has ended with result or err before all of body was read.
 func (e *exchange) rejectPush(ctx context.Context, received *admission.Buffer, body io.Reader, result *model.PushResult, err error) error {
-	if result, err = e.convertRejection(result, err); err != nil {
+	if result, err = convertRejection(result, err); err != nil {
 		return err
 	}
 	if !e.discardBody(body) {
@@ -202,21 +204,26 @@ func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand
 // finishReport ends a response that has begun. Only an error that guarantees that nothing was
 // applied becomes a message; any other is returned, which aborts the connection.
 func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
-	result, err := e.convertRejection(push.result, push.err)
+	result, err := convertRejection(push.result, push.err)
+	if errors.Is(err, errPossibleCopy) {
+		return e.sendFatalError(err.Error())
+	}
 	switch status.GetCode(err) {
 	case "":
 		err = e.reservation.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	case status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated:
-		if !e.resend.hasMarker() {
-			err = e.sendFatalError(err)
+		if !e.request.MayBeResent {
+			err = e.sendFatalError(notAppliedPrefix + err.Error())
 		}
 	}
 	return err
 }
 
-func (e *exchange) sendFatalError(cause error) error {
-	message := []byte("the push was not applied: " + cause.Error() + "\n")
-	_, err := e.response.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, message)))
+func (e *exchange) sendFatalError(message string) error {
+	if !e.response.HasBegun() {
+		e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
+	}
+	_, err := e.response.Write(pktline.AppendFlush(pktline.AppendBand(nil, pktline.ErrorBand, []byte(message+"\n"))))
 	return err
 }
 

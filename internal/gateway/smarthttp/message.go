@@ -17,9 +17,9 @@ type Request struct {
 	RemoteAddress netip.AddrPort
 	// Authorization, GitProtocol, UserAgent, ContentEncoding and RequestID are the values of those headers.
 	Authorization, GitProtocol, UserAgent, ContentEncoding, RequestID string
-	// IsDirect is set if the connection can be kept and no header shows a proxy. StartsConnection
-	// is set for the first request of a connection.
-	IsDirect, StartsConnection bool
+	// MayBeResent is set for a push that came through an HTTP proxy. Its refusal says nothing
+	// about an earlier transmission.
+	MayBeResent bool
 	// IsAdmitted is set if the request has passed admission.Controller.CheckCapacity.
 	IsAdmitted bool
 	// ContentLength is negative for a chunked body.
@@ -38,7 +38,9 @@ type Header struct {
 	// ContentLength is negative for a chunked body.
 	ContentLength   int64
 	CloseConnection bool
-	Fields          []Field
+	// IsCloseDelimited omits ContentLength, so that the end of the connection ends the body.
+	IsCloseDelimited bool
+	Fields           []Field
 }
 
 // GetStatusCode returns the HTTP status.
@@ -50,6 +52,12 @@ func (h *Header) VisitFields(visit func(name, value string)) {
 	visit("Cache-Control", "no-cache")
 	if h.CloseConnection {
 		visit("Connection", "close")
+	}
+	if h.IsCloseDelimited {
+		visit("Transfer-Encoding", "identity")
+	}
+	if h.ContentLength < 0 {
+		visit("X-Accel-Buffering", "no") // Otherwise nginx buffers keepalives.
 	}
 	for _, field := range h.Fields {
 		visit(field.Name, field.Value)

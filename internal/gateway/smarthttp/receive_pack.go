@@ -2,10 +2,11 @@ package smarthttp
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io"
+	"regexp"
+	"slices"
 
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
@@ -15,6 +16,13 @@ import (
 )
 
 const pushResultType = "application/x-git-receive-pack-result"
+
+var errPossibleCopy = status.Errorf(status.OutcomeUnknown,
+	"this exact ref update was made recently, so %s; fetch, and push again if needed", protocol.PossibleCopyReason)
+
+// usesLibcurl reports whether a User-Agent is that of git itself. libgit2, which sends "git/2.0 (...)",
+// cannot read a close-delimited response.
+var usesLibcurl = regexp.MustCompile(`^git/\d+\.\d+\.`).MatchString
 
 // isProbe reports whether request is the flush packet that Git posts before a chunked push.
 // Some versions send it without credentials, and it reads and changes nothing.
@@ -73,7 +81,10 @@ func parsePush(body []byte) (commands *protocol.PushRequest, rest []byte, err er
 }
 
 func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
-	return &shardapi.PushRequest{Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow, AdmittedObjects: commands.AdmittedObjects}
+	return &shardapi.PushRequest{
+		Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow,
+		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: true,
+	}
 }
 
 // selectPack returns the pack in rest, which is the part of the body after commands.
@@ -88,7 +99,10 @@ func selectPack(commands *protocol.PushRequest, rest []byte) ([]byte, error) {
 }
 
 func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushRequest, result *model.PushResult, err error) error {
-	result, err = e.convertRejection(result, err)
+	result, err = convertRejection(result, err)
+	if errors.Is(err, errPossibleCopy) && commands.SideBand {
+		return e.sendFatalError(err.Error())
+	}
 	if err != nil {
 		return err
 	}
@@ -100,15 +114,14 @@ func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushReques
 
 // convertRejection turns an error that the content of a push caused into a report, because Git
 // displays a report but not the body of a failed POST. For a possible copy it does the reverse.
-func (e *exchange) convertRejection(result *model.PushResult, err error) (*model.PushResult, error) {
-	if code := status.GetCode(err); code == status.Invalid || code == status.LimitExceeded {
-		result, err = &model.PushResult{UnpackError: err.Error()}, nil
-	}
-	if err != nil {
+func convertRejection(result *model.PushResult, err error) (*model.PushResult, error) {
+	switch code := status.GetCode(err); {
+	case code == status.Invalid || code == status.LimitExceeded:
+		return &model.PushResult{UnpackError: err.Error()}, nil
+	case err != nil:
 		return nil, err
-	}
-	if reason := cmp.Or(result.UnpackError, cmp.Or(result.Rejections...)); reason != "" && e.resend.hasMarker() {
-		return nil, errors.New(reason)
+	case slices.Contains(result.Rejections, protocol.PossibleCopyReason):
+		return nil, errPossibleCopy
 	}
 	return result, nil
 }

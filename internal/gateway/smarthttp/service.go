@@ -79,8 +79,6 @@ type exchange struct {
 	response    ResponseWriter
 	target      shardapi.Target
 	reservation admission.Reservation
-	// resend is nil unless the request may be a copy of a push.
-	resend *resendDetector
 }
 
 // Serve answers request. If it fails before response.Begin, the caller sends the error as
@@ -90,15 +88,6 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	if isProbe(request) {
 		return serveProbe(request, response)
 	}
-	resend := watchForResend(request)
-	err := s.serveOperation(ctx, request, response, resend)
-	if err != nil && resend.hasMarker() {
-		return reportUnknownOutcome(response, err)
-	}
-	return err
-}
-
-func (s *Service) serveOperation(ctx context.Context, request *Request, response ResponseWriter, resend *resendDetector) error {
 	isInitial := request.Operation != Fetch && request.Operation != Push
 	// Git sends Basic credentials only after a challenge, which has passed this check.
 	if isInitial && !strings.HasPrefix(request.Authorization, "Basic ") {
@@ -114,7 +103,7 @@ func (s *Service) serveOperation(ctx context.Context, request *Request, response
 		s.Admission.PaceRejection(ctx)
 		return err
 	}
-	e := exchange{Service: s, request: request, response: response, target: target, reservation: s.Admission.NewReservation(ctx, target.Name), resend: resend}
+	e := exchange{Service: s, request: request, response: response, target: target, reservation: s.Admission.NewReservation(ctx, target.Name)}
 	defer e.reservation.Release()
 	switch request.Operation {
 	case AdvertiseFetch:

@@ -21,7 +21,7 @@ const (
 	uploadPackCapabilities = "multi_ack_detailed no-done thin-pack side-band-64k ofs-delta shallow " +
 		"deepen-since deepen-not deepen-relative no-progress include-tag filter " +
 		"allow-tip-sha1-in-want allow-reachable-sha1-in-want"
-	receivePackCapabilities = "report-status delete-refs side-band-64k quiet atomic ofs-delta push-options"
+	receivePackCapabilities = "report-status " + ReportStatusV2 + " delete-refs side-band-64k quiet atomic ofs-delta push-options"
 )
 
 // advertisementEncoder writes v0 ref lines, the first of which carries the capabilities.
@@ -95,14 +95,11 @@ func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 
 // AppendReceivePackAdvertisement appends the response body of
 // GET info/refs?service=git-receive-pack.
-func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList, offersReportV2 bool) []byte {
+func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList) []byte {
 	encoder := advertisementEncoder{
 		buffer:       appendServiceHeader(buffer, ReceivePackService, len(list.Refs)+len(list.Haves)),
 		format:       format,
 		capabilities: receivePackCapabilities,
-	}
-	if offersReportV2 {
-		encoder.capabilities = ReportStatusV2 + " " + receivePackCapabilities
 	}
 	for index := range list.Refs {
 		encoder.appendRef(list.Refs[index].ID, list.Refs[index].Name, "")

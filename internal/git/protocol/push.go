@@ -23,6 +23,10 @@ const (
 // advises the user to pull.
 const StaleReason = "fetch first"
 
+// PossibleCopyReason replaces the result of every update of a push that may have been applied by
+// an earlier transmission. It is not a rejection: the outcome is unknown.
+const PossibleCopyReason = "an earlier copy may have been applied"
+
 // HasRefsReason rejects an update that is valid only in a repository without refs.
 const HasRefsReason = "the repository has refs"
 

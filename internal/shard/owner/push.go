@@ -33,6 +33,16 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 			return nil, err
 		}
 	}
+	response, err := l.submitPush(ctx, repository, call)
+	if err != nil {
+		return nil, err
+	}
+	return l.checkRejections(ctx, repository.State.ID, call, response)
+}
+
+// submitPush waits for the batch that decides call.
+func (l leader) submitPush(ctx context.Context, repository *model.Repository, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
+	request := &call.Request
 	write := &queuedWrite{
 		call: call,
 		mutation: actorapi.Mutation{
@@ -79,15 +89,19 @@ func (s *shard) runBatch(id model.RepoID, batch []*queuedWrite) {
 // commitBatch has the actor decide batch and commits the resulting effect. Any error except
 // OutcomeUnknown means that no write was applied.
 func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
-	request := &actorapi.PrepareRequest{Mutations: make([]actorapi.Mutation, len(batch)), ClusterVersion: l.service.config.Directory.GetClusterVersion()}
-	for i, write := range batch {
-		request.Mutations[i] = write.mutation
-	}
 	repository, err := l.replica.GetLiveRepository(id)
 	if err != nil {
 		return err
 	}
-	request.Repo = repository.GetActorState()
+	request := &actorapi.PrepareRequest{Repo: repository.GetActorState(), ClusterVersion: l.service.config.Directory.GetClusterVersion()}
+	batch = l.dropCopies(&request.Repo, batch)
+	if len(batch) == 0 {
+		return nil
+	}
+	request.Mutations = make([]actorapi.Mutation, len(batch))
+	for i, write := range batch {
+		request.Mutations[i] = write.mutation
+	}
 	prepared, err := callActor(l.ctx, l, id, actorapi.Prepare, request)
 	if err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/quota"
@@ -46,16 +45,16 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return nil, err
 		}
-		if response.Index, err = replica.QueryCatalog(l.replica, (*catalog.Catalog).GetAppliedIndex); err != nil {
-			return nil, err
-		}
 	}
 	refs, err := l.listRefs(ctx, state, 0)
 	if err != nil {
 		return nil, err
 	}
 	response.Advertisement.Refs = *refs
-	return response, nil
+	if call.ForPush {
+		response.Index, err = l.recordPushAdvertisement(state.ID, call.Target.TokenID)
+	}
+	return response, err
 }
 
 // advertiseCapabilities returns the object format, which is all that protocol v2 advertises. Only a

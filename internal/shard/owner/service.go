@@ -60,6 +60,7 @@ type Service struct {
 
 	refs         *refCache
 	recentPushes *recentPushCache
+	resends      resendCaches
 	requests     requestSampler
 	load         *admission.OwnerLoad
 
@@ -75,6 +76,7 @@ func NewService(config Config) *Service {
 		router:          router.New(config.Network, config.Directory),
 		refs:            newRefCache(),
 		recentPushes:    newRecentPushCache(),
+		resends:         newResendCaches(),
 		load:            admission.NewOwnerLoad(),
 		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		maintenanceRate: rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),

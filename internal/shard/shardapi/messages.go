@@ -55,6 +55,9 @@ type PushRequest struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 	// RequiresNoRefs rejects the updates if the repository has a ref. An owner that predates the field ignores it.
 	RequiresNoRefs bool `msg:",omitempty"`
+	// FollowsAdvertisement is set for the push of a Git client. The owner then answers a possible copy of an
+	// earlier push with protocol.PossibleCopyReason. An owner that predates the field ignores it.
+	FollowsAdvertisement bool `msg:",omitempty"`
 	// Pack is a complete pack that travels in the log. A larger one is in
 	// Spool, which the gateway may still be writing.
 	Pack  []byte

@@ -1586,8 +1586,8 @@ func (z *PushCall) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -1596,6 +1596,10 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RequiresNoRefs == false {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.FollowsAdvertisement == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1641,6 +1645,11 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "RequiresNoRefs"
 			o = append(o, 0xae, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x4e, 0x6f, 0x52, 0x65, 0x66, 0x73)
 			o = msgp.AppendBool(o, z.RequiresNoRefs)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "FollowsAdvertisement"
+			o = append(o, 0xb4, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x41, 0x64, 0x76, 0x65, 0x72, 0x74, 0x69, 0x73, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+			o = msgp.AppendBool(o, z.FollowsAdvertisement)
 		}
 		// string "Pack"
 		o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
@@ -1754,6 +1763,12 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RequiresNoRefs")
 				return
 			}
+		case "FollowsAdvertisement":
+			z.FollowsAdvertisement, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FollowsAdvertisement")
+				return
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -1822,7 +1837,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 6
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 6
 	if z.Spool == nil {
 		s += msgp.NilSize
 	} else {

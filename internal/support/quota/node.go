@@ -11,6 +11,7 @@ const fullHeapBytes = 3 << 30
 const (
 	RefCache        HeapBudget = 64 << 20
 	RecentPushCache HeapBudget = 32 << 20
+	ResendCache     HeapBudget = 32 << 20
 	// There are two each of LayerCache and DerivedCache.
 	LayerCache   HeapBudget = 64 << 20
 	DerivedCache HeapBudget = 32 << 20
@@ -23,7 +24,7 @@ const (
 	// ClientConnections is for idle and waiting connections.
 	ClientConnections HeapBudget = 625 << 20
 
-	heapBudgetSum = RefCache + RecentPushCache + 2*LayerCache + 2*DerivedCache + RequestBodies + SpooledBlocks + Transfers + ClientConnections
+	heapBudgetSum = RefCache + RecentPushCache + ResendCache + 2*LayerCache + 2*DerivedCache + RequestBodies + SpooledBlocks + Transfers + ClientConnections
 )
 
 // GetBytes returns the budget under the memory limit of this process, which must already be set.

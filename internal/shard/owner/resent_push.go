@@ -1,0 +1,190 @@
+package owner
+
+import (
+	"context"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/maypok86/otter/v2"
+
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// Behind an HTTP proxy, the POST of a push can arrive twice, and it carries no request id. An update
+// is a possible copy if the ref events contain the same name, old id and new id. It is applied
+// only if its token has received an advertisement since the ref last changed, as a client that
+// repeats an update on purpose has. Otherwise its outcome is unknown: it is not accepted, because
+// it may come from a second client that creates the same lock ref, and not reported as rejected,
+// because it may come from the first. See journal/resent-pushes.md.
+
+// termRepository identifies a repository within one term, in which no sequence number recurs.
+type termRepository struct {
+	term uint64
+	repo model.RepoID
+}
+
+type advertisementKey struct {
+	termRepository
+	token model.TokenID
+}
+
+// resendCaches hold nothing that safety needs: without an entry, the events are read and
+// the token counts as having received no advertisement.
+type resendCaches struct {
+	advertisedSeqs *lru.Cache[advertisementKey, uint64]
+	histories      *otter.Cache[termRepository, *updateHistory]
+}
+
+func newResendCaches() resendCaches {
+	const entryBytes, pastUpdateBytes = 160, 48
+	maxBytes := quota.ResendCache.GetBytes() / 2
+	advertisedSeqs, _ := lru.New[advertisementKey, uint64](int(maxBytes/entryBytes) + 1) // Fails only for a size below 1.
+	return resendCaches{
+		advertisedSeqs: advertisedSeqs,
+		histories: otter.Must(&otter.Options[termRepository, *updateHistory]{
+			MaximumWeight: uint64(maxBytes),
+			Weigher: func(_ termRepository, history *updateHistory) uint32 {
+				return uint32(entryBytes + pastUpdateBytes*history.length.Load())
+			},
+		}),
+	}
+}
+
+// recordPushAdvertisement must follow the listing of the refs. It returns the applied index.
+func (l leader) recordPushAdvertisement(id model.RepoID, token model.TokenID) (index uint64, err error) {
+	err = l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		index = c.GetAppliedIndex()
+		// The view excludes commits, so an entry never decreases.
+		if repository := c.GetRepository(id); repository != nil {
+			l.service.resends.advertisedSeqs.Add(advertisementKey{termRepository{l.term, id}, token}, repository.State.Seq)
+		}
+		return nil
+	})
+	return index, err
+}
+
+// dropCopies answers the writes of batch that may have been applied up to state, and returns the others.
+func (l leader) dropCopies(state *model.RepoState, batch []*queuedWrite) []*queuedWrite {
+	remaining := make([]*queuedWrite, 0, len(batch))
+	var earlier batchPrefix
+	for index, write := range batch {
+		if write.call == nil {
+			remaining = append(remaining, write)
+			continue
+		}
+		request := &write.call.Request
+		isCopy, err := l.isPossibleCopy(state, request, &earlier)
+		switch {
+		case err != nil:
+			write.err = err
+		case isCopy:
+			write.response, write.err = newCopyResponse(write.call)
+		default:
+			remaining = append(remaining, write)
+		}
+		if index+1 < len(batch) {
+			earlier.addRequest(request)
+		}
+	}
+	return remaining
+}
+
+func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushRequest, earlier *batchPrefix) (bool, error) {
+	if request.Idempotency != nil {
+		var record []byte
+		err := l.replica.ViewCatalog(func(c *catalog.Catalog) (err error) {
+			record, err = c.GetIdempotencyRecord(request.Idempotency)
+			return err
+		})
+		return record != nil || slices.Contains(earlier.idempotencyKeys, request.Idempotency.Key), err
+	}
+	if !request.FollowsAdvertisement {
+		return false, nil
+	}
+	observedSeq, _ := l.service.resends.advertisedSeqs.Peek(advertisementKey{termRepository{l.term, state.ID}, request.Target.TokenID})
+	for _, update := range request.Updates {
+		if earlier.newValues[model.Ref{Name: update.Name, ID: update.Old}] {
+			if earlier.newValues[model.Ref{Name: update.Name, ID: update.New}] {
+				return true, nil
+			}
+			observedSeq = 0
+		}
+	}
+	return l.wasAnyApplied(l.ctx, state, request.Updates, observedSeq)
+}
+
+// batchPrefix describes the pushes that precede one in its batch.
+type batchPrefix struct {
+	newValues       map[model.Ref]bool
+	idempotencyKeys [][16]byte
+}
+
+func (p *batchPrefix) addRequest(request *shardapi.PushRequest) {
+	if p.newValues == nil {
+		p.newValues = map[model.Ref]bool{}
+	}
+	for _, update := range request.Updates {
+		p.newValues[model.Ref{Name: update.Name, ID: update.New}] = true
+	}
+	if request.Idempotency != nil {
+		p.idempotencyKeys = append(p.idempotencyKeys, request.Idempotency.Key)
+	}
+}
+
+// checkRejections returns response, unless it rejects an update that has been applied before.
+func (l leader) checkRejections(ctx context.Context, id model.RepoID, call *shardapi.PushCall, response *shardapi.WriteResponse) (*shardapi.WriteResponse, error) {
+	if len(response.Result) == 0 || !call.Request.FollowsAdvertisement {
+		return response, nil
+	}
+	var result model.PushResult
+	if _, err := result.UnmarshalMsg(response.Result); err != nil {
+		return nil, err
+	}
+	var rejected []model.RefUpdate
+	for index, reason := range result.Rejections {
+		if reason != "" && reason != protocol.PossibleCopyReason {
+			rejected = append(rejected, call.Request.Updates[index])
+		}
+	}
+	if len(rejected) == 0 {
+		return response, nil
+	}
+	isCopy := false
+	repository, err := l.replica.GetLiveRepository(id)
+	if err == nil {
+		isCopy, err = l.wasAnyApplied(ctx, new(repository.GetActorState()), rejected, 0)
+	}
+	switch {
+	case err != nil && len(rejected) == len(call.Request.Updates):
+		return nil, err
+	case err != nil || isCopy: // An error would claim that the accepted updates were not applied.
+		return newCopyResponse(call)
+	}
+	return response, nil
+}
+
+func newCopyResponse(call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
+	result := model.PushResult{Rejections: slices.Repeat([]string{protocol.PossibleCopyReason}, max(1, len(call.Request.Updates)))}
+	encoded, err := result.MarshalMsg(nil)
+	return &shardapi.WriteResponse{Result: encoded, Index: call.Attempt.BaseIndex}, err
+}
+
+// wasAnyApplied reports whether one of updates is in the recent events of a ref that has changed after observedSeq.
+func (l leader) wasAnyApplied(ctx context.Context, state *model.RepoState, updates []model.RefUpdate, observedSeq uint64) (bool, error) {
+	if observedSeq >= state.Seq {
+		return false, nil
+	}
+	key := termRepository{l.term, state.ID}
+	history, _ := l.service.resends.histories.SetIfAbsent(key, new(updateHistory))
+	defer l.service.resends.histories.Set(key, history) // This updates its weight.
+	return history.containsAny(updates, observedSeq, state.Seq, func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error) {
+		request := &actorapi.EventsRequest{Repo: *state, AfterSeq: afterSeq}
+		request.Repo.Seq = untilSeq
+		return callActor(ctx, l, state.ID, actorapi.ReadEvents, request)
+	})
+}

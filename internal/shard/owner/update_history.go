@@ -1,0 +1,117 @@
+package owner
+
+import (
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// maxHistoryLength is the number of a repository's newest ref updates in which a resent push is found.
+const maxHistoryLength = 4096
+
+var updateSeed = maphash.MakeSeed()
+
+// pastUpdate is a ref update of the effect at seq. A hash collision makes the outcome of a push unknown.
+type pastUpdate struct{ seq, nameHash, updateHash uint64 }
+
+// eventReader returns the first ref events in (afterSeq, untilSeq]. It fails with status.Invalid if some have expired.
+type eventReader func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error)
+
+// updateHistory caches the newest ref updates of a repository. It is safe for concurrent use.
+type updateHistory struct {
+	// length is that of updates. Reading it does not wait for a load.
+	length atomic.Int32
+
+	mutex sync.Mutex
+	// updates holds the last maxHistoryLength updates of the effects in (afterSeq, untilSeq], oldest first.
+	updates            []pastUpdate
+	afterSeq, untilSeq uint64
+}
+
+// containsAny reports whether one of updates was made up to seq, on a ref that has changed after observedSeq.
+func (h *updateHistory) containsAny(updates []model.RefUpdate, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err := h.loadRange(observedSeq, seq, readEvents); err != nil {
+		return false, err
+	}
+	updateHashes := make(map[uint64]uint64, len(updates))
+	for _, update := range updates {
+		updateHashes[maphash.String(updateSeed, update.Name)] = maphash.Comparable(updateSeed, update)
+	}
+	candidates := map[uint64]bool{}
+	for index := len(h.updates) - 1; index >= 0 && h.updates[index].seq > observedSeq && len(candidates) < len(updateHashes); index-- {
+		if updateHash, found := updateHashes[h.updates[index].nameHash]; found {
+			candidates[updateHash] = true
+		}
+	}
+	if len(candidates) == 0 {
+		return false, nil
+	}
+	err := h.loadRange(0, seq, readEvents)
+	return slices.ContainsFunc(h.updates, func(past pastUpdate) bool { return candidates[past.updateHash] }), err
+}
+
+// loadRange extends the history to the effects in (afterSeq, untilSeq].
+func (h *updateHistory) loadRange(afterSeq, untilSeq uint64, readEvents eventReader) error {
+	if h.untilSeq == 0 {
+		h.afterSeq, h.untilSeq = untilSeq, untilSeq
+	}
+	newer, err := readNewestUpdates(h.untilSeq, untilSeq, maxHistoryLength, readEvents)
+	if err != nil {
+		return err
+	}
+	h.updates = keepNewest(append(h.updates, newer...), maxHistoryLength)
+	h.untilSeq = max(h.untilSeq, untilSeq)
+
+	older, err := readNewestUpdates(afterSeq, h.afterSeq, maxHistoryLength-len(h.updates), readEvents)
+	if err != nil {
+		return err
+	}
+	h.updates = slices.Insert(h.updates, 0, older...)
+	h.afterSeq = min(h.afterSeq, afterSeq)
+	h.length.Store(int32(len(h.updates)))
+	return nil
+}
+
+// readNewestUpdates returns the last maxCount retained updates in (afterSeq, untilSeq], oldest first.
+// It reads backwards in ranges of doubling length, because one effect can have any number of updates.
+func readNewestUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader) ([]pastUpdate, error) {
+	var updates []pastUpdate
+	for effectCount := uint64(1); untilSeq > afterSeq && len(updates) < maxCount; effectCount *= 2 {
+		startSeq := untilSeq - min(effectCount, untilSeq-afterSeq)
+		older, err := readUpdates(startSeq, untilSeq, maxCount-len(updates), readEvents)
+		if status.GetCode(err) == status.Invalid {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		updates, untilSeq = append(older, updates...), startSeq
+	}
+	return updates, nil
+}
+
+// readUpdates reads all events in (afterSeq, untilSeq], and returns their last maxCount updates.
+func readUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader) (updates []pastUpdate, err error) {
+	for afterSeq < untilSeq {
+		page, err := readEvents(afterSeq, untilSeq)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range page.Events {
+			for _, update := range keepNewest(event.Updates, maxCount) {
+				updates = append(updates, pastUpdate{event.Seq, maphash.String(updateSeed, update.Name), maphash.Comparable(updateSeed, update)})
+			}
+		}
+		updates, afterSeq = keepNewest(updates, maxCount), page.LastSeq
+	}
+	return updates, nil
+}
+
+func keepNewest[T any](updates []T, maxCount int) []T { return updates[max(0, len(updates)-maxCount):] }
