@@ -19,7 +19,7 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/CreateRequest" } } }
       responses:
         "201":
-          description: The repository and a write token for it.
+          description: The repository and a token for it.
           content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
         default: { $ref: "#/components/responses/Error" }
     get:
@@ -27,6 +27,7 @@ paths:
       summary: List repositories in name order
       parameters:
         - { name: namespace, in: query, description: "By default, every namespace that the token covers.", schema: { type: string } }
+        - { name: label, in: query, description: "KEY=VALUE. Only repositories with every given label are listed.", schema: { type: array, items: { type: string } } }
         - { name: allow_incomplete, in: query, description: "Continue without the shards that do not answer within 3 s, instead of failing.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/Cursor" }
         - { $ref: "#/components/parameters/Limit" }
@@ -64,10 +65,27 @@ paths:
       operationId: deleteRepository
       summary: Delete a repository
       parameters:
+        - { name: purge, in: query, description: "Delete without a restore window, or end the window of a deleted repository. Needs a namespace token.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "204":
           description: The name is free. Forks are not affected.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/restore:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    post:
+      operationId: restoreRepository
+      summary: Restore the newest deleted or expired repository of this name
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/RestoreRequest" } } }
+      responses:
+        "200":
+          description: The repository, with its earlier id, refs and feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/forks:
     parameters:
@@ -83,7 +101,7 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/ForkRequest" } } }
       responses:
         "201":
-          description: The readable fork and a write token for it.
+          description: The readable fork and a token for it.
           content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/placement:
@@ -243,6 +261,8 @@ paths:
       operationId: deleteNamespace
       summary: Delete up to 1,000 repositories of a namespace
       parameters:
+        - { name: force, in: query, description: "Also delete the repositories that have read_only or deny_force_push.", schema: { type: boolean } }
+        - { name: purge, in: query, description: "Delete without a restore window.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "200":
@@ -268,8 +288,9 @@ paths:
       - { name: id, in: path, required: true, description: "A token id, or self.", schema: { type: string } }
     delete:
       operationId: revokeToken
-      summary: Revoke a token
+      summary: Revoke a token and the tokens derived from it
       parameters:
+        - { name: keep_derived, in: query, description: "Keep the tokens that it obtained by creating, forking or minting.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "204":
@@ -407,6 +428,9 @@ components:
   schemas:
     NamePart: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$" }
     ObjectID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$" }
+    Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256 } }
+    ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
+    TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log." }
     ErrorResponse:
       type: object
       additionalProperties: false
@@ -438,6 +462,7 @@ components:
         object_format: { type: string, enum: [sha1, sha256] }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        labels: { $ref: "#/components/schemas/Labels" }
         size_bytes: { type: integer, format: int64, description: "One copy of its own packs." }
         inherited_bytes: { type: integer, format: int64, description: "The packs shared with ancestors." }
         token: { type: string, description: "Returned by create and fork." }
@@ -461,6 +486,10 @@ components:
         ttl_seconds: { type: integer, format: int64 }
         object_format: { type: string, enum: [sha1, sha256] }
         deny_force_push: { type: boolean }
+        labels: { $ref: "#/components/schemas/Labels" }
+        access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
+        read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        token_label: { $ref: "#/components/schemas/TokenLabel" }
     ForkRequest:
       type: object
       additionalProperties: false
@@ -473,6 +502,10 @@ components:
         keep_tags: { type: boolean, description: "With ref or commit, also keep the tags of the commits in that history." }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        labels: { $ref: "#/components/schemas/Labels" }
+        access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
+        read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        token_label: { $ref: "#/components/schemas/TokenLabel" }
     UpdateRequest:
       type: object
       additionalProperties: false
@@ -481,6 +514,12 @@ components:
         default_branch: { type: string }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        labels: { $ref: "#/components/schemas/Labels" }
+    RestoreRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        ttl_seconds: { type: integer, format: int64, description: "From now. By default, the repository does not expire." }
     Placement:
       type: object
       additionalProperties: false
@@ -491,9 +530,10 @@ components:
     NamespaceDeletion:
       type: object
       additionalProperties: false
-      required: [deleted_count, has_more]
+      required: [deleted_count, skipped_count, has_more]
       properties:
         deleted_count: { type: integer }
+        skipped_count: { type: integer, description: "Protected repositories that were passed over." }
         has_more: { type: boolean }
     TokenRequest:
       type: object
@@ -502,7 +542,9 @@ components:
       properties:
         repo: { type: string, description: "Exactly one of repo and namespace is required." }
         namespace: { type: string }
-        access: { type: string, enum: [read, write] }
+        access: { type: string, enum: [read, push, write] }
+        read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        label: { $ref: "#/components/schemas/TokenLabel" }
         ttl_seconds: { type: integer, format: int64, description: "By default 30 days, at most 365." }
     Token:
       type: object
@@ -513,7 +555,9 @@ components:
         token: { type: string }
         repo: { type: string }
         namespace: { type: string }
-        access: { type: string, enum: [read, write] }
+        access: { type: string, enum: [read, push, write] }
+        read_repos: { $ref: "#/components/schemas/ReadRepos" }
+        label: { $ref: "#/components/schemas/TokenLabel" }
         expires_at: { type: string, format: date-time }
     Ref:
       type: object

@@ -14,18 +14,19 @@ type Repository struct {
 	Parent   NullString `json:"parent"`
 	ParentID NullString `json:"parent_id"`
 	// Remote is the Git URL, without credentials.
-	Remote        string     `json:"remote"`
-	CreatedAt     time.Time  `json:"created_at"`
-	ExpiresAt     *time.Time `json:"expires_at"`
-	LastPushAt    *time.Time `json:"last_push_at"`
-	ObjectFormat  string     `json:"object_format"`
-	ReadOnly      bool       `json:"read_only"`
-	DenyForcePush bool       `json:"deny_force_push"`
+	Remote        string            `json:"remote"`
+	CreatedAt     time.Time         `json:"created_at"`
+	ExpiresAt     *time.Time        `json:"expires_at"`
+	LastPushAt    *time.Time        `json:"last_push_at"`
+	ObjectFormat  string            `json:"object_format"`
+	ReadOnly      bool              `json:"read_only"`
+	DenyForcePush bool              `json:"deny_force_push"`
+	Labels        map[string]string `json:"labels,omitempty"`
 	// SizeBytes is the size of one copy of the repository's own packs. InheritedBytes is the
 	// size of the packs that it shares with its ancestors.
 	SizeBytes      int64 `json:"size_bytes"`
 	InheritedBytes int64 `json:"inherited_bytes"`
-	// Token is a write token for this repository. Only create and fork return it.
+	// Token is a token for this repository. Only create and fork return it.
 	Token          string     `json:"token,omitempty"`
 	TokenExpiresAt *time.Time `json:"token_expires_at,omitempty"`
 }
@@ -47,23 +48,34 @@ type RepositoryList struct {
 
 // CreateRequest creates an empty repository.
 type CreateRequest struct {
-	Name          string `json:"name"`
-	DefaultBranch string `json:"default_branch,omitempty"`
-	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`
-	ObjectFormat  string `json:"object_format,omitempty"`
-	DenyForcePush bool   `json:"deny_force_push,omitempty"`
+	Name          string            `json:"name"`
+	DefaultBranch string            `json:"default_branch,omitempty"`
+	TTLSeconds    int64             `json:"ttl_seconds,omitempty"`
+	ObjectFormat  string            `json:"object_format,omitempty"`
+	DenyForcePush bool              `json:"deny_force_push,omitempty"`
+	Labels        map[string]string `json:"labels,omitempty"`
+	// Access, ReadRepos and TokenLabel describe the returned token, like the fields of TokenRequest.
+	// Access defaults to AccessWrite.
+	Access     string   `json:"access,omitempty"`
+	ReadRepos  []string `json:"read_repos,omitempty"`
+	TokenLabel string   `json:"token_label,omitempty"`
 }
 
 // ForkRequest creates a fork. With Ref or Commit, the fork has one ref and only the
 // objects that are reachable from it. KeepTags then adds the parent's tags of commits in that history.
 type ForkRequest struct {
-	Name          string `json:"name"`
-	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`
-	Ref           string `json:"ref,omitempty"`
-	Commit        string `json:"commit,omitempty"`
-	KeepTags      bool   `json:"keep_tags,omitempty"`
-	ReadOnly      bool   `json:"read_only,omitempty"`
-	DenyForcePush bool   `json:"deny_force_push,omitempty"`
+	Name          string            `json:"name"`
+	TTLSeconds    int64             `json:"ttl_seconds,omitempty"`
+	Ref           string            `json:"ref,omitempty"`
+	Commit        string            `json:"commit,omitempty"`
+	KeepTags      bool              `json:"keep_tags,omitempty"`
+	ReadOnly      bool              `json:"read_only,omitempty"`
+	DenyForcePush bool              `json:"deny_force_push,omitempty"`
+	Labels        map[string]string `json:"labels,omitempty"`
+	// Access, ReadRepos and TokenLabel are those of CreateRequest.
+	Access     string   `json:"access,omitempty"`
+	ReadRepos  []string `json:"read_repos,omitempty"`
+	TokenLabel string   `json:"token_label,omitempty"`
 }
 
 // UpdateRequest changes the settings that are not nil.
@@ -73,6 +85,14 @@ type UpdateRequest struct {
 	DefaultBranch *string `json:"default_branch,omitempty"`
 	ReadOnly      *bool   `json:"read_only,omitempty"`
 	DenyForcePush *bool   `json:"deny_force_push,omitempty"`
+	// Labels replaces all labels. An empty map removes them.
+	Labels map[string]string `json:"labels,omitzero"`
+}
+
+// RestoreRequest restores a deleted or expired repository.
+type RestoreRequest struct {
+	// TTLSeconds counts from now. With 0 the repository does not expire.
+	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
 }
 
 // Placement names the nodes that store a repository.
@@ -84,6 +104,9 @@ type Placement struct {
 // NamespaceDeletion is the result of one request to delete a namespace's repositories.
 type NamespaceDeletion struct {
 	DeletedCount int `json:"deleted_count"`
+	// SkippedCount is the number of protected repositories that the request passed over. It is
+	// that of the whole namespace if HasMore is false.
+	SkippedCount int `json:"skipped_count"`
 	// HasMore is set if the request must be repeated to delete the remaining repositories.
 	HasMore bool `json:"has_more"`
 }

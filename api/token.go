@@ -2,10 +2,17 @@ package api
 
 import "time"
 
-// The access levels of a token.
+// The access levels of a token. AccessPush may fetch, push and commit. AccessWrite may also fork and delete.
 const (
 	AccessRead  = "read"
+	AccessPush  = "push"
 	AccessWrite = "write"
+)
+
+// Limits on the content of a token.
+const (
+	MaxTokenLabelBytes = 100
+	MaxReadRepoCount   = 32
 )
 
 // TokenRequest mints a token for exactly one of Repo and Namespace.
@@ -14,6 +21,11 @@ type TokenRequest struct {
 	Namespace  string `json:"namespace,omitempty"`
 	Access     string `json:"access"`
 	TTLSeconds int64  `json:"ttl_seconds,omitempty"`
+	// ReadRepos names further repositories that the token may read. A namespace write token may also
+	// fork them into its namespace.
+	ReadRepos []string `json:"read_repos,omitempty"`
+	// Label names the token's holder in ref events and in the audit log.
+	Label string `json:"label,omitempty"`
 }
 
 // Token is a minted token. ID identifies it for revocation and is not secret.
@@ -24,4 +36,6 @@ type Token struct {
 	Namespace string    `json:"namespace,omitempty"`
 	Access    string    `json:"access"`
 	ExpiresAt time.Time `json:"expires_at"`
+	ReadRepos []string  `json:"read_repos,omitempty"`
+	Label     string    `json:"label,omitempty"`
 }

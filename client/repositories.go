@@ -5,17 +5,18 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"net/url"
 	"slices"
 
 	"gitfleet/api"
 )
 
-// CreateRepository creates an empty repository and returns it with a write token.
+// CreateRepository creates an empty repository and returns it with a token.
 func (c *Client) CreateRepository(ctx context.Context, input api.CreateRequest) (*api.Repository, error) {
 	return createJSON[api.Repository](ctx, c, "/v1/repos", input)
 }
 
-// ForkRepository forks parent and returns the fork with a write token.
+// ForkRepository forks parent and returns the fork with a token.
 func (c *Client) ForkRepository(ctx context.Context, parent string, input api.ForkRequest) (*api.Repository, error) {
 	return createJSON[api.Repository](ctx, c, buildRepositoryPath(parent)+"/forks", input)
 }
@@ -35,6 +36,17 @@ func (c *Client) DeleteRepository(ctx context.Context, name string) error {
 	return c.sendMutation(ctx, http.MethodDelete, buildRepositoryPath(name), nil, nil)
 }
 
+// PurgeRepository deletes the repository name without a restore window. If it is already
+// deleted, PurgeRepository ends its window.
+func (c *Client) PurgeRepository(ctx context.Context, name string) error {
+	return c.sendWithKey(ctx, &request{method: http.MethodDelete, path: buildRepositoryPath(name), query: buildQuery("purge", "true")}, nil, nil)
+}
+
+// RestoreRepository restores the repository that was last deleted or expired under name.
+func (c *Client) RestoreRepository(ctx context.Context, name string, input api.RestoreRequest) (*api.Repository, error) {
+	return mutateJSON[api.Repository](ctx, c, http.MethodPost, buildRepositoryPath(name)+"/restore", input)
+}
+
 // GetPlacement returns the nodes that store the repository name.
 func (c *Client) GetPlacement(ctx context.Context, name string) (*api.Placement, error) {
 	return getJSON[api.Placement](ctx, c, buildRepositoryPath(name)+"/placement", nil)
@@ -42,9 +54,16 @@ func (c *Client) GetPlacement(ctx context.Context, name string) (*api.Placement,
 
 // ListRepositories yields the repositories of namespace in name order. An empty namespace
 // means every repository that the token can list.
-func (c *Client) ListRepositories(ctx context.Context, namespace string) iter.Seq2[api.Repository, error] {
-	return iteratePages(ctx, c, "/v1/repos", buildQuery("namespace", namespace),
+// With labels of the form KEY=VALUE, it yields only the repositories that have them all.
+func (c *Client) ListRepositories(ctx context.Context, namespace string, labels ...string) iter.Seq2[api.Repository, error] {
+	return iteratePages(ctx, c, "/v1/repos", buildListQuery(labels, "namespace", namespace),
 		func(page *api.RepositoryList) ([]api.Repository, api.NullString) { return page.Repos, page.NextCursor })
+}
+
+func buildListQuery(labels []string, pairs ...string) url.Values {
+	query := buildQuery(pairs...)
+	query["label"] = labels
+	return query
 }
 
 // IncompleteListError ends a listing that lacks the repositories of some shards.
@@ -59,7 +78,7 @@ func (e *IncompleteListError) Error() string {
 
 // ListAvailableRepositories is ListRepositories, except that it continues without the shards that
 // do not answer. If there were any, the last element is an *IncompleteListError.
-func (c *Client) ListAvailableRepositories(ctx context.Context, namespace string) iter.Seq2[api.Repository, error] {
+func (c *Client) ListAvailableRepositories(ctx context.Context, namespace string, labels ...string) iter.Seq2[api.Repository, error] {
 	return func(yield func(api.Repository, error) bool) {
 		var unavailable []uint32
 		splitPage := func(page *api.RepositoryList) ([]api.Repository, api.NullString) {
@@ -68,32 +87,13 @@ func (c *Client) ListAvailableRepositories(ctx context.Context, namespace string
 			unavailable = slices.Compact(unavailable)
 			return page.Repos, page.NextCursor
 		}
-		for repository, err := range iteratePages(ctx, c, "/v1/repos", buildQuery("namespace", namespace, "allow_incomplete", "true"), splitPage) {
+		for repository, err := range iteratePages(ctx, c, "/v1/repos", buildListQuery(labels, "namespace", namespace, "allow_incomplete", "true"), splitPage) {
 			if !yield(repository, err) || err != nil {
 				return
 			}
 		}
 		if len(unavailable) > 0 {
 			yield(api.Repository{}, &IncompleteListError{UnavailableShards: unavailable})
-		}
-	}
-}
-
-// DeleteNamespace deletes every repository in namespace, in batches, and returns their number.
-// onProgress, which may be nil, receives the running total after each batch but the last.
-func (c *Client) DeleteNamespace(ctx context.Context, namespace string, onProgress func(deletedCount int)) (deletedCount int, err error) {
-	// A caller's key would replay the first batch forever.
-	ctx = WithIdempotencyKey(ctx, "")
-	for {
-		batch, err := mutateJSON[api.NamespaceDeletion](ctx, c, http.MethodDelete, "/v1/namespaces/"+escapeSegment(namespace), nil)
-		if err != nil {
-			return deletedCount, err
-		}
-		if deletedCount += batch.DeletedCount; !batch.HasMore {
-			return deletedCount, nil
-		}
-		if onProgress != nil {
-			onProgress(deletedCount)
 		}
 	}
 }

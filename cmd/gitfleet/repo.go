@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,18 +16,19 @@ import (
 
 const (
 	ttlHelp           = "delete the repository after this time, such as 90m or 24h"
+	labelHelp         = "a label by which listings can filter; can be repeated"
 	readOnlyHelp      = "reject every push"
 	denyForcePushHelp = "reject pushes that rewind or delete a branch"
 )
 
 func newRepoCommand() *cobra.Command {
-	return newGroupCommand("repo", "Create, fork, list, show, update, delete and import repositories",
+	return newGroupCommand("repo", "Create, fork, list, show, update, delete, restore and import repositories",
 		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
-		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoImportCommand())
+		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoImportCommand())
 }
 
 func newRepoCreateCommand() *cobra.Command {
-	var input api.CreateRequest
+	input := api.CreateRequest{Access: api.AccessWrite}
 	command := newClientCommand("create NAMESPACE/NAME", "Create an empty repository", func(s *session, arguments []string) (err error) {
 		if input.Name, err = parseRepositoryName(arguments[0]); err != nil {
 			return err
@@ -41,11 +40,13 @@ func newRepoCreateCommand() *cobra.Command {
 	flags.StringVar(&input.ObjectFormat, "object-format", "sha1", "sha1 or sha256")
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
 	return command
 }
 
 func newRepoForkCommand() *cobra.Command {
-	var input api.ForkRequest
+	input := api.ForkRequest{Access: api.AccessPush}
 	command := newClientCommand("fork PARENT NAMESPACE/NAME", "Fork a repository", func(s *session, arguments []string) error {
 		parent, parentErr := parseRepositoryName(arguments[0])
 		name, nameErr := parseRepositoryName(arguments[1])
@@ -62,11 +63,14 @@ func newRepoForkCommand() *cobra.Command {
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.ReadOnly, "read-only", false, readOnlyHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
 	return command
 }
 
 func newRepoListCommand() *cobra.Command {
 	var allowsIncomplete bool
+	var labels []string
 	command := newClientCommand("list [NAMESPACE]", "List repositories", func(s *session, arguments []string) error {
 		list := s.client.ListRepositories
 		if allowsIncomplete {
@@ -74,7 +78,7 @@ func newRepoListCommand() *cobra.Command {
 		}
 		repositories := []api.Repository{}
 		var incompleteError error
-		for repository, err := range list(s.ctx, strings.TrimSuffix(cmp.Or(arguments...), "/")) {
+		for repository, err := range list(s.ctx, strings.TrimSuffix(cmp.Or(arguments...), "/"), labels...) {
 			if _, isIncomplete := errors.AsType[*client.IncompleteListError](err); isIncomplete {
 				incompleteError = err
 			} else if err != nil {
@@ -90,6 +94,7 @@ func newRepoListCommand() *cobra.Command {
 			}
 		}))
 	})
+	command.Flags().StringArrayVar(&labels, "label", nil, "list only the repositories with this `KEY=VALUE`; can be repeated")
 	command.Flags().BoolVar(&allowsIncomplete, "allow-incomplete", false,
 		"print what the available shards have; if a shard is missing, name it on standard error and exit with status 1")
 	return command
@@ -109,6 +114,7 @@ func newRepoUpdateCommand() *cobra.Command {
 	var ttl int64
 	var defaultBranch string
 	var readOnly, denyForcePush bool
+	var labels labelMap
 	var command *cobra.Command
 	command = newClientCommand("update NAMESPACE/NAME", "Change the settings of a repository", func(s *session, arguments []string) error {
 		name, err := parseRepositoryName(arguments[0])
@@ -120,6 +126,7 @@ func newRepoUpdateCommand() *cobra.Command {
 			DefaultBranch: selectIfChanged(command, "default-branch", &defaultBranch),
 			ReadOnly:      selectIfChanged(command, "read-only", &readOnly),
 			DenyForcePush: selectIfChanged(command, "deny-force-push", &denyForcePush),
+			Labels:        labels,
 		}))
 	})
 	flags := command.Flags()
@@ -127,6 +134,7 @@ func newRepoUpdateCommand() *cobra.Command {
 	flags.StringVar(&defaultBranch, "default-branch", "", "the branch that a clone checks out")
 	flags.BoolVar(&readOnly, "read-only", false, readOnlyHelp+"; undo with --read-only=false")
 	flags.BoolVar(&denyForcePush, "deny-force-push", false, denyForcePushHelp+"; undo with --deny-force-push=false")
+	flags.Var(&labels, "label", "replaces all labels; can be repeated, and --label '' removes them")
 	return command
 }
 
@@ -136,38 +144,6 @@ func selectIfChanged[T any](command *cobra.Command, flag string, value *T) *T {
 		return value
 	}
 	return nil
-}
-
-func newRepoDeleteCommand() *cobra.Command {
-	var namespace string
-	command := newClientCommand("delete [NAMESPACE/NAME]", "Delete a repository, or all of a namespace", func(s *session, arguments []string) error {
-		if (namespace == "") == (len(arguments) == 0) {
-			return errors.New("expected either a repository name or --namespace")
-		}
-		if namespace != "" {
-			return s.deleteNamespace(strings.TrimSuffix(namespace, "/"))
-		}
-		name, err := parseRepositoryName(arguments[0])
-		if err != nil {
-			return err
-		}
-		if err := s.client.DeleteRepository(s.ctx, name); err != nil {
-			return err
-		}
-		return s.printDone("deleted", name)
-	})
-	command.Flags().StringVar(&namespace, "namespace", "", "delete every repository in this namespace")
-	return command
-}
-
-func (s *session) deleteNamespace(namespace string) error {
-	deletedCount, err := s.client.DeleteNamespace(s.ctx, namespace, func(count int) { s.printProgress("%d repositories deleted so far", count) })
-	if err != nil {
-		return err
-	}
-	return s.printResult(api.NamespaceDeletion{DeletedCount: deletedCount}, func(table io.Writer) {
-		fmt.Fprintf(table, "repositories deleted in %s: %d\n", namespace, deletedCount)
-	})
 }
 
 // printRepository takes the results of a client call.
@@ -181,39 +157,12 @@ func (s *session) printRepository(r *api.Repository, err error) error {
 		fmt.Fprintf(table, "read-only\t%t\ndeny force push\t%t\n", r.ReadOnly, r.DenyForcePush)
 		fmt.Fprintf(table, "size\t%s own, %s inherited\n", humanize.IBytes(uint64(r.SizeBytes)), humanize.IBytes(uint64(r.InheritedBytes)))
 		fmt.Fprintf(table, "created\t%s\nlast push\t%s\nexpires\t%s\n", formatTime(&r.CreatedAt), formatTime(r.LastPushAt), formatTime(r.ExpiresAt))
+		if len(r.Labels) > 0 {
+			fmt.Fprintf(table, "labels\t%s\n", (*labelMap)(&r.Labels))
+		}
 		if r.Token != "" {
 			fmt.Fprintf(table, "token\t%s\ntoken expires\t%s\n", r.Token, formatTime(r.TokenExpiresAt))
 			fmt.Fprintf(table, "\ngit clone %s\n", r.GetAuthenticatedRemote())
 		}
 	})
 }
-
-// parseRepositoryName accepts a name or a pasted remote URL, with or without ".git" or a trailing slash.
-func parseRepositoryName(text string) (string, error) {
-	text = strings.TrimSpace(text)
-	if parsed, err := url.Parse(text); err == nil && parsed.Host != "" {
-		text = strings.Trim(parsed.Path, "/")
-		// The remote of a cluster behind a proxy can have a path prefix.
-		if segments := strings.Split(text, "/"); len(segments) > 2 && strings.HasSuffix(text, ".git") {
-			text = strings.Join(segments[len(segments)-2:], "/")
-		}
-	}
-	name := strings.TrimSuffix(strings.Trim(text, "/"), ".git")
-	return name, api.ValidateName(name)
-}
-
-// ttlSeconds is a flag value that takes a duration and rounds it up to seconds.
-type ttlSeconds int64
-
-func (t *ttlSeconds) Set(text string) error {
-	duration, err := time.ParseDuration(text)
-	if err != nil || duration < 0 {
-		return errors.New("expected a duration in s, m or h, such as 90m or 168h")
-	}
-	*t = ttlSeconds((duration + time.Second - 1) / time.Second)
-	return nil
-}
-
-func (t *ttlSeconds) String() string { return (time.Duration(*t) * time.Second).String() }
-
-func (t *ttlSeconds) Type() string { return "duration" }

@@ -16,7 +16,7 @@ func newTokenCommand() *cobra.Command {
 }
 
 func newTokenCreateCommand() *cobra.Command {
-	var input api.TokenRequest
+	input := api.TokenRequest{Access: api.AccessRead}
 	command := newClientCommand("create", "Print a new token for a repository or a namespace", func(s *session, _ []string) (err error) {
 		if input.Repo != "" {
 			if input.Repo, err = parseRepositoryName(input.Repo); err != nil {
@@ -35,7 +35,7 @@ func newTokenCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&input.Repo, "repo", "", "the repository that the token opens")
 	flags.StringVar(&input.Namespace, "namespace", "", "the namespace that the token opens")
-	flags.StringVar(&input.Access, "access", api.AccessRead, "read or write")
+	addTokenFlags(flags, &input.Access, &input.ReadRepos, "label", &input.Label)
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", "lifetime, such as 90m or 24h (default 720h)")
 	command.MarkFlagsOneRequired("repo", "namespace")
 	command.MarkFlagsMutuallyExclusive("repo", "namespace")
@@ -43,15 +43,22 @@ func newTokenCreateCommand() *cobra.Command {
 }
 
 func newTokenRevokeCommand() *cobra.Command {
-	return newClientCommand("revoke ID_OR_TOKEN", "Revoke a token on every node", func(s *session, arguments []string) error {
+	var keepsDerived bool
+	command := newClientCommand("revoke ID_OR_TOKEN", "Revoke a token and the tokens derived from it", func(s *session, arguments []string) error {
 		caller, id, subject := s.client, arguments[0], arguments[0]
 		// An id is hexadecimal. A token has a prefix with an underscore, and can revoke itself.
 		if strings.Contains(id, "_") {
 			caller, id, subject = s.client.WithToken(id), client.OwnTokenID, "token"
 		}
-		if err := caller.RevokeToken(s.ctx, id); err != nil {
+		revoke := caller.RevokeToken
+		if keepsDerived {
+			revoke = caller.RevokeTokenKeepingDerived
+		}
+		if err := revoke(s.ctx, id); err != nil {
 			return err
 		}
 		return s.printDone("revoked", subject)
 	})
+	command.Flags().BoolVar(&keepsDerived, "keep-derived", false, "keep the tokens that it obtained by creating, forking or minting")
+	return command
 }

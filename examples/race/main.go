@@ -55,8 +55,8 @@ func runExample(ctx context.Context, agentCount int) error {
 		return err
 	}
 	err = r.runAgents(ctx)
-	deletedCount, deleteErr := platform.DeleteNamespace(context.WithoutCancel(ctx), r.namespace, nil)
-	fmt.Printf("Deleted %d repositories in %s.\n", deletedCount, r.namespace)
+	deletion, deleteErr := platform.DeleteNamespaceWithOptions(context.WithoutCancel(ctx), r.namespace, client.NamespaceDeletionOptions{Force: true})
+	fmt.Printf("Deleted %d repositories in %s.\n", deletion.DeletedCount, r.namespace)
 	return errors.Join(err, deleteErr)
 }
 
@@ -70,7 +70,7 @@ type race struct {
 
 // createBaseline makes the first commit through the REST API, without a clone.
 func (r *race) createBaseline(ctx context.Context) (err error) {
-	r.baseline, err = r.platform.CreateRepository(ctx, api.CreateRequest{Name: r.namespace + "/baseline", TTLSeconds: ttlSeconds, DenyForcePush: true})
+	r.baseline, err = r.platform.CreateRepository(ctx, api.CreateRequest{Name: r.namespace + "/baseline", TTLSeconds: ttlSeconds, DenyForcePush: true, Access: api.AccessPush})
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (r *race) runAgents(ctx context.Context) error {
 	for i := range agents {
 		agents[i] = agent{name: fmt.Sprintf("agent-%03d", i), upstream: r.baseline.GetAuthenticatedRemote()}
 		group.Go(func() error {
-			fork, err := r.platform.ForkRepository(groupContext, r.baseline.Name, api.ForkRequest{Name: r.namespace + "/" + agents[i].name, TTLSeconds: ttlSeconds})
+			fork, err := r.platform.ForkRepository(groupContext, r.baseline.Name, api.ForkRequest{Name: r.namespace + "/" + agents[i].name, TTLSeconds: ttlSeconds, Access: api.AccessPush})
 			if err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -152,6 +153,15 @@ func (c *call) parseQuery(parameters string) (err error) {
 	return nil
 }
 
+// parseFlag returns the value of a Boolean query parameter, which defaults to false.
+func (c *call) parseFlag(name string) (bool, error) {
+	value, err := strconv.ParseBool(cmp.Or(c.query.Get(name), "false"))
+	if err != nil {
+		return false, status.Errorf(status.Invalid, "%s is %.40q, expected true or false", name, c.query.Get(name))
+	}
+	return value, nil
+}
+
 // getTarget returns the repository in the path.
 func (c *call) getTarget() shardapi.Target { return c.claims.NewTarget(c.subject) }
 
@@ -165,7 +175,7 @@ func (c *call) getIdempotency() *model.Idempotency {
 	}
 	key := sha256.Sum256(slices.Concat(c.claims.ID[:], []byte(header)))
 	canonical, _ := json.Marshal([]any{c.request.Pattern, c.subject, c.input}) // input was decoded from JSON.
-	fingerprint := sha256.Sum256(canonical)
+	fingerprint := sha256.Sum256(append(canonical, c.query.Encode()...))
 	return &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: [16]byte(fingerprint[:])}
 }
 

@@ -117,7 +117,7 @@ func describeType(t reflect.Type) string {
 		return "true or false"
 	case t.Kind() == reflect.Slice:
 		return "an array"
-	case t.Kind() == reflect.Struct:
+	case t.Kind() == reflect.Struct || t.Kind() == reflect.Map:
 		return "an object"
 	}
 	return "an integer"

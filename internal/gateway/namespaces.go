@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -36,12 +35,12 @@ func (s *Server) listRepositories(c *call) error {
 	if cursor != "" && (!isKnownVersion || api.ValidateName(afterName) != nil) {
 		return status.Errorf(status.Invalid, "cursor %.220q is not a next_cursor of this endpoint", cursor)
 	}
-	allowsIncomplete, err := strconv.ParseBool(cmp.Or(c.query.Get("allow_incomplete"), "false"))
-	if err != nil {
-		return status.Errorf(status.Invalid, "allow_incomplete is %.40q, expected true or false", c.query.Get("allow_incomplete"))
+	allowsIncomplete, flagErr := c.parseFlag("allow_incomplete")
+	if err := cmp.Or(flagErr, s.checkLabelFilter(c.query["label"])); err != nil {
+		return err
 	}
 	listed, err := s.backend.List(c.ctx, shardapi.ListRequest{
-		Token: c.claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, AllowsIncomplete: allowsIncomplete,
+		Token: c.claims.ID, Prefix: prefix, AfterName: afterName, Limit: limit + 1, Labels: c.query["label"], AllowsIncomplete: allowsIncomplete,
 	})
 	if err != nil {
 		return err
@@ -60,20 +59,37 @@ func (s *Server) listRepositories(c *call) error {
 	return c.sendJSON(http.StatusOK, page)
 }
 
+func (s *Server) checkLabelFilter(labels []string) error {
+	if len(labels) > api.MaxLabelCount {
+		return status.Errorf(status.Invalid, "the parameter label occurs %d times: expected at most %d", len(labels), api.MaxLabelCount)
+	}
+	for _, label := range labels {
+		_, _, err := api.ParseLabel(label)
+		if err := cmp.Or(markInvalid(err), s.checkClusterVersion3("a label")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // deleteNamespace deletes one page of repositories, so that a request has a bounded duration.
 func (s *Server) deleteNamespace(c *call) error {
+	isForced, forceErr := c.parseFlag("force")
+	purges, purgeErr := c.parseFlag("purge")
+	if err := cmp.Or(forceErr, purgeErr); err != nil {
+		return err
+	}
 	deletion, err := recordOnce(s, c, c.subject, func() (api.NamespaceDeletion, error) {
-		listed, err := s.backend.List(c.ctx, shardapi.ListRequest{Token: c.claims.ID, Prefix: c.subject + "/", Limit: api.MaxPageSize + 1})
+		records, skippedCount, err := s.listDeletable(c, isForced)
 		if err != nil {
 			return api.NamespaceDeletion{}, err
 		}
-		records := listed.Repositories
-		deletedCount, err := s.deleteRecords(c, records[:min(len(records), api.MaxPageSize)])
+		deletedCount, err := s.deleteRecords(c, records[:min(len(records), api.MaxPageSize)], purges)
 		// A refusal must mean that nothing was applied, so partial progress is a success.
 		if err != nil && deletedCount == 0 {
 			return api.NamespaceDeletion{}, err
 		}
-		return api.NamespaceDeletion{DeletedCount: deletedCount, HasMore: err != nil || len(records) > api.MaxPageSize}, nil
+		return api.NamespaceDeletion{DeletedCount: deletedCount, SkippedCount: skippedCount, HasMore: err != nil || len(records) > api.MaxPageSize}, nil
 	})
 	if err != nil && deletion.DeletedCount == 0 {
 		return err
@@ -81,8 +97,35 @@ func (s *Server) deleteNamespace(c *call) error {
 	return c.sendJSON(http.StatusOK, deletion)
 }
 
+// listDeletable returns more than a page of the namespace's repositories, or all. Unless isForced it skips
+// the protected ones, but not those that a repository token has protected, which could then escape deletion.
+func (s *Server) listDeletable(c *call, isForced bool) (records []*model.Repository, skippedCount int, err error) {
+	request := shardapi.ListRequest{Token: c.claims.ID, Prefix: c.subject + "/", Limit: api.MaxPageSize + 1}
+	for {
+		listed, err := s.backend.List(c.ctx, request)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, record := range listed.Repositories {
+			request.AfterName = record.Name
+			if record.IsProtected() && !record.IsSelfProtected && !isForced {
+				skippedCount++
+			} else {
+				records = append(records, record)
+			}
+		}
+		if len(listed.Repositories) < request.Limit || len(records) > api.MaxPageSize {
+			return records, skippedCount, nil
+		}
+	}
+}
+
 // deleteRecords returns the number of deletions and one of the errors, an unknown outcome first.
-func (s *Server) deleteRecords(c *call, records []*model.Repository) (deletedCount int, failure error) {
+func (s *Server) deleteRecords(c *call, records []*model.Repository, purges bool) (deletedCount int, failure error) {
+	deleteRepository := s.backend.Delete
+	if purges {
+		deleteRepository = s.backend.Purge
+	}
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(namespaceDeletionConcurrency)
@@ -90,7 +133,7 @@ func (s *Server) deleteRecords(c *call, records []*model.Repository) (deletedCou
 		group.Go(func() error {
 			target := c.claims.NewTarget(record.Name)
 			target.ID = record.State.ID
-			err := s.backend.Delete(c.ctx, target, nil)
+			err := deleteRepository(c.ctx, target, nil)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if code := status.GetCode(err); err == nil {

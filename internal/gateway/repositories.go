@@ -8,73 +8,13 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
 // MaxTTLSeconds is the longest time to live of a repository: ten years.
 const MaxTTLSeconds = 10 * 365 * 24 * 60 * 60
-
-func (s *Server) createRepository(c *call) error {
-	var input api.CreateRequest
-	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
-		return err
-	}
-	branch, branchErr := parseBranch("default_branch", cmp.Or(input.DefaultBranch, "main"))
-	format, formatErr := object.ParseFormat(cmp.Or(input.ObjectFormat, object.SHA1.String()))
-	if err := cmp.Or(api.ValidateName(input.Name), branchErr, formatErr, validateTTL(input.TTLSeconds, MaxTTLSeconds)); err != nil {
-		return markInvalid(err)
-	}
-	if err := c.claims.Authorize(auth.Manage, input.Name); err != nil {
-		return err
-	}
-	return s.sendCreated(c, &shardapi.CreateRequest{
-		Target:        c.claims.NewTarget(input.Name),
-		DefaultBranch: branch,
-		Format:        format,
-		TTLSeconds:    input.TTLSeconds,
-		DenyForcePush: input.DenyForcePush,
-	})
-}
-
-func (s *Server) forkRepository(c *call) error {
-	var input api.ForkRequest
-	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
-		return err
-	}
-	if err := cmp.Or(api.ValidateName(input.Name), validateTTL(input.TTLSeconds, MaxTTLSeconds)); err != nil {
-		return markInvalid(err)
-	}
-	if err := c.claims.AuthorizeForkName(input.Name); err != nil {
-		return err
-	}
-	return s.sendCreated(c, &shardapi.CreateRequest{
-		Target:        shardapi.Target{Name: input.Name, TokenID: c.claims.ID},
-		Parent:        new(c.getTarget()),
-		Ref:           input.Ref,
-		Commit:        input.Commit,
-		KeepsTags:     input.KeepTags,
-		TTLSeconds:    input.TTLSeconds,
-		ReadOnly:      input.ReadOnly,
-		DenyForcePush: input.DenyForcePush,
-	})
-}
-
-func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest) error {
-	request.Idempotency = c.getIdempotency()
-	record, err := s.backend.Create(c.ctx, request)
-	if err != nil {
-		return err
-	}
-	claims := c.claims.DeriveInitialClaims(record)
-	repository := s.describeRepository(c, record)
-	repository.Token, repository.TokenExpiresAt = s.authority.Sign(claims), convertTime(claims.ExpiresAt)
-	c.writer.Header().Set("Location", getPathPrefix(c.request)+"/v1/repos/"+record.Name)
-	return c.sendJSON(http.StatusCreated, repository)
-}
 
 func (s *Server) getRepository(c *call) error {
 	record, err := s.backend.Get(c.ctx, c.getTarget())
@@ -99,10 +39,18 @@ func (s *Server) updateRepository(c *call) error {
 	if err != nil {
 		return err
 	}
-	if input == (api.UpdateRequest{}) {
-		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only or deny_force_push")
+	settings := model.RepoSettings{TTLSeconds: input.TTLSeconds, DefaultBranch: input.DefaultBranch, ReadOnly: input.ReadOnly, DenyForcePush: input.DenyForcePush}
+	if input.Labels != nil {
+		labels, err := s.convertLabels(input.Labels)
+		if err != nil {
+			return err
+		}
+		settings.Labels = &labels
 	}
-	record, err := s.backend.Update(c.ctx, c.getTarget(), model.RepoSettings(input), c.getIdempotency())
+	if settings == (model.RepoSettings{}) {
+		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push or labels")
+	}
+	record, err := s.backend.Update(c.ctx, c.getTarget(), settings, c.getIdempotency())
 	if err != nil {
 		return err
 	}
@@ -110,7 +58,55 @@ func (s *Server) updateRepository(c *call) error {
 }
 
 func (s *Server) deleteRepository(c *call) error {
-	return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.ctx, c.getTarget(), c.getIdempotency()))
+	purges, err := c.parseFlag("purge")
+	if err != nil {
+		return err
+	}
+	if !purges {
+		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.ctx, c.getTarget(), c.getIdempotency()))
+	}
+	if err := c.claims.CheckPermission(auth.Manage); err != nil {
+		return err
+	}
+	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.ctx, c.getTarget(), c.getIdempotency()))
+}
+
+func (s *Server) restoreRepository(c *call) error {
+	var input api.RestoreRequest
+	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
+		return err
+	}
+	if err := cmp.Or(validateTTL(input.TTLSeconds, MaxTTLSeconds), s.checkClusterVersion3("restoring a repository")); err != nil {
+		return err
+	}
+	record, err := s.backend.Restore(c.ctx, c.getTarget(), input.TTLSeconds, c.getIdempotency())
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(http.StatusOK, s.describeRepository(c, record))
+}
+
+// checkClusterVersion3 refuses a feature that a node of the previous release would ignore or misread.
+func (s *Server) checkClusterVersion3(feature string) error {
+	if s.config.Directory.GetClusterVersion() < model.ClusterVersion3 {
+		return status.Errorf(status.Unavailable, "%s requires cluster version 3; finish upgrading every node", feature)
+	}
+	return nil
+}
+
+func (s *Server) convertLabels(labels map[string]string) (model.Labels, error) {
+	if len(labels) == 0 {
+		return nil, nil
+	}
+	if len(labels) > api.MaxLabelCount {
+		return nil, status.Errorf(status.Invalid, "labels has %d keys: expected at most %d", len(labels), api.MaxLabelCount)
+	}
+	for key, value := range labels {
+		if err := api.ValidateLabel(key, value); err != nil {
+			return nil, markInvalid(err)
+		}
+	}
+	return model.NewLabels(labels), s.checkClusterVersion3("a label")
 }
 
 func (s *Server) getPlacement(c *call) error {
@@ -138,6 +134,7 @@ func (s *Server) describeRepository(c *call, record *model.Repository) api.Repos
 		ObjectFormat:   record.State.Format.String(),
 		ReadOnly:       record.ReadOnly,
 		DenyForcePush:  record.State.DenyForcePush,
+		Labels:         record.Labels.ConvertToMap(),
 		SizeBytes:      record.SizeBytes,
 		InheritedBytes: record.InheritedBytes,
 	}

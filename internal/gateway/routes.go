@@ -32,17 +32,18 @@ func (s *Server) listRoutes() []route {
 	initial, content := s.admission.Initial, s.admission.Content
 	return []route{
 		{"POST", "/v1/repos", auth.Manage, s.createRepository, initial, catalogMetrics, ""},
-		{"GET", "/v1/repos", auth.List, s.listRepositories, content, catalogMetrics, "namespace allow_incomplete cursor limit"},
+		{"GET", "/v1/repos", auth.List, s.listRepositories, content, catalogMetrics, "namespace label allow_incomplete cursor limit"},
 		{"GET", repositoryPath, auth.Read, s.getRepository, initial, catalogMetrics, ""},
 		{"PATCH", repositoryPath, auth.Manage, s.updateRepository, initial, catalogMetrics, ""},
-		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, ""},
-		{"POST", repositoryPath + "/forks", auth.Write, s.forkRepository, initial, forkMetrics, ""},
+		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, "purge"},
+		{"POST", repositoryPath + "/restore", auth.Manage, s.restoreRepository, initial, catalogMetrics, ""},
+		{"POST", repositoryPath + "/forks", auth.Fork, s.forkRepository, initial, forkMetrics, ""},
 		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, initial, catalogMetrics, ""},
-		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, content, adminMetrics, ""},
+		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, content, adminMetrics, "force purge"},
 
 		{"GET", repositoryPath + "/refs", auth.Read, s.relayJSON("/refs"), content, contentMetrics, "prefix cursor limit"},
 		{"GET", repositoryPath + "/commits", auth.Read, s.relayJSON("/log"), content, contentMetrics, "ref first_parent cursor limit"},
-		{"POST", repositoryPath + "/commits", auth.Write, s.createCommit, content, contentMetrics, ""},
+		{"POST", repositoryPath + "/commits", auth.Push, s.createCommit, content, contentMetrics, ""},
 		{"GET", repositoryPath + "/commits/{ref...}", auth.Read, s.getCommit, content, contentMetrics, ""},
 		{"GET", repositoryPath + "/tree", auth.Read, s.relayJSON("/tree"), content, contentMetrics, "ref path cursor limit"},
 		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, content, contentMetrics, "ref path"},
@@ -51,7 +52,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", repositoryPath + "/events", auth.Read, s.streamEvents, content, feedMetrics, "cursor"},
 
 		{"POST", "/v1/tokens", auth.Manage, s.mintToken, initial, catalogMetrics, ""},
-		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, initial, catalogMetrics, ""},
+		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, initial, catalogMetrics, "keep_derived"},
 
 		{"GET", "/v1/cluster", auth.Administer, s.getCluster, nil, adminMetrics, ""},
 		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, nil, adminMetrics, ""},

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/model"
@@ -15,7 +17,63 @@ import (
 // maxClockSkew keeps a revocation beyond the token's expiry, for nodes whose clock is behind.
 const maxClockSkew = 24 * time.Hour
 
-var accessLevels = map[string]auth.Access{api.AccessRead: auth.ReadAccess, api.AccessWrite: auth.WriteAccess}
+var accessLevels = map[string]auth.Access{api.AccessRead: auth.ReadAccess, api.AccessPush: auth.PushAccess, api.AccessWrite: auth.WriteAccess}
+
+// tokenOptions holds the request fields that describe a new token.
+type tokenOptions struct {
+	access, label string
+	readRepos     []string
+}
+
+// checkTokenOptions validates options, and fails unless the caller may itself read each of readRepos.
+func (s *Server) checkTokenOptions(c *call, options tokenOptions) error {
+	if accessLevels[options.access] == 0 {
+		return status.Errorf(status.Invalid, "access is %.40q: expected %q, %q or %q", options.access, api.AccessRead, api.AccessPush, api.AccessWrite)
+	}
+	if err := api.ValidateTokenLabel(options.label); err != nil {
+		return markInvalid(err)
+	}
+	if len(options.readRepos) > api.MaxReadRepoCount {
+		return status.Errorf(status.Invalid, "read_repos has %d names: expected at most %d", len(options.readRepos), api.MaxReadRepoCount)
+	}
+	for _, name := range options.readRepos {
+		if err := cmp.Or(markInvalid(api.ValidateName(name)), c.claims.Authorize(auth.Read, name)); err != nil {
+			return status.Errorf(status.GetCode(err), "read_repos: %v", err)
+		}
+	}
+	if options.access == api.AccessPush || options.label != "" || len(options.readRepos) > 0 {
+		return s.checkClusterVersion3("a token with push access, a label or read_repos")
+	}
+	return nil
+}
+
+// resolveReadRepos returns the id of each of options.readRepos.
+func (s *Server) resolveReadRepos(c *call, options tokenOptions) ([]model.RepoID, error) {
+	if len(options.readRepos) == 0 {
+		return nil, nil
+	}
+	ids := make([]model.RepoID, len(options.readRepos))
+	var group errgroup.Group
+	for index, name := range options.readRepos {
+		group.Go(func() error {
+			record, err := s.backend.Get(c.ctx, c.claims.NewTarget(name))
+			if err != nil {
+				return status.Errorf(status.GetCode(err), "read_repos: %v", err)
+			}
+			ids[index] = record.State.ID
+			return nil
+		})
+	}
+	return ids, group.Wait()
+}
+
+// applyToClaims takes the result of resolveReadRepos.
+func (o tokenOptions) applyToClaims(claims *auth.Claims, readRepoIDs []model.RepoID) {
+	claims.Access, claims.Label = accessLevels[o.access], o.label
+	for index, id := range readRepoIDs {
+		claims.Grants = append(claims.Grants, auth.NewGrant(o.readRepos[index], id))
+	}
+}
 
 func (s *Server) mintToken(c *call) error {
 	var input api.TokenRequest
@@ -26,8 +84,16 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
+	options := tokenOptions{access: input.Access, label: input.Label, readRepos: input.ReadRepos}
+	if err := s.checkTokenOptions(c, options); err != nil {
+		return err
+	}
 	// The idempotency record holds the claims, so no token is stored.
-	claims, err = recordOnce(s, c, claims.Subject, func() (auth.Claims, error) { return claims, nil })
+	claims, err = recordOnce(s, c, claims.Subject, func() (auth.Claims, error) {
+		readRepoIDs, err := s.resolveReadRepos(c, options)
+		options.applyToClaims(&claims, readRepoIDs)
+		return claims, err
+	})
 	if err != nil {
 		return err
 	}
@@ -38,18 +104,18 @@ func (s *Server) mintToken(c *call) error {
 		Namespace: input.Namespace,
 		Access:    input.Access,
 		ExpiresAt: time.UnixMilli(claims.ExpiresAt).UTC(),
+		ReadRepos: input.ReadRepos,
+		Label:     input.Label,
 	})
 }
 
-// buildClaims validates and authorizes input. A token mints only tokens of a narrower scope.
+// buildClaims validates and authorizes the subject and lifetime in input. A token mints only tokens
+// of a narrower scope.
 func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, error) {
 	lifetime := cmp.Or(time.Duration(input.TTLSeconds)*time.Second, auth.DefaultLifetime)
-	claims := auth.Claims{Access: accessLevels[input.Access], ExpiresAt: c.claims.LimitExpiry(c.start.UnixMilli(), lifetime)}
+	claims := auth.Claims{ExpiresAt: c.claims.LimitExpiry(c.start.UnixMilli(), lifetime)}
 	if (input.Repo == "") == (input.Namespace == "") {
 		return claims, status.Errorf(status.Invalid, "exactly one of the fields repo and namespace is required")
-	}
-	if claims.Access == 0 {
-		return claims, status.Errorf(status.Invalid, "access is %.40q: expected %q or %q", input.Access, api.AccessRead, api.AccessWrite)
 	}
 	if err := validateTTL(input.TTLSeconds, int64(auth.MaxLifetime/time.Second)); err != nil {
 		return claims, err
@@ -67,11 +133,18 @@ func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, err
 	}
 	claims.Scope, claims.Subject, claims.Repo = auth.RepositoryScope, input.Repo, record.State.ID
 	claims.ID = model.NewTokenID(record.State.ID.Shard())
+	if s.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
+		claims.Family = c.claims.DeriveFamily()
+	}
 	return claims, nil
 }
 
 // revokeToken lets any token revoke itself, and the admin token revoke any other by id.
 func (s *Server) revokeToken(c *call) error {
+	keepsDerived, err := c.parseFlag("keep_derived")
+	if err != nil {
+		return err
+	}
 	text := c.request.PathValue("id")
 	id, expiresAt := c.claims.ID, c.claims.ExpiresAt
 	if text != "self" && text != id.String() {
@@ -84,8 +157,12 @@ func (s *Server) revokeToken(c *call) error {
 		}
 		id, expiresAt = model.TokenID(decoded), c.start.Add(auth.MaxLifetime).UnixMilli()
 	}
-	if id == (model.TokenID{}) {
+	if id.IsZero() {
 		return status.Errorf(status.Invalid, "the admin token is derived from the cluster secret and cannot be revoked")
 	}
-	return c.sendEmpty(http.StatusNoContent, s.backend.RevokeToken(c.ctx, id, expiresAt+maxClockSkew.Milliseconds()))
+	revoke := s.backend.RevokeTokenAndDerived
+	if keepsDerived {
+		revoke = s.backend.RevokeToken
+	}
+	return c.sendEmpty(http.StatusNoContent, revoke(c.ctx, id, expiresAt+maxClockSkew.Milliseconds()))
 }

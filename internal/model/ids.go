@@ -70,6 +70,16 @@ func NewTokenID(shard ShardID) TokenID { return newShardedID(shard) }
 // Shard returns the shard that records a revocation; SystemShard means every data shard.
 func (id TokenID) Shard() ShardID { return ShardID(binary.BigEndian.Uint32(id[:])) }
 
+// IsZero reports whether id names no token, as for the admin token.
+func (id TokenID) IsZero() bool { return id == TokenID{} }
+
+// FamilyID returns a second id of a namespace token, which the tokens derived from it carry.
+// Revoking it revokes them all.
+func (id TokenID) FamilyID() TokenID {
+	id[len(id)-1] ^= 0xff
+	return id
+}
+
 func (id TokenID) String() string { return hex.EncodeToString(id[:]) }
 
 func newShardedID(shard ShardID) (id [16]byte) {

@@ -599,6 +599,49 @@ func (z *Idempotency) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Labels) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendString(o, z[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Labels) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Labels, zb0002)
+	}
+	for zb0001 := range *z {
+		(*z)[zb0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Labels) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += msgp.StringPrefixSize + len(z[zb0003])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1544,8 +1587,8 @@ func (z *RepoID) Msgsize() (s int) {
 func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.TTLSeconds == nil {
 		zb0001Len--
@@ -1562,6 +1605,10 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DenyForcePush == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Labels == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1602,6 +1649,18 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				o = msgp.AppendBool(o, *z.DenyForcePush)
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			if z.Labels == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendArrayHeader(o, uint32(len(*z.Labels)))
+				for za0001 := range *z.Labels {
+					o = msgp.AppendString(o, (*z.Labels)[za0001])
+				}
 			}
 		}
 	}
@@ -1694,6 +1753,36 @@ func (z *RepoSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "l":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Labels = nil
+			} else {
+				if z.Labels == nil {
+					z.Labels = new(Labels)
+				}
+				var zb0002 uint32
+				zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Labels")
+					return
+				}
+				if cap(*z.Labels) >= int(zb0002) {
+					*z.Labels = (*z.Labels)[:zb0002]
+				} else {
+					*z.Labels = make(Labels, zb0002)
+				}
+				for za0001 := range *z.Labels {
+					(*z.Labels)[za0001], bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Labels", za0001)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1731,6 +1820,15 @@ func (z *RepoSettings) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.BoolSize
+	}
+	s += 2
+	if z.Labels == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize
+		for za0001 := range *z.Labels {
+			s += msgp.StringPrefixSize + len((*z.Labels)[za0001])
+		}
 	}
 	return
 }
@@ -1965,8 +2063,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -2004,8 +2102,28 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
+	if z.Labels == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
+	}
+	if z.CreatedBy.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4000
+	}
+	if z.ReadRepos == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.IsSelfProtected == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
+	if z.DeletedIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -2072,6 +2190,37 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0002 := range z.PinnedAncestors {
 				o = msgp.AppendBytes(o, (z.PinnedAncestors[za0002])[:])
 			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "L"
+			o = append(o, 0xa1, 0x4c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
+			for za0004 := range z.Labels {
+				o = msgp.AppendString(o, z.Labels[za0004])
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "I"
+			o = append(o, 0xa1, 0x49)
+			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "G"
+			o = append(o, 0xa1, 0x47)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
+			for za0006 := range z.ReadRepos {
+				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "P"
+			o = append(o, 0xa1, 0x50)
+			o = msgp.AppendBool(o, z.IsSelfProtected)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "D"
+			o = append(o, 0xa1, 0x44)
+			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
 	}
 	return
@@ -2190,6 +2339,62 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "L":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Labels")
+				return
+			}
+			if cap(z.Labels) >= int(zb0004) {
+				z.Labels = (z.Labels)[:zb0004]
+			} else {
+				z.Labels = make(Labels, zb0004)
+			}
+			for za0004 := range z.Labels {
+				z.Labels[za0004], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Labels", za0004)
+					return
+				}
+			}
+		case "I":
+			bts, err = msgp.ReadExactBytes(bts, (z.CreatedBy)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedBy")
+				return
+			}
+		case "G":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReadRepos")
+				return
+			}
+			if cap(z.ReadRepos) >= int(zb0005) {
+				z.ReadRepos = (z.ReadRepos)[:zb0005]
+			} else {
+				z.ReadRepos = make([]RepoID, zb0005)
+			}
+			for za0006 := range z.ReadRepos {
+				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0006])[:])
+				if err != nil {
+					err = msgp.WrapError(err, "ReadRepos", za0006)
+					return
+				}
+			}
+		case "P":
+			z.IsSelfProtected, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsSelfProtected")
+				return
+			}
+		case "D":
+			z.DeletedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeletedIndex")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2204,7 +2409,11 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Repository) Msgsize() (s int) {
-	s = 1 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize)))
+	s = 3 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize))) + 2 + msgp.ArrayHeaderSize
+	for za0004 := range z.Labels {
+		s += msgp.StringPrefixSize + len(z.Labels[za0004])
+	}
+	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.Uint64Size
 	return
 }
 

@@ -25,4 +25,13 @@ type RepoSettings struct {
 	DefaultBranch *string `msg:"b,omitempty"`
 	ReadOnly      *bool   `msg:"r,omitempty"`
 	DenyForcePush *bool   `msg:"d,omitempty"`
+	Labels        *Labels `msg:"l,omitempty"`
+}
+
+// GetTTLSeconds returns 0 if TTLSeconds is nil.
+func (s *RepoSettings) GetTTLSeconds() int64 {
+	if s.TTLSeconds == nil {
+		return 0
+	}
+	return *s.TTLSeconds
 }

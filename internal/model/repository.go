@@ -62,6 +62,8 @@ const (
 	Live Phase = iota
 	PendingFork
 	Deleted
+	// Restorable is deleted for clients, but keeps all its data until ExpiresAt.
+	Restorable
 )
 
 // Repository is the catalog record of a repository. Times are Unix milliseconds; 0 means none.
@@ -82,7 +84,19 @@ type Repository struct {
 	PinCount int `msg:"k,omitempty"`
 	// PinnedAncestors lists what the fork pins besides its parent, which a forced recovery dropped.
 	PinnedAncestors []RepoID `msg:"A,omitempty"`
+	Labels          Labels   `msg:"L,omitempty"`
+	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
+	CreatedBy TokenID `msg:"I,omitzero"`
+	// ReadRepos has the ids of the read_repos of the first token, so that a repeated request returns the same token.
+	ReadRepos []RepoID `msg:"G,omitempty"`
+	// IsSelfProtected is set while ReadOnly and DenyForcePush are as a repository token chose them.
+	IsSelfProtected bool `msg:"P,omitempty"`
+	// DeletedIndex is the log index at which the repository became Restorable.
+	DeletedIndex uint64 `msg:"D,omitempty"`
 }
+
+// IsProtected reports whether deleting the repository would remove history that a push cannot.
+func (r *Repository) IsProtected() bool { return r.ReadOnly || r.State.DenyForcePush }
 
 // Change is the part of an effect that the catalog records.
 type Change struct {

@@ -31,7 +31,7 @@ type Config struct {
 	MemoryBytes, HeapBytes                 int64
 	CacheBytes, CheckpointBytes            int64
 	MaxMoves                               int
-	GracePeriod                            time.Duration
+	GracePeriod, RestoreWindow             time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration
 }
 
@@ -45,6 +45,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--max-moves is %d, expected at least 1", c.MaxMoves)
 	case c.GracePeriod <= 0 || c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--grace-period (%s) and --shutdown-timeout (%s) must be positive", c.GracePeriod, c.ShutdownTimeout)
+	case c.RestoreWindow < 0:
+		return fmt.Errorf("--restore-window (%s) must not be negative", c.RestoreWindow)
 	case c.ShutdownDelay < 0:
 		return fmt.Errorf("--shutdown-delay (%s) must not be negative", c.ShutdownDelay)
 	}

@@ -55,7 +55,7 @@ func startHarness(t *testing.T, seed uint64) *harness {
 	}
 	h.cluster = testcluster.Start(t, testcluster.Options{
 		NodeCount: *nodeCount, ConfigureNode: h.configureNode,
-		NodeFlags: []string{"--checkpoint-bytes=2MiB", "--grace-period=" + nodeGracePeriod.String(), fmt.Sprint("--cache-bytes=", cacheBytes)},
+		NodeFlags: []string{"--checkpoint-bytes=2MiB", "--restore-window=3s", "--grace-period=" + nodeGracePeriod.String(), fmt.Sprint("--cache-bytes=", cacheBytes)},
 	})
 	h.members = slices.Clone(h.cluster.Nodes)
 	h.registerProcesses()

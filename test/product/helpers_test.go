@@ -32,9 +32,11 @@ type fixture struct {
 	requestCount int
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithOptions(t, testcluster.Options{}) }
+
+func startFixtureWithOptions(t *testing.T, options testcluster.Options) *fixture {
 	t.Parallel()
-	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{}), t: t}
+	f := &fixture{Cluster: testcluster.Start(t, options), t: t}
 	config := client.Config{Token: f.AdminToken, RetryTimeout: testcluster.Timeout}
 	for _, node := range f.Nodes {
 		config.URLs = append(config.URLs, node.URL)

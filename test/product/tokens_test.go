@@ -18,9 +18,10 @@ import (
 var (
 	administrators = []string{"admin"}
 	managers       = []string{"admin", "namespace write"}
-	listers        = []string{"admin", "namespace write", "namespace read"}
+	listers        = []string{"admin", "namespace write", "namespace push", "namespace read"}
 	writers        = []string{"admin", "namespace write", "repository write"}
-	readers        = []string{"admin", "namespace write", "namespace read", "repository write", "repository read"}
+	pushers        = slices.Concat(writers, []string{"namespace push", "repository push"})
+	readers        = slices.Concat(pushers, []string{"namespace read", "repository read", "namespace with grant", "repository with grant"})
 )
 
 type endpoint struct {
@@ -37,19 +38,19 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 	path := "/v1/repos/" + name
 	return []endpoint{
 		{"GET", "/" + name + ".git/info/refs?service=git-upload-pack", nil, readers, 200},
-		{"GET", "/" + name + ".git/info/refs?service=git-receive-pack", nil, writers, 200},
+		{"GET", "/" + name + ".git/info/refs?service=git-receive-pack", nil, pushers, 200},
 		{"POST", "/" + name + ".git/git-upload-pack", "0000", readers, 200},
-		{"POST", "/" + name + ".git/git-receive-pack", fmt.Sprintf("0062%040d %040d refs/heads/a0000", 1, 0), writers, 200},
+		{"POST", "/" + name + ".git/git-receive-pack", fmt.Sprintf("0062%040d %040d refs/heads/a0000", 1, 0), pushers, 200},
 		{"POST", "/v1/repos", api.CreateRequest{Name: namespace + "/new"}, managers, 201},
 		{"GET", "/v1/repos?namespace=" + namespace, nil, listers, 200},
 		{"GET", path, nil, readers, 200},
 		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, managers, 200},
 		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, writers, 201},
-		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "-other/fork"}, administrators, 201},
+		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "-other/fork"}, []string{"admin", "namespace with grant"}, 201},
 		{"GET", path + "/placement", nil, readers, 200},
 		{"GET", path + "/refs", nil, readers, 200},
 		{"GET", path + "/commits", nil, readers, 200},
-		{"POST", path + "/commits", newOrphanRequest("topic", "a", "a"), writers, 201},
+		{"POST", path + "/commits", newOrphanRequest("topic", "a", "a"), pushers, 201},
 		{"GET", path + "/commits/main", nil, readers, 200},
 		{"GET", path + "/tree", nil, readers, 200},
 		{"GET", path + "/raw?path=README", nil, readers, 200},
@@ -66,7 +67,9 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"POST", "/v1/cluster/shards/9999/force-recover", nil, administrators, 400},
 		{"POST", "/v1/cluster/shards/9999/recreate", nil, administrators, 400},
 		{"GET", "/debug/pprof/heap", nil, administrators, 200},
+		{"POST", path + "/restore", nil, managers, 409},
 		{"DELETE", path, nil, writers, 204},
+		{"DELETE", path + "?purge=true", nil, managers, 404},
 		{"DELETE", "/v1/namespaces/" + namespace, nil, managers, 200},
 	}
 }
@@ -82,6 +85,11 @@ func (f *fixture) obtainToken(kind, namespace string) string {
 		return f.AdminToken[:len(f.AdminToken)-1]
 	case "other repository":
 		return f.Nodes[0].CreateRepository(namespace + "/app2").Token
+	case "repository with grant":
+		f.Nodes[0].CreateRepository(namespace + "/app2")
+		return f.mintToken(api.TokenRequest{Repo: namespace + "/app2", Access: api.AccessWrite, ReadRepos: []string{namespace + "/app"}}).Token
+	case "namespace with grant":
+		return f.mintToken(api.TokenRequest{Namespace: namespace + "-other", Access: api.AccessWrite, ReadRepos: []string{namespace + "/app"}}).Token
 	case "other namespace":
 		return f.mintToken(api.TokenRequest{Namespace: namespace[:len(namespace)-1], Access: api.AccessWrite}).Token
 	}
@@ -91,6 +99,9 @@ func (f *fixture) obtainToken(kind, namespace string) string {
 	}
 	if strings.HasSuffix(kind, "read") {
 		input.Access = api.AccessRead
+	}
+	if strings.HasSuffix(kind, "push") {
+		input.Access = api.AccessPush
 	}
 	if kind == "expired" {
 		input.TTLSeconds = 1
@@ -112,6 +123,13 @@ func (f *fixture) obtainToken(kind, namespace string) string {
 	return token.Token
 }
 
+func (f *fixture) callEndpoint(token string, e endpoint) *testcluster.Response {
+	if _, isGitBody := e.body.(string); isGitBody {
+		return f.Nodes[1].WithToken(token).Send(e.method, e.path, e.body)
+	}
+	return f.sendRequest(token, e.method, e.path, e.body)
+}
+
 func TestEveryEndpointWithEveryKindOfToken(t *testing.T) {
 	f := startFixture(t)
 	deniedStatuses := map[string][]int{
@@ -130,12 +148,7 @@ func TestEveryEndpointWithEveryKindOfToken(t *testing.T) {
 		readState := func() string { return string(f.Nodes[0].Send("GET", "/v1/repos", nil).Body) }
 		for _, e := range listEndpoints(namespace, f.mintToken(api.TokenRequest{Namespace: namespace, Access: api.AccessRead}).ID) {
 			before := readState()
-			var response *testcluster.Response
-			if _, isGitBody := e.body.(string); isGitBody {
-				response = f.Nodes[1].WithToken(token).Send(e.method, e.path, e.body)
-			} else {
-				response = f.sendRequest(token, e.method, e.path, e.body)
-			}
+			response := f.callEndpoint(token, e)
 			description := fmt.Sprintf("%s %s with %s token: %.200q", e.method, e.path, kind, response.Body)
 			if slices.Contains(e.allowed, kind) {
 				require.Equal(t, e.allowedStatus, response.StatusCode, description)
@@ -146,6 +159,35 @@ func TestEveryEndpointWithEveryKindOfToken(t *testing.T) {
 		}
 	}
 	f.requireEveryOperationListed()
+}
+
+// The paused owner still believes that it leads when it resumes, and has not seen the revocations.
+func TestEveryEndpointRefusesTokensRevokedDuringFailover(t *testing.T) {
+	f := startFixture(t)
+	f.createWithReadme("shared/app")
+	grants := []string{"shared/app"}
+	for _, namespace := range []string{"by-namespace-token", "by-repository-token"} {
+		manager := f.mintToken(api.TokenRequest{Namespace: namespace, Access: api.AccessWrite, ReadRepos: grants})
+		parent := f.forkWithToken(manager.Token, "shared/app", api.ForkRequest{Name: namespace + "/parent", ReadRepos: grants})
+		sandbox := f.forkWithToken(parent.Token, parent.Name, api.ForkRequest{Name: namespace + "/app", ReadRepos: grants})
+		f.requireStatus(200, sandbox.Token, "GET", "/v1/repos/shared/app", nil)
+		owner := f.GetOwner(sandbox.Name)
+		owner.Pause()
+		revokedID := map[string]string{"by-namespace-token": manager.ID, "by-repository-token": parent.ID}[namespace]
+		testcluster.WaitUntil(t, func() error { return f.GetRunningNode().TryCall("DELETE", "/v1/tokens/"+revokedID, nil, nil) })
+		owner.Resume()
+		for _, e := range slices.Concat(listEndpoints(namespace, manager.ID), listEndpoints("shared", manager.ID)) {
+			testcluster.WaitUntil(t, func() error {
+				response := owner.WithToken(sandbox.Token).Send(e.method, e.path, e.body)
+				if response.Header.Get("Retry-After") != "" {
+					return response
+				}
+				require.Contains(t, []int{401, 403}, response.StatusCode, "%s %s: %.200q", e.method, e.path, response.Body)
+				return nil
+			})
+		}
+		f.WaitUntilHealthy()
+	}
 }
 
 // requireEveryOperationListed fails if the OpenAPI file has an authenticated operation that

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"flag"
+	"os"
 	"runtime"
 	"strconv"
 	"testing"
@@ -17,6 +18,10 @@ const maxParallelTestCount = 8
 // of -parallel and fails if a goroutine, a node or a worker outlives the tests.
 func RunTests(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), maxParallelTestCount))); err != nil {
+		panic(err)
+	}
+	// Most tests expect a deletion to be collected. Unlike a flag, the variable also suits released binaries.
+	if err := os.Setenv("GITFLEET_RESTORE_WINDOW", "0s"); err != nil {
 		panic(err)
 	}
 	leaktest.RunTests(m)

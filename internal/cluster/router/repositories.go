@@ -22,6 +22,9 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 			return r.findEarlierFork(ctx, request, err)
 		}
 		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
+		if request.Limits != nil {
+			bound.Limits = &shardapi.ForkLimits{TokenExpiresAt: request.Limits.TokenExpiresAt, ExpiresAt: parent.ExpiresAt}
+		}
 	}
 	return decodeResult[model.Repository](r.sendWrite(ctx, &bound.Target,
 		func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
@@ -61,6 +64,18 @@ func (r *Router) Update(ctx context.Context, target shardapi.Target, settings mo
 func (r *Router) Delete(ctx context.Context, target shardapi.Target, idempotency *model.Idempotency) error {
 	_, err := r.changeRepository(ctx, shardapi.Delete, shardapi.ChangeCall{Target: target, Idempotency: idempotency})
 	return err
+}
+
+// Purge implements shardapi.Backend.
+func (r *Router) Purge(ctx context.Context, target shardapi.Target, idempotency *model.Idempotency) error {
+	_, err := r.changeRepository(ctx, shardapi.Delete, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Purges: true})
+	return err
+}
+
+// Restore implements shardapi.Backend.
+func (r *Router) Restore(ctx context.Context, target shardapi.Target, ttlSeconds int64, idempotency *model.Idempotency) (*model.Repository, error) {
+	call := shardapi.ChangeCall{Target: target, Idempotency: idempotency, Settings: model.RepoSettings{TTLSeconds: &ttlSeconds}}
+	return decodeResult[model.Repository](r.changeRepository(ctx, shardapi.Restore, call))
 }
 
 func (r *Router) changeRepository(ctx context.Context, method transport.Method[shardapi.ChangeCall, shardapi.WriteResponse], template shardapi.ChangeCall) ([]byte, error) {

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -28,11 +30,16 @@ const (
 // Access is the access level of a token. The values are part of the token format.
 type Access uint8
 
-// The access levels. WriteAccess includes ReadAccess.
+// The access levels. WriteAccess includes PushAccess, which includes ReadAccess.
 const (
 	ReadAccess Access = iota + 1
 	WriteAccess
+	PushAccess
 )
+
+func (a Access) includes(other Access) bool {
+	return a == other || a == WriteAccess || other == ReadAccess
+}
 
 // Claims is the content of a token. The admin token has only Scope and Access.
 type Claims struct {
@@ -46,6 +53,23 @@ type Claims struct {
 	Repo model.RepoID
 	// ExpiresAt is in Unix milliseconds.
 	ExpiresAt int64
+	// Family is the FamilyID of the namespace token from which this token was derived, directly or
+	// through forks. It is zero if there is none.
+	Family model.TokenID `json:",omitzero"`
+	Label  string        `json:",omitempty"`
+	Grants []Grant       `json:",omitempty"`
+}
+
+// Grant lets a token read one repository outside its scope.
+type Grant struct {
+	// NameHash keeps a token short. A collision grants nothing, because the owner compares Repo.
+	NameHash uint64
+	Repo     model.RepoID
+}
+
+// NewGrant returns the grant for the repository that has name and id.
+func NewGrant(name string, id model.RepoID) Grant {
+	return Grant{NameHash: xxhash.Sum64String(name), Repo: id}
 }
 
 // Permission is the narrowest scope and lowest access level that an operation requires.
@@ -53,20 +77,26 @@ type Permission struct {
 	scope       Scope
 	access      Access
 	description string
+	// grantScope is the narrowest scope for which a Grant suffices, or 0 if it never does.
+	grantScope Scope
 }
 
 // The permissions.
 var (
 	// Read covers fetching, content reads and the ref feed.
-	Read = Permission{RepositoryScope, ReadAccess, "a token"}
-	// Write covers pushing, committing, forking and deleting.
-	Write = Permission{RepositoryScope, WriteAccess, "a write token"}
-	// List covers listing a namespace.
-	List = Permission{NamespaceScope, ReadAccess, "a namespace token or the admin token"}
-	// Manage covers creating, changing settings, minting repository tokens and namespace deletion.
-	Manage = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token"}
+	Read = Permission{RepositoryScope, ReadAccess, "a token", RepositoryScope}
+	// Push covers pushing, committing and every other change of refs.
+	Push = Permission{RepositoryScope, PushAccess, "a push or write token", 0}
+	// Fork covers the source of a fork.
+	Fork = Permission{RepositoryScope, WriteAccess, "a write token", NamespaceScope}
+	// Write covers deleting.
+	Write = Permission{RepositoryScope, WriteAccess, "a write token", 0}
+	// List covers the listing, usage and feed of a namespace.
+	List = Permission{NamespaceScope, ReadAccess, "a namespace token or the admin token", 0}
+	// Manage covers creating, restoring, purging, changing settings, minting repository tokens and namespace deletion.
+	Manage = Permission{NamespaceScope, WriteAccess, "a namespace write token or the admin token", 0}
 	// Administer covers cluster operations and namespace tokens.
-	Administer = Permission{AdminScope, WriteAccess, "the admin token"}
+	Administer = Permission{AdminScope, WriteAccess, "the admin token", 0}
 )
 
 // GetNamespace returns the namespace of a repository name. A namespace is returned unchanged.
@@ -77,7 +107,7 @@ func GetNamespace(name string) string {
 
 // CheckPermission fails with status.Forbidden unless the scope and access level suffice.
 func (c *Claims) CheckPermission(permission Permission) error {
-	if c.Scope < permission.scope || c.Access < permission.access {
+	if c.Scope < permission.scope || !c.Access.includes(permission.access) {
 		return status.Errorf(status.Forbidden, "this operation requires %s", permission.description)
 	}
 	return nil
@@ -89,14 +119,33 @@ func (c *Claims) Authorize(permission Permission, subject string) error {
 	if err := c.CheckPermission(permission); err != nil {
 		return err
 	}
-	if c.Scope == AdminScope || c.Subject == subject || c.Scope == NamespaceScope && c.Subject == GetNamespace(subject) {
+	switch {
+	case c.coversSubject(subject):
 		return nil
+	case c.findGrant(subject).IsZero():
+		return status.Errorf(status.Forbidden, "the token is for %q, not for %q, and does not have that in its read_repos", c.Subject, subject)
+	case permission.grantScope == 0 || c.Scope < permission.grantScope:
+		return status.Errorf(status.Forbidden, "the token is for %q, and may only read %q", c.Subject, subject)
 	}
-	return status.Errorf(status.Forbidden, "the token is for %q, not for %q", c.Subject, subject)
+	return nil
+}
+
+func (c *Claims) coversSubject(subject string) bool {
+	return c.Scope == AdminScope || c.Subject == subject || c.Scope == NamespaceScope && c.Subject == GetNamespace(subject)
+}
+
+// findGrant returns the id of the granted repository with the given name, or zero.
+func (c *Claims) findGrant(name string) model.RepoID {
+	nameHash := xxhash.Sum64String(name)
+	for _, grant := range c.Grants {
+		if grant.NameHash == nameHash {
+			return grant.Repo
+		}
+	}
+	return model.RepoID{}
 }
 
 // AuthorizeForkName fails with status.Forbidden unless the token may create a fork named name.
-// Only the admin token forks across namespaces.
 func (c *Claims) AuthorizeForkName(name string) error {
 	if namespace := GetNamespace(c.Subject); c.Scope != AdminScope && namespace != GetNamespace(name) {
 		return status.Errorf(status.Forbidden, "the token can fork only into namespace %q, not to %q", namespace, name)
@@ -106,7 +155,17 @@ func (c *Claims) AuthorizeForkName(name string) error {
 
 // NewTarget returns the target for the repository name, with the claims that its owner checks.
 func (c *Claims) NewTarget(name string) shardapi.Target {
-	return shardapi.Target{Name: name, TokenID: c.ID, TokenRepo: c.Repo}
+	target := shardapi.Target{Name: name, TokenID: c.ID, TokenFamily: c.Family, TokenRepo: c.Repo}
+	if c.coversSubject(name) {
+		return target
+	}
+	if granted := c.findGrant(name); !granted.IsZero() {
+		target.TokenRepo = granted
+		if c.Scope == RepositoryScope {
+			target.TokenHome = new(c.NewTarget(c.Subject))
+		}
+	}
+	return target
 }
 
 // LimitExpiry returns the expiry of a token that c obtains at issuedAt, in Unix milliseconds.
@@ -119,11 +178,19 @@ func (c *Claims) LimitExpiry(issuedAt int64, lifetime time.Duration) int64 {
 	return min(expiresAt, c.ExpiresAt)
 }
 
+// DeriveFamily returns the Family of the tokens that c obtains.
+func (c *Claims) DeriveFamily() model.TokenID {
+	if c.Scope == NamespaceScope {
+		return c.ID.FamilyID()
+	}
+	return c.Family
+}
+
 // DeriveInitialClaims returns the write token that c receives for creating repository.
 // It depends only on immutable fields, so a replayed request returns the same token.
 // Its token id is the repository id.
 func (c *Claims) DeriveInitialClaims(repository *model.Repository) Claims {
-	return Claims{
+	claims := Claims{
 		Scope:     RepositoryScope,
 		Access:    WriteAccess,
 		ID:        model.TokenID(repository.State.ID),
@@ -131,4 +198,9 @@ func (c *Claims) DeriveInitialClaims(repository *model.Repository) Claims {
 		Repo:      repository.State.ID,
 		ExpiresAt: c.LimitExpiry(repository.CreatedAt, DefaultLifetime),
 	}
+	// CreatedBy is set from cluster version 3, when every node reads a token with a family.
+	if !repository.CreatedBy.IsZero() {
+		claims.Family = c.DeriveFamily()
+	}
+	return claims
 }

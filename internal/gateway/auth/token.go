@@ -9,30 +9,23 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"hash"
 	"regexp"
 	"strings"
 	"sync"
 	"time"
 
-	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
 
 const (
 	// The digit in each prefix is the version of the token format.
-	tokenPrefix      = "gf1_"
-	adminTokenPrefix = "gfadmin1_"
+	tokenPrefix         = "gf1_"
+	extendedTokenPrefix = "gf2_"
+	adminTokenPrefix    = "gfadmin1_"
 
-	signatureSize = 16
-	// A payload is scope, access, token id, repository id, expiry, and then the subject.
-	idOffset       = 2
-	repoOffset     = idOffset + len(model.TokenID{})
-	expiryOffset   = repoOffset + len(model.RepoID{})
-	subjectOffset  = expiryOffset + 8
-	maxSubjectSize = 201
-	maxDecodedSize = subjectOffset + maxSubjectSize + signatureSize
+	signatureSize  = 16
+	maxDecodedSize = maxPayloadSize + signatureSize
 )
 
 // The strict URL alphabet gives each token one spelling, which needs no escaping in a URL.
@@ -54,7 +47,8 @@ func deriveKey(secret []byte, purpose string) []byte {
 // Authority signs and verifies the tokens of one cluster. It is safe for concurrent use.
 type Authority struct {
 	adminToken []byte
-	signers    sync.Pool
+	// The two formats have different keys, so that a payload cannot be presented in the other one.
+	signers, extendedSigners *sync.Pool
 }
 
 // signer is a keyed HMAC with buffers, pooled so that verification allocates only the subject.
@@ -72,36 +66,44 @@ func (s *signer) computeSignature(payload []byte) []byte {
 
 // NewAuthority returns the authority of the cluster with the given secret.
 func NewAuthority(secret []byte) *Authority {
-	key := deriveKey(secret, "gitfleet token signature 1")
 	return &Authority{
-		adminToken: []byte(DeriveAdminToken(secret)),
-		signers:    sync.Pool{New: func() any { return &signer{mac: hmac.New(sha256.New, key)} }},
+		adminToken:      []byte(DeriveAdminToken(secret)),
+		signers:         newSignerPool(deriveKey(secret, "gitfleet token signature 1")),
+		extendedSigners: newSignerPool(deriveKey(secret, "gitfleet token signature 2")),
 	}
+}
+
+func newSignerPool(key []byte) *sync.Pool {
+	return &sync.Pool{New: func() any { return &signer{mac: hmac.New(sha256.New, key)} }}
+}
+
+func (a *Authority) selectFormat(isExtended bool) (prefix string, signers *sync.Pool) {
+	if isExtended {
+		return extendedTokenPrefix, a.extendedSigners
+	}
+	return tokenPrefix, a.signers
 }
 
 // Sign returns the token for repository or namespace claims. Equal claims give equal tokens.
 func (a *Authority) Sign(claims Claims) string {
-	s := a.signers.Get().(*signer)
-	defer a.signers.Put(s)
-	payload := append(s.decoded[:0], byte(claims.Scope), byte(claims.Access))
-	payload = append(payload, claims.ID[:]...)
-	payload = append(payload, claims.Repo[:]...)
-	payload = binary.BigEndian.AppendUint64(payload, uint64(claims.ExpiresAt))
-	payload = append(payload, claims.Subject...)
-	return tokenPrefix + encoding.EncodeToString(append(payload, s.computeSignature(payload)...))
+	prefix, signers := a.selectFormat(claims.IsExtended())
+	s := signers.Get().(*signer)
+	defer signers.Put(s)
+	payload := claims.appendPayload(s.decoded[:0])
+	return prefix + encoding.EncodeToString(append(payload, s.computeSignature(payload)...))
 }
 
 // Verify returns the claims of token. It fails with status.Unauthenticated if the
 // signature is wrong or the token has expired at now.
 func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
-	encoded, isSigned := strings.CutPrefix(token, tokenPrefix)
-	if !isSigned {
+	isExtended := strings.HasPrefix(token, extendedTokenPrefix)
+	if !isExtended && !strings.HasPrefix(token, tokenPrefix) {
 		if hmac.Equal([]byte(token), a.adminToken) {
 			return Claims{Scope: AdminScope, Access: WriteAccess}, nil
 		}
 		return Claims{}, errInvalidToken
 	}
-	claims, ok := a.decodeClaims(encoded)
+	claims, ok := a.decodeClaims(token, isExtended)
 	if !ok {
 		return Claims{}, errInvalidToken
 	}
@@ -112,28 +114,23 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 	return claims, nil
 }
 
-func (a *Authority) decodeClaims(encoded string) (Claims, bool) {
+func (a *Authority) decodeClaims(token string, isExtended bool) (Claims, bool) {
+	prefix, signers := a.selectFormat(isExtended)
+	encoded := token[len(prefix):]
 	if encoding.DecodedLen(len(encoded)) > maxDecodedSize {
 		return Claims{}, false
 	}
-	s := a.signers.Get().(*signer)
-	defer a.signers.Put(s)
+	s := signers.Get().(*signer)
+	defer signers.Put(s)
 	size, err := encoding.Decode(s.decoded[:], []byte(encoded))
-	if err != nil || size < subjectOffset+signatureSize {
+	if err != nil || size < fixedSize+signatureSize {
 		return Claims{}, false
 	}
 	payload, signature := s.decoded[:size-signatureSize], s.decoded[size-signatureSize:size]
 	if !hmac.Equal(signature, s.computeSignature(payload)) {
 		return Claims{}, false
 	}
-	return Claims{
-		Scope:     Scope(payload[0]),
-		Access:    Access(payload[1]),
-		ID:        model.TokenID(payload[idOffset:repoOffset]),
-		Repo:      model.RepoID(payload[repoOffset:expiryOffset]),
-		ExpiresAt: int64(binary.BigEndian.Uint64(payload[expiryOffset:])),
-		Subject:   string(payload[subjectOffset:]),
-	}, true
+	return parsePayload(payload, isExtended), true
 }
 
 // ParseAuthorization returns the token in the value of an Authorization header: the Bearer
@@ -160,10 +157,10 @@ func ParseAuthorization(header string) (token string, isBasic bool) {
 }
 
 func hasTokenPrefix(text string) bool {
-	return strings.HasPrefix(text, tokenPrefix) || strings.HasPrefix(text, adminTokenPrefix)
+	return strings.HasPrefix(text, tokenPrefix) || strings.HasPrefix(text, extendedTokenPrefix) || strings.HasPrefix(text, adminTokenPrefix)
 }
 
-var tokenPattern = regexp.MustCompile("(" + tokenPrefix + "|" + adminTokenPrefix + ")[A-Za-z0-9_-]{20,}")
+var tokenPattern = regexp.MustCompile("(" + tokenPrefix + "|" + extendedTokenPrefix + "|" + adminTokenPrefix + ")[A-Za-z0-9_-]{20,}")
 
 // RedactTokens removes the tokens from text, such as one that a client put in a path by mistake.
 func RedactTokens(text string) string { return tokenPattern.ReplaceAllString(text, "${1}REDACTED") }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"net/url"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gitfleet/api"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/status"
@@ -20,14 +22,22 @@ var (
 )
 
 func drawClaims(t *rapid.T) Claims {
-	return Claims{
+	claims := Claims{
 		Scope:     rapid.SampledFrom([]Scope{RepositoryScope, NamespaceScope}).Draw(t, "scope"),
-		Access:    rapid.SampledFrom([]Access{ReadAccess, WriteAccess}).Draw(t, "access"),
+		Access:    rapid.SampledFrom([]Access{ReadAccess, PushAccess, WriteAccess}).Draw(t, "access"),
 		ID:        model.TokenID(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "id")),
 		Repo:      model.RepoID(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "repo")),
 		Subject:   strings.Repeat("n", rapid.IntRange(1, maxSubjectSize).Draw(t, "subject length")),
 		ExpiresAt: testTime.UnixMilli() + rapid.Int64Range(1, MaxLifetime.Milliseconds()).Draw(t, "lifetime"),
 	}
+	if rapid.Bool().Draw(t, "is extended") {
+		claims.Family = claims.ID.FamilyID()
+		claims.Label = strings.Repeat("l", rapid.IntRange(0, api.MaxTokenLabelBytes).Draw(t, "label length"))
+		for index := range rapid.IntRange(0, api.MaxReadRepoCount).Draw(t, "grant count") {
+			claims.Grants = append(claims.Grants, NewGrant(strconv.Itoa(index), model.RepoID{byte(index)}))
+		}
+	}
+	return claims
 }
 
 func TestAuthority_Verify_returnsSignedClaimsUntilExpiry(t *testing.T) {
@@ -35,7 +45,7 @@ func TestAuthority_Verify_returnsSignedClaimsUntilExpiry(t *testing.T) {
 		expected := drawClaims(t)
 		token := NewAuthority(testSecret).Sign(expected)
 		require.Equal(t, token, url.QueryEscape(token))
-		require.Equal(t, "/a/gf1_REDACTED/b", RedactTokens("/a/"+token+"/b"))
+		require.Equal(t, "/a/"+token[:len(tokenPrefix)]+"REDACTED/b", RedactTokens("/a/"+token+"/b"))
 
 		claims, err := NewAuthority(testSecret).Verify(token, time.UnixMilli(expected.ExpiresAt-1))
 		require.NoError(t, err)
@@ -56,6 +66,15 @@ func TestAuthority_Verify_rejectsEditedToken(t *testing.T) {
 		edited := token[:start] + rapid.StringMatching(`[ -~]{0,4}`).Draw(t, "replacement") + token[end:]
 		_, err := authority.Verify(edited, testTime)
 		require.Equal(t, edited == token, err == nil)
+	})
+}
+
+func TestAuthority_Verify_rejectsPayloadOfOtherFormat(t *testing.T) {
+	authority := NewAuthority(testSecret)
+	swapPrefix := strings.NewReplacer(tokenPrefix, extendedTokenPrefix, extendedTokenPrefix, tokenPrefix)
+	propertytest.Check(t, func(t *rapid.T) {
+		_, err := authority.Verify(swapPrefix.Replace(authority.Sign(drawClaims(t))), testTime)
+		require.ErrorIs(t, err, errInvalidToken)
 	})
 }
 

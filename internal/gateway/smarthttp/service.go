@@ -130,7 +130,7 @@ func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
 	}
 	permission := auth.Read
 	if request.Operation == AdvertisePush || request.Operation == Push {
-		permission = auth.Write
+		permission = auth.Push
 	}
 	return claims.NewTarget(request.Name), claims.Authorize(permission, request.Name)
 }

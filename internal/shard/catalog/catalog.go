@@ -58,7 +58,7 @@ type Observer interface {
 // Outcome is the result of one command. With Err, the command changed nothing.
 type Outcome struct {
 	Err error
-	// Result is the encoded model.Repository of a Create, FinishFork or Update, an
+	// Result is the encoded model.Repository of a Create, FinishFork, Update or Restore, an
 	// idempotency record, or the result of the attempt that Resolve found.
 	Result []byte
 	// Repeated is set if an earlier command produced Result.
@@ -122,6 +122,12 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return c.updateRepository(command)
 	case command.Delete != nil:
 		return c.deleteRepository(command)
+	case command.Restore != nil:
+		return c.restoreRepository(command)
+	case command.EndRestoreWindow != nil:
+		return c.endRestoreWindow(command)
+	case command.Derive != nil:
+		return Outcome{Err: c.recordDerivation(command.Derive)}
 	case command.Resolve != nil:
 		return c.resolveAttempt(*command.Resolve)
 	case command.PutIdempotencyRecord != nil:
@@ -149,7 +155,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:
-		c.expireRows(command.Time)
+		c.expireRows(command)
 	}
 	return Outcome{}
 }

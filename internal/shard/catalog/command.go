@@ -24,6 +24,8 @@ type Command struct {
 	Idempotency *model.Idempotency `msg:"i,omitempty"`
 	// ByRepositoryToken keeps Delete from removing history that the token could not overwrite.
 	ByRepositoryToken bool `msg:"k,omitempty"`
+	// RestoreWindow is how long the repositories that Delete or Expire removes stay restorable, in milliseconds.
+	RestoreWindow int64 `msg:"rw,omitempty"`
 
 	// Create adds a live repository or a pending fork.
 	Create     *model.Repository `msg:"cr,omitempty"`
@@ -33,6 +35,9 @@ type Command struct {
 	Update     *Update           `msg:"up,omitempty"`
 	Delete     *model.RepoID     `msg:"de,omitempty"`
 	Unpin      *PinKey           `msg:"un,omitempty"`
+	Restore    *Restore          `msg:"rt,omitempty"`
+	// EndRestoreWindow deletes a restorable repository finally.
+	EndRestoreWindow *model.RepoID `msg:"rr,omitempty"`
 	// Purge removes a released repository. Its pin on its parent must be gone.
 	Purge  *model.RepoID `msg:"pu,omitempty"`
 	Commit *Commit       `msg:"co,omitempty"`
@@ -42,6 +47,7 @@ type Command struct {
 	DiscardStage uint64         `msg:"ds,omitempty"`
 	Resolve      *model.Attempt `msg:"rs,omitempty"`
 	Revoke       *Revocation    `msg:"rv,omitempty"`
+	Derive       *Derivation    `msg:"dt,omitempty"`
 	// Recovery begins an epoch or advances its phase.
 	Recovery    *Recovery  `msg:"rc,omitempty"`
 	RestorePins []PinClaim `msg:"rp,omitempty"`
@@ -129,6 +135,19 @@ type Push struct {
 type Revocation struct {
 	Token     model.TokenID `msg:"t"`
 	ExpiresAt int64         `msg:"x"`
+}
+
+// Derivation records that the repository token Issuer obtained the token Derived by a fork.
+type Derivation struct {
+	Issuer    model.TokenID `msg:"i"`
+	Derived   model.TokenID `msg:"d"`
+	ExpiresAt int64         `msg:"x"`
+}
+
+// Restore makes the newest restorable repository with Name live again.
+type Restore struct {
+	Name       string `msg:"n"`
+	TTLSeconds int64  `msg:"t,omitempty"`
 }
 
 // RecoveryPhase is the step that a shard has reached after a forced recovery.

@@ -100,8 +100,8 @@ func (z *AddPins) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -119,85 +119,101 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Create == nil {
+	if z.RestoreWindow == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Pin == nil {
+	if z.Create == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.FinishFork == nil {
+	if z.Pin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.AbortFork == nil {
+	if z.FinishFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Update == nil {
+	if z.AbortFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Delete == nil {
+	if z.Update == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Unpin == nil {
+	if z.Delete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Purge == nil {
+	if z.Unpin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Commit == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.OpenStage == 0 {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.DiscardStage == 0 {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Resolve == nil {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Revoke == nil {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Recovery == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.RestorePins == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.RecordPins == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.MarkLost == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Collect == false {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Expire == false {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.MarkLost == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
+	}
+	if z.PutIdempotencyRecord == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.Collect == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -240,6 +256,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.ByRepositoryToken)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "rw"
+			o = append(o, 0xa2, 0x72, 0x77)
+			o = msgp.AppendInt64(o, z.RestoreWindow)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "cr"
 			o = append(o, 0xa2, 0x63, 0x72)
 			if z.Create == nil {
@@ -252,7 +273,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "pi"
 			o = append(o, 0xa2, 0x70, 0x69)
 			if z.Pin == nil {
@@ -278,7 +299,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "ff"
 			o = append(o, 0xa2, 0x66, 0x66)
 			if z.FinishFork == nil {
@@ -291,7 +312,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "af"
 			o = append(o, 0xa2, 0x61, 0x66)
 			if z.AbortFork == nil {
@@ -304,7 +325,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "up"
 			o = append(o, 0xa2, 0x75, 0x70)
 			if z.Update == nil {
@@ -327,7 +348,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "de"
 			o = append(o, 0xa2, 0x64, 0x65)
 			if z.Delete == nil {
@@ -340,7 +361,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "un"
 			o = append(o, 0xa2, 0x75, 0x6e)
 			if z.Unpin == nil {
@@ -363,7 +384,50 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "rt"
+			o = append(o, 0xa2, 0x72, 0x74)
+			if z.Restore == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0005Len := uint32(2)
+				var zb0005Mask uint8 /* 2 bits */
+				_ = zb0005Mask
+				if z.Restore.TTLSeconds == 0 {
+					zb0005Len--
+					zb0005Mask |= 0x2
+				}
+				// variable map header, size zb0005Len
+				o = append(o, 0x80|uint8(zb0005Len))
+
+				// skip if no fields are to be emitted
+				if zb0005Len != 0 {
+					// string "n"
+					o = append(o, 0xa1, 0x6e)
+					o = msgp.AppendString(o, z.Restore.Name)
+					if (zb0005Mask & 0x2) == 0 { // if not omitted
+						// string "t"
+						o = append(o, 0xa1, 0x74)
+						o = msgp.AppendInt64(o, z.Restore.TTLSeconds)
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "rr"
+			o = append(o, 0xa2, 0x72, 0x72)
+			if z.EndRestoreWindow == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.EndRestoreWindow.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "EndRestoreWindow")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -376,7 +440,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -389,17 +453,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -412,7 +476,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -431,7 +495,33 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Revoke.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "dt"
+			o = append(o, 0xa2, 0x64, 0x74)
+			if z.Derive == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "i"
+				o = append(o, 0x83, 0xa1, 0x69)
+				o, err = z.Derive.Issuer.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Derive", "Issuer")
+					return
+				}
+				// string "d"
+				o = append(o, 0xa1, 0x64)
+				o, err = z.Derive.Derived.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Derive", "Derived")
+					return
+				}
+				// string "x"
+				o = append(o, 0xa1, 0x78)
+				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -450,7 +540,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
@@ -462,7 +552,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
@@ -474,7 +564,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
@@ -496,17 +586,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -579,6 +669,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ByRepositoryToken, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ByRepositoryToken")
+				return
+			}
+		case "rw":
+			z.RestoreWindow, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestoreWindow")
 				return
 			}
 		case "cr":
@@ -800,6 +896,69 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "rt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Restore = nil
+			} else {
+				if z.Restore == nil {
+					z.Restore = new(Restore)
+				}
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restore")
+					return
+				}
+				for zb0007 > 0 {
+					zb0007--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restore")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "n":
+						z.Restore.Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restore", "Name")
+							return
+						}
+					case "t":
+						z.Restore.TTLSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restore", "TTLSeconds")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Restore")
+							return
+						}
+					}
+				}
+			}
+		case "rr":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.EndRestoreWindow = nil
+			} else {
+				if z.EndRestoreWindow == nil {
+					z.EndRestoreWindow = new(model.RepoID)
+				}
+				bts, err = z.EndRestoreWindow.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "EndRestoreWindow")
+					return
+				}
+			}
 		case "pu":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -874,14 +1033,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Revoke == nil {
 					z.Revoke = new(Revocation)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Revoke")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Revoke")
@@ -909,6 +1068,58 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "dt":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Derive = nil
+			} else {
+				if z.Derive == nil {
+					z.Derive = new(Derivation)
+				}
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Derive")
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Derive")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "i":
+						bts, err = z.Derive.Issuer.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Derive", "Issuer")
+							return
+						}
+					case "d":
+						bts, err = z.Derive.Derived.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Derive", "Derived")
+							return
+						}
+					case "x":
+						z.Derive.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Derive", "ExpiresAt")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Derive")
+							return
+						}
+					}
+				}
+			}
 		case "rc":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -920,14 +1131,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -942,13 +1153,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0009 uint8
-							zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0011 uint8
+							zb0011, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0009)
+							z.Recovery.Phase = RecoveryPhase(zb0011)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -960,16 +1171,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0010) {
-				z.RestorePins = (z.RestorePins)[:zb0010]
+			if cap(z.RestorePins) >= int(zb0012) {
+				z.RestorePins = (z.RestorePins)[:zb0012]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0010)
+				z.RestorePins = make([]PinClaim, zb0012)
 			}
 			for za0003 := range z.RestorePins {
 				bts, err = z.RestorePins[za0003].UnmarshalMsg(bts)
@@ -979,16 +1190,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ra":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0011) {
-				z.RecordPins = (z.RecordPins)[:zb0011]
+			if cap(z.RecordPins) >= int(zb0013) {
+				z.RecordPins = (z.RecordPins)[:zb0013]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0011)
+				z.RecordPins = make([]PinClaim, zb0013)
 			}
 			for za0004 := range z.RecordPins {
 				bts, err = z.RecordPins[za0004].UnmarshalMsg(bts)
@@ -998,26 +1209,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ml":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0012) {
-				z.MarkLost = (z.MarkLost)[:zb0012]
+			if cap(z.MarkLost) >= int(zb0014) {
+				z.MarkLost = (z.MarkLost)[:zb0014]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0012)
+				z.MarkLost = make([]ExtentKey, zb0014)
 			}
 			for za0005 := range z.MarkLost {
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MarkLost", za0005)
 					return
 				}
-				for zb0013 > 0 {
-					zb0013--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "MarkLost", za0005)
@@ -1087,7 +1298,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 3
+	s += 2 + msgp.BoolSize + 3 + msgp.Int64Size + 3
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {
@@ -1133,6 +1344,18 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Unpin.Parent.Msgsize() + 2 + z.Unpin.Fork.Msgsize()
 	}
 	s += 3
+	if z.Restore == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Restore.Name) + 2 + msgp.Int64Size
+	}
+	s += 3
+	if z.EndRestoreWindow == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.EndRestoreWindow.Msgsize()
+	}
+	s += 3
 	if z.Purge == nil {
 		s += msgp.NilSize
 	} else {
@@ -1155,6 +1378,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 2 + z.Revoke.Token.Msgsize() + 2 + msgp.Int64Size
+	}
+	s += 3
+	if z.Derive == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.Derive.Issuer.Msgsize() + 2 + z.Derive.Derived.Msgsize() + 2 + msgp.Int64Size
 	}
 	s += 3
 	if z.Recovery == nil {
@@ -1356,6 +1585,84 @@ func (z *Commit) Msgsize() (s int) {
 		s += z.Pushes[za0001].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize + (len(z.Stages) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Derivation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "i"
+	o = append(o, 0x83, 0xa1, 0x69)
+	o, err = z.Issuer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Issuer")
+		return
+	}
+	// string "d"
+	o = append(o, 0xa1, 0x64)
+	o, err = z.Derived.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Derived")
+		return
+	}
+	// string "x"
+	o = append(o, 0xa1, 0x78)
+	o = msgp.AppendInt64(o, z.ExpiresAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Derivation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			bts, err = z.Issuer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Issuer")
+				return
+			}
+		case "d":
+			bts, err = z.Derived.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Derived")
+				return
+			}
+		case "x":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Derivation) Msgsize() (s int) {
+	s = 1 + 2 + z.Issuer.Msgsize() + 2 + z.Derived.Msgsize() + 2 + msgp.Int64Size
 	return
 }
 
@@ -2164,6 +2471,82 @@ func (z *RecoveryPhase) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RecoveryPhase) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Restore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.TTLSeconds == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendString(o, z.Name)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendInt64(o, z.TTLSeconds)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "t":
+			z.TTLSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TTLSeconds")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Restore) Msgsize() (s int) {
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Int64Size
 	return
 }
 

@@ -1,10 +1,6 @@
 package catalog
 
-import (
-	"strings"
-
-	"gitfleet/internal/model"
-)
+import "strings"
 
 // MaxExpiriesPerCommand bounds the rows that one Expire removes.
 const MaxExpiriesPerCommand = 256
@@ -51,28 +47,14 @@ func (c *Catalog) listExpired(now int64) (expired []string) {
 	return expired
 }
 
-func (c *Catalog) expireRows(now int64) {
-	for _, suffix := range c.listExpired(now) {
+func (c *Catalog) expireRows(command *Command) {
+	for _, suffix := range c.listExpired(command.Time) {
 		key := suffix[8:]
 		if id, isRepository := strings.CutPrefix(key, repositoryTable); isRepository {
-			c.markDeleted(*c.GetRepository(parseRepoID(id)))
+			c.deleteWithWindow(*c.GetRepository(parseRepoID(id)), command)
 		} else {
 			c.removeRow(expiryTable + suffix)
 			c.removeRow(key)
 		}
 	}
-}
-
-func (c *Catalog) revokeToken(revocation *Revocation) {
-	if !c.IsRevoked(revocation.Token) {
-		key := revocationTable + string(revocation.Token[:])
-		c.insertRow(key, new(numberRow))
-		c.hasRevocations = true
-		c.scheduleExpiry(revocation.ExpiresAt, key)
-	}
-}
-
-// IsRevoked reports whether token was revoked in this shard.
-func (c *Catalog) IsRevoked(token model.TokenID) bool {
-	return c.hasRevocations && getRow[numberRow](&c.overlay, revocationTable+string(token[:])) != nil
 }

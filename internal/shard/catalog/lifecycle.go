@@ -5,22 +5,55 @@ import (
 	"gitfleet/internal/support/status"
 )
 
+func (c *Catalog) checkNameFree(name string) error {
+	switch holder := c.FindRepository(name); {
+	case holder == nil:
+		return nil
+	case holder.Phase == model.PendingFork:
+		// The pending fork may still be aborted, so the name is neither free nor taken.
+		return status.Errorf(status.Unavailable, "repository %s is being created", name)
+	}
+	return status.Errorf(status.NameExists, "repository %s already exists", name)
+}
+
+// indexRepository adds the rows that lead to a record in any phase but model.Deleted.
+func (c *Catalog) indexRepository(repository *model.Repository) {
+	id := repository.State.ID
+	c.scheduleExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, id))
+	if repository.Phase == model.Restorable {
+		for _, key := range listRestorableKeys(repository) {
+			c.insertRow(key, &id)
+		}
+		return
+	}
+	c.insertRow(nameTable+repository.Name, &id)
+	c.indexLabels(repository)
+}
+
+// unindexRepository reverses indexRepository.
+func (c *Catalog) unindexRepository(repository *model.Repository) {
+	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
+	if repository.Phase == model.Restorable {
+		for _, key := range listRestorableKeys(repository) {
+			c.removeRow(key)
+		}
+		return
+	}
+	c.removeRow(nameTable + repository.Name)
+	c.unindexLabels(repository)
+}
+
 func (c *Catalog) createRepository(command *Command) Outcome {
 	repository := command.Create
-	if holder := c.FindRepository(repository.Name); holder != nil {
-		if holder.Phase == model.PendingFork {
-			// The pending fork may still be aborted, so the name is neither free nor taken.
-			return Outcome{Err: status.Errorf(status.Unavailable, "repository %s is being created", repository.Name)}
-		}
-		return Outcome{Err: status.Errorf(status.NameExists, "repository %s already exists", repository.Name)}
+	if err := c.checkNameFree(repository.Name); err != nil {
+		return Outcome{Err: err}
 	}
 	id := repository.State.ID
 	if c.GetRepository(id) != nil {
 		return Outcome{Err: status.Errorf(status.Unavailable, "repository id %s is in use", id)}
 	}
-	c.insertRow(nameTable+repository.Name, &id)
 	c.insertRow(makeRepoKey(repositoryTable, id), repository)
-	c.scheduleExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, id))
+	c.indexRepository(repository)
 	if repository.Phase == model.PendingFork {
 		c.insertRow(makeRepoKey(unfinalizedTable, id), new(numberRow))
 		return Outcome{}
@@ -43,6 +76,14 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	assignIfSet(&repository.State.DefaultBranch, settings.DefaultBranch)
 	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
 	assignIfSet(&repository.ReadOnly, settings.ReadOnly)
+	if settings.ReadOnly != nil && *settings.ReadOnly || settings.DenyForcePush != nil && *settings.DenyForcePush {
+		repository.IsSelfProtected = false
+	}
+	if settings.Labels != nil {
+		c.unindexLabels(&repository)
+		repository.Labels = *settings.Labels
+		c.indexLabels(&repository)
+	}
 	c.putRepository(&repository)
 	return c.recordResult(command, appendValue(nil, &repository))
 }
@@ -58,19 +99,18 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 	if err != nil {
 		return Outcome{Err: err}
 	}
-	if command.ByRepositoryToken && (repository.ReadOnly || repository.State.DenyForcePush) {
+	if command.ByRepositoryToken && repository.IsProtected() {
 		return Outcome{Err: status.Errorf(status.Forbidden,
 			"repository %q has read_only or deny_force_push set: deleting it requires a namespace write token or the admin token", repository.Name)}
 	}
-	c.markDeleted(*repository)
+	c.deleteWithWindow(*repository, command)
 	return c.recordResult(command, nil)
 }
 
-// markDeleted frees the name of a live repository or pending fork. Its data stays while it is pinned.
+// markDeleted deletes a repository or pending fork finally. Its data stays while it is pinned.
 func (c *Catalog) markDeleted(repository model.Repository) {
 	c.pinRecoveredVersion(&repository)
-	c.removeRow(nameTable + repository.Name)
-	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
+	c.unindexRepository(&repository)
 	repository.Phase = model.Deleted
 	c.putRepository(&repository)
 	if repository.State.Seq > 0 {

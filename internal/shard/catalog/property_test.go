@@ -16,11 +16,14 @@ import (
 func generateCommand(random *rand.Rand, c *Catalog) Command {
 	drawID := func() model.RepoID { return model.RepoID{byte(1 + random.IntN(6))} }
 	id, now := drawID(), int64(c.GetAppliedIndex())*100
-	command := Command{Time: now}
-	switch random.IntN(12) {
+	command := Command{Time: now, RestoreWindow: random.Int64N(2) * 3000}
+	drawName := func() string { return fmt.Sprint("n/", random.IntN(5)) }
+	labels := model.Labels{fmt.Sprint("a=", random.IntN(2)), fmt.Sprint("b=", random.IntN(2))}
+	switch random.IntN(14) {
 	case 0, 1:
-		command = newCreateCommand(id[0], fmt.Sprint("n/", random.IntN(5)), model.Phase(random.IntN(2)))
+		command = newCreateCommand(id[0], drawName(), model.Phase(random.IntN(2)))
 		command.Create.ExpiresAt = ComputeExpiry(now, random.Int64N(4))
+		command.Create.Labels = labels
 	case 2:
 		command.FinishFork = &FinishFork{Repo: id}
 	case 3:
@@ -34,7 +37,11 @@ func generateCommand(random *rand.Rand, c *Catalog) Command {
 	case 7:
 		command.Expire = true
 	case 8:
-		command.Update = &Update{Repo: id, Settings: model.RepoSettings{TTLSeconds: new(random.Int64N(4))}}
+		command.Update = &Update{Repo: id, Settings: model.RepoSettings{TTLSeconds: new(random.Int64N(4)), Labels: &labels}}
+	case 9:
+		command.Restore = &Restore{Name: drawName(), TTLSeconds: random.Int64N(4)}
+	case 10:
+		command.EndRestoreWindow = &id
 	default:
 		command.Commit = &Commit{Repo: id}
 		if repository := c.GetRepository(id); repository != nil {
@@ -56,6 +63,17 @@ func writeCheckpoint(c *Catalog, checkpoint *Checkpoint) MemoryStore {
 	return store
 }
 
+func requireLabelIndexMatchesRecords(t *testing.T, c *Catalog) {
+	labels := model.Labels{"a=0", "b=1"}
+	var expected []*model.Repository
+	for repository := range c.ListByName("n/", "n/0") {
+		if slices.Equal(repository.Labels, labels) {
+			expected = append(expected, repository)
+		}
+	}
+	require.Equal(t, expected, slices.Collect(c.ListByLabels(labels, "n/", "n/0")))
+}
+
 // A catalog that checkpoints, abandons checkpoints and restarts behaves like one that never
 // does, and neither keeps a row once everything is deleted.
 func TestCatalog_checkpointsAreInvisible(t *testing.T) {
@@ -68,6 +86,7 @@ func TestCatalog_checkpointsAreInvisible(t *testing.T) {
 			}
 			require.Equal(t, applyNext(t, expected, command), applyNext(t, actual, command), "seed %d", seed)
 			require.Equal(t, listExtents(expected), listExtents(actual), "seed %d", seed)
+			requireLabelIndexMatchesRecords(t, actual)
 		}
 		var running *Checkpoint
 		for range 200 {
@@ -89,7 +108,7 @@ func TestCatalog_checkpointsAreInvisible(t *testing.T) {
 		}
 		for _, repository := range slices.Collect(actual.ListByID(model.RepoID{})) {
 			id := &repository.State.ID
-			for _, command := range []Command{{AbortFork: id}, {Delete: id}, {Purge: id}} {
+			for _, command := range []Command{{AbortFork: id}, {Delete: id}, {EndRestoreWindow: id}, {Purge: id}} {
 				applyToBoth(command)
 			}
 		}

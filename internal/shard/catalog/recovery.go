@@ -64,7 +64,7 @@ func (c *Catalog) CanRestorePin(key PinKey) bool {
 // RetainsVersion reports whether the version of a repository at seq is current or pinned.
 func (c *Catalog) RetainsVersion(id model.RepoID, seq uint64) bool {
 	repository := c.GetRepository(id)
-	return !IsReleased(repository) && (repository.Phase == model.Live && repository.State.Seq == seq ||
+	return !IsReleased(repository) && ((repository.Phase == model.Live || repository.Phase == model.Restorable) && repository.State.Seq == seq ||
 		getRow[numberRow](&c.overlay, appendNumber(makeRepoKey(pinnedSeqTable, id), seq)) != nil)
 }
 

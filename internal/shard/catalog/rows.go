@@ -17,13 +17,17 @@ const (
 	collectionTable        = "c" // kind of task, its arguments -> cursorRow
 	retiredTable           = "d" // repository id, RetiredSeq, ^AddedSeq, extent id -> numberRow (unused)
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
+	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
+	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
 	nameTable              = "n" // name -> model.RepoID
+	restorableTable        = "o" // name, NUL, ^DeletedIndex -> model.RepoID
 	pinTable               = "p" // parent id, fork id -> Pin
 	pinnedSeqTable         = "q" // repository id, seq -> numberRow (pin count)
 	repositoryTable        = "r" // repository id -> model.Repository
 	stageTable             = "s" // log index -> numberRow (nonce)
 	revocationTable        = "t" // token id -> numberRow (unused)
 	unfinalizedTable       = "u" // id of a pending or released repository -> numberRow (unused)
+	restorableSizeTable    = "w" // ^SizeBytes, repository id -> model.RepoID
 	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)
 )
 

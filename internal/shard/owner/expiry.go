@@ -39,7 +39,7 @@ func (l leader) expireRows() (time.Duration, error) {
 	}
 	count, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
 	if err = cmp.Or(err, l.service.maintenanceRate.WaitN(l.ctx, count)); err == nil {
-		_, err = l.propose(&catalog.Command{Time: now, Expire: true})
+		_, err = l.propose(&catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()})
 	}
 	return 0, err
 }

@@ -36,6 +36,9 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 	if err != nil || response.Result != nil {
 		return response, err
 	}
+	if err := l.sendDerivation(ctx, request, repository); err != nil {
+		return nil, err
+	}
 	pinned, err := router.Call(ctx, l.service.router, pinMethod, &pinCall{Key: catalog.PinKey{Parent: request.Parent.ID, Fork: id}})
 	if status.GetCode(err) == status.NotFound {
 		return nil, shardapi.NewNotFoundError(request.Parent.Name)

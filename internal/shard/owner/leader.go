@@ -80,6 +80,9 @@ func (l leader) proposeAttempt(command *catalog.Command, attempt model.Attempt, 
 
 // readRepository returns the current record of target.
 func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (repository *model.Repository, err error) {
+	if err := l.checkTokenHome(ctx, target); err != nil {
+		return nil, err
+	}
 	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		repository, err = findTarget(c, target)
 		return err
@@ -92,7 +95,7 @@ func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (re
 
 // findTarget returns the live repository that target names, if its token may use it.
 func findTarget(c *catalog.Catalog, target *shardapi.Target) (*model.Repository, error) {
-	if err := checkToken(c, target.TokenID); err != nil {
+	if err := checkTargetToken(c, target); err != nil {
 		return nil, err
 	}
 	repository := c.FindRepository(target.Name)
@@ -100,18 +103,7 @@ func findTarget(c *catalog.Catalog, target *shardapi.Target) (*model.Repository,
 		return nil, shardapi.NewNotFoundError(target.Name)
 	}
 	if !target.TokenRepo.IsZero() && target.TokenRepo != repository.State.ID {
-		return nil, status.Errorf(status.Forbidden, "the token belongs to another repository than %s", target.Name)
+		return nil, status.Errorf(status.Forbidden, "the token belongs to another repository than %s, which had that name earlier", target.Name)
 	}
 	return repository, nil
-}
-
-func checkToken(c *catalog.Catalog, token model.TokenID) error {
-	switch {
-	case token == model.TokenID{}:
-	case c.IsRevoked(token):
-		return status.Errorf(status.Unauthenticated, "token %s was revoked", token)
-	case token.Shard() == model.SystemShard && c.GetRecovery().Phase == catalog.RestoringRevocations:
-		return status.Errorf(status.Unavailable, "the revocations of namespace tokens are being restored after a forced recovery")
-	}
-	return nil
 }

@@ -15,7 +15,7 @@ func (l leader) listRepositories(ctx context.Context, call *shardapi.ListCall) (
 	}
 	var page shardapi.Repositories
 	return &page, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		for repository := range c.ListByName(call.Prefix, call.AfterName) {
+		for repository := range c.ListByLabels(call.Labels, call.Prefix, call.AfterName) {
 			page = append(page, repository)
 			if len(page) >= call.Limit {
 				break

@@ -15,7 +15,14 @@ var (
 	unpinMethod     = transport.NewMethod[pinCall, actorapi.Empty](111).WithTimeout(transport.ShortTimeout)
 	checkForkMethod = transport.NewMethod[checkForkCall, checkForkResponse](112).WithTimeout(transport.ShortTimeout)
 	clockMethod     = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
+
+	recordDerivationMethod = transport.NewMethod[derivationCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
+	reclaimSpaceMethod     = transport.NewMethod[shardCall, actorapi.Empty](188).WithTimeout(transport.ShortTimeout)
 )
+
+type derivationCall struct{ Derivation catalog.Derivation }
+
+func (c *derivationCall) FindShard(int) model.ShardID { return c.Derivation.Issuer.Shard() }
 
 type pinCall struct{ Key catalog.PinKey }
 

@@ -9,7 +9,6 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/status"
-	"gitfleet/internal/worker/actorapi"
 )
 
 func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall) (*shardapi.WriteResponse, error) {
@@ -18,7 +17,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 		if err := c.AdmitAttempt(call.Attempt); err != nil {
 			return err
 		}
-		return checkToken(c, request.Target.TokenID)
+		return checkTargetToken(c, &request.Target)
 	})
 	if err != nil {
 		return nil, err
@@ -35,8 +34,14 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 			ID: model.NewRepoID(l.shard.id), Format: request.Format,
 			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush,
 		},
-		Name: request.Target.Name, ReadOnly: request.ReadOnly,
+		Name: request.Target.Name, ReadOnly: request.ReadOnly, Labels: request.Labels, ReadRepos: request.ReadRepos,
 		CreatedAt: now, ExpiresAt: catalog.ComputeExpiry(now, request.TTLSeconds),
+	}
+	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
+		repository.CreatedBy = request.Target.TokenID
+	}
+	if request.Limits != nil {
+		limitFork(repository, request.Limits)
 	}
 	if request.Parent != nil {
 		return l.createFork(ctx, call, repository)
@@ -44,31 +49,41 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	return l.proposeAttempt(&catalog.Command{Time: now, Create: repository}, call.Attempt, request.Idempotency)
 }
 
+// limitFork keeps a fork from outliving the repository whose token makes it.
+func limitFork(fork *model.Repository, limits *shardapi.ForkLimits) {
+	fork.ExpiresAt = chooseStricterLimit(fork.ExpiresAt, limits.ExpiresAt)
+	fork.IsSelfProtected = fork.IsProtected() && !fork.CreatedBy.IsZero()
+}
+
+// chooseStricterLimit compares two limits, of which 0 means none.
+func chooseStricterLimit(first, second int64) int64 {
+	return min(cmp.Or(first, second), cmp.Or(second, first))
+}
+
 func (l leader) updateRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
-	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command {
-		return &catalog.Command{Update: &catalog.Update{Repo: id, Settings: call.Settings}}
+	return l.changeRepository(ctx, call, func(c *catalog.Catalog) (*catalog.Command, error) {
+		repository, err := findTarget(c, &call.Target)
+		if err != nil {
+			return nil, err
+		}
+		return &catalog.Command{Update: &catalog.Update{Repo: repository.State.ID, Settings: call.Settings}}, nil
 	})
 }
 
-func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
-	return l.changeRepository(ctx, call, func(id model.RepoID) *catalog.Command {
-		return &catalog.Command{Delete: &id, ByRepositoryToken: !call.Target.TokenRepo.IsZero()}
-	})
-}
-
-// changeRepository commits the command that newCommand returns for the target of call.
+// changeRepository commits the command that newCommand returns.
 // A repeated request gets its first result even if the repository is gone.
-func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall, newCommand func(model.RepoID) *catalog.Command) (*shardapi.WriteResponse, error) {
+func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall, newCommand func(*catalog.Catalog) (*catalog.Command, error)) (*shardapi.WriteResponse, error) {
 	var idempotencyRecord []byte
-	var repository *model.Repository
+	var command *catalog.Command
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
-		if err := checkToken(c, call.Target.TokenID); err != nil {
+		if err := checkTargetToken(c, &call.Target); err != nil {
 			return err
 		}
 		if idempotencyRecord, err = c.GetIdempotencyRecord(call.Idempotency); idempotencyRecord != nil || err != nil {
 			return err
 		}
-		if repository, err = findTarget(c, &call.Target); err != nil {
+		command, err = newCommand(c)
+		if err != nil {
 			return err
 		}
 		return c.AdmitAttempt(call.Attempt)
@@ -79,8 +94,8 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 	if idempotencyRecord != nil {
 		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex}, nil
 	}
-	command := newCommand(repository.State.ID)
-	if command.Time, err = l.readExpiryBase(*cmp.Or(call.Settings.TTLSeconds, new(int64))); err != nil {
+	command.Time, err = l.readExpiryBase(call.Settings.GetTTLSeconds())
+	if err != nil {
 		return nil, err
 	}
 	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
@@ -111,11 +126,6 @@ func (l leader) resolveAttempt(ctx context.Context, call *shardapi.ResolveCall) 
 		return nil, err
 	}
 	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index, Aborted: !outcome.Repeated}, nil
-}
-
-func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
-	_, err := l.propose(&catalog.Command{Revoke: &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt}})
-	return nil, err
 }
 
 func (l leader) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {

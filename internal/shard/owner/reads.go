@@ -60,6 +60,9 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 // advertiseCapabilities returns the object format, which is all that protocol v2 advertises. Only a
 // refusal needs a confirmed read, because each later request repeats the checks of target and format.
 func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Target) (*shardapi.AdvertiseResponse, error) {
+	if err := l.checkTokenHome(ctx, target); err != nil {
+		return nil, err
+	}
 	response := &shardapi.AdvertiseResponse{}
 	readFormat := func(c *catalog.Catalog) error {
 		repository, err := findTarget(c, target)

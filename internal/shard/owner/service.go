@@ -50,6 +50,8 @@ type Config struct {
 	Workers   *worker.Pool
 	Chunks    *chunkcache.Cache
 	Disk      *diskspace.Monitor
+	// RestoreWindow is how long a deleted or expired repository can be restored.
+	RestoreWindow time.Duration
 }
 
 // Service holds what the shards that one node leads have in common.
@@ -94,6 +96,10 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.List, leader.listRepositories)
 	handleOnLeader(s, shardapi.Update, leader.updateRepository)
 	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
+	handleOnLeader(s, shardapi.Restore, leader.restoreRepository)
+	handleOnLeader(s, reclaimSpaceMethod, leader.reclaimSpace)
+	handleOnLeader(s, recordDerivationMethod, leader.recordDerivation)
+	handleOnLeader(s, shardapi.ListDerivedTokens, leader.listDerivedTokens)
 	handleOnLeader(s, shardapi.Advertise, leader.serveAdvertise)
 	handleOnLeader(s, shardapi.Fetch, leader.serveFetch)
 	handleOnLeader(s, shardapi.Upload, leader.uploadSpool)

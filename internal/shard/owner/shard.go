@@ -51,6 +51,7 @@ func (s *Service) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.S
 	r.StartTask(opened.runMaintenance)
 	r.StartTask(opened.runExpiry)
 	r.StartTask(opened.runRecovery)
+	r.StartTask(opened.runReclamation)
 	s.shards.Store(id, opened)
 	context.AfterFunc(r.Context(), func() { s.shards.CompareAndDelete(id, opened) })
 	return r, nil

@@ -16,6 +16,10 @@ type Backend interface {
 	GetPlacement(ctx context.Context, target Target) (*Placement, error)
 	Update(ctx context.Context, target Target, settings model.RepoSettings, idempotency *model.Idempotency) (*model.Repository, error)
 	Delete(ctx context.Context, target Target, idempotency *model.Idempotency) error
+	// Purge is Delete without a restore window. If no live repository has the name, it ends the window of the newest deleted one.
+	Purge(ctx context.Context, target Target, idempotency *model.Idempotency) error
+	// Restore makes the newest restorable repository with the name of target live again.
+	Restore(ctx context.Context, target Target, ttlSeconds int64, idempotency *model.Idempotency) (*model.Repository, error)
 	List(ctx context.Context, request ListRequest) (*ListPage, error)
 
 	// IsOwnerOverloaded reports whether the owner of name has just refused an Advertise for
@@ -36,6 +40,8 @@ type Backend interface {
 	// RevokeToken returns once no node accepts token. The record is kept until expiresAt,
 	// in Unix milliseconds.
 	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error
+	// RevokeTokenAndDerived is RevokeToken for token and every token that it obtained, directly or not.
+	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64) error
 	// GetIdempotencyRecord returns the record stored under idempotency in the shard of name, or nil.
 	GetIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error)
 	// PutIdempotencyRecord records idempotencyRecord unless one exists, and returns the recorded one.

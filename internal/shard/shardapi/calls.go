@@ -13,12 +13,14 @@ type CreateCall struct {
 	Request CreateRequest
 }
 
-// ChangeCall is one attempt to update or delete a repository.
+// ChangeCall is one attempt to update, delete or restore a repository.
 type ChangeCall struct {
 	Attempt     model.Attempt
 	Target      Target
 	Idempotency *model.Idempotency
 	Settings    model.RepoSettings
+	// Purges deletes without a restore window.
+	Purges bool `msg:",omitempty"`
 }
 
 // PushCall is one attempt of a PushRequest. Upload is set if the pack was spooled.
@@ -102,6 +104,7 @@ type ListCall struct {
 	Token     model.TokenID
 	Prefix    string
 	AfterName string
+	Labels    model.Labels `msg:",omitempty"`
 	Limit     int
 }
 
@@ -117,6 +120,14 @@ type RevokeCall struct {
 	Token     model.TokenID
 	ExpiresAt int64
 }
+
+// DerivedTokensCall asks for a page of the tokens that Issuer obtained by forks. The last page is empty.
+type DerivedTokensCall struct {
+	Issuer, After model.TokenID
+}
+
+// TokenIDs is a list of token ids in ascending order.
+type TokenIDs []model.TokenID
 
 // IdempotencyRecordCall reads the idempotency record under Idempotency, after recording IdempotencyRecord if Put is set.
 type IdempotencyRecordCall struct {

@@ -8,6 +8,8 @@ type ListRequest struct {
 	Token             model.TokenID
 	Prefix, AfterName string
 	Limit             int
+	// Labels lists the labels that each repository must have.
+	Labels model.Labels
 	// AllowsIncomplete makes an unavailable shard no error.
 	AllowsIncomplete bool
 }

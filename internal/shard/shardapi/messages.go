@@ -17,8 +17,12 @@ type Target struct {
 	ID model.RepoID
 	// TokenID is zero for the admin token. A revoked token is Unauthenticated.
 	TokenID model.TokenID
-	// TokenRepo is the repository of a repository token. Any other is Forbidden.
+	// TokenFamily is auth.Claims.Family. Its revocation revokes the token.
+	TokenFamily model.TokenID `msg:"f,omitzero"`
+	// TokenRepo is the repository of a repository token, or of the token's grant. Any other is Forbidden.
 	TokenRepo model.RepoID
+	// TokenHome is set if a repository token reads Name through a grant. It must be readable too.
+	TokenHome *Target `msg:"h,omitempty"`
 }
 
 // CreateRequest creates the repository Target.Name, as a fork if Parent is set.
@@ -34,7 +38,19 @@ type CreateRequest struct {
 	Parent        *Target
 	Ref           string
 	Commit        string
-	KeepsTags     bool `msg:",omitempty"`
+	KeepsTags     bool           `msg:",omitempty"`
+	Labels        model.Labels   `msg:",omitempty"`
+	ReadRepos     []model.RepoID `msg:",omitempty"`
+	// Limits is set for a fork that a repository token makes.
+	Limits *ForkLimits `msg:",omitempty"`
+}
+
+// ForkLimits keeps a fork within the limits of the repository token that makes it. Times are Unix milliseconds.
+type ForkLimits struct {
+	// TokenExpiresAt is a time after which no node accepts the token.
+	TokenExpiresAt int64
+	// ExpiresAt is that of the parent. Backend.Create sets it.
+	ExpiresAt int64
 }
 
 // Advertisement is what a Git client learns from GET info/refs.

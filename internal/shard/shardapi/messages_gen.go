@@ -290,38 +290,56 @@ func (z *Advertisement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Attempt"
-	o = append(o, 0x84, 0xa7, 0x41, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
-	o, err = z.Attempt.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Attempt")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Purges == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Target"
-	o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
-	}
-	// string "Idempotency"
-	o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
-	if z.Idempotency == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Idempotency.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Attempt"
+		o = append(o, 0xa7, 0x41, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
+		o, err = z.Attempt.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Idempotency")
+			err = msgp.WrapError(err, "Attempt")
 			return
 		}
-	}
-	// string "Settings"
-	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
-	o, err = z.Settings.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Settings")
-		return
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		// string "Idempotency"
+		o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
+		if z.Idempotency == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Idempotency.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Idempotency")
+				return
+			}
+		}
+		// string "Settings"
+		o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+		o, err = z.Settings.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Settings")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Purges"
+			o = append(o, 0xa6, 0x50, 0x75, 0x72, 0x67, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.Purges)
+		}
 	}
 	return
 }
@@ -379,6 +397,12 @@ func (z *ChangeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Settings")
 				return
 			}
+		case "Purges":
+			z.Purges, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Purges")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -399,7 +423,7 @@ func (z *ChangeCall) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
-	s += 9 + z.Settings.Msgsize()
+	s += 9 + z.Settings.Msgsize() + 7 + msgp.BoolSize
 	return
 }
 
@@ -550,12 +574,20 @@ func (z *CreateCall) Msgsize() (s int) {
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.KeepsTags == false {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.ReadRepos == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.Limits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -620,6 +652,40 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "KeepsTags"
 			o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x54, 0x61, 0x67, 0x73)
 			o = msgp.AppendBool(o, z.KeepsTags)
+		}
+		// string "Labels"
+		o = append(o, 0xa6, 0x4c, 0x61, 0x62, 0x65, 0x6c, 0x73)
+		o, err = z.Labels.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Labels")
+			return
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "ReadRepos"
+			o = append(o, 0xa9, 0x52, 0x65, 0x61, 0x64, 0x52, 0x65, 0x70, 0x6f, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
+			for za0001 := range z.ReadRepos {
+				o, err = z.ReadRepos[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ReadRepos", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Limits"
+			o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
+			if z.Limits == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "TokenExpiresAt"
+				o = append(o, 0x82, 0xae, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+				o = msgp.AppendInt64(o, z.Limits.TokenExpiresAt)
+				// string "ExpiresAt"
+				o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+				o = msgp.AppendInt64(o, z.Limits.ExpiresAt)
+			}
 		}
 	}
 	return
@@ -731,6 +797,77 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "KeepsTags")
 				return
 			}
+		case "Labels":
+			bts, err = z.Labels.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Labels")
+				return
+			}
+		case "ReadRepos":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReadRepos")
+				return
+			}
+			if cap(z.ReadRepos) >= int(zb0002) {
+				z.ReadRepos = (z.ReadRepos)[:zb0002]
+			} else {
+				z.ReadRepos = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.ReadRepos {
+				bts, err = z.ReadRepos[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReadRepos", za0001)
+					return
+				}
+			}
+		case "Limits":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Limits = nil
+			} else {
+				if z.Limits == nil {
+					z.Limits = new(ForkLimits)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Limits")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Limits")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "TokenExpiresAt":
+						z.Limits.TokenExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", "TokenExpiresAt")
+							return
+						}
+					case "ExpiresAt":
+						z.Limits.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits", "ExpiresAt")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Limits")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -757,7 +894,85 @@ func (z *CreateRequest) Msgsize() (s int) {
 	} else {
 		s += z.Parent.Msgsize()
 	}
-	s += 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 10 + msgp.BoolSize
+	s += 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 10 + msgp.BoolSize + 7 + z.Labels.Msgsize() + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.ReadRepos {
+		s += z.ReadRepos[za0001].Msgsize()
+	}
+	s += 7
+	if z.Limits == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 15 + msgp.Int64Size + 10 + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DerivedTokensCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Issuer"
+	o = append(o, 0x82, 0xa6, 0x49, 0x73, 0x73, 0x75, 0x65, 0x72)
+	o, err = z.Issuer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Issuer")
+		return
+	}
+	// string "After"
+	o = append(o, 0xa5, 0x41, 0x66, 0x74, 0x65, 0x72)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DerivedTokensCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Issuer":
+			bts, err = z.Issuer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Issuer")
+				return
+			}
+		case "After":
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DerivedTokensCall) Msgsize() (s int) {
+	s = 1 + 7 + z.Issuer.Msgsize() + 6 + z.After.Msgsize()
 	return
 }
 
@@ -938,6 +1153,67 @@ func (z *FetchCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ForkLimits) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "TokenExpiresAt"
+	o = append(o, 0x82, 0xae, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.TokenExpiresAt)
+	// string "ExpiresAt"
+	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.ExpiresAt)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ForkLimits) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "TokenExpiresAt":
+			z.TokenExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenExpiresAt")
+				return
+			}
+		case "ExpiresAt":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ForkLimits) Msgsize() (s int) {
+	s = 1 + 15 + msgp.Int64Size + 10 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *IdempotencyRecordCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 4
@@ -1084,33 +1360,49 @@ func (z *IdempotencyRecordResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "Shards"
-	o = append(o, 0x85, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-	for za0001 := range z.Shards {
-		o, err = z.Shards[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Shards"
+		o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+		for za0001 := range z.Shards {
+			o, err = z.Shards[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shards", za0001)
+				return
+			}
+		}
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o, err = z.Token.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Shards", za0001)
+			err = msgp.WrapError(err, "Token")
 			return
 		}
+		// string "Prefix"
+		o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+		o = msgp.AppendString(o, z.Prefix)
+		// string "AfterName"
+		o = append(o, 0xa9, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.AfterName)
+		// string "Labels"
+		o = append(o, 0xa6, 0x4c, 0x61, 0x62, 0x65, 0x6c, 0x73)
+		o, err = z.Labels.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Labels")
+			return
+		}
+		// string "Limit"
+		o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendInt(o, z.Limit)
 	}
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o, err = z.Token.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
-	}
-	// string "Prefix"
-	o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
-	o = msgp.AppendString(o, z.Prefix)
-	// string "AfterName"
-	o = append(o, 0xa9, 0x41, 0x66, 0x74, 0x65, 0x72, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.AfterName)
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.Limit)
 	return
 }
 
@@ -1169,6 +1461,12 @@ func (z *ListCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AfterName")
 				return
 			}
+		case "Labels":
+			bts, err = z.Labels.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Labels")
+				return
+			}
 		case "Limit":
 			z.Limit, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -1193,7 +1491,7 @@ func (z *ListCall) Msgsize() (s int) {
 	for za0001 := range z.Shards {
 		s += z.Shards[za0001].Msgsize()
 	}
-	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize
+	s += 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 7 + z.Labels.Msgsize() + 6 + msgp.IntSize
 	return
 }
 
@@ -1327,9 +1625,9 @@ func (z *ListPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Token"
-	o = append(o, 0x85, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+	o = append(o, 0x86, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
 	o, err = z.Token.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Token")
@@ -1344,6 +1642,13 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Limit"
 	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 	o = msgp.AppendInt(o, z.Limit)
+	// string "Labels"
+	o = append(o, 0xa6, 0x4c, 0x61, 0x62, 0x65, 0x6c, 0x73)
+	o, err = z.Labels.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Labels")
+		return
+	}
 	// string "AllowsIncomplete"
 	o = append(o, 0xb0, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x49, 0x6e, 0x63, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.AllowsIncomplete)
@@ -1392,6 +1697,12 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Limit")
 				return
 			}
+		case "Labels":
+			bts, err = z.Labels.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Labels")
+				return
+			}
 		case "AllowsIncomplete":
 			z.AllowsIncomplete, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1412,7 +1723,7 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize + 17 + msgp.BoolSize
+	s = 1 + 6 + z.Token.Msgsize() + 7 + msgp.StringPrefixSize + len(z.Prefix) + 10 + msgp.StringPrefixSize + len(z.AfterName) + 6 + msgp.IntSize + 7 + z.Labels.Msgsize() + 17 + msgp.BoolSize
 	return
 }
 
@@ -2210,30 +2521,69 @@ func (z *RevokeCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Name"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "ID"
-	o = append(o, 0xa2, 0x49, 0x44)
-	o, err = z.ID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.TokenFamily.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "TokenID"
-	o = append(o, 0xa7, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x49, 0x44)
-	o, err = z.TokenID.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TokenID")
-		return
+	if z.TokenHome == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "TokenRepo"
-	o = append(o, 0xa9, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.TokenRepo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TokenRepo")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		// string "ID"
+		o = append(o, 0xa2, 0x49, 0x44)
+		o, err = z.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		// string "TokenID"
+		o = append(o, 0xa7, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x49, 0x44)
+		o, err = z.TokenID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TokenID")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "f"
+			o = append(o, 0xa1, 0x66)
+			o, err = z.TokenFamily.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
+				return
+			}
+		}
+		// string "TokenRepo"
+		o = append(o, 0xa9, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.TokenRepo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TokenRepo")
+			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			if z.TokenHome == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.TokenHome.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "TokenHome")
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -2274,11 +2624,34 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TokenID")
 				return
 			}
+		case "f":
+			bts, err = z.TokenFamily.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
+				return
+			}
 		case "TokenRepo":
 			bts, err = z.TokenRepo.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TokenRepo")
 				return
+			}
+		case "h":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.TokenHome = nil
+			} else {
+				if z.TokenHome == nil {
+					z.TokenHome = new(Target)
+				}
+				bts, err = z.TokenHome.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TokenHome")
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -2294,7 +2667,12 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 8 + z.TokenID.Msgsize() + 10 + z.TokenRepo.Msgsize()
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 8 + z.TokenID.Msgsize() + 2 + z.TokenFamily.Msgsize() + 10 + z.TokenRepo.Msgsize() + 2
+	if z.TokenHome == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TokenHome.Msgsize()
+	}
 	return
 }
 
@@ -2335,6 +2713,53 @@ func (z *TermReportCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TermReportCall) Msgsize() (s int) {
 	s = 1 + z.Shard.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z TokenIDs) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TokenIDs) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(TokenIDs, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z TokenIDs) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
 	return
 }
 

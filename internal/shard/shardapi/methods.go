@@ -27,6 +27,12 @@ var (
 // GetBaseIndex returns only WriteResponse.Index, and ignores ResolveCall.Attempt.
 var GetBaseIndex = transport.NewMethod[ResolveCall, WriteResponse](106).WithTimeout(transport.ShortTimeout)
 
+// These methods need cluster version 3.
+var (
+	Restore           = transport.NewMethod[ChangeCall, WriteResponse](185).WithTimeout(transport.ShortTimeout)
+	ListDerivedTokens = transport.NewMethod[DerivedTokensCall, TokenIDs](186).WithTimeout(transport.ShortTimeout)
+)
+
 // ListHotRepositories returns the busiest repositories that one node owns.
 var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104).WithTimeout(transport.ShortTimeout)
 
@@ -74,6 +80,9 @@ func (c *EventsCall) FindShard(shardCount int) model.ShardID { return c.Target.F
 func (c *IdempotencyRecordCall) FindShard(shardCount int) model.ShardID {
 	return model.FindShard(c.Name, shardCount)
 }
+
+// FindShard implements Routable.
+func (c *DerivedTokensCall) FindShard(int) model.ShardID { return c.Issuer.Shard() }
 
 // FindShard implements Routable.
 func (c *ResolveCall) FindShard(int) model.ShardID { return c.Shard }

@@ -16,9 +16,11 @@ import (
 // Below a watermark of free bytes the work is refused, which leaves room for the next more important
 // kind. Deletions are never refused.
 const (
-	MinForExtents     = 1 << 30
-	MinForWrites      = 512 << 20
-	MinForCheckpoints = 32 << 20
+	// Below MinForRestoreWindows, deleted repositories are collected before their restore window ends.
+	MinForRestoreWindows = 2 << 30
+	MinForExtents        = 1 << 30
+	MinForWrites         = 512 << 20
+	MinForCheckpoints    = 32 << 20
 	// bytesPerInode makes the watermarks apply to free inodes as well.
 	bytesPerInode = 64 << 10
 

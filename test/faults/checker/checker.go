@@ -45,8 +45,10 @@ type checker struct {
 	snapshots map[string]history.Refs
 	// unansweredForks holds inferred creations by repository id. Each ends when a fork of it does.
 	unansweredForks map[string]*history.Operation
-	rollbacks       []*history.Operation
-	violations      []Violation
+	// isRestored has the ids of the repositories that a Restore names.
+	isRestored map[string]bool
+	rollbacks  []*history.Operation
+	violations []Violation
 }
 
 // CheckHistory returns the violations in operations.
@@ -63,7 +65,7 @@ func CheckHistory(operations []*history.Operation) (violations []Violation) {
 func checkBranch(operations []*history.Operation) []Violation {
 	c := &checker{
 		operations: slices.SortedFunc(slices.Values(operations), func(a, b *history.Operation) int { return cmp.Compare(a.Start, b.Start) }),
-		origins:    map[string]origin{}, results: map[string]*history.Operation{},
+		origins:    map[string]origin{}, results: map[string]*history.Operation{}, isRestored: map[string]bool{},
 		creations: map[string]*history.Operation{}, snapshots: map[string]history.Refs{}, unansweredForks: map[string]*history.Operation{},
 	}
 	c.rollbacks = slices.DeleteFunc(slices.Clone(operations), func(operation *history.Operation) bool { return operation.Kind != history.Rollback })
@@ -94,6 +96,9 @@ func (c *checker) buildIndexes() {
 		}
 		if operation.Kind == history.Snapshot && operation.Outcome == history.OK {
 			c.snapshots[operation.Repo] = operation.Refs
+		}
+		if operation.Kind == history.Restore {
+			c.isRestored[operation.Repo] = true
 		}
 		isCreated, isDropped := operation.Outcome == history.OK && isCreation(operation), c.isDropped(operation)
 		if isCreated && (operation.Key == "" || isDropped && c.creations[operation.Repo] == nil) {

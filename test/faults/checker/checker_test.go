@@ -75,6 +75,8 @@ var (
 	pushB          = newPush("base", history.OK, "a", "b")
 	unansweredPush = newPush("base", history.Unknown, "a", "b")
 	deletion       = operation{Kind: history.Delete, Outcome: history.OK, Name: "base", Key: "delete"}
+	tokenDeletion  = operation{Kind: history.Delete, Outcome: history.OK, Name: "base", Repo: "base"}
+	restoration    = operation{Kind: history.Restore, Outcome: history.OK, Name: "base", Repo: "base"}
 	recreation     = operation{Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second", Key: "second", TTL: 5 * time.Second}
 	failedLookup   = operation{Kind: history.Lookup, Outcome: history.NotFound, Name: "base"}
 	revocation     = operation{Kind: history.Revoke, Outcome: history.OK, TokenID: "token"}
@@ -91,6 +93,7 @@ func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 		"fork without a key":               {keylessFork, pushB, forkOfShared, newSnapshot("a")},
 		"unanswered fork is applied early": {unansweredFork, pushB, forkOfShared, newSnapshot("a")},
 		"unanswered fork is applied late":  {unansweredFork, pushB, forkOfShared, newSnapshot("b"), newProbe("fork", "a")},
+		"repository is restored":           {pushB, tokenDeletion, failedLookup, restoration, newRead("base", "b")},
 		"repository expires":               {deletion, recreation, deletion, deletion, failedLookup},
 		"complete feed":                    {pushB, newFeed(history.Update{New: "a"}, history.Update{Old: "a", New: "b"})},
 		"recovery drops a push":            {pushB, newRead("base", "b"), rollback, newRead("base", "a"), newPush("base", history.OK, "a", "c")},
@@ -134,6 +137,8 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"empty unanswered fork", Linearizability, []operation{unansweredFork, forkOfShared, newSnapshot("")}},
 		{"lost repository", Linearizability, []operation{failedLookup}},
 		{"deleted repository returns", Linearizability, []operation{deletion, newRead("base", "a")}},
+		{"restore loses a push", Linearizability, []operation{pushB, tokenDeletion, restoration, newRead("base", "a")}},
+		{"restored repository is absent", Linearizability, []operation{tokenDeletion, restoration, failedLookup}},
 		{"early expiry", Linearizability, []operation{deletion, recreation, failedLookup}},
 		{"replay takes effect", Linearizability, []operation{deletion, {Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second"}, deletion, failedLookup}},
 		{"two winners", SingleWinner, []operation{pushB, newPush("base", history.OK, "a", "c")}},

@@ -21,6 +21,8 @@ type state struct {
 	refs history.Refs
 	// hasUnknownRefs is set until the first read of a fork that has no history.Snapshot.
 	hasUnknownRefs bool
+	// deletedRepo is set while a repository for which the history has a Restore is deleted. refs are then its last.
+	deletedRepo string
 }
 
 // transition returns the next state, and whether the step is possible in the given one.
@@ -143,10 +145,11 @@ func (c *checker) addOperation(names partitions, operation *history.Operation) {
 	p := names.getPartition(operation.Name)
 	switch kind, outcome := operation.Kind, operation.Outcome; {
 	case c.isDropped(operation):
+	case outcome == history.NotFound && kind == history.Restore:
 	case outcome == history.NotFound && kind == history.Fork && c.hasDroppedParent(operation):
 	case outcome == history.NotFound && kind == history.Fork:
 		names.getPartition(operation.ParentName).addStep(operation, requireState(isFree))
-	case outcome == history.NotFound && operation.Repo == "":
+	case outcome == history.NotFound && (operation.Repo == "" || c.isRestored[operation.Repo]):
 		p.addStep(operation, requireState(isFree))
 	case outcome == history.NotFound:
 		p.addPermanentCondition(operation, func(s state) bool { return s.repo != operation.Repo })
@@ -157,6 +160,12 @@ func (c *checker) addOperation(names partitions, operation *history.Operation) {
 	case !operation.MayBeApplied():
 	case kind == history.Create || kind == history.Fork:
 		c.addCreation(names, operation)
+	case kind == history.Delete && c.isRestored[operation.Repo]:
+		p.addStep(operation, func(s state) (state, bool) { return state{deletedRepo: s.repo, refs: s.refs}, s.repo == operation.Repo })
+	case kind == history.Restore:
+		p.addStep(operation, func(s state) (state, bool) {
+			return state{repo: s.deletedRepo, refs: s.refs}, s.deletedRepo == operation.Repo
+		})
 	case kind == history.Delete:
 		p.addStep(operation, deleteRepository(operation.Repo))
 	case kind == history.Lookup:

@@ -21,6 +21,8 @@ const (
 	Create Kind = "create"
 	Fork   Kind = "fork"
 	Delete Kind = "delete"
+	// Restore reverses the Delete of Repo, whose Name no other repository ever has. It is NotFound once the window has ended.
+	Restore Kind = "restore"
 	// Lookup resolves Name to Repo.
 	Lookup Kind = "lookup"
 	// Read returns all refs, or only Ref if that is set.
@@ -117,7 +119,7 @@ func (o *Operation) MayBeApplied() bool { return o.Outcome == OK || o.Outcome ==
 
 // IsWrite reports whether the request changes the state that the history describes.
 func (o *Operation) IsWrite() bool {
-	return slices.Contains([]Kind{Create, Fork, Delete, Push, Revoke}, o.Kind)
+	return slices.Contains([]Kind{Create, Fork, Delete, Restore, Push, Revoke}, o.Kind)
 }
 
 // IsTransient reports whether the response says nothing about the state of the cluster.

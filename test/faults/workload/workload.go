@@ -94,6 +94,7 @@ var actions = []action{
 	{20, 1, (*session).extendChain},
 	{35, 12, (*session).deleteExcessRepository},
 	{25, 10, (*session).useSharedName},
+	{8, 8, (*session).deleteAndRestore},
 	{20, 20, (*session).replayRequest},
 	{4, 8, (*session).revokeToken},
 	{2, 4, (*session).watchFeed},

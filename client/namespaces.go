@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"gitfleet/api"
+)
+
+// NamespaceDeletionOptions configures DeleteNamespaceWithOptions.
+type NamespaceDeletionOptions struct {
+	// Force also deletes the repositories that have read_only or deny_force_push.
+	Force bool
+	// Purge deletes without a restore window.
+	Purge bool
+	// OnProgress, which may be nil, receives the running total after each batch but the last.
+	OnProgress func(deletedCount int)
+}
+
+// DeleteNamespace deletes every unprotected repository in namespace and returns their number.
+// onProgress is that of NamespaceDeletionOptions.
+func (c *Client) DeleteNamespace(ctx context.Context, namespace string, onProgress func(deletedCount int)) (deletedCount int, err error) {
+	total, err := c.DeleteNamespaceWithOptions(ctx, namespace, NamespaceDeletionOptions{OnProgress: onProgress})
+	return total.DeletedCount, err
+}
+
+// DeleteNamespaceWithOptions deletes the repositories in namespace in batches. It returns the totals so far, also with an error.
+func (c *Client) DeleteNamespaceWithOptions(ctx context.Context, namespace string, options NamespaceDeletionOptions) (api.NamespaceDeletion, error) {
+	query := url.Values{}
+	for name, isSet := range map[string]bool{"force": options.Force, "purge": options.Purge} {
+		if isSet {
+			query.Set(name, "true")
+		}
+	}
+	// A caller's key would replay the first batch forever.
+	ctx = WithIdempotencyKey(ctx, "")
+	var total api.NamespaceDeletion
+	for {
+		var batch api.NamespaceDeletion
+		err := c.sendWithKey(ctx, &request{method: http.MethodDelete, path: buildNamespacePath(namespace), query: query}, nil, &batch)
+		if err != nil {
+			return total, err
+		}
+		batch.DeletedCount += total.DeletedCount
+		total = batch
+		if !total.HasMore {
+			return total, nil
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(total.DeletedCount)
+		}
+	}
+}
+
+func buildNamespacePath(namespace string) string { return "/v1/namespaces/" + escapeSegment(namespace) }

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"errors"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+)
+
+// addTokenFlags adds the flags that describe a new token. labelFlag is the name of the flag for its label.
+func addTokenFlags(flags *pflag.FlagSet, access *string, readRepos *[]string, labelFlag string, label *string) {
+	flags.StringVar(access, "access", *access, "what the token may do: read, push (also push and commit) or write (also fork and delete)")
+	flags.Var((*repositoryNames)(readRepos), "read-repo", "a further repository that the token may read, such as a submodule; can be repeated")
+	flags.StringVar(label, labelFlag, "", "names the token's holder in ref events and in the audit log")
+}
+
+// repositoryNames is a repeatable flag value that also takes names separated by commas.
+type repositoryNames []string
+
+func (n *repositoryNames) Set(text string) error {
+	for part := range strings.SplitSeq(text, ",") {
+		name, err := parseRepositoryName(part)
+		if err != nil {
+			return err
+		}
+		*n = append(*n, name)
+	}
+	return nil
+}
+
+func (n *repositoryNames) String() string { return strings.Join(*n, ",") }
+
+func (n *repositoryNames) Type() string { return "NAMESPACE/NAME" }
+
+// labelMap is a repeatable flag value of the form KEY=VALUE. An empty argument adds no label, but makes the map non-nil.
+type labelMap map[string]string
+
+func (m *labelMap) Set(text string) error {
+	if *m == nil {
+		*m = labelMap{}
+	}
+	if text == "" {
+		return nil
+	}
+	key, value, err := api.ParseLabel(text)
+	(*m)[key] = value
+	return err
+}
+
+func (m *labelMap) String() string { return strings.Join(model.NewLabels(*m), ", ") }
+
+func (m *labelMap) Type() string { return "KEY=VALUE" }
+
+// parseRepositoryName accepts a name or a pasted remote URL, with or without ".git" or a trailing slash.
+func parseRepositoryName(text string) (string, error) {
+	text = strings.TrimSpace(text)
+	if parsed, err := url.Parse(text); err == nil && parsed.Host != "" {
+		text = strings.Trim(parsed.Path, "/")
+		// The remote of a cluster behind a proxy can have a path prefix.
+		if segments := strings.Split(text, "/"); len(segments) > 2 && strings.HasSuffix(text, ".git") {
+			text = strings.Join(segments[len(segments)-2:], "/")
+		}
+	}
+	name := strings.TrimSuffix(strings.Trim(text, "/"), ".git")
+	return name, api.ValidateName(name)
+}
+
+// ttlSeconds is a flag value that takes a duration and rounds it up to seconds.
+type ttlSeconds int64
+
+func (t *ttlSeconds) Set(text string) error {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < 0 {
+		return errors.New("expected a duration in s, m or h, such as 90m or 168h")
+	}
+	*t = ttlSeconds((duration + time.Second - 1) / time.Second)
+	return nil
+}
+
+func (t *ttlSeconds) String() string { return (time.Duration(*t) * time.Second).String() }
+
+func (t *ttlSeconds) Type() string { return "duration" }

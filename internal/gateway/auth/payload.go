@@ -1,0 +1,70 @@
+package auth
+
+import (
+	"encoding/binary"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+)
+
+// A payload starts with scope, access, token id, repository id and expiry, and ends with the subject.
+// In an extended payload, these are between them: the family, the size of the label, the number
+// of grants, the label and the grants.
+const (
+	idOffset        = 2
+	repoOffset      = idOffset + len(model.TokenID{})
+	expiryOffset    = repoOffset + len(model.RepoID{})
+	fixedSize       = expiryOffset + 8
+	familySize      = len(model.TokenID{})
+	grantSize       = 8 + len(model.RepoID{})
+	maxSubjectSize  = 201
+	maxExtendedSize = familySize + 2 + api.MaxTokenLabelBytes + api.MaxReadRepoCount*grantSize
+	maxPayloadSize  = fixedSize + maxExtendedSize + maxSubjectSize
+)
+
+// IsExtended reports whether the claims need token format 2, which nodes read from cluster version 3.
+func (c *Claims) IsExtended() bool {
+	return c.Access == PushAccess || !c.Family.IsZero() || c.Label != "" || len(c.Grants) > 0
+}
+
+func (c *Claims) appendPayload(payload []byte) []byte {
+	payload = append(payload, byte(c.Scope), byte(c.Access))
+	payload = append(payload, c.ID[:]...)
+	payload = append(payload, c.Repo[:]...)
+	payload = binary.BigEndian.AppendUint64(payload, uint64(c.ExpiresAt))
+	if c.IsExtended() {
+		payload = append(payload, c.Family[:]...)
+		payload = append(payload, byte(len(c.Label)), byte(len(c.Grants)))
+		payload = append(payload, c.Label...)
+		for _, grant := range c.Grants {
+			payload = binary.BigEndian.AppendUint64(payload, grant.NameHash)
+			payload = append(payload, grant.Repo[:]...)
+		}
+	}
+	return append(payload, c.Subject...)
+}
+
+// parsePayload reverses appendPayload. The signature of payload has been verified, so it is well-formed.
+func parsePayload(payload []byte, isExtended bool) Claims {
+	claims := Claims{
+		Scope:     Scope(payload[0]),
+		Access:    Access(payload[1]),
+		ID:        model.TokenID(payload[idOffset:repoOffset]),
+		Repo:      model.RepoID(payload[repoOffset:expiryOffset]),
+		ExpiresAt: int64(binary.BigEndian.Uint64(payload[expiryOffset:])),
+	}
+	rest := payload[fixedSize:]
+	if isExtended {
+		claims.Family = model.TokenID(rest)
+		labelSize, grantCount := rest[familySize], rest[familySize+1]
+		rest = rest[familySize+2:]
+		claims.Label = string(rest[:labelSize])
+		rest = rest[labelSize:]
+		for range grantCount {
+			claims.Grants = append(claims.Grants, Grant{NameHash: binary.BigEndian.Uint64(rest), Repo: model.RepoID(rest[8:])})
+			rest = rest[grantSize:]
+		}
+	}
+	claims.Subject = string(rest)
+	return claims
+}

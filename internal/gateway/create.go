@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+
+	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+func (s *Server) createRepository(c *call) error {
+	var input api.CreateRequest
+	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
+		return err
+	}
+	branch, branchErr := parseBranch("default_branch", cmp.Or(input.DefaultBranch, "main"))
+	format, formatErr := object.ParseFormat(cmp.Or(input.ObjectFormat, object.SHA1.String()))
+	if err := cmp.Or(api.ValidateName(input.Name), branchErr, formatErr); err != nil {
+		return markInvalid(err)
+	}
+	if err := c.claims.Authorize(auth.Manage, input.Name); err != nil {
+		return err
+	}
+	request := &shardapi.CreateRequest{
+		Target:        c.claims.NewTarget(input.Name),
+		DefaultBranch: branch,
+		Format:        format,
+		TTLSeconds:    input.TTLSeconds,
+		DenyForcePush: input.DenyForcePush,
+	}
+	return s.sendCreated(c, request, input.Labels, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
+}
+
+func (s *Server) forkRepository(c *call) error {
+	var input api.ForkRequest
+	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
+		return err
+	}
+	if err := cmp.Or(markInvalid(api.ValidateName(input.Name)), c.claims.AuthorizeForkName(input.Name)); err != nil {
+		return err
+	}
+	request := &shardapi.CreateRequest{
+		Target:        shardapi.Target{Name: input.Name, TokenID: c.claims.ID, TokenFamily: c.claims.Family},
+		Parent:        new(c.getTarget()),
+		Ref:           input.Ref,
+		Commit:        input.Commit,
+		KeepsTags:     input.KeepTags,
+		TTLSeconds:    input.TTLSeconds,
+		ReadOnly:      input.ReadOnly,
+		DenyForcePush: input.DenyForcePush,
+	}
+	if c.claims.Scope == auth.RepositoryScope {
+		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.claims.ExpiresAt + maxClockSkew.Milliseconds()}
+	}
+	return s.sendCreated(c, request, input.Labels, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
+}
+
+func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels map[string]string, options tokenOptions) error {
+	var labelsErr error
+	request.Labels, labelsErr = s.convertLabels(labels)
+	options.access = cmp.Or(options.access, api.AccessWrite)
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), labelsErr, s.checkTokenOptions(c, options)); err != nil {
+		return err
+	}
+	record, err := s.createRecord(c, request, options)
+	if err != nil {
+		return err
+	}
+	claims := c.claims.DeriveInitialClaims(record)
+	options.applyToClaims(&claims, record.ReadRepos)
+	repository := s.describeRepository(c, record)
+	repository.Token, repository.TokenExpiresAt = s.authority.Sign(claims), convertTime(claims.ExpiresAt)
+	c.writer.Header().Set("Location", getPathPrefix(c.request)+"/v1/repos/"+record.Name)
+	return c.sendJSON(http.StatusCreated, repository)
+}
+
+// createRecord answers a repeated request also if one of its read_repos has since been deleted.
+func (s *Server) createRecord(c *call, request *shardapi.CreateRequest, options tokenOptions) (*model.Repository, error) {
+	request.Idempotency = c.getIdempotency()
+	readRepoIDs, resolveErr := s.resolveReadRepos(c, options)
+	if resolveErr == nil {
+		request.ReadRepos = readRepoIDs
+		return s.backend.Create(c.ctx, request)
+	}
+	if code := status.GetCode(resolveErr); request.Idempotency == nil || code != status.NotFound && code != status.Forbidden {
+		return nil, resolveErr
+	}
+	encoded, err := s.backend.GetIdempotencyRecord(c.ctx, request.Target.Name, *request.Idempotency)
+	if encoded == nil {
+		return nil, cmp.Or(err, resolveErr)
+	}
+	record := new(model.Repository)
+	_, err = record.UnmarshalMsg(encoded)
+	return record, err
+}

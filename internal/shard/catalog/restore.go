@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// A deletion with a restore window frees only the name. The record becomes model.Restorable and keeps
+// its database, its extents and its pin on its parent, so restoring it changes nothing but this shard's
+// rows. When the window ends, the record becomes model.Deleted. See journal/restore-window.md.
+
+func makeRestorablePrefix(name string) string { return restorableTable + name + "\x00" }
+
+// listRestorableKeys returns the keys of a restorable repository, whose value is its id.
+func listRestorableKeys(repository *model.Repository) [2]string {
+	id := string(repository.State.ID[:])
+	return [2]string{
+		appendNumber(makeRestorablePrefix(repository.Name), ^repository.DeletedIndex),
+		appendNumber(restorableSizeTable, ^uint64(repository.SizeBytes)) + id,
+	}
+}
+
+// deleteWithWindow deletes a live repository or a pending fork, with the restore window of command.
+func (c *Catalog) deleteWithWindow(repository model.Repository, command *Command) {
+	if command.RestoreWindow == 0 || repository.Phase != model.Live {
+		c.markDeleted(repository)
+		return
+	}
+	c.unindexRepository(&repository)
+	repository.Phase = model.Restorable
+	repository.DeletedIndex = c.applied
+	repository.ExpiresAt = command.Time + command.RestoreWindow
+	c.indexRepository(&repository)
+	c.putRepository(&repository)
+	c.observer.OnRepositoryChange(&repository)
+}
+
+// FindRestorable returns the restorable repository that had name last, or nil.
+func (c *Catalog) FindRestorable(name string) *model.Repository {
+	if _, id := findFirstRow[model.RepoID](&c.overlay, makeRestorablePrefix(name), ""); id != nil {
+		return c.GetRepository(*id)
+	}
+	return nil
+}
+
+// NewNotRestorableError reports that FindRestorable found nothing.
+func NewNotRestorableError(name string) error {
+	return status.Errorf(status.NotFound, "no deleted repository %s is within its restore window", name)
+}
+
+func (c *Catalog) restoreRepository(command *Command) Outcome {
+	name := command.Restore.Name
+	if err := c.checkNameFree(name); err != nil {
+		return Outcome{Err: err}
+	}
+	deleted := c.FindRestorable(name)
+	if deleted == nil {
+		return Outcome{Err: NewNotRestorableError(name)}
+	}
+	repository := *deleted
+	c.unindexRepository(&repository)
+	repository.Phase = model.Live
+	repository.DeletedIndex = 0
+	repository.ExpiresAt = ComputeExpiry(command.Time, command.Restore.TTLSeconds)
+	c.indexRepository(&repository)
+	c.putRepository(&repository)
+	return c.recordResult(command, appendValue(nil, &repository))
+}
+
+// ListLargestRestorable returns up to limit restorable repositories, largest first.
+func (c *Catalog) ListLargestRestorable(limit int) (repositories []*model.Repository) {
+	for _, id := range scanRows[model.RepoID](&c.overlay, restorableSizeTable, "") {
+		repositories = append(repositories, c.GetRepository(*id))
+		if len(repositories) == limit {
+			break
+		}
+	}
+	return repositories
+}
+
+func (c *Catalog) endRestoreWindow(command *Command) Outcome {
+	repository := c.GetRepository(*command.EndRestoreWindow)
+	if repository == nil || repository.Phase != model.Restorable {
+		// Unavailable has the router repeat the request, which then finds the present holder of the name.
+		return Outcome{Err: status.Errorf(status.Unavailable, "repository %s was restored or collected meanwhile", *command.EndRestoreWindow)}
+	}
+	c.markDeleted(*repository)
+	return c.recordResult(command, nil)
+}

@@ -1,0 +1,47 @@
+package catalog
+
+import (
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+func (c *Catalog) revokeToken(revocation *Revocation) {
+	if !c.IsRevoked(revocation.Token) {
+		key := revocationTable + string(revocation.Token[:])
+		c.insertRow(key, new(numberRow))
+		c.hasRevocations = true
+		c.scheduleExpiry(revocation.ExpiresAt, key)
+	}
+}
+
+// IsRevoked reports whether token was revoked in this shard.
+func (c *Catalog) IsRevoked(token model.TokenID) bool {
+	return c.hasRevocations && getRow[numberRow](&c.overlay, revocationTable+string(token[:])) != nil
+}
+
+// NewRevokedError returns the error of a request with a revoked token.
+func NewRevokedError(token model.TokenID) error {
+	return status.Errorf(status.Unauthenticated, "token %s was revoked", token)
+}
+
+// recordDerivation refuses a revoked issuer, so the list of its derived tokens is final after its revocation.
+func (c *Catalog) recordDerivation(derivation *Derivation) error {
+	if c.IsRevoked(derivation.Issuer) {
+		return NewRevokedError(derivation.Issuer)
+	}
+	key := derivationTable + string(derivation.Issuer[:]) + string(derivation.Derived[:])
+	c.putRow(key, new(numberRow))
+	c.scheduleExpiry(derivation.ExpiresAt, key)
+	return nil
+}
+
+// ListDerivedTokens returns, in order, up to limit tokens that issuer obtained and that sort after the given one.
+func (c *Catalog) ListDerivedTokens(issuer, after model.TokenID, limit int) (tokens []model.TokenID) {
+	for suffix := range scanRows[numberRow](&c.overlay, derivationTable+string(issuer[:]), string(after[:])+"\x00") {
+		tokens = append(tokens, model.TokenID([]byte(suffix)))
+		if len(tokens) == limit {
+			break
+		}
+	}
+	return tokens
+}

@@ -1,0 +1,110 @@
+package owner
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const (
+	diskPressureCheckInterval = 5 * time.Second
+	// One round of reclaimSpace ends after reclaimBatchSize repositories or reclaimBatchBytes.
+	reclaimBatchSize  = 64
+	reclaimBatchBytes = 64 << 20
+)
+
+// getRestoreWindow returns the value of catalog.Command.RestoreWindow for a deletion or an expiry.
+func (s *Service) getRestoreWindow() int64 {
+	if s.config.Directory.GetClusterVersion() < model.ClusterVersion3 {
+		return 0
+	}
+	return s.config.RestoreWindow.Milliseconds()
+}
+
+func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+	var restorableID model.RepoID
+	response, err := l.changeRepository(ctx, call, func(c *catalog.Catalog) (*catalog.Command, error) {
+		repository, err := findTarget(c, &call.Target)
+		if status.GetCode(err) == status.NotFound && call.Purges {
+			if deleted := c.FindRestorable(call.Target.Name); deleted != nil && call.Target.ID.IsZero() {
+				return &catalog.Command{EndRestoreWindow: &deleted.State.ID}, nil
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		command := &catalog.Command{Delete: &repository.State.ID, ByRepositoryToken: !call.Target.TokenRepo.IsZero()}
+		if !call.Purges {
+			command.RestoreWindow = l.service.getRestoreWindow()
+		}
+		if command.RestoreWindow > 0 {
+			restorableID = repository.State.ID
+		}
+		return command, nil
+	})
+	if err == nil && !restorableID.IsZero() {
+		l.service.config.Workers.Evict(restorableID) // Collection would do that only after the window.
+	}
+	return response, err
+}
+
+func (l leader) restoreRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+	return l.changeRepository(ctx, call, func(*catalog.Catalog) (*catalog.Command, error) {
+		return &catalog.Command{Restore: &catalog.Restore{Name: call.Target.Name, TTLSeconds: call.Settings.GetTTLSeconds()}}, nil
+	})
+}
+
+// runReclamation asks the leader to end restore windows while this replica's disk is nearly full. It
+// runs on followers too, because a node with a full disk gives up its leaderships.
+func (s *shard) runReclamation() {
+	ctx, reporter := s.replica.Context(), s.replica.NewTaskReporter("reclamation")
+	for interval := diskPressureCheckInterval; wait.Sleep(ctx, interval); {
+		interval = diskPressureCheckInterval
+		if status.GetCode(s.service.config.Disk.CheckFreeBytes(diskspace.MinForRestoreWindows)) != status.Overloaded {
+			continue
+		}
+		hasRestorable, _ := replica.QueryCatalog(s.replica, func(c *catalog.Catalog) bool { return len(c.ListLargestRestorable(1)) > 0 })
+		if hasRestorable {
+			_, err := router.Call(ctx, s.service.router, reclaimSpaceMethod, &shardCall{Shard: s.id})
+			reporter.ReportResult(err)
+			interval = retryInterval
+		}
+	}
+}
+
+// reclaimSpace ends the restore windows of the largest deleted repositories, which frees the most for the fewest.
+func (l leader) reclaimSpace(context.Context, *shardCall) (*actorapi.Empty, error) {
+	largest, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return c.ListLargestRestorable(reclaimBatchSize) })
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	var byteCount int64
+	for _, repository := range largest {
+		group.Go(func() error {
+			_, err := l.propose(&catalog.Command{EndRestoreWindow: &repository.State.ID})
+			if err == nil {
+				slog.Warn("ended a restore window early because a replica's disk is nearly full",
+					"repository", repository.Name, "repository_id", repository.State.ID.String(), "size_bytes", repository.SizeBytes)
+			}
+			return err
+		})
+		byteCount += repository.SizeBytes
+		if byteCount >= reclaimBatchBytes {
+			break
+		}
+	}
+	return nil, group.Wait()
+}

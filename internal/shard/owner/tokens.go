@@ -1,0 +1,78 @@
+package owner
+
+import (
+	"context"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const derivedTokenPageSize = 1024
+
+// checkTargetToken fails if the token of target was revoked, by itself or with its family.
+func checkTargetToken(c *catalog.Catalog, target *shardapi.Target) error {
+	if err := checkToken(c, target.TokenID); err != nil {
+		return err
+	}
+	err := checkToken(c, target.TokenFamily)
+	if status.GetCode(err) == status.Unauthenticated {
+		return status.Errorf(status.Unauthenticated, "token %s was revoked with the namespace token from which it was derived", target.TokenID)
+	}
+	return err
+}
+
+func checkToken(c *catalog.Catalog, token model.TokenID) error {
+	switch {
+	case token.IsZero():
+	case c.IsRevoked(token):
+		return catalog.NewRevokedError(token)
+	case token.Shard() == model.SystemShard && c.GetRecovery().Phase == catalog.RestoringRevocations:
+		return status.Errorf(status.Unavailable, "the revocations of namespace tokens are being restored after a forced recovery")
+	}
+	return nil
+}
+
+// checkTokenHome fails if a repository token that reads another repository has been revoked, which
+// only the shard of its own repository records, or if its own repository is gone.
+func (l leader) checkTokenHome(ctx context.Context, target *shardapi.Target) error {
+	if target.TokenHome == nil {
+		return nil
+	}
+	_, err := l.service.router.Get(ctx, *target.TokenHome)
+	if code := status.GetCode(err); code == status.NotFound || code == status.Forbidden {
+		return status.Errorf(status.Forbidden, "the token no longer reads %s, because its own repository %s was deleted", target.Name, target.TokenHome.Name)
+	}
+	return err
+}
+
+func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
+	_, err := l.propose(&catalog.Command{Revoke: &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt}})
+	return nil, err
+}
+
+// sendDerivation tells the shard of the repository token that creates fork about the token that it will obtain.
+func (l leader) sendDerivation(ctx context.Context, request *shardapi.CreateRequest, fork *model.Repository) error {
+	if request.Limits == nil || fork.CreatedBy.IsZero() {
+		return nil
+	}
+	derivation := catalog.Derivation{Issuer: fork.CreatedBy, Derived: model.TokenID(fork.State.ID), ExpiresAt: request.Limits.TokenExpiresAt}
+	_, err := router.Call(ctx, l.service.router, recordDerivationMethod, &derivationCall{Derivation: derivation})
+	return err
+}
+
+func (l leader) recordDerivation(_ context.Context, call *derivationCall) (*actorapi.Empty, error) {
+	_, err := l.propose(&catalog.Command{Derive: &call.Derivation})
+	return nil, err
+}
+
+func (l leader) listDerivedTokens(ctx context.Context, call *shardapi.DerivedTokensCall) (*shardapi.TokenIDs, error) {
+	tokens := new(shardapi.TokenIDs)
+	return tokens, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		*tokens = c.ListDerivedTokens(call.Issuer, call.After, derivedTokenPageSize)
+		return nil
+	})
+}

@@ -1,0 +1,37 @@
+package workload
+
+import (
+	"net/http"
+
+	"gitfleet/api"
+	"gitfleet/test/faults/history"
+)
+
+// deleteAndRestore restores the middle one of three generations, after a push to its fork. Both
+// then become temporary, so the other actions fetch, probe and delete them.
+func (s *session) deleteAndRestore() {
+	parent := s.pickRepository()
+	if parent.isHuge {
+		return
+	}
+	target := s.forkRepository(parent, history.Operation{Name: s.generateName("restored")})
+	if target == nil {
+		return
+	}
+	defer s.addTemporary(target)
+	s.sendPush(target, s.pickEndpoint(), pushOptions{refs: []int{mainRef}})
+	child := s.forkRepository(target, history.Operation{Name: s.generateName("fork")})
+	s.addTemporary(child)
+	path := "/v1/repos/" + target.name
+	template := history.Operation{Kind: history.Delete, Name: target.name, Repo: target.id}
+	if s.sendMutation(request{template, http.MethodDelete, path, target.token, nil}, nil).Outcome != history.OK {
+		return
+	}
+	s.lookUpName(target.name)
+	if child != nil {
+		s.sendPush(child, s.pickEndpoint(), pushOptions{refs: []int{mainRef}})
+	}
+	template.Kind = history.Restore
+	s.sendMutation(request{template, http.MethodPost, path + "/restore", s.config.AdminToken, nil}, new(api.Repository))
+	s.readUntilAnswered(history.Read, target)
+}
