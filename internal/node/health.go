@@ -16,7 +16,7 @@ func (n *node) startHealthMonitor() error {
 	disk := health.StartDiskProbe(ctx, n.config.DataDirectory)
 	connections := health.StartConnectionProbe(ctx, n.network)
 	monitor := health.NewMonitor(health.Config{
-		Network: n.network, Directory: n.directory, OnChange: n.applyHealth,
+		Network: n.network, Directory: n.directory, ListPeers: n.directory.ListPeers, OnChange: n.applyHealth,
 		Resources: []health.Resource{
 			{Name: "disk", GetStall: disk.GetStall}, {Name: "workers", GetStall: n.workers.GetStall},
 			{Name: "connections", GetStall: connections.GetStall},
@@ -27,7 +27,14 @@ func (n *node) startHealthMonitor() error {
 }
 
 func (n *node) applyHealth(isHealthy bool) {
-	if n.host.SetHealthy(isHealthy); !isHealthy {
-		time.AfterFunc(abortDelay, n.gateway.AbortRequests)
+	n.host.SetHealthy(isHealthy)
+	if !isHealthy {
+		time.AfterFunc(abortDelay, n.abortRequestsIfFaulty)
+	}
+}
+
+func (n *node) abortRequestsIfFaulty() {
+	if n.network.GetFault() != nil {
+		n.gateway.AbortRequests()
 	}
 }

@@ -151,23 +151,31 @@ func setFileSizeLimit(node *testcluster.Node, size uint64) {
 	}
 }
 
-// delaySyncs delays each fsync of a node and its workers with strace.
 func (h *harness) delaySyncs() {
 	node, delay := h.pickNode(), pickElement(h, []string{"20ms", "200ms", "2s"})
 	h.logf("  node %s, delay %s", node.ID, delay)
+	defer h.startSyncDelay(delay, node)()
+	h.holdFault()
+}
+
+// startSyncDelay delays each fsync of nodes and their workers with strace, until endDelay is called.
+func (h *harness) startSyncDelay(delay string, nodes ...*testcluster.Node) (endDelay func()) {
 	command := exec.CommandContext(h.t.Context(), "strace", "-f", "-qq", "-o", os.DevNull,
 		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter="+delay)
-	for _, pid := range append(listWorkers(node), node.PID) {
-		command.Args = append(command.Args, "-p", strconv.Itoa(pid))
+	for _, node := range nodes {
+		for _, pid := range append(listWorkers(node), node.PID) {
+			command.Args = append(command.Args, "-p", strconv.Itoa(pid))
+		}
 	}
 	if err := command.Start(); err != nil {
 		h.logf("  NOT INJECTED: %v", err)
-		return
+		return func() {}
 	}
-	h.holdFault()
-	_ = command.Process.Signal(syscall.SIGKILL) // The kernel detaches the traced processes.
-	if err := command.Wait(); command.ProcessState.Exited() {
-		h.logf("  NOT INJECTED: strace ended early: %v", err)
+	return func() {
+		_ = command.Process.Signal(syscall.SIGKILL) // The kernel detaches the traced processes.
+		if err := command.Wait(); command.ProcessState.Exited() {
+			h.logf("  NOT INJECTED: strace ended early: %v", err)
+		}
 	}
 }
 

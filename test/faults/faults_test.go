@@ -15,12 +15,14 @@ import (
 )
 
 var (
-	seed            = flag.Uint64("seed", 1, "seed of the workload and of the schedule of faults")
-	faultCount      = flag.Int("faults", 0, "number of faults, drawn in shuffled rounds (default the short schedule)")
-	faultKinds      = flag.String("kinds", "", "comma-separated kinds that -faults draws from (default all)")
-	actionRate      = flag.Int("rate", 120, "actions started per second")
-	nodeCount       = flag.Int("nodes", 5, "number of nodes; faults that wait for three copies need spare ones")
-	nodeGracePeriod = flag.Duration("grace-period", gracePeriod, "--grace-period of the nodes")
+	seed               = flag.Uint64("seed", 1, "seed of the workload and of the schedule of faults")
+	faultCount         = flag.Int("faults", 0, "number of faults, drawn in shuffled rounds (default the short schedule)")
+	faultKinds         = flag.String("kinds", "", "comma-separated kinds that -faults draws from (default all)")
+	actionRate         = flag.Int("rate", 120, "actions started per second")
+	nodeCount          = flag.Int("nodes", 5, "number of nodes; faults that wait for three copies need spare ones")
+	nodeGracePeriod    = flag.Duration("grace-period", gracePeriod, "--grace-period of the nodes")
+	correlatedDuration = flag.Duration("correlated-duration", 6*time.Second, "duration of a fault that all nodes share")
+	recoveryTimeout    = flag.Duration("recovery-timeout", livenessTimeout, "time in which the cluster must recover from such a fault; 10s on an idle machine")
 )
 
 // faults holds every kind of fault. Each function injects the fault and ends it.
@@ -71,13 +73,19 @@ var faults = map[string]func(*harness){
 	"remove-after-return": (*harness).removeAfterReturn,
 	"stale-voter":         (*harness).rollBackRemainingVoter,
 	"remove-running":      (*harness).removeRunningNode,
+	"loss-after-hang":     (*harness).killAfterDiskHang,
+	"all-dials-fail":      (*harness).failAllDials,
+	"all-dials-slow":      (*harness).delayAllDials,
+	"all-disks-stall":     (*harness).stallAllDisks,
+	"pause-all":           (*harness).pauseAllNodes,
+	"restart-half":        (*harness).restartHalf,
 	"combined":            (*harness).combineFaults,
 }
 
 var shortSchedule = []string{
 	"kill-owner", "deposed-owner", "kill-workers", "interrupt-huge-push", "old-disk", "kill-all", "corrupt-databases", "empty-disk",
 	"force-recover", "link-down", "hung-workers", "hung-disk",
-	"remove-after-loss", "low-disk-space",
+	"remove-after-loss", "low-disk-space", "all-dials-fail",
 }
 
 func (h *harness) buildSchedule() (schedule []string) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,8 @@ type network struct {
 	isReset bool
 	// isByDialer applies isCut to the node that dialed and the one that accepted, like a firewall.
 	isByDialer bool
+	// admitConnection, if set, runs for each new connection, which is closed if it returns false.
+	admitConnection atomic.Pointer[func() bool]
 	// nodeIndexes is indexed by process id.
 	nodeIndexes sync.Map
 }
@@ -73,7 +76,8 @@ func (n *network) serveProxy(listener net.Listener, index int, address string) {
 		}
 		go func() {
 			getSource := sync.OnceValue(func() int { return n.findSource(incoming) })
-			if !n.waitForLink(getSource, index, false) {
+			admit := n.admitConnection.Load()
+			if admit != nil && !(*admit)() || !n.waitForLink(getSource, index, false) {
 				incoming.Close()
 				return
 			}

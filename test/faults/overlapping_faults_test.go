@@ -62,6 +62,20 @@ func (h *harness) killAfterReturn() {
 	h.startNodes(lost)
 }
 
+// killAfterDiskHang loses a second node shortly after the disk of the first, demoted one has recovered.
+func (h *harness) killAfterDiskHang() {
+	stalled := h.pickLostNode()
+	endStall := h.stallDisks(stalled)
+	h.runLoadFor(5*time.Second, 5*time.Second)
+	endStall()
+	h.runLoadFor(3*time.Second, 3*time.Second)
+	lost := h.pickNode(stalled)
+	h.logf("  kill %s", lost.ID)
+	lost.Kill()
+	h.checkLiveness(lost)
+	h.startNodes(lost)
+}
+
 // removeAfterReturn loses a second node while the first one is being promoted, and removes it.
 func (h *harness) removeAfterReturn() {
 	returned := h.restartAfterDemotion()

@@ -2,30 +2,130 @@ package health
 
 import (
 	"context"
-	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/wait"
 )
 
 const (
-	connectionProbeInterval = time.Second
-	redialInterval          = 100 * time.Millisecond
+	// A round of the probe involves minProbePeerCount to maxProbePeerCount connected peers.
+	minProbePeerCount = 2
+	maxProbePeerCount = 4
+	probeDialTimeout  = 2 * time.Second
+	// probeInterval is the pause after a round that found no fault, and the longest one during a fault.
+	probeInterval = 2 * time.Second
 )
 
-// StartConnectionProbe measures the time for which this node cannot dial any peer, or no peer can
-// dial it. Calls and Raft messages hide that, because they use a connection of either direction,
-// but streams fail. A firewall rule or a wrong --advertise causes it.
-func StartConnectionProbe(ctx context.Context, network *transport.Network) *Probe {
-	return startProbe(ctx, connectionProbeInterval, func() {
-		for hasFailed := false; ; hasFailed = true {
-			isConclusive, err := network.DialSelf(ctx)
-			// The start of a fault closes every connection, which must not end the stall.
-			if err == nil || !isConclusive && (!hasFailed || network.GetFault() == nil) || !wait.Sleep(ctx, redialInterval) {
-				return
-			}
-			slog.Debug("connection probe failed", "error", err)
-		}
+// ConnectionProbe measures the time for which this node cannot dial any peer, or no peer can dial
+// it, while those peers can dial each other. Calls and Raft messages hide that, because they use a
+// connection of either direction, but streams fail. A firewall rule or a wrong --advertise causes it.
+//
+// The probe runs once at the start, and then only after a dial between this node and a connected
+// one has failed or was slow.
+type ConnectionProbe struct {
+	network *transport.Network
+	// requests is notified by a peer that had a problem dialing this node.
+	requests wait.Signal
+	// stallStart is nil unless the last round found the fault.
+	stallStart atomic.Pointer[time.Time]
+}
+
+// StartConnectionProbe returns a probe that runs, and serves those of other nodes, until ctx ends.
+func StartConnectionProbe(ctx context.Context, network *transport.Network) *ConnectionProbe {
+	p := &ConnectionProbe{network: network, requests: wait.NewSignal()}
+	requestProbeMethod.HandleInline(network.Mux(), func(*empty) *empty {
+		p.requests.Notify()
+		return nil
 	})
+	dialMethod.Handle(network.Mux(), func(ctx context.Context, request *dialRequest) (*empty, error) {
+		return nil, network.ProbeDial(ctx, request.Node)
+	})
+	go p.runLoop(ctx)
+	return p
+}
+
+// GetStall returns the duration of the present fault, or 0.
+func (p *ConnectionProbe) GetStall() time.Duration {
+	if start := p.stallStart.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return 0
+}
+
+func (p *ConnectionProbe) runLoop(ctx context.Context) {
+	startup := wait.Backoff{Initial: tickInterval, Max: probeInterval}
+	for startup.Wait(ctx) {
+		if len(p.network.ChooseConnectedPeers(minProbePeerCount)) == minProbePeerCount {
+			break
+		}
+	}
+	pause := wait.Backoff{Initial: probeInterval, Max: probeInterval}
+	var counts transport.HandshakeCounts
+	// A node that is only slow because of many handshakes completes some in a tick, and adds none.
+	for wait.Sleep(ctx, tickInterval) {
+		if hasDialed, hasAccepted := p.compareHandshakeCounts(counts); !hasDialed || !hasAccepted {
+			p.measureStall(ctx)
+			pause.Wait(ctx)
+		}
+		p.waitForDialProblem(ctx)
+		counts = p.network.GetHandshakeCounts()
+	}
+}
+
+func (p *ConnectionProbe) compareHandshakeCounts(earlier transport.HandshakeCounts) (hasDialed, hasAccepted bool) {
+	counts := p.network.GetHandshakeCounts()
+	return counts.Dialed > earlier.Dialed, counts.Accepted > earlier.Accepted
+}
+
+// waitForDialProblem also tells the other end of this node's dial, because either may be the cause.
+func (p *ConnectionProbe) waitForDialProblem(ctx context.Context) {
+	select {
+	case peer := <-p.network.GetDialProblems():
+		_, _ = requestProbeMethod.Start(p.network.Peer(peer), &empty{}).Wait(tickInterval) // The next problem repeats it.
+	case <-p.requests:
+	case <-ctx.Done():
+	}
+}
+
+// measureStall returns after the first round that does not find the fault.
+func (p *ConnectionProbe) measureStall(ctx context.Context) {
+	defer p.stallStart.Store(nil)
+	start, backoff := time.Now(), wait.Backoff{Initial: tickInterval, Max: probeInterval}
+	for p.findFault(ctx) {
+		p.stallStart.Store(&start)
+		backoff.Wait(ctx)
+	}
+}
+
+// findFault runs one round: this node dials some peers, and each of them dials this node and the
+// next peer. It reports whether one direction fails for this node while most peers reach each other.
+func (p *ConnectionProbe) findFault(ctx context.Context) bool {
+	peers := p.network.ChooseConnectedPeers(maxProbePeerCount)
+	if len(peers) < minProbePeerCount {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeDialTimeout)
+	defer cancel()
+	counts := p.network.GetHandshakeCounts()
+	var dials sync.WaitGroup
+	var inboundCount, betweenPeersCount atomic.Int32
+	requestDial := func(from, to model.NodeID, successCount *atomic.Int32) {
+		_, err := dialMethod.Call(ctx, p.network.Peer(from), &dialRequest{Node: to})
+		if err == nil {
+			successCount.Add(1)
+		}
+	}
+	for index, peer := range peers {
+		dials.Go(func() { _ = p.network.ProbeDial(ctx, peer) }) // The handshake counts show a success.
+		dials.Go(func() { requestDial(peer, p.network.Self(), &inboundCount) })
+		dials.Go(func() { requestDial(peer, peers[(index+1)%len(peers)], &betweenPeersCount) })
+	}
+	dials.Wait()
+	hasDialed, hasAccepted := p.compareHandshakeCounts(counts)
+	isReachable := hasAccepted || inboundCount.Load() > 0
+	return (!hasDialed || !isReachable) && int(betweenPeersCount.Load()) > len(peers)/2
 }

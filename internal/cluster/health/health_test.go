@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,9 +27,12 @@ type testNode struct {
 func startNodes(t *testing.T, count int) (nodes []*testNode) {
 	cluster := &transporttest.Cluster{}
 	for index := range count {
-		node := &testNode{}
+		node, self := &testNode{}, model.NodeID(index+1)
 		node.Monitor = NewMonitor(Config{
-			Network: cluster.StartNetwork(t, model.NodeID(index+1)), Directory: cluster, OnChange: func(bool) {},
+			Network: cluster.StartNetwork(t, self), Directory: cluster, OnChange: func(bool) {},
+			ListPeers: func() []model.NodeID {
+				return slices.DeleteFunc(cluster.ListLiveNodes(), func(peer model.NodeID) bool { return peer == self })
+			},
 			Resources: []Resource{{Name: "disk", GetStall: func() time.Duration { return time.Duration(node.stall.Load()) }}},
 		})
 		nodes = append(nodes, node)
@@ -43,29 +47,51 @@ func (n *testNode) tickWithStall(stall time.Duration) bool {
 	return n.config.Network.GetFault() != nil
 }
 
-func TestMonitor_reportsLoneStallUntilItIsForgotten(t *testing.T) {
+func (n *testNode) tickUntilFaulty(t *testing.T, stall time.Duration) {
+	require.Eventually(t, func() bool { return n.tickWithStall(stall) }, time.Minute, time.Millisecond)
+}
+
+func TestMonitor_endsFaultWithItsStallUnlessItRecurs(t *testing.T) {
 	node := startNodes(t, 5)[0]
 	require.False(t, node.tickWithStall(minFaultStall-tickInterval))
-	require.Eventually(t, func() bool { return node.tickWithStall(minFaultStall) }, time.Minute, time.Millisecond)
-	require.EqualError(t, node.config.Network.GetFault(), "node node1 makes no progress on its disk")
-	for range windowTicks - 1 {
-		require.True(t, node.tickWithStall(0))
+	for range 2 {
+		node.tickUntilFaulty(t, minFaultStall)
+		require.EqualError(t, node.config.Network.GetFault(), "node node1 makes no progress on its disk")
+		require.False(t, node.tickWithStall(0))
+
+		node.tickUntilFaulty(t, minFaultStall)
+		for range windowTicks - 1 {
+			require.True(t, node.tickWithStall(0))
+		}
+		for range windowTicks {
+			require.False(t, node.tickWithStall(0))
+		}
 	}
-	require.False(t, node.tickWithStall(0))
 }
 
 func TestMonitor_toleratesStallThatMostNodesShare(t *testing.T) {
 	nodes := startNodes(t, 5)
-	for stall := tickInterval; stall < maxFaultStall; stall += 10 * tickInterval {
+	for stall := tickInterval; stall < 10*time.Minute; stall += 10 * tickInterval {
 		for index, node := range nodes[:3] {
 			require.False(t, node.tickWithStall(stall/time.Duration(3-index)))
 		}
 	}
 	// The others have just recovered.
+	for range windowTicks - 1 {
+		nodes[0].tickWithStall(0)
+		nodes[1].tickWithStall(0)
+		require.False(t, nodes[2].tickWithStall(10*time.Minute))
+	}
 	nodes[0].tickWithStall(0)
-	nodes[1].tickWithStall(0)
-	require.False(t, nodes[2].tickWithStall(maxFaultStall-tickInterval))
-	require.True(t, nodes[2].tickWithStall(maxFaultStall))
+	nodes[2].tickUntilFaulty(t, 10*time.Minute)
+}
+
+func TestMonitor_toleratesStallIfPeersDoNotAnswer(t *testing.T) {
+	nodes := startNodes(t, 3)
+	nodes[1].config.Network.Close()
+	for range windowTicks {
+		require.False(t, nodes[0].tickWithStall(time.Hour))
+	}
 }
 
 func TestDiskProbe_writesItsFile(t *testing.T) {

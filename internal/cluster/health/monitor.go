@@ -2,17 +2,15 @@
 // does not.
 //
 // A stall is the time for which a resource, such as the disk, has owed a sign of progress.
-// A node is faulty if a stall is long by itself and also beside those of other nodes, so a load
-// that slows every node takes none out of service. Time is counted in ticks: a pause of this
-// process is not a stall. See journal/node-health.md.
+// A node is faulty if a stall is long by itself and also beside those of the nodes that would take
+// over its work, so a symptom that most nodes share takes none out of service, however long it lasts.
+// Time is counted in ticks: a pause of this process is not a stall. See journal/node-health.md.
 package health
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,14 +25,15 @@ import (
 
 const (
 	tickInterval = 250 * time.Millisecond
-	// A stall is a fault from minFaultStall if it is also peerStallFactor times the median of
-	// up to comparedPeerCount other nodes, and from maxFaultStall in any case.
+	// A stall is a fault from minFaultStall if it is also peerStallFactor times the median of the peers.
 	minFaultStall     = 2500 * time.Millisecond
-	maxFaultStall     = 30 * time.Second
 	peerStallFactor   = 4
-	comparedPeerCount = 5
 	comparisonTimeout = 500 * time.Millisecond
-	// windowTicks is how long a stall is remembered, for peers and for the end of a fault.
+	// comparisonTicks separate the comparisons during a stall that the peers share.
+	comparisonTicks = 4
+	// windowTicks is how long a stall is remembered for peers. A fault ends with its stall, so that
+	// the node's groups regain their third voter at once. If the next fault begins within windowTicks,
+	// it ends only after windowTicks without such a stall.
 	windowTicks = 20
 )
 
@@ -59,6 +58,8 @@ type Config struct {
 	Network   *transport.Network
 	Directory model.Directory
 	Resources []Resource
+	// ListPeers returns the other nodes with which this one compares its stalls.
+	ListPeers func() []model.NodeID
 	// OnChange is called when a fault begins or ends, after the network has been told.
 	OnChange func(isHealthy bool)
 }
@@ -70,6 +71,10 @@ type Monitor struct {
 	// windows has the recent stalls of each resource, the newest last.
 	windows  [][]time.Duration
 	isFaulty bool
+	// isRecurring is set if the present fault began within windowTicks of the end of the previous one.
+	isRecurring bool
+	// Before the tick recurrenceEndTick, a new fault is recurring.
+	tick, nextComparisonTick, recurrenceEndTick int
 }
 
 // NewMonitor returns a monitor that answers its peers. It decides nothing before Run.
@@ -88,12 +93,18 @@ func (m *Monitor) Run(ctx context.Context) {
 }
 
 func (m *Monitor) runTick(ctx context.Context) {
+	m.tick++
 	own, stalled := m.measureStalls()
 	switch {
-	case m.isFaulty && own.Recent < minFaultStall:
+	case m.isFaulty && own.Current < minFaultStall && (!m.isRecurring || own.Recent < minFaultStall):
+		m.recurrenceEndTick = m.tick + windowTicks
 		m.setFault("")
-	case !m.isFaulty && own.Current >= minFaultStall && (own.Current >= maxFaultStall || own.Current/peerStallFactor >= m.getPeerStall(ctx)):
-		m.setFault(fmt.Sprintf("node %s makes no progress on its %s", m.config.Directory.GetNodeName(m.config.Network.Self()), stalled))
+	case !m.isFaulty && own.Current >= minFaultStall && m.tick >= m.nextComparisonTick:
+		m.nextComparisonTick = m.tick + comparisonTicks
+		if m.canPeersTakeOver(ctx, own.Current) {
+			m.isRecurring = m.tick < m.recurrenceEndTick
+			m.setFault(fmt.Sprintf("node %s makes no progress on its %s", m.config.Directory.GetNodeName(m.config.Network.Self()), stalled))
+		}
 	}
 }
 
@@ -112,21 +123,15 @@ func (m *Monitor) measureStalls() (own stalls, stalled string) {
 	return own, stalled
 }
 
-// getPeerStall returns the median recent stall of random other nodes. One that does not answer
-// counts as stalled.
-func (m *Monitor) getPeerStall(ctx context.Context) time.Duration {
-	network := m.config.Network
-	peers := slices.DeleteFunc(slices.Clone(m.config.Directory.ListLiveNodes()), func(node model.NodeID) bool { return node == network.Self() })
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	peers = peers[:min(len(peers), comparedPeerCount)]
+// canPeersTakeOver reports whether most peers answer, and have had no recent stall that is
+// comparable to ownStall. A faulty peer does not answer.
+func (m *Monitor) canPeersTakeOver(ctx context.Context, ownStall time.Duration) bool {
+	peers := m.config.ListPeers()
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
 	defer cancel()
-	answers := getStallsMethod.CallEach(ctx, network, peers, &empty{})
-	if len(answers) <= len(peers)/2 {
-		return maxFaultStall
-	}
-	slices.SortFunc(answers, func(a, b stalls) int { return cmp.Compare(a.Recent, b.Recent) })
-	return answers[len(peers)/2].Recent
+	answers := getStallsMethod.CallEach(ctx, m.config.Network, peers, &empty{})
+	healthy := slices.DeleteFunc(answers, func(answer stalls) bool { return answer.Recent > ownStall/peerStallFactor })
+	return len(healthy) > len(peers)/2
 }
 
 func (m *Monitor) setFault(fault string) {

@@ -86,6 +86,26 @@ func (d *Directory) GetNodeName(id model.NodeID) string {
 // ListLiveNodes implements model.Directory. It omits draining nodes, which will stop soon.
 func (d *Directory) ListLiveNodes() []model.NodeID { return d.view.Load().liveNodes }
 
+// ListPeers returns the live nodes that share a shard with this one. If there are none, it returns
+// the live nodes that follow this one in the map, up to substitutePeerCount.
+func (d *Directory) ListPeers() []model.NodeID {
+	const substitutePeerCount = 5
+	view := d.view.Load()
+	isExcluded := func(node model.NodeID) bool { return node == d.self || view.GetNode(node).Liveness != plan.Live }
+	var peers []model.NodeID
+	for _, shard := range view.localShards {
+		peers = append(peers, view.Shards[shard].ListHolders()...)
+	}
+	slices.Sort(peers)
+	peers = slices.DeleteFunc(slices.Compact(peers), isExcluded)
+	if len(peers) > 0 {
+		return peers
+	}
+	index, _ := slices.BinarySearch(view.liveNodes, d.self)
+	peers = slices.DeleteFunc(slices.Concat(view.liveNodes[index:], view.liveNodes[:index]), isExcluded)
+	return peers[:min(len(peers), substitutePeerCount)]
+}
+
 // ResolveAddress returns the peer address of a node.
 func (d *Directory) ResolveAddress(id model.NodeID) (address string, found bool) {
 	identity, found := d.getIdentity(id)

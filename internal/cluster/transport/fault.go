@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -8,22 +9,27 @@ import (
 )
 
 // SetFault makes the node refuse every call and stream, its own included, with an Unavailable
-// error that has IsNodeFault set and the message fault. It also closes the frame connections, which
-// fails the calls and streams of other nodes whose handlers may never return. One-way messages
-// continue. The empty string ends the refusal.
+// error that has IsNodeFault set and the message fault. It also fails the running calls of other
+// nodes, whose handlers may never return, and all running streams. Frame connections stay open,
+// because they may be impossible to replace, and one-way messages continue.
+// The empty string ends the refusal.
 func (n *Network) SetFault(fault string) {
 	if fault == "" {
 		n.mux.refusal.Store(nil)
 		return
 	}
-	if n.mux.refusal.Swap(&status.Error{Code: status.Unavailable, Message: fault, IsNodeFault: true}) != nil {
+	previous := n.mux.refusal.Swap(&status.Error{Code: status.Unavailable, Message: fault, IsNodeFault: true})
+	if previous != nil {
 		return
 	}
+	failure := status.Errorf(status.OutcomeUnknown, "%s", fault)
 	n.mutex.Lock()
 	conns := slices.Collect(maps.Keys(n.conns))
+	n.abortStreams(failure)
+	n.streamLifetime, n.abortStreams = context.WithCancelCause(context.Background())
 	n.mutex.Unlock()
 	for _, conn := range conns {
-		conn.Close()
+		conn.failIncomingCalls(failure)
 	}
 }
 
@@ -35,4 +41,22 @@ func (m *Mux) getRefusal() error {
 		return new(*refusal)
 	}
 	return nil
+}
+
+// getStreamLifetime returns a context that ends when the next fault begins.
+func (n *Network) getStreamLifetime() context.Context {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.streamLifetime
+}
+
+// failIncomingCalls answers the running calls with failure. Their callers ignore later responses.
+func (c *Conn) failIncomingCalls(failure error) {
+	c.mutex.Lock()
+	incoming := maps.Clone(c.incoming)
+	c.mutex.Unlock()
+	for callID, cancel := range incoming {
+		c.enqueueControl(frameHeader{kind: kindError, callID: callID}, truncateError(failure))
+		cancel()
+	}
 }

@@ -70,25 +70,35 @@ func (n *Network) dialStream(ctx context.Context, _, _ string) (net.Conn, error)
 		client, server := net.Pipe()
 		return client, n.streams.serveConnection(server)
 	}
+	target := n.getPeer(to.node)
+	// Otherwise each stream over a silent link would wait for the timeout of its own handshake.
+	if failureTime := target.streamFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < suspicionPeriod {
+		if stream, _, err := n.dialAnyRelay(ctx, to.node, protocolHTTP); err == nil {
+			return stream, nil
+		}
+	}
 	stream, err := n.dial(ctx, to, protocolHTTP)
 	if err == nil {
 		return stream, nil
 	}
 	// The frame connection may be one that only the other node can open.
 	if stream, _, relayErr := n.dialAnyRelay(ctx, to.node, protocolHTTP); relayErr == nil {
+		target.streamFailureTime.Store(new(time.Now()))
 		return stream, nil
 	}
 	return nil, status.Errorf(status.Unavailable, "connect to node %d: %v", to.node, err)
 }
 
 // serveStream closes the request's connection if the caller becomes silent, because a handler
-// that cannot write holds buffers that other callers need.
+// that cannot write holds buffers that other callers need. So does the start of a fault.
 func (n *Network) serveStream(w http.ResponseWriter, request *http.Request) {
+	lifetime := n.getStreamLifetime()
 	if err := n.GetFault(); err != nil {
 		WriteError(w, err)
 		return
 	}
 	if stream, isRemote := request.Context().Value(connKey{}).(*socket.SecureConn); isRemote {
+		defer context.AfterFunc(lifetime, func() { stream.Close() })()
 		caller, _ := parseHostName(stream.ConnectionState().PeerCertificates[0].Subject.CommonName) // An unknown caller has no connection.
 		if conn, start := n.getPeer(caller).newest.Load(), time.Now(); conn.isOpen() {
 			conn.addStreams(1)
@@ -138,7 +148,8 @@ func (n *Network) DoHTTP(to model.NodeID, request *http.Request) (*http.Response
 	return response, nil
 }
 
-// streamWatch ends ctx when the frame connection to a node fails, or when stall fires.
+// streamWatch ends ctx when the frame connection to a node fails, when a fault of this node begins,
+// or when stall fires.
 type streamWatch struct {
 	ctx   context.Context
 	stall *time.Timer
@@ -165,10 +176,13 @@ func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamW
 	}
 	if conn := route.conn; conn != nil {
 		stop := context.AfterFunc(conn.lifetime, func() { fail(context.Cause(conn.lifetime)) })
+		lifetime := n.getStreamLifetime()
+		stopAbort := context.AfterFunc(lifetime, func() { fail(context.Cause(lifetime)) })
 		conn.addStreams(1)
 		watch.release = sync.OnceFunc(func() {
 			conn.addStreams(-1)
 			stop()
+			stopAbort()
 			cancel(nil)
 		})
 	}

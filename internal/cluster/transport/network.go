@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,6 @@ import (
 )
 
 const (
-	connectTimeout    = 1500 * time.Millisecond
 	keepAliveInterval = 30 * time.Second
 	// retransmitTimeout closes a frame connection whose bytes stay unacknowledged.
 	// Otherwise TCP's exponential backoff would delay messages long after a partition ends.
@@ -56,8 +56,15 @@ type Network struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
+	handshakeSlots             chan struct{}
+	dialProblems               chan model.NodeID
+	dialedCount, acceptedCount atomic.Uint64
+
 	mutex sync.Mutex
 	conns map[*Conn]struct{} // nil after Close
+	// streamLifetime is ended and replaced when a fault begins.
+	streamLifetime context.Context
+	abortStreams   context.CancelCauseFunc
 }
 
 // NewNetwork binds config.ListenAddress. Connections are accepted after Serve.
@@ -78,8 +85,10 @@ func NewNetwork(config Config) (*Network, error) {
 	}
 	n := &Network{
 		config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{},
-		relayDials: rate.NewLimiter(relayDialsPerSecond, relayDialsPerSecond),
+		relayDials: rate.NewLimiter(relayDialsPerSecond, relayDialBurst), dialProblems: make(chan model.NodeID, 1),
+		handshakeSlots: make(chan struct{}, runnableHandshakesPerCore*runtime.GOMAXPROCS(0)),
 	}
+	n.streamLifetime, n.abortStreams = context.WithCancelCause(context.Background())
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.streams = newStreamService(n)
 	return n, nil
@@ -122,14 +131,14 @@ func (n *Network) Peer(node model.NodeID) Endpoint {
 
 // Seed returns the endpoint of whichever cluster member listens on address.
 func (n *Network) Seed(address string) Endpoint {
-	found, _ := n.peers.LoadOrStore(address, &peer{network: n, seedAddress: address})
+	found, _ := n.peers.LoadOrStore(address, &peer{network: n, seedAddress: address, redialBackoff: seedRedialBackoff})
 	return found.(*peer)
 }
 
 func (n *Network) getPeer(node model.NodeID) *peer {
 	found, ok := n.peers.Load(node)
 	if !ok {
-		found, _ = n.peers.LoadOrStore(node, &peer{network: n, id: node})
+		found, _ = n.peers.LoadOrStore(node, &peer{network: n, id: node, redialBackoff: redialBackoff, relayBackoff: relayBackoff})
 	}
 	return found.(*peer)
 }
@@ -180,44 +189,6 @@ func (n *Network) startConn(conn *Conn, stream *socket.SecureConn, remote model.
 	})
 }
 
-// destination is the node that listens on seedAddress if that is set, and otherwise node.
-type destination struct {
-	node        model.NodeID
-	seedAddress string
-	// relay is 0 for a direct connection.
-	relay model.NodeID
-}
-
-// dial returns an authenticated connection. It verifies the id of any node but a seed.
-func (n *Network) dial(ctx context.Context, to destination, protocol string) (*socket.SecureConn, error) {
-	config := n.tlsConfig.Clone()
-	config.NextProtos, config.ServerName, config.VerifyConnection = []string{protocol}, clusterHostName, n.verifyPeerVersion
-	if to.seedAddress == "" {
-		config.ServerName = formatHostName(to.node)
-	}
-	conn, err := n.openSocket(ctx, to)
-	if err != nil {
-		return nil, err
-	}
-	stream, _, err := performHandshake(ctx, conn, config, tls.Client)
-	return stream, err
-}
-
-func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, error) {
-	if to.relay != 0 {
-		return n.openTunnel(ctx, to.relay, to.node)
-	}
-	address := to.seedAddress
-	if address == "" {
-		var ok bool
-		if address, ok = n.config.Resolve(to.node); !ok {
-			return nil, errors.New("address is unknown")
-		}
-	}
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
-	return dialer.DialContext(ctx, "tcp", address)
-}
-
 // verifyPeerVersion keeps a release that cannot read the cluster's formats from voting, copying
 // data or routing requests, whatever its data directory holds.
 func (n *Network) verifyPeerVersion(state tls.ConnectionState) error {
@@ -254,9 +225,13 @@ func (n *Network) acceptConnections() {
 }
 
 func (n *Network) admitConnection(accepted net.Conn) error {
-	stream, state, err := performHandshake(n.lifetime, accepted, n.tlsConfig, tls.Server)
+	stream, err := n.secureAccepted(accepted)
 	if err != nil {
 		return err
+	}
+	state := stream.ConnectionState()
+	if state.ServerName != clusterHostName {
+		n.acceptedCount.Add(1)
 	}
 	// A caller that dials a seed is admitted, so that placement can tell it why it must stop.
 	if err := n.verifyPeerVersion(state); err != nil && state.ServerName != clusterHostName {
@@ -285,7 +260,8 @@ func (n *Network) admitConnection(accepted net.Conn) error {
 	defer source.mutex.Unlock()
 	n.startConn(conn, stream, remote)
 	source.newest.Store(conn)
-	if source.relayInterval = 0; state.NegotiatedProtocol != protocolRelayedFrames {
+	source.resetRelayBackoffLocked()
+	if state.NegotiatedProtocol != protocolRelayedFrames {
 		source.accepted = conn
 	}
 	return nil

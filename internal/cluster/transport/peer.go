@@ -8,16 +8,16 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 const (
-	// redialInterval is the least time from the start of a failed dial to the next one.
-	redialInterval = 50 * time.Millisecond
 	// Calls wait for a dial until dialWait after its start, or only until probeWait if the
 	// peer has timed out within suspicionPeriod. The dial itself continues.
 	dialWait        = minSilentTicks * watchdogInterval
@@ -29,6 +29,16 @@ const (
 // dial to a node that has not timed out recently. The node may only be slow, so a caller
 // with no alternative can retry; the dial's own timeouts bound such retries.
 var ErrConnecting = status.Errorf(status.Unavailable, "connection is not established yet")
+
+// ErrRefused is wrapped by the Unavailable error of a call to a node whose machine answers that no
+// process listens on its address.
+var ErrRefused = status.Errorf(status.Unavailable, "no process accepts connections")
+
+// The delay from the start of one dial to the start of the next. The callers of a seed back off themselves.
+var (
+	redialBackoff     = wait.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}
+	seedRedialBackoff = wait.Backoff{Initial: redialBackoff.Initial, Max: redialBackoff.Initial}
+)
 
 var lastLinkNumber atomic.Uint64
 
@@ -67,11 +77,16 @@ type peer struct {
 	// newest is the connection that either node has established last.
 	newest    atomic.Pointer[Conn]
 	relayDial atomic.Pointer[relayDial]
+	// streamFailureTime is when a relay last provided a stream connection whose own dial had failed.
+	streamFailureTime atomic.Pointer[time.Time]
 
-	mutex         sync.Mutex
-	accepted      *Conn
-	relayInterval time.Duration
+	mutex                           sync.Mutex
+	accepted                        *Conn
+	redialBackoff, relayBackoff     wait.Backoff
+	nextDialTime, nextRelayDialTime time.Time
 }
+
+func (p *peer) isConnected() bool { return p.current.Load().isUsable() || p.newest.Load().isOpen() }
 
 func (p *peer) call(ctx context.Context, method methodSpec, request message, newResponse func() message) (message, error) {
 	current, err := p.waitForLink(ctx)
@@ -103,6 +118,9 @@ func (p *peer) waitForLink(ctx context.Context) (*link, error) {
 	if p.id == 0 {
 		return nil, status.Errorf(status.Unavailable, "connect to seed %s: %v", p.seedAddress, cause)
 	}
+	if errors.Is(cause, syscall.ECONNREFUSED) {
+		return nil, fmt.Errorf("connect to node %d: %w: %w", p.id, ErrRefused, cause)
+	}
 	return nil, status.Errorf(status.Unavailable, "connect to node %d: %v", p.id, cause)
 }
 
@@ -128,14 +146,19 @@ func (p *peer) getLink() *link {
 	isSuspected := current != nil && current.conn.hasTimedOutSince(time.Now().Add(-suspicionPeriod))
 	wasEstablished := current != nil && current.established.Load()
 	if wasEstablished {
-		p.relayInterval = 0
+		p.resetRelayBackoffLocked()
+	}
+	if wasEstablished && time.Since(current.dialStart) > redialBackoff.Max { // A peer may accept and close each connection.
+		p.redialBackoff.Reset()
+		p.nextDialTime = time.Time{}
 	}
 	switch {
 	// After a timeout, accepted may take the same route and need as long to fail. It is used only if a
 	// new dial does not succeed either: the peer does not dial again while accepted answers its pings.
 	case p.accepted.isOpen() && (!wasEstablished || !isSuspected):
 		current = newEstablishedLink(p.accepted, 0)
-	case current == nil || time.Since(current.dialStart) >= redialInterval:
+	case time.Now().After(p.nextDialTime):
+		p.nextDialTime = time.Now().Add(p.redialBackoff.NextDelay())
 		if isSuspected || current != nil && current.relay != 0 {
 			p.startRelayDialLocked()
 		}
@@ -155,9 +178,12 @@ func (p *peer) startDial(isSuspected bool) *link {
 	}
 	go func() {
 		defer close(next.dialEnded)
-		defer time.AfterFunc(relayDelay, p.startRelayDial).Stop()
+		// A peer that has accepted the socket is reachable, and a relay would only add to its handshakes.
+		relayTimer := time.AfterFunc(relayDelay, p.startRelayDial)
+		defer relayTimer.Stop()
 		defer time.AfterFunc(dialWait, func() { p.preferAccepted(next) }).Stop()
-		stream, err := p.network.dial(next.conn.lifetime, destination{node: p.id, seedAddress: p.seedAddress}, protocolFrames)
+		to := destination{node: p.id, seedAddress: p.seedAddress}
+		stream, err := p.network.dialWithProgress(next.conn.lifetime, to, protocolFrames, func() { relayTimer.Stop() })
 		if err != nil {
 			failedDials.Inc()
 			next.conn.closeWithCause(err)
@@ -166,6 +192,7 @@ func (p *peer) startDial(isSuspected bool) *link {
 		}
 		p.startConn(next.conn, stream)
 		next.established.Store(true)
+		p.cancelRelayDial()
 	}()
 	return next
 }

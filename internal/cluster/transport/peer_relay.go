@@ -11,26 +11,36 @@ import (
 )
 
 const (
-	// relayDelay is how long a direct dial runs alone if nothing suggests that the link is down.
+	// relayDelay is how long a direct dial waits for its TCP connection before relays are tried too.
 	relayDelay = dialWait / 2
-	// The interval between two relay dials to one node, and between two tests of the direct link,
-	// doubles with each failure. A dead node thus costs each caller one handshake every few seconds.
-	minRelayInterval = 250 * time.Millisecond
-	maxRelayInterval = 8 * time.Second
-	// relayDialsPerSecond bounds the handshakes that relays add when every dial of a node is slow.
-	relayDialsPerSecond = 32
+	// relayDialsPerSecond and relayDialBurst bound the handshakes that relays add when many dials of a node fail.
+	relayDialsPerSecond = 8
+	relayDialBurst      = 16
 	// drainInterval separates the checks of whether a replaced connection is still in use.
 	drainInterval = time.Second
 )
 
+// relayBackoff spaces the relay dials to one node. A dead node costs each caller one every few seconds.
+var relayBackoff = wait.Backoff{Initial: 250 * time.Millisecond, Max: 8 * time.Second}
+
 // relayDial is an attempt to reach a peer through a third node.
 type relayDial struct {
-	start time.Time
-	ended chan struct{}
+	start  time.Time
+	ended  chan struct{}
+	cancel context.CancelFunc
 }
 
-func doubleRelayInterval(interval time.Duration) time.Duration {
-	return min(max(2*interval, minRelayInterval), maxRelayInterval)
+func (p *peer) resetRelayBackoffLocked() {
+	p.relayBackoff.Reset()
+	if last := p.relayDial.Load(); last != nil {
+		p.nextRelayDialTime = last.start.Add(relayBackoff.Initial)
+	}
+}
+
+func (p *peer) cancelRelayDial() {
+	if last := p.relayDial.Load(); last != nil {
+		last.cancel()
+	}
 }
 
 func (p *peer) startRelayDial() {
@@ -41,19 +51,20 @@ func (p *peer) startRelayDial() {
 
 // startRelayDialLocked does nothing if the peer is connected, or attempts are too frequent.
 func (p *peer) startRelayDialLocked() {
-	last := p.relayDial.Load()
-	if p.id == 0 || p.current.Load().isUsable() || last != nil && time.Since(last.start) < max(p.relayInterval, minRelayInterval) {
+	if p.id == 0 || p.current.Load().isUsable() || time.Now().Before(p.nextRelayDialTime) {
 		return
 	}
 	if !p.network.relayDials.Allow() {
 		return
 	}
-	next := &relayDial{start: time.Now(), ended: make(chan struct{})}
-	p.relayInterval = doubleRelayInterval(p.relayInterval)
+	ctx, cancel := context.WithCancel(p.network.lifetime)
+	next := &relayDial{start: time.Now(), ended: make(chan struct{}), cancel: cancel}
+	p.nextRelayDialTime = next.start.Add(p.relayBackoff.NextDelay())
 	p.relayDial.Store(next)
 	go func() {
 		defer close(next.ended)
-		stream, relay, err := p.network.dialAnyRelay(p.network.lifetime, p.id, protocolRelayedFrames)
+		defer cancel()
+		stream, relay, err := p.network.dialAnyRelay(ctx, p.id, protocolRelayedFrames)
 		if err != nil {
 			return
 		}
@@ -102,7 +113,8 @@ func (p *peer) returnToDirectLink(relayed *link) {
 	defer relayedPeers.Dec()
 	slog.Warn("peer is reachable only through a relay", "peer_id", p.id, "relay_id", relayed.relay)
 	lifetime := relayed.conn.lifetime
-	for interval := drainInterval; wait.Sleep(lifetime, interval); interval = doubleRelayInterval(interval) {
+	backoff := wait.Backoff{Initial: drainInterval, Max: relayBackoff.Max}
+	for backoff.Wait(lifetime) {
 		if stream, err := p.network.dial(lifetime, destination{node: p.id}, protocolFrames); err == nil {
 			p.replaceLink(p.startLink(stream, 0), func(current *link) bool { return current == relayed })
 			slog.Info("peer is reachable directly again", "peer_id", p.id)

@@ -134,6 +134,9 @@ func (c *Conn) addIncoming(callID uint64, cancel context.CancelFunc) error {
 	if c.closed {
 		return status.Errorf(status.Unavailable, "connection is closed")
 	}
+	if err := c.mux.getRefusal(); err != nil { // failIncomingCalls may have run since findHandler.
+		return err
+	}
 	if len(c.incoming) >= maxIncomingCalls {
 		return status.Errorf(status.Overloaded, "connection has %d running calls", maxIncomingCalls)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"gitfleet/internal/model"
@@ -28,17 +29,17 @@ const (
 
 var errNoRelay = errors.New("no other node is connected")
 
-// chooseRelays returns random nodes other than target that have a direct connection to this one.
-func (n *Network) chooseRelays(target model.NodeID) (relays []model.NodeID) {
+// ChooseConnectedPeers returns up to maxCount random nodes that have a direct connection to this one.
+func (n *Network) ChooseConnectedPeers(maxCount int, excluded ...model.NodeID) (nodes []model.NodeID) {
 	for _, value := range n.peers.Range {
-		if p := value.(*peer); p.id != 0 && p.id != target {
+		if p := value.(*peer); p.id != 0 && !slices.Contains(excluded, p.id) {
 			if current := p.current.Load(); current.isUsable() && current.relay == 0 {
-				relays = append(relays, p.id)
+				nodes = append(nodes, p.id)
 			}
 		}
 	}
-	rand.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
-	return relays[:min(len(relays), relayCandidateCount)]
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:min(len(nodes), maxCount)]
 }
 
 // dialAnyRelay returns the first connection to target that a relay provides.
@@ -50,7 +51,7 @@ func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protoco
 		relay  model.NodeID
 		err    error
 	}
-	relays, results := n.chooseRelays(target), make(chan result)
+	relays, results := n.ChooseConnectedPeers(relayCandidateCount, target), make(chan result)
 	for _, relay := range relays {
 		go func() {
 			stream, err := n.dial(ctx, destination{node: target, relay: relay}, protocol)
@@ -75,18 +76,6 @@ func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protoco
 		}
 	}
 	return last.stream, last.relay, last.err
-}
-
-// DialSelf opens and closes a connection to this node through a relay. That needs one dial by this
-// node and one by the relay. isConclusive is false if too few nodes are connected to tell a fault
-// of this node from one of a link.
-func (n *Network) DialSelf(ctx context.Context) (isConclusive bool, err error) {
-	isConclusive = len(n.chooseRelays(n.config.Self)) == relayCandidateCount
-	stream, _, err := n.dialAnyRelay(ctx, n.config.Self, protocolHTTP)
-	if err == nil {
-		stream.Close()
-	}
-	return isConclusive, err
 }
 
 // openTunnel returns a TCP connection whose bytes relay exchanges with the peer port of target.
@@ -117,8 +106,10 @@ func (n *Network) serveRelay(stream *socket.SecureConn) {
 	if _, err := io.ReadFull(stream, target[:]); err != nil {
 		return
 	}
-	outgoing, err := n.openSocket(n.lifetime, destination{node: model.NodeID(binary.BigEndian.Uint64(target[:]))})
+	to := destination{node: model.NodeID(binary.BigEndian.Uint64(target[:]))}
+	outgoing, err := n.openSocket(n.lifetime, to)
 	if err != nil {
+		n.reportDialProblem(to)
 		return
 	}
 	defer outgoing.Close()

@@ -21,8 +21,6 @@ import (
 type triangle struct {
 	caller, target, relay *transport.Network
 	directAddress         atomic.Pointer[string]
-	// relayedAddress, if not nil, is where the relay finds node 2.
-	relayedAddress atomic.Pointer[string]
 	// relayDialCount counts the relay's lookups of node 2.
 	relayDialCount atomic.Int32
 }
@@ -35,9 +33,6 @@ func startTriangle(t *testing.T) *triangle {
 				return *nodes.directAddress.Load(), true
 			} else if node == 2 {
 				nodes.relayDialCount.Add(1)
-				if address := nodes.relayedAddress.Load(); address != nil {
-					return *address, true
-				}
 			}
 			return networks[node].Address(), true
 		}
@@ -158,6 +153,10 @@ func TestNetwork_SetFault_failsRunningCallsAndRefusesNewOnes(t *testing.T) {
 	nodes.target.OnMessage(func(model.NodeID, []byte) { hasMessage.Store(true) })
 	result, _ := startBlockedCall(t.Context(), nodes.caller, nodes.target)
 
+	// Only the established connection can carry what follows.
+	nodes.requireStream(t)
+	nodes.relay.Close()
+	nodes.directAddress.Store(new(startResettingListener(t)))
 	nodes.target.SetFault("disk hangs")
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(<-result))
 	require.Eventually(t, func() bool {
@@ -174,6 +173,53 @@ func TestNetwork_SetFault_failsRunningCallsAndRefusesNewOnes(t *testing.T) {
 	require.NoError(t, callEcho(t, nodes.caller.Peer(2)))
 }
 
+func TestNetwork_SetFault_failsRunningStreamsOfBothDirections(t *testing.T) {
+	for _, isServerFaulty := range []bool{true, false} {
+		_, client, server := startPair(t)
+		server.HandleHTTP("/stream", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.(http.Flusher).Flush()
+			<-r.Context().Done()
+		}))
+		waitUntilReachable(t, client.Peer(2))
+		response, err := postBody(t, client, 2, "/stream", "")
+		require.NoError(t, err)
+		if isServerFaulty {
+			server.SetFault("disk hangs")
+		} else {
+			client.SetFault("disk hangs")
+		}
+		_, err = io.ReadAll(response.Body)
+		require.Error(t, err)
+		require.NoError(t, response.Body.Close())
+	}
+}
+
+func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {
+	t.Parallel()
+	nodes := startTriangle(t)
+	address, pause := startProxy(t, nodes.target.Address())
+	nodes.directAddress.Store(&address)
+	pause.Lock()
+	err := callEcho(t, nodes.caller.Peer(2))
+	pause.Unlock()
+	require.ErrorIs(t, err, transport.ErrConnecting)
+	waitUntilReachable(t, nodes.caller.Peer(2))
+	require.Zero(t, nodes.relayDialCount.Load())
+}
+
+func TestNetwork_redialsDeadNodeRarely(t *testing.T) {
+	t.Parallel()
+	nodes := startTriangle(t)
+	nodes.target.Close()
+	nodes.caller.Close()
+	start := time.Now()
+	for range 300 {
+		require.Error(t, callEcho(t, nodes.relay.Peer(2)))
+		time.Sleep(10 * time.Millisecond)
+	}
+	require.LessOrEqual(t, float64(nodes.relayDialCount.Load()), 6+1.5*time.Since(start).Seconds())
+}
+
 func TestMethod_WithTimeout_endsUnansweredCall(t *testing.T) {
 	t.Parallel()
 	_, client, server := startPair(t)
@@ -185,20 +231,4 @@ func TestMethod_WithTimeout_endsUnansweredCall(t *testing.T) {
 	_, err := blockMethod.WithTimeout(time.Millisecond).Call(t.Context(), client.Peer(2), &model.Segment{})
 	require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
 	require.NoError(t, callEcho(t, client.Peer(2)))
-}
-
-func TestNetwork_DialSelf_failsOnlyIfNoRelayCanDial(t *testing.T) {
-	nodes := startTriangle(t)
-	nodes.directAddress.Store(new(startResettingListener(t)))
-	waitUntilReachable(t, nodes.target.Peer(1))
-	requireResult := func(isExpectedConclusive, isExpectedFailure bool) {
-		isConclusive, err := nodes.target.DialSelf(t.Context())
-		require.Equal(t, isExpectedConclusive, isConclusive)
-		require.Equal(t, isExpectedFailure, err != nil, "error %v", err)
-	}
-	requireResult(false, true)
-	waitUntilReachable(t, nodes.target.Peer(3))
-	requireResult(true, false)
-	nodes.relayedAddress.Store(nodes.directAddress.Load())
-	requireResult(true, true)
 }

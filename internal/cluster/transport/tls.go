@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -11,13 +10,11 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"math/big"
-	"net"
 	"strconv"
 	"strings"
 	"time"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/socket"
 )
 
 const (
@@ -29,8 +26,7 @@ const (
 	// calls on such a connection, because its streams would not know the relay.
 	protocolRelayedFrames = "gitfleet-relayed-frames/1"
 	// clusterHostName is in every certificate. It is the expected name of a seed, whose id is unknown.
-	clusterHostName  = "gitfleet.invalid"
-	handshakeTimeout = 5 * time.Second
+	clusterHostName = "gitfleet.invalid"
 )
 
 // certificateTime replaces the clock in certificate checks, so clock jumps have no effect.
@@ -106,18 +102,4 @@ func newTLSConfig(secret []byte, self model.NodeID) (*tls.Config, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
-}
-
-// performHandshake secures conn as the side that newSide (tls.Client or tls.Server)
-// selects. It closes conn on failure.
-func performHandshake(ctx context.Context, conn net.Conn, config *tls.Config,
-	newSide func(net.Conn, *tls.Config) *tls.Conn) (*socket.SecureConn, tls.ConnectionState, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	side := socket.Secure(socket.Wrap(conn), config, newSide)
-	if err := side.HandshakeContext(ctx); err != nil {
-		conn.Close()
-		return nil, tls.ConnectionState{}, fmt.Errorf("TLS handshake with %s: %w", conn.RemoteAddr(), err)
-	}
-	return side, side.ConnectionState(), nil
 }

@@ -199,3 +199,12 @@ func (s *Conn) HasUnreadBytes() bool {
 	_ = s.raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
 	return count > 0
 }
+
+// IsClosedByPeer reports whether the other end has ended its output or reset the connection.
+func (s *Conn) IsClosedByPeer() bool {
+	readyCount := 0
+	_ = s.raw.Control(func(descriptor uintptr) { // The next Read fails too if this does.
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+	})
+	return readyCount > 0
+}

@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/socket"
+)
+
+const connectTimeout = 1500 * time.Millisecond
+
+// destination is the node that listens on seedAddress if that is set, and otherwise node.
+type destination struct {
+	node        model.NodeID
+	seedAddress string
+	// relay is 0 for a direct connection.
+	relay model.NodeID
+}
+
+func (d destination) isDirectToMember() bool { return d.seedAddress == "" && d.relay == 0 }
+
+// dial returns an authenticated connection. It verifies the id of any node but a seed.
+func (n *Network) dial(ctx context.Context, to destination, protocol string) (*socket.SecureConn, error) {
+	return n.dialWithProgress(ctx, to, protocol, func() {})
+}
+
+// dialWithProgress is dial with a call of onConnect before the handshake.
+func (n *Network) dialWithProgress(ctx context.Context, to destination, protocol string, onConnect func()) (stream *socket.SecureConn, err error) {
+	defer time.AfterFunc(relayDelay, func() { n.reportDialProblem(to) }).Stop()
+	conn, err := n.openSocket(ctx, to)
+	if err == nil {
+		onConnect()
+		stream, err = n.authenticateSocket(ctx, conn, to, protocol)
+	}
+	if err != nil && ctx.Err() == nil {
+		n.reportDialProblem(to)
+	}
+	return stream, err
+}
+
+// ProbeDial opens and closes a direct connection to node. Its failure is not among GetDialProblems.
+func (n *Network) ProbeDial(ctx context.Context, node model.NodeID) error {
+	conn, err := n.openSocket(ctx, destination{node: node})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = n.authenticateSocket(ctx, conn, destination{node: node}, protocolHTTP)
+	return err
+}
+
+// GetDialProblems returns a channel of the connected nodes to which a dial has failed or is slow.
+// It omits those that occur while an earlier one has not been received.
+func (n *Network) GetDialProblems() <-chan model.NodeID { return n.dialProblems }
+
+func (n *Network) reportDialProblem(to destination) {
+	if to.isDirectToMember() && n.getPeer(to.node).isConnected() {
+		select {
+		case n.dialProblems <- to.node:
+		default:
+		}
+	}
+}
+
+func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, error) {
+	if to.relay != 0 {
+		return n.openTunnel(ctx, to.relay, to.node)
+	}
+	address := to.seedAddress
+	if address == "" {
+		var ok bool
+		if address, ok = n.config.Resolve(to.node); !ok {
+			return nil, errors.New("address is unknown")
+		}
+	}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveInterval}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func (n *Network) authenticateSocket(ctx context.Context, conn net.Conn, to destination, protocol string) (*socket.SecureConn, error) {
+	config := n.tlsConfig.Clone()
+	config.NextProtos, config.ServerName, config.VerifyConnection = []string{protocol}, clusterHostName, n.verifyPeerVersion
+	if to.seedAddress == "" {
+		config.ServerName = formatHostName(to.node)
+	}
+	stream, err := n.secureDialed(ctx, conn, config)
+	if err == nil && to.isDirectToMember() {
+		n.dialedCount.Add(1)
+	}
+	return stream, err
+}
