@@ -1,0 +1,64 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/status"
+)
+
+func TestChangeMembership_allowsOneChangeAtATime(t *testing.T) {
+	g, leader, second, third := startThreeVoters(t)
+	learner := g.addLearner()
+	g.blockLinks(leader, second, third)
+	leader.changeRole(Promote, learner).requirePending("no voter is reachable")
+	leader.changeRole(RemoveReplica, third).requireCode(status.Unavailable)
+}
+
+func TestChangeMembership_promotesOnlyACaughtUpLearner(t *testing.T) {
+	g, leader, _, _ := startThreeVoters(t)
+	learner := g.addLearner()
+	learner.isSyncPaused = true
+	leader.proposeValue("a").requireSuccess()
+	g.runTicks(2 * HeartbeatTicks)
+	require.NotContains(t, leader.GetStatus().CaughtUp, learner.id)
+	leader.changeRole(Promote, learner).requireCode(status.Unavailable)
+	learner.isSyncPaused = false
+	g.runUntilIdle()
+	leader.changeRole(Promote, learner).requireSuccess()
+}
+
+func TestChangeMembership_admitsNoEntryWhileTwoVotersBecomeThreeOrBack(t *testing.T) {
+	g := startGroup(t, 2)
+	leader, second, third := g.nodes[0], g.nodes[1], g.addLearner()
+	for _, change := range []MembershipChange{Promote, RemoveReplica} {
+		second.isSyncPaused = true
+		pending := leader.changeRole(change, third)
+		leader.proposeValue("a").requireCode(status.NotLeader)
+		second.isSyncPaused = false
+		g.runUntilIdle()
+		pending.requireSuccess()
+	}
+}
+
+func TestChangeMembership_toTwoVotersIsStoredByBoth(t *testing.T) {
+	for slowIndex := range 2 {
+		g, leader, _, departing := startThreeVoters(t)
+		g.nodes[slowIndex].isSyncPaused = true
+		change := leader.changeRole(RemoveReplica, departing)
+		change.requirePending("one of the remaining voters has not synced")
+		g.nodes[slowIndex].isSyncPaused = false
+		g.runUntilIdle()
+		change.requireSuccess()
+	}
+}
+
+func TestDemotion_keepsTwoVoters(t *testing.T) {
+	g, leader, second, third := startThreeVoters(t)
+	for _, unhealthy := range []*testNode{third, second} {
+		unhealthy.node.SetHealthy(false)
+		g.runTicks(longTicks)
+		require.Len(t, leader.GetStatus().Voters, 2)
+	}
+}
