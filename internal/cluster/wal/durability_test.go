@@ -1,0 +1,72 @@
+package wal
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/storage/durable/durabletest"
+)
+
+func TestLog_Sync_isDurableInOpenNewAndRecycledSegments(t *testing.T) {
+	fullSegment := strings.Repeat("x", testSegmentBytes)
+	for _, earlierBatches := range [][]string{nil, {"a"}, {fullSegment, fullSegment}} {
+		durabletest.RequireDurableOrError(t, func(directory string) func() error {
+			log := openLog(t, directory)
+			t.Cleanup(func() { require.NoError(t, log.Close()) })
+			for _, record := range earlierBatches {
+				log.Truncate(log.writeBatch(t, record)[0].Offset)
+			}
+			require.NoError(t, log.ReleaseSegments())
+			return func() error {
+				location := log.Append(nil, []byte("record"))
+				offset, err := log.Sync()
+				_, end := log.GetRange()
+				require.Equal(t, end, offset)
+				require.Equal(t, err == nil, offset == location.GetEnd())
+				return err
+			}
+		})
+	}
+}
+
+func TestLog_Sync_reportsOnlyTheBatchThatItWrote(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	written := log.Append(nil, []byte("a"))
+	log.takeBatch()
+	log.Append(nil, []byte("appended during the sync"))
+	offset, err := log.Sync()
+	require.NoError(t, err)
+	require.Equal(t, written.GetEnd(), offset)
+	log.requireReplay(t, "a", 0)
+}
+
+// The process that wrote the records may have been killed before its sync.
+func TestOpen_syncsWhatItReplays(t *testing.T) {
+	source := openLog(t, t.TempDir())
+	source.writeBatch(t, "a")
+	require.NoError(t, source.Close())
+	durabletest.RequireDurableOrError(t, func(parent string) func() error {
+		return func() error {
+			directory := filepath.Join(parent, "log")
+			require.NoError(t, os.CopyFS(directory, os.DirFS(source.directory)))
+			log, err := Open(Config{Directory: directory, OnRecord: func(Location, []byte) error { return nil }})
+			if err != nil {
+				return err
+			}
+			return log.Close()
+		}
+	})
+}
+
+func TestLog_Read_verifiesTheChecksum(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	location := log.writeBatch(t, "record")[0]
+	log.damageRecord(t, location)
+	_, err := log.Read(location)
+	require.ErrorIs(t, errors.Join(err, log.Close()), ErrCorrupt)
+}

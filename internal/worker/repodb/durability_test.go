@@ -1,0 +1,42 @@
+package repodb
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/storage/durable/durabletest"
+)
+
+func TestDatabase_everyWriteIsDurable(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		storedSeq uint64
+		write     func(h *history) error
+	}{
+		"first checkpoint": {0, func(h *history) error { return h.checkpoint(1, 2) }},
+		"later checkpoint": {1, func(h *history) error { return h.checkpoint(2, 2) }},
+		"preserve":         {0, func(h *history) error { return PreserveEffects(h.directory, h.newRequest(2, 2)) }},
+		"append": {1, func(h *history) error {
+			_, err := AppendEffects(h.directory, h.newRequest(2, 2))
+			return err
+		}},
+		"create with journal": {1, func(h *history) error {
+			require.NoError(h.t, Remove(h.directory, h.repo))
+			_, err := CreateWithJournal(h.directory, h.newRequest(1, 2))
+			return errors.Join(err, durable.SyncDirectory(GetShardDirectory(h.directory, h.repo.Shard())))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			durabletest.RequireDurableOrError(t, func(directory string) func() error {
+				h := newHistory(t, 1, 2, 100, 20)
+				h.directory = directory
+				if testCase.storedSeq > 0 {
+					require.NoError(t, h.checkpoint(1, testCase.storedSeq))
+				}
+				return func() error { return testCase.write(h) }
+			})
+		})
+	}
+}
