@@ -38,21 +38,11 @@ func TestGroup_reportsNoSuccessWhenTheCallerStopsWaiting(t *testing.T) {
 	var codes []status.Code
 	leader.host.executor.submitAndWait(func() {
 		_, err := leader.ConfirmLeadership(ctx)
-		for _, err := range []error{err, leader.host.ConfirmLeaderships(ctx, []*Group{leader}), leader.StoreMembership(ctx), leader.Checkpoint(ctx)} {
+		for _, err := range []error{err, leader.StoreMembership(ctx), leader.Checkpoint(ctx)} {
 			codes = append(codes, status.GetCode(err))
 		}
 	})
-	require.Equal(t, []status.Code{status.Unavailable, status.Unavailable, status.OutcomeUnknown, status.OutcomeUnknown}, codes)
-}
-
-func TestHost_ConfirmLeaderships_needsEveryGroup(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 2, 1, testCheckpointBytes)
-	require.NoError(t, c.hosts[1].Bootstrap(2, []model.NodeID{1}))
-	confirmed, _ := c.waitForLeader(2)
-	c.requireCompleteState(1)
-	c.stopNode(2)
-	require.Error(t, c.hosts[1].ConfirmLeaderships(t.Context(), []*Group{confirmed, c.hosts[1].GetGroup(testShard)}))
+	require.Equal(t, []status.Code{status.Unavailable, status.OutcomeUnknown, status.OutcomeUnknown}, codes)
 }
 
 var errCheckpointFailed = errors.New("the checkpoint failed")

@@ -1,0 +1,225 @@
+package owner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker"
+)
+
+// testCluster runs the owners, replicas and workers of several nodes in this process, without
+// gateways or placement. It is their model.Directory. A shard has one or two voters, so that a
+// busy machine cannot cause a demotion.
+type testCluster struct {
+	transporttest.Cluster
+	t *testing.T
+	// voters has the voters of shard 1, shard 2 and so on.
+	voters [][]model.NodeID
+}
+
+func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
+	return &testCluster{t: t, voters: voters}
+}
+
+func (c *testCluster) GetShardCount() int { return len(c.voters) }
+
+func (c *testCluster) GetReplicas(shard model.ShardID) []model.NodeID {
+	if shard == model.SystemShard {
+		return nil
+	}
+	return c.voters[shard-1]
+}
+
+type testNode struct {
+	*Service
+	t         *testing.T
+	directory string
+	network   *transport.Network
+	extents   *filestore.Store
+	host      *multiraft.Host
+	workerMux *transport.Mux
+	stop      func()
+}
+
+// startSingleOwner returns the only replica of the only shard.
+func startSingleOwner(t *testing.T) *testNode {
+	n := newTestCluster(t, []model.NodeID{1}).startNode(1)
+	n.waitForLeader(1)
+	return n
+}
+
+// startTwoReplicas returns the voters of the only shard.
+func startTwoReplicas(t *testing.T) (owner, follower *testNode) {
+	c := newTestCluster(t, []model.NodeID{1, 2})
+	owner, follower = c.startNode(1), c.startNode(2)
+	owner.takeLeadership(follower)
+	return owner, follower
+}
+
+// startTwoShards returns the only replicas of shard 1 and of shard 2.
+func startTwoShards(t *testing.T) (first, second leader) {
+	c := newTestCluster(t, []model.NodeID{1}, []model.NodeID{2})
+	firstNode, secondNode := c.startNode(1), c.startNode(2)
+	return firstNode.waitForLeader(1), secondNode.waitForLeader(2)
+}
+
+func (c *testCluster) startNode(id model.NodeID) *testNode {
+	n := c.startNodeWithoutMethods(id)
+	n.config.Replicas.RegisterMethods(n.workerMux)
+	n.RegisterMethods(n.host)
+	return n
+}
+
+// startNodeWithoutMethods returns a node that takes part in Raft. The test handles the calls to it.
+func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
+	t := c.t
+	n := &testNode{t: t, directory: t.TempDir(), network: c.StartNetwork(t, id), workerMux: transport.NewMux()}
+	var err error
+	n.extents, err = filestore.Open(filepath.Join(n.directory, "blobs"), n.network, c)
+	require.NoError(t, err)
+	chunks, err := chunkcache.Open(chunkcache.Config{Directory: filepath.Join(n.directory, "cache"), Store: n.extents, Network: n.network, Nodes: c})
+	require.NoError(t, err)
+	chunks.RegisterWorkerMethods(n.workerMux)
+	workers, err := worker.NewPool(worker.Config{
+		DataDirectory: n.directory, ExtentDirectories: chunks.GetWriterDirectories(), Mux: n.workerMux, Counts: worker.ComputeCounts(8<<30, 2, 1, 0),
+	})
+	require.NoError(t, err)
+	disk := diskspace.NewMonitor(n.directory)
+	replicas, err := replica.Open(replica.Config{DataDirectory: n.directory, Network: n.network, Directory: c, Workers: workers, Extents: n.extents, Disk: disk})
+	require.NoError(t, err)
+	n.Service = NewService(Config{Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk})
+	// The log is in memory, because a stalled disk would move the leadership.
+	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")
+	require.NoError(t, err)
+	n.host, err = multiraft.Open(multiraft.Config{Directory: logDirectory, Network: n.network, OpenStateMachine: n.OpenShard, GetReplicas: c.GetReplicas})
+	require.NoError(t, err)
+	n.stop = sync.OnceFunc(func() {
+		n.network.Close()
+		require.NoError(t, n.host.Close())
+		require.NoError(t, replicas.Close())
+		workers.Close()
+		chunks.Close()
+		n.extents.Close()
+		require.NoError(t, os.RemoveAll(logDirectory))
+	})
+	t.Cleanup(n.stop)
+	require.NoError(t, n.host.Start())
+	for index, voters := range c.voters {
+		if slices.Contains(voters, id) {
+			require.NoError(t, n.host.Bootstrap(model.ShardID(index+1), voters))
+		}
+	}
+	return n
+}
+
+func (n *testNode) waitForLeader(shard model.ShardID) (l leader) {
+	waitUntil(n.t, func() bool {
+		var err error
+		l, err = n.findLeader(func(int) model.ShardID { return shard })
+		return err == nil
+	})
+	return l
+}
+
+// takeLeadership returns once n leads shard 1, whose other voter is other.
+func (n *testNode) takeLeadership(other *testNode) leader {
+	waitUntil(n.t, func() bool {
+		return other.host.GetGroup(1).TransferLeadership(n.t.Context(), n.network.Self()) == nil
+	})
+	return n.waitForLeader(1)
+}
+
+// callNode calls a method of n once, as a router would.
+func callNode[Q, R any](n *testNode, method transport.Method[Q, R], request *Q) (*R, error) {
+	return method.Call(n.t.Context(), n.network.Mux(), request)
+}
+
+func requireCall[Q, R any](n *testNode, method transport.Method[Q, R], request *Q) *R {
+	n.t.Helper()
+	response, err := callNode(n, method, request)
+	require.NoError(n.t, err)
+	return response
+}
+
+func getCallCode[Q, R any](n *testNode, method transport.Method[Q, R], request *Q) status.Code {
+	_, err := callNode(n, method, request)
+	return status.GetCode(err)
+}
+
+func requireCommand(t *testing.T, l leader, command catalog.Command) catalog.Outcome {
+	t.Helper()
+	outcome, err := l.propose(&command)
+	require.NoError(t, err)
+	return outcome
+}
+
+func queryCatalog[T any](t *testing.T, l leader, query func(*catalog.Catalog) T) T {
+	result, err := replica.QueryCatalog(l.replica, query)
+	require.NoError(t, err)
+	return result
+}
+
+func newAttempt() model.Attempt { return model.Attempt{Nonce: rand.Uint64()} }
+
+func newCreateCall(name string) *shardapi.CreateCall {
+	return &shardapi.CreateCall{Attempt: newAttempt(), Request: shardapi.CreateRequest{Target: shardapi.Target{Name: name}, DefaultBranch: "main"}}
+}
+
+func (n *testNode) createTarget(name string) shardapi.Target {
+	requireCall(n, shardapi.Create, newCreateCall(name))
+	return shardapi.Target{Name: name, ID: n.getState(shardapi.Target{Name: name}).ID}
+}
+
+func (n *testNode) getState(target shardapi.Target) *model.RepoState {
+	return &requireCall(n, shardapi.Get, &target).State
+}
+
+// newPushCall moves the branch main from parent, which may be zero, to a new commit. Its pack has
+// extraObjectCount further blobs.
+func newPushCall(target shardapi.Target, parent object.ID, extraObjectCount int) *shardapi.PushCall {
+	var builder gittest.PackBuilder
+	for range extraObjectCount {
+		builder.AddObject(object.TypeBlob, fmt.Append(nil, rand.Uint64()))
+	}
+	update := model.RefUpdate{Name: "refs/heads/main", Old: parent, New: builder.AddCommit(fmt.Append(nil, rand.Uint64()), parent)}
+	return &shardapi.PushCall{Attempt: newAttempt(), Request: shardapi.PushRequest{Target: target, Updates: []model.RefUpdate{update}, Pack: builder.Encode()}}
+}
+
+func (n *testNode) pushCommit(target shardapi.Target, parent object.ID) object.ID {
+	n.t.Helper()
+	call := newPushCall(target, parent, 0)
+	require.Empty(n.t, requireCall(n, shardapi.Push, call).Result)
+	return call.Request.Updates[0].New
+}
+
+func (n *testNode) readTip(target shardapi.Target) object.ID {
+	n.t.Helper()
+	return requireCall(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target}).Advertisement.Refs.Refs[0].ID
+}
+
+// runCheckpoint saves shard 1 once n has applied what owner has.
+func (n *testNode) runCheckpoint(owner *testNode) error {
+	group, index := n.host.GetGroup(1), owner.host.GetGroup(1).GetStatus().Applied
+	waitUntil(n.t, func() bool { return group.GetStatus().Applied >= index })
+	return group.Checkpoint(n.t.Context())
+}

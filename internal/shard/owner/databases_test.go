@@ -1,0 +1,162 @@
+package owner
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/chunkcache"
+	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/layer"
+	"gitfleet/internal/worker/repodb"
+)
+
+// These tests are of package replica. They are here because an owner has to write the data.
+
+func (n *testNode) getReplica() *replica.Replica {
+	opened, err := n.getShard(1)
+	require.NoError(n.t, err)
+	return opened.replica
+}
+
+// requireDurableDatabases checks that write has synced the databases before it stores catalog rows.
+func (n *testNode) requireDurableDatabases(write func() error) {
+	n.t.Helper()
+	durabletest.RequireDurable(n.t, filepath.Join(n.directory, "repos"), write, filepath.Join(n.directory, "catalog"))
+}
+
+func (n *testNode) damageDatabase(target shardapi.Target) {
+	require.NoError(n.t, os.Truncate(repodb.GetPath(n.directory, target.ID), 200))
+}
+
+// startWithStoredRepository returns two replicas whose databases have one push.
+func startWithStoredRepository(t *testing.T) (owner, follower *testNode, target shardapi.Target, tip object.ID) {
+	owner, follower = startTwoReplicas(t)
+	target = owner.createTarget("a/stored")
+	tip = owner.pushCommit(target, object.ID{})
+	require.NoError(t, owner.runCheckpoint(owner))
+	require.NoError(t, follower.runCheckpoint(owner))
+	return owner, follower, target, tip
+}
+
+func TestCheckpoint_syncsDatabasesBeforeItStoresTheCatalog(t *testing.T) {
+	n := startSingleOwner(t)
+	for _, repositoryCount := range []int{1, 40} { // A large checkpoint creates databases without a worker.
+		for index := range repositoryCount {
+			n.pushCommit(n.createTarget(fmt.Sprint("a/", repositoryCount, "-", index)), object.ID{})
+		}
+		if repositoryCount == 1 {
+			require.NoError(t, n.runCheckpoint(n))
+		}
+	}
+	n.requireDurableDatabases(func() error { return n.runCheckpoint(n) })
+
+	target, position := shardapi.Target{Name: "a/1-0"}, n.getReplica().GetCheckpoint()
+	tip := n.pushCommit(target, n.readTip(target))
+	restore := durabletest.FailSyncs(t, repodb.GetPath(n.directory, n.getState(target).ID))
+	require.Error(t, n.runCheckpoint(n))
+	restore()
+	require.Equal(t, position, n.getReplica().GetCheckpoint())
+	n.pushCommit(target, tip)
+	require.NoError(t, n.runCheckpoint(n))
+	require.NoError(t, repodb.Verify(n.directory, n.getState(target).GetSnapshot()))
+}
+
+func TestRepair_durablyReplacesADamagedDatabase(t *testing.T) {
+	owner, follower, target, _ := startWithStoredRepository(t)
+	follower.damageDatabase(target)
+	version := owner.getState(target).GetSnapshot()
+	follower.requireDurableDatabases(func() error {
+		_, err := follower.ExportRetainedLayer(t.Context(), version, new(layer.Layer))
+		return err
+	})
+	require.NoError(t, repodb.Verify(follower.directory, version))
+}
+
+func TestRepair_keepsTheLogWhileAnUnreachableReplicaMayHaveTheDatabase(t *testing.T) {
+	t.Parallel()
+	owner, follower, target, tip := startWithStoredRepository(t)
+	owner.pushCommit(target, tip)
+	owner.damageDatabase(target)
+	follower.network.SetFault("the node is faulty")
+	require.Error(t, owner.runCheckpoint(owner))
+	follower.network.SetFault("")
+	waitUntil(t, func() bool { return owner.host.GetGroup(1).Checkpoint(t.Context()) == nil })
+	require.NoError(t, repodb.Verify(owner.directory, model.Snapshot{Repo: target.ID, Seq: 2}))
+}
+
+func TestFetchSnapshot_durablyCopiesEveryDatabaseOrFails(t *testing.T) {
+	owner, follower, outdated, tip := startWithStoredRepository(t)
+	missing := owner.createTarget("a/missing")
+	owner.pushCommit(missing, object.ID{})
+	owner.pushCommit(outdated, tip)
+	versions := []model.Snapshot{owner.getState(outdated).GetSnapshot(), owner.getState(missing).GetSnapshot()}
+	fork := newCreateCall("a/fork")
+	fork.Request.Parent = &missing
+	requireCall(owner, shardapi.Create, fork)
+	requireCall(owner, shardapi.Delete, &shardapi.ChangeCall{Attempt: newAttempt(), Target: missing})
+	require.NoError(t, owner.runCheckpoint(owner))
+	fetchSnapshot := func() error {
+		_, _, err := follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+		return err
+	}
+	follower.requireDurableDatabases(fetchSnapshot)
+	for _, version := range versions {
+		require.NoError(t, repodb.Verify(follower.directory, version))
+	}
+
+	// An earlier process has written this file and was killed before its sync.
+	path := repodb.GetPath(follower.directory, missing.ID)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	follower.requireDurableDatabases(func() error {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		return fetchSnapshot()
+	})
+
+	require.NoError(t, os.Remove(path))
+	durabletest.FailSyncs(t, filepath.Dir(path))
+	require.Error(t, fetchSnapshot())
+}
+
+func TestRepair_neverCopiesADamagedDatabase(t *testing.T) {
+	t.Parallel()
+	owner, follower, target, _ := startWithStoredRepository(t)
+	owner.damageDatabase(target)
+	path := repodb.GetPath(follower.directory, target.ID)
+	require.NoError(t, os.Remove(path))
+	_, err := follower.ExportRetainedLayer(t.Context(), owner.getState(target).GetSnapshot(), new(layer.Layer))
+	require.Equal(t, status.Unavailable, status.GetCode(err))
+	require.NoFileExists(t, path)
+}
+
+// A forced recovery lets a sequence number name another effect.
+func TestReplica_servesNoDataOfAnotherEffectWithTheSameSeq(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	target := n.createTarget("a/b")
+	push := newPushCall(target, object.ID{}, 3000)
+	require.Greater(t, len(push.Request.Pack), model.MaxInlinePackBytes)
+	requireCall(n, shardapi.Push, push)
+	for range 2 { // The effect is first in the log, and then in the database.
+		for _, isSameEffect := range []bool{true, false} {
+			version := n.getState(target).GetSnapshot()
+			if !isSameEffect {
+				version.EffectID ^= 1 << 32
+			}
+			_, err := n.ExportRetainedLayer(t.Context(), version, new(layer.Layer))
+			require.Equal(t, isSameEffect, err == nil, "%v", err)
+			_, err = callNode(n, chunkcache.ReadRows, &chunkcache.RowsRequest{Extent: model.NewRowExtent(version, 0, int64(len(push.Request.Pack))), End: 100})
+			require.Equal(t, isSameEffect, err == nil, "%v", err)
+		}
+		require.NoError(t, n.runCheckpoint(n))
+	}
+}

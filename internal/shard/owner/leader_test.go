@@ -1,0 +1,182 @@
+package owner
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+// The owner believes for another second that it leads. A refusal such as NotFound is an answer too.
+func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	n, follower := startTwoReplicas(t)
+	target, absent := n.createTarget("a/present"), shardapi.Target{Name: "a/absent"}
+	parent := n.pushCommit(target, object.ID{})
+	tip := n.pushCommit(target, parent)
+	empty, contended := n.createTarget("a/empty"), n.createTarget("a/contended")
+	n.pushCommit(contended, object.ID{})
+	fetch := &shardapi.FetchCall{Target: target, Body: []byte("0032want " + tip.String() + "\n00000032have " + parent.String() + "\n0009done\n")}
+	listRefs := &shardapi.FetchCall{Target: target, ProtocolV2: true, Body: []byte("0014command=ls-refs\n0000")}
+	requireCall(n, shardapi.Fetch, fetch)
+	requireCall(n, shardapi.Fetch, listRefs)
+	l := n.waitForLeader(1)
+	ctx, cancel := context.WithCancel(t.Context())
+
+	follower.stop()
+	var calls sync.WaitGroup
+	for name, call := range map[string]func() status.Code{
+		"get":        func() status.Code { return getCallCode(n, shardapi.Get, &target) },
+		"get absent": func() status.Code { return getCallCode(n, shardapi.Get, &absent) },
+		"placement":  func() status.Code { return getCallCode(n, shardapi.GetPlacement, &target) },
+		"advertise":  func() status.Code { return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target}) },
+		"advertise for push": func() status.Code {
+			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: true})
+		},
+		"capabilities of absent": func() status.Code {
+			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: absent, ProtocolVersion: 2})
+		},
+		"fetch":   func() status.Code { return getCallCode(n, shardapi.Fetch, fetch) },
+		"ls-refs": func() status.Code { return getCallCode(n, shardapi.Fetch, listRefs) },
+		"events":  func() status.Code { return getCallCode(n, shardapi.ReadEvents, &shardapi.EventsCall{Target: target}) },
+		"list": func() status.Code {
+			return getCallCode(n, shardapi.List, &shardapi.ListCall{Shards: []model.ShardID{1}, Limit: 9})
+		},
+		"idempotency record": func() status.Code {
+			return getCallCode(n, shardapi.IdempotencyRecord, &shardapi.IdempotencyRecordCall{})
+		},
+		"create existing":    func() status.Code { return getCallCode(n, shardapi.Create, newCreateCall(target.Name)) },
+		"update absent":      func() status.Code { return getCallCode(n, shardapi.Update, &shardapi.ChangeCall{Target: absent}) },
+		"delete absent":      func() status.Code { return getCallCode(n, shardapi.Delete, &shardapi.ChangeCall{Target: absent}) },
+		"push":               func() status.Code { return getCallCode(n, shardapi.Push, newPushCall(empty, object.ID{}, 0)) },
+		"push to absent":     func() status.Code { return getCallCode(n, shardapi.Push, newPushCall(absent, object.ID{}, 0)) },
+		"push that is stale": func() status.Code { return getCallCode(n, shardapi.Push, newPushCall(contended, object.ID{}, 0)) },
+		"resolve": func() status.Code {
+			return getCallCode(n, shardapi.Resolve, &shardapi.ResolveCall{Shard: 1, Attempt: newAttempt()})
+		},
+		"resolve later base": func() status.Code {
+			return getCallCode(n, shardapi.Resolve, &shardapi.ResolveCall{Shard: 1, Attempt: model.Attempt{BaseIndex: 999}})
+		},
+		"revoke": func() status.Code {
+			return getCallCode(n, shardapi.RevokeToken, &shardapi.RevokeCall{Shard: 1, Token: model.NewTokenID(1)})
+		},
+		"check fork":   func() status.Code { return getCallCode(n, checkForkMethod, &checkForkCall{Fork: model.NewRepoID(1)}) },
+		"recovery":     func() status.Code { return getCallCode(n, getRecoveryMethod, &shardCall{Shard: 1}) },
+		"revocations":  func() status.Code { return getCallCode(n, listRevocationsMethod, &revocationsCall{Shard: 1}) },
+		"claim pins":   func() status.Code { return getCallCode(n, claimPinsMethod, &claimPinsCall{Shard: 1, Recovered: 2}) },
+		"restore pins": func() status.Code { return getCallCode(n, restorePinsMethod, &restorePinsCall{Shard: 1}) },
+		"content": func() status.Code {
+			_, err := n.router.RequestContent(ctx, absent, "/log", nil)
+			return status.GetCode(err)
+		},
+	} {
+		calls.Go(func() {
+			assert.Contains(t, []status.Code{status.NotLeader, status.Unavailable, status.OutcomeUnknown}, call(), name)
+		})
+	}
+	_, err := n.ExportRetainedLayer(t.Context(), model.Snapshot{Repo: target.ID, Seq: 9}, new(layer.Layer))
+	assert.Equal(t, status.Unavailable, status.GetCode(err), "a later leader may have that version")
+	waitUntil(t, l.hasTermEnded)
+	cancel()
+	calls.Wait()
+}
+
+func TestOwner_usesNothingOfAnEarlierTerm(t *testing.T) {
+	t.Parallel()
+	first, second := startTwoReplicas(t)
+	target, formerLeader := first.createTarget("a/b"), first.waitForLeader(1)
+	tip := first.pushCommit(target, first.pushCommit(target, object.ID{}))
+	require.Equal(t, tip, first.readTip(target))
+	second.takeLeadership(first)
+	tip = second.pushCommit(target, tip)
+	first.takeLeadership(second)
+
+	require.Equal(t, tip, first.readTip(target))
+	require.Empty(t, first.recentPushes.listPushes(first.getState(target)))
+	_, err := formerLeader.propose(&catalog.Command{Delete: &target.ID})
+	require.Equal(t, status.NotLeader, status.GetCode(err))
+}
+
+func TestOwner_checksIdentityAndRevocationInEveryRequest(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	target, revoked := n.createTarget("a/b"), model.NewTokenID(1)
+	requireCall(n, shardapi.RevokeToken, &shardapi.RevokeCall{Shard: 1, Token: revoked})
+	l, pending := n.waitForLeader(1), model.NewRepoID(1)
+	l.shard.activeForks.Store(pending, nil)
+	requireCommand(t, l, catalog.Command{Create: &model.Repository{State: model.RepoState{ID: pending}, Name: "a/pending", Phase: model.PendingFork}})
+	for _, testCase := range []struct {
+		target   shardapi.Target
+		expected status.Code
+	}{
+		{shardapi.Target{Name: target.Name, TokenID: revoked}, status.Unauthenticated},
+		{shardapi.Target{Name: target.Name, TokenRepo: model.NewRepoID(1)}, status.Forbidden},
+		{shardapi.Target{Name: target.Name, ID: model.NewRepoID(1)}, status.NotFound},
+		{shardapi.Target{Name: "a/pending"}, status.NotFound},
+	} {
+		refused := testCase.target
+		for index, code := range []status.Code{
+			getCallCode(n, shardapi.Get, &refused),
+			getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: refused}),
+			getCallCode(n, shardapi.Fetch, &shardapi.FetchCall{Target: refused}),
+			getCallCode(n, shardapi.ReadEvents, &shardapi.EventsCall{Target: refused}),
+			getCallCode(n, shardapi.Push, newPushCall(refused, object.ID{}, 0)),
+			getCallCode(n, shardapi.Upload, n.spoolPack(newPushCall(refused, object.ID{}, 0))),
+			getCallCode(n, shardapi.Update, &shardapi.ChangeCall{Attempt: newAttempt(), Target: refused}),
+			getCallCode(n, shardapi.Delete, &shardapi.ChangeCall{Attempt: newAttempt(), Target: refused}),
+		} {
+			require.Equal(t, testCase.expected, code, "call %d for %+v", index, refused)
+		}
+	}
+	create := newCreateCall("a/new")
+	create.Request.Target.TokenID = revoked
+	require.Equal(t, status.Unauthenticated, getCallCode(n, shardapi.Create, create))
+	require.Equal(t, status.Unauthenticated, getCallCode(n, shardapi.List, &shardapi.ListCall{Shards: []model.ShardID{1}, Limit: 9, Token: revoked}))
+}
+
+func TestExpiry_followsTheClocksOfAMajority(t *testing.T) {
+	t.Parallel()
+	for name, offset := range map[string]time.Duration{"behind": -time.Hour, "ahead": time.Hour, "silent": 0} {
+		t.Run("follower is "+name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, []model.NodeID{1, 2})
+			n, follower := c.startNode(1), c.startNodeWithoutMethods(2)
+			if offset != 0 {
+				clockMethod.Handle(follower.network.Mux(), func(context.Context, *actorapi.Empty) (*unixMilliseconds, error) {
+					return new(unixMilliseconds(time.Now().Add(offset).UnixMilli())), nil
+				})
+			}
+			l := n.takeLeadership(follower)
+			waitUntil(t, func() bool { return offset == 0 || l.readClock().earliest != 0 })
+
+			// Only one of the two clocks has passed this time.
+			expiresAt := time.Now().Add(offset/2 - time.Minute).UnixMilli()
+			requireCommand(t, l, catalog.Command{Create: &model.Repository{State: model.RepoState{ID: model.NewRepoID(1)}, Name: "a/b", ExpiresAt: expiresAt}})
+			requireCommand(t, l, catalog.Command{Create: &model.Repository{State: model.RepoState{ID: model.NewRepoID(1)}, Name: "a/expired", ExpiresAt: 1}})
+			_, err := l.expireRows()
+			require.NoError(t, err)
+			n.getState(shardapi.Target{Name: "a/b"})
+
+			create := newCreateCall("a/ttl")
+			create.Request.TTLSeconds = 600
+			if offset == 0 {
+				require.Equal(t, status.Unavailable, getCallCode(n, shardapi.Create, create))
+				return
+			}
+			minExpiry := time.Now().Add(max(offset, 0) + 599*time.Second).UnixMilli()
+			requireCall(n, shardapi.Create, create)
+			require.Greater(t, requireCall(n, shardapi.Get, &create.Request.Target).ExpiresAt, minExpiry)
+		})
+	}
+}
