@@ -22,7 +22,9 @@ const directCallConcurrency = 64
 type broadcast[Request, Response any] struct {
 	method transport.Method[broadcastCall, broadcastResponse]
 	// callShard must not modify request.
-	callShard      func(ctx context.Context, leader transport.Endpoint, shard model.ShardID, request *Request) (*Response, error)
+	callShard func(ctx context.Context, leader transport.Endpoint, shard model.ShardID, request *Request) (*Response, error)
+	// callBatch, if not nil, is a cheaper way to call several shards of one leader. After its failure they are called separately.
+	callBatch      func(ctx context.Context, leader transport.Endpoint, shards []model.ShardID, request *Request) (*Response, error)
 	mergeResponses func(request *Request, responses []Response) Response
 }
 
@@ -97,7 +99,14 @@ type broadcastRun[Request, Response any] struct {
 
 // callTree returns when every shard of tree, whose root is this node, has answered or failed.
 func (run *broadcastRun[Request, Response]) callTree(ctx context.Context, tree *subtree) {
+	defer run.calls.Wait()
 	run.startChildCalls(ctx, tree)
+	if run.callBatch != nil {
+		if response, err := run.callBatch(ctx, run.network.Mux(), tree.Shards, run.request); err == nil {
+			run.recordResult(response)
+			return
+		}
+	}
 	for _, shard := range tree.Shards {
 		run.calls.Go(func() {
 			response, err := run.callShard(ctx, run.network.Mux(), shard, run.request)
@@ -108,7 +117,6 @@ func (run *broadcastRun[Request, Response]) callTree(ctx context.Context, tree *
 			run.recordResult(response)
 		})
 	}
-	run.calls.Wait()
 }
 
 // startChildCalls calls the children of a child that fails in its place.

@@ -24,6 +24,11 @@ var listBroadcast = broadcast[listRound, shardapi.Repositories]{
 		call.Shards = []model.ShardID{shard}
 		return shardapi.List.Call(ctx, leader, &call)
 	},
+	callBatch: func(ctx context.Context, leader transport.Endpoint, shards []model.ShardID, round *listRound) (*shardapi.Repositories, error) {
+		call := round.Call
+		call.Shards = shards
+		return shardapi.ListEachShard.Call(ctx, leader, &call)
+	},
 	mergeResponses: mergePages,
 }
 

@@ -3,18 +3,54 @@ package owner
 import (
 	"context"
 
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
-func (l leader) listRepositories(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
-	if len(call.Shards) != 1 {
-		// A gateway of release 679e562 then calls each shard separately.
-		return nil, status.Errorf(status.Unavailable, "a list call names %d shards, expected 1", len(call.Shards))
+func (s *Service) handleListCalls(host *multiraft.Host) {
+	mux := s.config.Network.Mux()
+	shardapi.ListEachShard.Handle(mux, func(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+		return s.listRepositories(ctx, host, call)
+	})
+	shardapi.List.Handle(mux, func(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+		if len(call.Shards) != 1 {
+			// A gateway of release 679e562 then calls each shard separately.
+			return nil, status.Errorf(status.Unavailable, "a list call names %d shards, expected 1", len(call.Shards))
+		}
+		return s.listRepositories(ctx, host, call)
+	})
+}
+
+// listRepositories concatenates the pages of the shards of call. It fails unless this node leads them all.
+func (s *Service) listRepositories(ctx context.Context, host *multiraft.Host, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+	leaders := make([]leader, len(call.Shards))
+	groups := make([]*multiraft.Group, len(call.Shards))
+	for index, shard := range call.Shards {
+		l, err := s.findLeader(func(int) model.ShardID { return shard })
+		if err != nil {
+			return nil, err
+		}
+		leaders[index], groups[index] = l, l.group
 	}
-	var page shardapi.Repositories
-	return &page, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+	if err := host.ConfirmLeaderships(ctx, groups); err != nil {
+		return nil, err
+	}
+	var repositories shardapi.Repositories
+	for _, l := range leaders {
+		page, err := l.readPage(call)
+		if err != nil {
+			return nil, err
+		}
+		repositories = append(repositories, page...)
+	}
+	return &repositories, nil
+}
+
+func (l leader) readPage(call *shardapi.ListCall) (page shardapi.Repositories, err error) {
+	err = l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		for repository := range c.ListByLabels(call.Labels, call.Prefix, call.AfterName) {
 			page = append(page, repository)
 			if len(page) >= call.Limit {
@@ -23,4 +59,5 @@ func (l leader) listRepositories(ctx context.Context, call *shardapi.ListCall) (
 		}
 		return checkToken(c, call.Token)
 	})
+	return page, err
 }

@@ -93,7 +93,6 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.Create, leader.createRepository)
 	handleOnLeader(s, shardapi.Get, leader.readRepository)
 	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)
-	handleOnLeader(s, shardapi.List, leader.listRepositories)
 	handleOnLeader(s, shardapi.Update, leader.updateRepository)
 	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
 	handleOnLeader(s, shardapi.Restore, leader.restoreRepository)
@@ -120,6 +119,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	network := s.config.Network
 	shardapi.GetTermReport.HandleInline(network.Mux(), func(call *shardapi.TermReportCall) *model.TermReport { return new(host.GetTermReport(call.Shard)) })
 	router.HandleBroadcasts(network)
+	s.handleListCalls(host)
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	clockMethod.Handle(network.Mux(), readWallClock)
 	network.HandleHTTP("POST "+shardapi.ContentPath, transport.StreamHandler(s.serveContent))

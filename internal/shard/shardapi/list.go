@@ -1,6 +1,12 @@
 package shardapi
 
-import "gitfleet/internal/model"
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+)
+
+// ListEachShard concatenates what List returns for each of the shards, which have the same leader.
+var ListEachShard = transport.NewMethod[ListCall, Repositories](144).WithTimeout(transport.ShortTimeout)
 
 // ListRequest selects, in name order, up to Limit repositories whose name starts with Prefix and
 // sorts after AfterName.
