@@ -226,7 +226,7 @@ func (n *node) startReplication() (err error) {
 	}
 	n.placement = placement.Start(placement.Config{
 		Identity: n.identity, Seeds: n.config.Seeds, Directory: n.directory, Network: n.network, Host: n.host, Receiver: receiver,
-		Shards: n.replicas, GuardMembership: n.owner.GuardMembership,
+		Shards: n.replicas, Copies: n.owner,
 		GracePeriod: n.config.GracePeriod, MaxMovesPerNode: n.config.MaxMoves, OnRejected: n.reportFailure,
 	})
 	n.closers = append(n.closers, n.placement.Close)

@@ -79,13 +79,14 @@ var faults = map[string]func(*harness){
 	"all-disks-stall":     (*harness).stallAllDisks,
 	"pause-all":           (*harness).pauseAllNodes,
 	"restart-half":        (*harness).restartHalf,
+	"sole-pack-holder":    (*harness).stopSolePackHolder,
 	"combined":            (*harness).combineFaults,
 }
 
 var shortSchedule = []string{
 	"kill-owner", "deposed-owner", "kill-workers", "interrupt-huge-push", "old-disk", "kill-all", "corrupt-databases", "empty-disk",
 	"force-recover", "link-down", "hung-workers", "hung-disk",
-	"remove-after-loss", "low-disk-space", "all-dials-fail",
+	"remove-after-loss", "sole-pack-holder", "low-disk-space", "all-dials-fail",
 }
 
 func (h *harness) buildSchedule() (schedule []string) {

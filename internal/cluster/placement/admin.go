@@ -84,7 +84,8 @@ func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) err
 
 // ForceRecover makes the reachable replicas of a leaderless shard continue without the others,
 // and returns once they have a leader. Writes that only the unreachable replicas had are lost.
-// It refuses a shard that has a leader, or that will elect one because every replica answers.
+// Of a shard that has a leader, it gives up the extents that no reachable replica holds. It refuses
+// if there is none, or if the shard will elect a leader because every replica answers.
 func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	ctx = context.WithoutCancel(ctx)
 	view := s.getMap()
@@ -94,6 +95,9 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	holders := view.Shards[shard].ListHolders()
 	survivors := s.observeNodes(ctx, view.Map, holders).replicas[shard]
 	switch leader := findLeader(survivors); {
+	case leader != nil && !leader.HasAllExtents:
+		_, err := callLeader(ctx, s, shard, acceptExtentLossMethod, s.newReplicaRequest(shard))
+		return err
 	case leader != nil:
 		return status.Errorf(status.Conflict, "shard %d has the leader %s and needs no recovery", shard, s.Directory.GetNodeName(leader.Node))
 	case len(survivors) == len(holders):
@@ -109,17 +113,31 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	return s.waitForRecovery(ctx, view, shard)
 }
 
-// waitForRecovery returns once shard has a leader again.
+// waitForRecovery returns once shard has a leader again, and requires no extent that only an unreachable replica has.
 func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard model.ShardID) error {
-	return retryDuringElection(ctx, func(ctx context.Context) (err error) {
-		if findLeader(s.observeNodes(ctx, view.Map, view.Shards[shard].ListHolders()).replicas[shard]) == nil {
-			return status.Errorf(status.OutcomeUnknown, "the recovery of shard %d is still running", shard)
-		}
-		if shard == model.SystemShard {
-			_, err = callLeader(ctx, s, shard, beginEpochMethod, &empty{})
+	return retryDuringElection(ctx, func(attemptContext context.Context) (err error) {
+		leader := findLeader(s.observeNodes(attemptContext, view.Map, view.Shards[shard].ListHolders()).replicas[shard])
+		switch {
+		case leader == nil:
+			err = status.Errorf(status.OutcomeUnknown, "the recovery of shard %d is still running", shard)
+		case shard == model.SystemShard:
+			_, err = callLeader(attemptContext, s, shard, beginEpochMethod, &empty{})
+		case !leader.HasAllExtents:
+			_, err = acceptExtentLossMethod.Call(ctx, s.Network.Peer(leader.Node), s.newReplicaRequest(shard))
+			if status.GetCode(err) == status.Conflict {
+				return nil
+			}
 		}
 		return err
 	})
+}
+
+func (s *Service) handleAcceptExtentLoss(ctx context.Context, request *replicaRequest) (*empty, error) {
+	lostCount, err := s.Copies.AcceptExtentLoss(ctx, request.Shard)
+	if err == nil && lostCount == 0 {
+		return nil, status.Errorf(status.Conflict, "shard %d has the leader %s, which is copying its missing packs, and needs no recovery", request.Shard, s.Identity.Name)
+	}
+	return &empty{}, err
 }
 
 func (s *Service) handleForceRecover(ctx context.Context, request *replicaRequest) (*empty, error) {

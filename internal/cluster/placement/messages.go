@@ -26,8 +26,11 @@ var (
 	recreateReplicaMethod = transport.NewMethod[recreateRequest, empty](34)
 )
 
-// confirmRemovalMethod is served by the leader of the request's shard.
-var confirmRemovalMethod = transport.NewMethod[replicaRequest, empty](26)
+// Methods that the leader of the request's shard serves.
+var (
+	confirmRemovalMethod   = transport.NewMethod[replicaRequest, empty](26)
+	acceptExtentLossMethod = transport.NewMethod[replicaRequest, empty](150).WithTimeout(transport.ShortTimeout)
+)
 
 // Methods that the placement leader serves.
 var (
@@ -127,9 +130,12 @@ type replicaState struct {
 	HasData       bool          `msg:"d,omitempty"`
 	HasAllExtents bool          `msg:"b,omitempty"`
 	IsLeader      bool          `msg:"l,omitempty"`
-	// Only a leader reports Voters and CaughtUp.
-	Voters   []model.NodeID `msg:"v,omitempty"`
-	CaughtUp []model.NodeID `msg:"c,omitempty"`
+	// HasAllExtents holds for the log up to AppliedIndex, which release 679e562 omits.
+	AppliedIndex uint64 `msg:"a,omitempty"`
+	// Only a leader reports the fields below.
+	ExtentChangeIndex uint64         `msg:"e,omitempty"`
+	Voters            []model.NodeID `msg:"v,omitempty"`
+	CaughtUp          []model.NodeID `msg:"c,omitempty"`
 }
 
 // storedMap is the content of a map file. Position is zero for the cached map.

@@ -659,8 +659,8 @@ func (z *replicaRequest) Msgsize() (s int) {
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.IsRecovering == false {
 		zb0001Len--
@@ -678,13 +678,21 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Voters == nil {
+	if z.AppliedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.CaughtUp == nil {
+	if z.ExtentChangeIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Voters == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
+	}
+	if z.CaughtUp == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -721,6 +729,16 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsLeader)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "a"
+			o = append(o, 0xa1, 0x61)
+			o = msgp.AppendUint64(o, z.AppliedIndex)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendUint64(o, z.ExtentChangeIndex)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
@@ -728,7 +746,7 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CaughtUp)))
@@ -808,6 +826,18 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsLeader")
 				return
 			}
+		case "a":
+			z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AppliedIndex")
+				return
+			}
+		case "e":
+			z.ExtentChangeIndex, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExtentChangeIndex")
+				return
+			}
 		case "v":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -868,7 +898,7 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replicaState) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CaughtUp) * (msgp.Uint64Size))
+	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CaughtUp) * (msgp.Uint64Size))
 	return
 }
 

@@ -94,11 +94,15 @@ func (s *Service) describeNode() *description {
 		state := group.GetStatus()
 		replica := replicaState{
 			Shard: shard, Node: s.self, Term: state.Term, HasData: state.Applied > 0,
-			IsRecovering: state.Recovering, HasAllExtents: s.hasAllExtents(shard),
+			IsRecovering: state.Recovering, AppliedIndex: state.Applied,
 		}
 		if term, err := group.GetLeaderTerm(); err == nil && term == state.Term {
 			replica.IsLeader, replica.Voters, replica.CaughtUp = true, state.Voters, state.CaughtUp
+			if shard != model.SystemShard {
+				replica.ExtentChangeIndex = s.Shards.GetExtentChangeIndex(shard)
+			}
 		}
+		replica.HasAllExtents = s.hasAllExtents(shard)
 		described.Replicas = append(described.Replicas, replica)
 	}
 	return described
@@ -126,6 +130,6 @@ func (r *replicaState) isVoterOf(leader *replicaState) bool {
 
 // isFullCopy reports whether the replica votes and has all the data of leader.
 func (r *replicaState) isFullCopy(leader *replicaState) bool {
-	return r.isVoterOf(leader) && r.HasAllExtents &&
+	return r.isVoterOf(leader) && r.HasAllExtents && (r.AppliedIndex >= leader.ExtentChangeIndex || r.AppliedIndex == 0 && r.HasData) &&
 		(r.Node == leader.Node || slices.Contains(leader.CaughtUp, r.Node))
 }

@@ -37,8 +37,8 @@ func (s *Service) hasUnwritableDisk(view *mapView) bool {
 	return usableCount > len(view.liveNodes)/2
 }
 
-// haveReplicasRejoined reports whether every local replica follows a leader and votes again, so that
-// another node may stop. Shards with an unreachable peer are excepted, unless none has a leader.
+// haveReplicasRejoined reports whether every local replica follows a leader, votes again and has its
+// extents, so that another node may stop. Shards with an unreachable peer are excepted, unless none has a leader.
 func (s *Service) haveReplicasRejoined(view *mapView) bool {
 	isUnreachable := func(peer model.NodeID) bool {
 		isLive, _ := s.Receiver.peerLiveness.Load(peer)
@@ -50,7 +50,7 @@ func (s *Service) haveReplicasRejoined(view *mapView) bool {
 		hasLeader, isVoter := s.getRole(id)
 		switch hasUnreachablePeer := slices.ContainsFunc(shard.ListHolders(), isUnreachable); {
 		case s.isReplicaMoving(shard):
-		case hasLeader && (isVoter || hasUnreachablePeer):
+		case hasLeader && (isVoter && s.hasCopiedExtents(id) || hasUnreachablePeer):
 			rejoinedCount++
 		case hasUnreachablePeer:
 			blockedCount++
@@ -59,6 +59,17 @@ func (s *Service) haveReplicasRejoined(view *mapView) bool {
 		}
 	}
 	return rejoinedCount > 0 || blockedCount == 0
+}
+
+// hasCopiedExtents reports whether the local replica has had every extent that it can obtain. It
+// stays true, because under load some replica is always copying the newest pack.
+func (s *Service) hasCopiedExtents(shard model.ShardID) bool {
+	_, hasCopied := s.synchronizedShards.Load(shard)
+	if !hasCopied && (s.hasAllExtents(shard) || s.isStalled(shard)) {
+		s.synchronizedShards.Store(shard, nil)
+		return true
+	}
+	return hasCopied
 }
 
 func (s *Service) getRole(shard model.ShardID) (hasLeader, isVoter bool) {

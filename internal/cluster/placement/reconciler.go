@@ -203,11 +203,16 @@ func (s *Service) runStep(ctx context.Context, record *plan.Shard, group *multir
 	case plan.Promote:
 		changeVoters = group.Promote
 	}
-	// A promotion loses no copy, so a group that lacks a voter does not wait for extents.
-	if shard == model.SystemShard || step.Action == plan.Promote && len(state.Voters) < len(record.Replicas) {
+	if shard == model.SystemShard {
 		return changeVoters(ctx, step.Node)
 	}
-	return s.GuardMembership(ctx, shard, state.GetVotersAfter(step), func() error { return changeVoters(ctx, step.Node) })
+	if step.Action == plan.Promote && len(state.Voters) < len(record.Replicas) {
+		if err := s.Copies.CheckPromotion(ctx, shard, step.Node); err != nil {
+			return err
+		}
+		return changeVoters(ctx, step.Node)
+	}
+	return s.Copies.GuardMembership(ctx, shard, state.GetVotersAfter(step), func() error { return changeVoters(ctx, step.Node) })
 }
 
 func (s *Service) newReplicaRequest(shard model.ShardID) *replicaRequest {
@@ -255,8 +260,8 @@ func (s *Service) destroyReplica(ctx context.Context, shard model.ShardID) error
 	return s.Host.Remove(shard)
 }
 
-// handleConfirmRemoval succeeds if the caller is outside the committed configuration before and
-// after a quorum has stored it, which also confirms this node's leadership.
+// handleConfirmRemoval succeeds if the caller stores nothing that the voters lack, and is outside the
+// committed configuration before and after a quorum has stored it, which also confirms this node's leadership.
 func (s *Service) handleConfirmRemoval(ctx context.Context, request *replicaRequest) (*empty, error) {
 	group, _, err := s.getLedGroup(request.Shard)
 	if err != nil {
@@ -264,9 +269,26 @@ func (s *Service) handleConfirmRemoval(ctx context.Context, request *replicaRequ
 	}
 	isMember := func() bool { return getGroupState(group).HasMember(request.Caller) }
 	if !isMember() {
+		if err := s.checkRedundant(ctx, group, request); err != nil {
+			return nil, err
+		}
 		if err := group.StoreMembership(ctx); err != nil || !isMember() {
 			return &empty{}, err
 		}
 	}
 	return nil, status.Errorf(status.Conflict, "node %s is a member of shard %d", s.Directory.GetNodeName(request.Caller), request.Shard)
+}
+
+func (s *Service) checkRedundant(ctx context.Context, group *multiraft.Group, request *replicaRequest) error {
+	if request.Shard == model.SystemShard {
+		return nil
+	}
+	if err := s.Copies.CheckRedundant(ctx, request.Shard, request.Caller); err != nil {
+		return err
+	}
+	voterCount, expectedCount := len(group.GetStatus().Voters), len(s.getMap().Shards[request.Shard].Replicas)
+	if voterCount < expectedCount {
+		return status.Errorf(status.Unavailable, "shard %d has %d voters, expected %d", request.Shard, voterCount, expectedCount)
+	}
+	return nil
 }

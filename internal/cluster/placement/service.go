@@ -24,10 +24,26 @@ import (
 type DataShards interface {
 	// IsComplete reports whether the local replica has every published extent.
 	IsComplete(shard model.ShardID) bool
+	// IsStalled reports whether the local replica lacks extents and cannot obtain any of them.
+	IsStalled(shard model.ShardID) bool
+	// GetExtentChangeIndex returns a log index after which the local replica has published no extent.
+	GetExtentChangeIndex(shard model.ShardID) uint64
 	// ListStoredShards returns the shards that occupy disk space, with or without a replica.
 	ListStoredShards() []model.ShardID
 	// GetFreeBytes returns the free space of the data directory.
 	GetFreeBytes() int64
+}
+
+// CopyGuard protects the extents of the data shards that the node leads, which their logs do not contain.
+type CopyGuard interface {
+	// CheckPromotion succeeds if learner has copied every extent that it can obtain.
+	CheckPromotion(ctx context.Context, shard model.ShardID, learner model.NodeID) error
+	// GuardMembership runs change if resultingVoters hold every extent.
+	GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
+	// CheckRedundant succeeds if the voters hold every extent that former, which is no member, may store.
+	CheckRedundant(ctx context.Context, shard model.ShardID, former model.NodeID) error
+	// AcceptExtentLoss marks the extents that no reachable replica holds as lost, and returns their number.
+	AcceptExtentLoss(ctx context.Context, shard model.ShardID) (int, error)
 }
 
 // Config holds the dependencies and settings of a Service.
@@ -42,9 +58,7 @@ type Config struct {
 	// Receiver is the one that Host reports to.
 	Receiver *Receiver
 	Shards   DataShards
-	// GuardMembership runs change if a majority of resultingVoters has every published extent, and
-	// no other one is still copying them.
-	GuardMembership func(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error
+	Copies   CopyGuard
 	// GracePeriod is how long a node is down before its replicas are replaced.
 	GracePeriod time.Duration
 	// MaxMovesPerNode bounds the moving shards that one node holds or receives.
@@ -66,6 +80,8 @@ type Service struct {
 	lockedShards sync.Map
 	// completedMoves maps a model.ShardID to the version of the last move that this node completed.
 	completedMoves sync.Map
+	// synchronizedShards holds the model.ShardID of each replica for which hasCopiedExtents was true.
+	synchronizedShards sync.Map
 	// space and orphanCheckTime belong to the node loop.
 	space           spaceClassifier
 	orphanCheckTime time.Time
@@ -89,6 +105,7 @@ func Start(config Config) *Service {
 	activateMapMethod.Handle(mux, s.handleActivateMap)
 	prepareReplicaMethod.Handle(mux, s.handlePrepareReplica)
 	forceRecoverMethod.Handle(mux, s.handleForceRecover)
+	acceptExtentLossMethod.Handle(mux, s.handleAcceptExtentLoss)
 	exemptVoterMethod.Handle(mux, s.handleExemptVoter)
 	recreateReplicaMethod.Handle(mux, s.handleRecreateReplica)
 	getCheckpointMethod.Handle(mux, s.handleGetCheckpoint)
@@ -127,4 +144,8 @@ func (s *Service) getCallerInfo() callerInfo {
 
 func (s *Service) hasAllExtents(shard model.ShardID) bool {
 	return shard == model.SystemShard || s.Shards.IsComplete(shard)
+}
+
+func (s *Service) isStalled(shard model.ShardID) bool {
+	return shard != model.SystemShard && s.Shards.IsStalled(shard)
 }

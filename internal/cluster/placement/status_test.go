@@ -14,11 +14,14 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 		change                                      func(replicas []replicaState)
 		expectedLeaderless, expectedUnderReplicated int
 	}{
-		"healthy":               {func([]replicaState) {}, 0, 0},
-		"unreachable follower":  {func(r []replicaState) { clear(r[2:]) }, 0, 1},
-		"lagging follower":      {func(r []replicaState) { r[0].CaughtUp = r[0].CaughtUp[:1] }, 0, 1},
-		"recovering follower":   {func(r []replicaState) { r[1].IsRecovering = true }, 0, 1},
-		"missing extent":        {func(r []replicaState) { r[0].HasAllExtents = false }, 0, 1},
+		"healthy":              {func([]replicaState) {}, 0, 0},
+		"unreachable follower": {func(r []replicaState) { clear(r[2:]) }, 0, 1},
+		"lagging follower":     {func(r []replicaState) { r[0].CaughtUp = r[0].CaughtUp[:1] }, 0, 1},
+		"recovering follower":  {func(r []replicaState) { r[1].IsRecovering = true }, 0, 1},
+		"missing extent":       {func(r []replicaState) { r[0].HasAllExtents = false }, 0, 1},
+		"unapplied extent": {func(r []replicaState) {
+			r[0].ExtentChangeIndex, r[0].AppliedIndex, r[1].AppliedIndex, r[2].AppliedIndex = 8, 9, 8, 7
+		}, 0, 1},
 		"learner":               {func(r []replicaState) { r[0].Voters = r[0].Voters[:2] }, 0, 1},
 		"unreachable 4th voter": {func(r []replicaState) { r[0].Voters = append([]model.NodeID{99}, r[0].Voters...) }, 0, 1},
 		"unreachable leader":    {func(r []replicaState) { clear(r[:1]) }, 1, 1},

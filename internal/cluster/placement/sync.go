@@ -96,13 +96,13 @@ func (s *Service) buildReport() *report {
 }
 
 // isMoveWaiting reports whether shard has no leader, or has promoted its receivers and waits for
-// another replica that is down.
+// another replica that is down, or for extents that only such a replica has.
 func (s *Service) isMoveWaiting(shard *plan.Shard, state multiraft.Status) bool {
 	if state.Leader != s.self {
 		return state.IsVoter && state.Leader == 0
 	}
 	isAbsent := func(node model.NodeID) bool { return !slices.Contains(state.Voters, node) }
-	return shard.IsMoving() && !slices.ContainsFunc(shard.Joining, isAbsent) && slices.ContainsFunc(shard.Replicas, isAbsent)
+	return shard.IsMoving() && !slices.ContainsFunc(shard.Joining, isAbsent) && (slices.ContainsFunc(shard.Replicas, isAbsent) || s.isStalled(shard.ID))
 }
 
 // discoverMap exchanges maps and addresses with the seeds and with one replica peer.

@@ -43,7 +43,7 @@ type Catalog struct {
 type Observer interface {
 	// OnRepositoryChange reports a new effect or a deletion.
 	OnRepositoryChange(repository *model.Repository)
-	// OnExtentChange reports an extent that was published or marked as lost.
+	// OnExtentChange reports an extent that was published, or whose IsLost has changed.
 	OnExtentChange(extent PublishedExtent)
 	// OnExtentDrop reports an extent that is no longer published.
 	OnExtentDrop(key ExtentKey)
@@ -151,7 +151,9 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.RecordPins != nil:
 		c.recordPinnedAncestors(command.RecordPins)
 	case command.MarkLost != nil:
-		c.markExtentsLost(command.MarkLost)
+		c.setExtentsLost(command.MarkLost, true)
+	case command.ClearLost != nil:
+		c.setExtentsLost(command.ClearLost, false)
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:

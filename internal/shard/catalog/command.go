@@ -53,8 +53,10 @@ type Command struct {
 	RestorePins []PinClaim `msg:"rp,omitempty"`
 	// RecordPins adds each Parent to the PinnedAncestors of its Fork.
 	RecordPins []PinClaim `msg:"ra,omitempty"`
-	// MarkLost lists published extents that no replica holds after a forced recovery.
+	// MarkLost lists published extents whose loss the operator has accepted.
 	MarkLost []ExtentKey `msg:"ml,omitempty"`
+	// ClearLost lists lost extents of which the leader has a copy again. It needs cluster version 3.
+	ClearLost []ExtentKey `msg:"ul,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency.
 	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
 	// Collect continues the search for unreadable extents that earlier commands left unfinished.
@@ -157,8 +159,8 @@ type RecoveryPhase uint8
 const (
 	// RestoringRevocations refuses namespace tokens, whose revocations are being copied from other shards.
 	RestoringRevocations RecoveryPhase = iota
-	// FindingLostExtents marks the extents whose entry a survivor had, but not their file.
-	FindingLostExtents
+	// RestoredRevocations needs no work. Release 679e562 marks lost extents in it.
+	RestoredRevocations
 	// RestoringPins has every shard claim the pins of its forks.
 	RestoringPins
 	// AwaitingShards waits for the other recovered shards, whose claims may also concern this one.

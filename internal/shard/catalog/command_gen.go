@@ -100,8 +100,8 @@ func (z *AddPins) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -203,17 +203,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -587,16 +591,38 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "ul"
+			o = append(o, 0xa2, 0x75, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
+			for za0006 := range z.ClearLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.ClearLost[za0006].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0006, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.ClearLost[za0006].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0006, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1256,6 +1282,54 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "ul":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClearLost")
+				return
+			}
+			if cap(z.ClearLost) >= int(zb0016) {
+				z.ClearLost = (z.ClearLost)[:zb0016]
+			} else {
+				z.ClearLost = make([]ExtentKey, zb0016)
+			}
+			for za0006 := range z.ClearLost {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0006)
+					return
+				}
+				for zb0017 > 0 {
+					zb0017--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ClearLost", za0006)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						bts, err = z.ClearLost[za0006].Repo.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0006, "Repo")
+							return
+						}
+					case "b":
+						bts, err = z.ClearLost[za0006].Extent.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0006, "Extent")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0006)
+							return
+						}
+					}
+				}
+			}
 		case "pr":
 			z.PutIdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.PutIdempotencyRecord)
 			if err != nil {
@@ -1402,6 +1476,10 @@ func (z *Command) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0005 := range z.MarkLost {
 		s += 1 + 2 + z.MarkLost[za0005].Repo.Msgsize() + 2 + z.MarkLost[za0005].Extent.Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0006 := range z.ClearLost {
+		s += 1 + 2 + z.ClearLost[za0006].Repo.Msgsize() + 2 + z.ClearLost[za0006].Extent.Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return

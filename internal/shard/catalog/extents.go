@@ -55,13 +55,13 @@ func (c *Catalog) IsStageClosed(index uint64) bool {
 	return index <= c.applied && getRow[numberRow](&c.overlay, appendNumber(stageTable, index)) == nil
 }
 
-func (c *Catalog) markExtentsLost(keys []ExtentKey) {
+func (c *Catalog) setExtentsLost(keys []ExtentKey, isLost bool) {
 	for _, key := range keys {
 		if row := getRow[extentRow](&c.overlay, makeExtentKey(key.Repo, key.Extent)); row != nil {
-			lost := *row
-			lost.IsLost = true
-			c.putRow(makeExtentKey(key.Repo, key.Extent), &lost)
-			c.observer.OnExtentChange(PublishedExtent{Key: key, Extent: row.Extent, IsLost: true})
+			changed := *row
+			changed.IsLost = isLost
+			c.putRow(makeExtentKey(key.Repo, key.Extent), &changed)
+			c.observer.OnExtentChange(PublishedExtent{Key: key, Extent: row.Extent, IsLost: isLost})
 		}
 	}
 }
@@ -86,4 +86,10 @@ func (c *Catalog) ListStages() map[uint64]uint64 {
 		stages[parseNumber(index)] = uint64(*nonce)
 	}
 	return stages
+}
+
+// RequiresExtents reports whether the command adds to the extents that each replica must hold.
+func (c *Command) RequiresExtents() bool {
+	effect := c.GetEffect()
+	return len(c.ClearLost) > 0 || effect != nil && len(effect.Change.AddedExtents) > 0
 }

@@ -1,50 +1,135 @@
 package owner
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"log/slog"
+	"maps"
 	"slices"
+	"time"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
-	"gitfleet/internal/support/status"
 )
 
-// markLostExtents records the published extents that no survivor of a forced recovery holds. Otherwise
-// no replica would count as complete, and the shard could never add a voter.
-func (l leader) markLostExtents() error {
+// An extent that is marked as lost no longer keeps replicas from counting as copies. Only the
+// operator sets that mark, and the leader clears it when any node turns out to store the extent.
+
+const lostExtentSearchInterval = 2 * time.Second
+
+// AcceptExtentLoss marks the extents of shard that no reachable replica holds as lost, and returns their number.
+func (s *Service) AcceptExtentLoss(ctx context.Context, shard model.ShardID) (int, error) {
+	l, err := s.getShardLeader(shard)
+	if err != nil {
+		return 0, err
+	}
 	var required []catalog.ExtentKey
-	err := l.replica.VisitExtents(nil, func(extent catalog.PublishedExtent) {
+	err = l.replica.VisitExtents(nil, func(extent catalog.PublishedExtent) {
 		if !extent.IsLost {
 			required = append(required, extent.Key)
 		}
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	membership := l.group.GetStatus()
-	missing := l.service.config.Replicas.SelectMissingExtents(required)
-	for _, node := range slices.Concat(membership.Voters, membership.Learners) {
-		if len(missing.Extents) == 0 {
-			return nil
-		}
-		response, err := replica.FindMissingExtents.Call(l.ctx, l.service.config.Network.Peer(node), missing)
-		if err == nil {
-			missing = response
-		} else if slices.Contains(membership.Voters, node) {
-			return status.Errorf(status.Unavailable, "ask a voter of shard %d for its extents: %v", l.shard.id, err)
+	missing := s.config.Replicas.SelectMissingExtents(required).Extents
+	for _, node := range s.config.Directory.GetReplicas(shard) {
+		if remaining, err := l.findMissingExtents(ctx, node, missing); err == nil {
+			missing = remaining
 		}
 	}
-	for page := range slices.Chunk(missing.Extents, claimPageSize) {
+	if ctx.Err() != nil { // Every replica has then appeared unreachable.
+		return 0, ctx.Err()
+	}
+	for page := range slices.Chunk(missing, claimPageSize) {
 		if _, err := l.propose(&catalog.Command{MarkLost: page}); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return l.replica.ViewCatalog(func(c *catalog.Catalog) error {
-		for _, key := range missing.Extents {
-			if repository := c.GetRepository(key.Repo); repository != nil {
-				slog.Error("a forced recovery lost a pack; delete the repository and its forks", "repository", repository.Name, "extent", key.Extent)
-			}
+	l.shard.recoverySignal.Notify()
+	l.logExtents(slog.LevelError, "a forced recovery lost a pack; start a node that has it, or delete the repository and its forks", missing)
+	return len(missing), nil
+}
+
+func (l leader) findMissingExtents(ctx context.Context, node model.NodeID, keys []catalog.ExtentKey) (missing []catalog.ExtentKey, err error) {
+	const pageTimeout = 3 * time.Second
+	for page := range slices.Chunk(keys, claimPageSize) {
+		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+		response, err := replica.FindMissingExtents.Call(ctx, l.service.config.Network.Peer(node), &replica.ExtentList{Extents: page})
+		cancel()
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
+		missing = append(missing, response.Extents...)
+	}
+	return missing, nil
+}
+
+// searchLostExtents restores the lost extents that a replica stores, and returns the time until the next search.
+func (l leader) searchLostExtents() (time.Duration, error) {
+	unavailable, err := l.replica.ListUnavailableExtents()
+	if err != nil {
+		return lostExtentSearchInterval, nil //nolint:nilerr // The replica's first scan is still running.
+	}
+	if !slices.ContainsFunc(unavailable, func(extent catalog.PublishedExtent) bool { return extent.IsLost }) {
+		return maintenanceInterval, nil
+	}
+	for _, node := range l.service.config.Directory.GetReplicas(l.shard.id) {
+		_, restoreErr := l.restoreExtents(l.ctx, node)
+		err = errors.Join(err, restoreErr)
+	}
+	return lostExtentSearchInterval, err
+}
+
+// restoreExtents copies the unavailable extents that node stores to this replica, from which the
+// other replicas then copy them. Without an error, node stores no other such extent.
+func (l leader) restoreExtents(ctx context.Context, node model.NodeID) (restoredCount int, failure error) {
+	found, err := l.findUnavailableExtents(ctx, node)
+	if err != nil {
+		return 0, err
+	}
+	for key, published := range found {
+		published.Extent.Node = node
+		_, err := l.service.config.Replicas.PullExtent(ctx, &replica.PullExtentCall{ID: key.Extent, Source: published.Extent, Repo: key.Repo})
+		if err == nil && published.IsLost {
+			_, err = l.propose(&catalog.Command{ClearLost: []catalog.ExtentKey{key}})
+		}
+		if err == nil {
+			restoredCount++
+			l.logExtents(slog.LevelInfo, "restored a pack that no voter had", []catalog.ExtentKey{key})
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return restoredCount, failure
+}
+
+// findUnavailableExtents returns those of this replica's unavailable extents that node stores.
+func (l leader) findUnavailableExtents(ctx context.Context, node model.NodeID) (map[catalog.ExtentKey]catalog.PublishedExtent, error) {
+	unavailable, err := l.replica.ListUnavailableExtents()
+	if err != nil {
+		return nil, err
+	}
+	found := make(map[catalog.ExtentKey]catalog.PublishedExtent, len(unavailable))
+	for _, extent := range unavailable {
+		found[extent.Key] = extent
+	}
+	missing, err := l.findMissingExtents(ctx, node, slices.Collect(maps.Keys(found)))
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range missing {
+		delete(found, key)
+	}
+	return found, nil
+}
+
+func (l leader) logExtents(level slog.Level, message string, keys []catalog.ExtentKey) {
+	for _, key := range keys {
+		repository, _ := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) *model.Repository { return c.GetRepository(key.Repo) })
+		if repository != nil {
+			slog.Log(l.ctx, level, message, "repository", repository.Name, "extent", key.Extent)
+		}
+	}
 }

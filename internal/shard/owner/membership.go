@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -12,41 +13,92 @@ import (
 	"gitfleet/internal/support/wait"
 )
 
+// A copy of a shard is a replica that has applied the log and holds every published extent. Raft
+// replicates only the log, so the leader checks the extents before a replica gains a vote, leaves
+// the group or is destroyed. See journal/complete-copies.md.
+
 const (
-	membershipCheckCount    = 10
 	membershipCheckTimeout  = time.Second
 	membershipCheckInterval = 50 * time.Millisecond
 )
 
-// GuardMembership runs change, which makes resultingVoters the voters of shard, once a majority
-// of them holds every published extent, and so does each other one that answers and has disk space.
+// GuardMembership runs change, which makes resultingVoters the voters of shard, if they are copies.
 // No extent is published meanwhile.
 func (s *Service) GuardMembership(ctx context.Context, shard model.ShardID, resultingVoters []model.NodeID, change func() error) error {
-	owned, err := s.getShard(shard)
+	l, err := s.getShardLeader(shard)
 	if err != nil {
 		return err
 	}
-	owned.membershipMutex.Lock()
-	defer owned.membershipMutex.Unlock()
-	if _, err := owned.getLeader(); err != nil {
+	l.shard.membershipMutex.Lock()
+	defer l.shard.membershipMutex.Unlock()
+	if err := l.checkCopies(ctx, resultingVoters); err != nil {
 		return err
 	}
-	appliedIndex, err := replica.QueryCatalog(owned.replica, (*catalog.Catalog).GetAppliedIndex)
+	return change()
+}
+
+// CheckPromotion succeeds if learner may become the voter that shard lacks: it is a copy, or has
+// every extent that it can obtain. In that case its vote protects the log, but it replaces no replica.
+func (s *Service) CheckPromotion(ctx context.Context, shard model.ShardID, learner model.NodeID) error {
+	l, err := s.getShardLeader(shard)
 	if err != nil {
 		return err
 	}
-	for range membershipCheckCount {
-		checkContext, cancel := context.WithTimeout(ctx, membershipCheckTimeout)
-		reports := replica.GetStatus.CallEach(checkContext, s.config.Network, resultingVoters, &shard)
-		cancel()
-		reports = slices.DeleteFunc(reports, func(r replica.Status) bool { return r.IsDiskFull && !r.Complete })
-		if len(reports) <= len(resultingVoters)/2 || slices.ContainsFunc(reports, func(r replica.Status) bool { return !r.Complete }) {
-			break
-		}
-		if !slices.ContainsFunc(reports, func(r replica.Status) bool { return r.AppliedIndex < appliedIndex }) {
-			return change()
-		}
-		wait.Sleep(ctx, membershipCheckInterval)
+	reports, err := l.collectStatus(ctx, []model.NodeID{learner})
+	if err == nil && !reports[0].Complete && !reports[0].IsStalled {
+		return status.Errorf(status.Unavailable, "node %s is still copying the packs of shard %d", s.config.Directory.GetNodeName(learner), shard)
 	}
-	return status.Errorf(status.Unavailable, "the resulting voters of shard %d do not hold every published pack yet", shard)
+	return err
+}
+
+// CheckRedundant succeeds if the voters of shard hold everything that former, which is no member, may store.
+func (s *Service) CheckRedundant(ctx context.Context, shard model.ShardID, former model.NodeID) error {
+	l, err := s.getShardLeader(shard)
+	if err != nil {
+		return err
+	}
+	// In this order, an extent that is marked as lost meanwhile fails one of the checks.
+	copiesErr := l.checkCopies(ctx, l.group.GetStatus().Voters)
+	restoredCount, err := l.restoreExtents(ctx, former)
+	if restoredCount > 0 {
+		return status.Errorf(status.Unavailable, "the voters of shard %d have to copy %d restored extents", shard, restoredCount)
+	}
+	return errors.Join(copiesErr, err)
+}
+
+func (s *Service) getShardLeader(shard model.ShardID) (leader, error) {
+	return s.findLeader((&shardCall{Shard: shard}).FindShard)
+}
+
+// checkCopies succeeds if every voter is a copy, except for a minority that lacks the disk space.
+func (l leader) checkCopies(ctx context.Context, voters []model.NodeID) error {
+	reports, err := l.collectStatus(ctx, voters)
+	if err != nil {
+		return err
+	}
+	reports = slices.DeleteFunc(reports, func(r replica.Status) bool { return r.IsDiskFull && !r.Complete })
+	if len(reports) <= len(voters)/2 || slices.ContainsFunc(reports, func(r replica.Status) bool { return !r.Complete }) {
+		return status.Errorf(status.Unavailable, "the voters of shard %d do not hold every published pack yet", l.shard.id)
+	}
+	return nil
+}
+
+// collectStatus returns the status of each of nodes, once it has applied what this replica has applied.
+func (l leader) collectStatus(ctx context.Context, nodes []model.NodeID) ([]replica.Status, error) {
+	appliedIndex, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetAppliedIndex)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipCheckTimeout)
+	defer cancel()
+	for {
+		reports := replica.GetStatus.CallEach(ctx, l.service.config.Network, nodes, &l.shard.id)
+		hasAllReports := len(reports) == len(nodes)
+		if hasAllReports && !slices.ContainsFunc(reports, func(r replica.Status) bool { return r.AppliedIndex < appliedIndex }) {
+			return reports, nil
+		}
+		if !hasAllReports || !wait.Sleep(ctx, membershipCheckInterval) {
+			return nil, status.Errorf(status.Unavailable, "a replica of shard %d is unreachable or has not applied entry %d", l.shard.id, appliedIndex)
+		}
+	}
 }

@@ -60,8 +60,7 @@ func (s *shard) runRecovery() {
 			if err = l.service.router.CallEachShard(l.ctx, l.copyRevocations); errors.Is(err, errRevocationsComplete) {
 				err = nil
 			}
-		case catalog.FindingLostExtents:
-			err = l.markLostExtents()
+		case catalog.RestoredRevocations:
 		case catalog.RestoringPins:
 			err = l.service.router.CallEachShard(l.ctx, l.requestPinClaims)
 		case catalog.AwaitingShards:
@@ -69,7 +68,7 @@ func (s *shard) runRecovery() {
 		case catalog.ReleasingPins:
 			err = l.reconcileAllPins()
 		case catalog.Recovered:
-			return maintenanceInterval, nil
+			return l.searchLostExtents()
 		}
 		if recovery.Phase++; err == nil {
 			_, err = l.propose(&catalog.Command{Recovery: &recovery})

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 
 	"gitfleet/internal/cluster/transport"
@@ -22,7 +23,10 @@ import (
 	"gitfleet/internal/worker/repodb"
 )
 
-const databasePath = "/database"
+const (
+	databasePath             = "/database"
+	minAppliedIndexParameter = "min_applied_index"
+)
 
 // errDatabaseLost means that every other replica has reported its own copy as damaged.
 var errDatabaseLost = status.Errorf(status.Unavailable, "every replica of the database is damaged")
@@ -87,7 +91,7 @@ func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 		if node == r.config.Network.Self() {
 			continue
 		}
-		_, err := r.copyDatabase(ctx, node, snapshot)
+		_, err := r.copyDatabase(ctx, node, snapshot, 0)
 		if err == nil {
 			return durable.SyncDirectory(directory)
 		}
@@ -105,13 +109,15 @@ func getCopyDirectory(dataDirectory string) string {
 }
 
 // copyDatabase replaces the local file with that of node, which is at snapshot.Seq or
-// later, and returns its size. The caller creates and syncs the directory.
-func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot) (int64, error) {
+// later, and returns its size. The caller creates and syncs the directory. It returns NotFound
+// only if node has applied the log up to minAppliedIndex.
+func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot, minAppliedIndex uint64) (int64, error) {
 	body, err := snapshot.MarshalMsg(nil)
 	if err != nil {
 		return 0, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, databasePath, bytes.NewReader(body))
+	url := fmt.Sprintf("%s?%s=%d", databasePath, minAppliedIndexParameter, minAppliedIndex)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, err
 	}
@@ -153,6 +159,11 @@ func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) erro
 	r, err := s.getReplica(snapshot.Repo.Shard())
 	if err != nil {
 		return err
+	}
+	// A source that has lost its disk during a snapshot must not report every repository as released.
+	minAppliedIndex, _ := strconv.ParseUint(request.URL.Query().Get(minAppliedIndexParameter), 10, 64) // Release 679e562 omits it.
+	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex < minAppliedIndex {
+		return status.Errorf(status.Unavailable, "the replica has applied entry %d of shard %d, expected %d", appliedIndex, r.id, minAppliedIndex)
 	}
 	var update catalog.DatabaseUpdate
 	err = r.viewUnreleased(snapshot.Repo, func(c *catalog.Catalog, repository *model.Repository) { update = c.GetDatabaseUpdate(repository) })

@@ -1,10 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"gitfleet/internal/model"
@@ -23,50 +22,15 @@ const (
 	extentPagePause    = 50 * time.Millisecond
 )
 
-// pendingExtents is a replica's work on its files. Its mutex is acquired after the replica's.
-type pendingExtents struct {
-	mutex sync.Mutex
-	// unchecked has the published extents that may be missing here.
-	unchecked map[model.ExtentID]catalog.PublishedExtent
-	// scanned is the catalog for which unchecked is complete.
-	scanned *catalog.Catalog
-}
-
-func (p *pendingExtents) reset() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.unchecked, p.scanned = map[model.ExtentID]catalog.PublishedExtent{}, nil
-}
-
-func (p *pendingExtents) listUnchecked() []catalog.PublishedExtent {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return slices.Collect(maps.Values(p.unchecked))
-}
-
-func (p *pendingExtents) isScanned(c *catalog.Catalog) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.scanned == c
-}
-
-func (p *pendingExtents) removeUnchecked(id model.ExtentID) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	delete(p.unchecked, id)
-}
-
 // OnExtentChange implements catalog.Observer.
 func (r *Replica) OnExtentChange(extent catalog.PublishedExtent) {
-	r.extents.mutex.Lock()
-	defer r.extents.mutex.Unlock()
-	r.extents.unchecked[extent.Extent.ID] = extent
+	r.extents.recordChange(extent)
 	r.extentSignal.Notify()
 }
 
 // OnExtentDrop implements catalog.Observer.
 func (r *Replica) OnExtentDrop(key catalog.ExtentKey) {
-	r.extents.removeUnchecked(key.Extent)
+	r.extents.removeExtent(key.Extent)
 	r.config.Extents.Retire(key.Extent)
 }
 
@@ -99,8 +63,8 @@ func (r *Replica) runExtentSync() {
 	}
 }
 
-// syncExtents copies the unchecked extents that are missing. It tries a lost one once for each scan.
-func (r *Replica) syncExtents() (failures error) {
+// syncExtents copies the unchecked extents that are missing.
+func (r *Replica) syncExtents() (failure error) {
 	for _, published := range r.extents.listUnchecked() {
 		extent := published.Extent
 		var err error
@@ -109,13 +73,13 @@ func (r *Replica) syncExtents() (failures error) {
 				err = r.config.Extents.PullLimited(r.ctx, extent.ID, extent)
 			}
 		}
-		if r.retireIfGarbage(published.Key) || err == nil || published.IsLost {
-			r.extents.removeUnchecked(extent.ID)
-		} else {
-			failures = errors.Join(failures, err)
+		if r.retireIfGarbage(published.Key) {
+			err = nil
 		}
+		r.extents.recordCopyResult(extent.ID, err)
+		failure = cmp.Or(failure, err)
 	}
-	return failures
+	return failure
 }
 
 func (r *Replica) runExtentScans() {
@@ -151,7 +115,7 @@ func (r *Replica) scanExtents() error {
 		unpublished[id] = true
 	}
 	err = r.VisitExtents(func() bool { return r.extents.isScanned(scanned) }, func(extent catalog.PublishedExtent) {
-		if !unpublished[extent.Extent.ID] {
+		if !unpublished[extent.Extent.ID] || extent.IsLost {
 			r.OnExtentChange(extent)
 		}
 		delete(unpublished, extent.Extent.ID)
@@ -190,29 +154,4 @@ func (r *Replica) VisitExtents(isPaced func() bool, visit func(catalog.Published
 			wait.Sleep(r.ctx, extentPagePause)
 		}
 	}
-}
-
-// holdsExtents reports whether this replica has every extent that is published at appliedIndex and not lost.
-func (r *Replica) holdsExtents() (appliedIndex uint64, isComplete bool, err error) {
-	var unchecked []catalog.PublishedExtent
-	damaged := map[model.ExtentID]bool{}
-	err = r.ViewCatalog(func(c *catalog.Catalog) error {
-		appliedIndex, isComplete, unchecked = c.GetAppliedIndex(), r.extents.isScanned(c), r.extents.listUnchecked()
-		for _, id := range r.config.Extents.ListUnreliable(r.id) {
-			if c.IsStageClosed(id.Stage().Index) {
-				damaged[id] = true
-			}
-		}
-		return nil
-	})
-	isMissing := func(extent catalog.PublishedExtent) bool {
-		return !extent.IsLost && !r.config.Extents.Has(extent.Extent.ID)
-	}
-	isComplete = isComplete && !slices.ContainsFunc(unchecked, isMissing)
-	if err == nil && isComplete && len(damaged) > 0 {
-		err = r.VisitExtents(nil, func(extent catalog.PublishedExtent) {
-			isComplete = isComplete && (extent.IsLost || !damaged[extent.Extent.ID])
-		})
-	}
-	return appliedIndex, isComplete, err
 }

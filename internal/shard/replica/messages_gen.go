@@ -166,15 +166,18 @@ func (z *PullExtentCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Status) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "AppliedIndex"
-	o = append(o, 0x83, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
+	o = append(o, 0x84, 0xac, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.AppliedIndex)
 	// string "Complete"
 	o = append(o, 0xa8, 0x43, 0x6f, 0x6d, 0x70, 0x6c, 0x65, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.Complete)
+	// string "IsStalled"
+	o = append(o, 0xa9, 0x49, 0x73, 0x53, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsStalled)
 	// string "IsDiskFull"
 	o = append(o, 0xaa, 0x49, 0x73, 0x44, 0x69, 0x73, 0x6b, 0x46, 0x75, 0x6c, 0x6c)
 	o = msgp.AppendBool(o, z.IsDiskFull)
@@ -211,6 +214,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Complete")
 				return
 			}
+		case "IsStalled":
+			z.IsStalled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsStalled")
+				return
+			}
 		case "IsDiskFull":
 			z.IsDiskFull, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -230,7 +239,7 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Status) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.BoolSize
+func (z *Status) Msgsize() (s int) {
+	s = 1 + 13 + msgp.Uint64Size + 9 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize
 	return
 }

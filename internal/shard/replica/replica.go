@@ -49,6 +49,8 @@ type Replica struct {
 	mutex      sync.RWMutex
 	catalog    *catalog.Catalog
 	checkpoint multiraft.Position
+	// extentChangeIndex is the result of GetExtentChangeIndex.
+	extentChangeIndex uint64
 	// watchers has an entry for each repository whose next change a request is waiting for.
 	watchers map[model.RepoID]*watcher
 
@@ -96,6 +98,7 @@ func (r *Replica) loadCheckpoint() error {
 		return err
 	}
 	r.checkpoint, r.catalog = position, catalog.New(r.rows, position.Index, r)
+	r.extentChangeIndex = position.Index
 	r.extents.reset()
 	r.scanSignal.Notify()
 	return nil
@@ -153,6 +156,9 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	outcome := r.catalog.Apply(index, command)
+	if command != nil && command.RequiresExtents() {
+		r.extentChangeIndex = index
+	}
 	if r.catalog.NeedsCheckpoint() {
 		r.checkpointSignal.Notify()
 	}

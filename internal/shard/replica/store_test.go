@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/repodb"
 )
 
@@ -78,4 +82,17 @@ func TestIsComplete_isFalseOnceExtentIsFoundDamaged(t *testing.T) {
 	require.Error(t, err)
 	require.Equal(t, []model.ExtentID{extent.ID}, extents.ListUnreliable(r.id))
 	require.False(t, r.store.IsComplete(r.id))
+}
+
+func TestServeDatabase_doesNotReportReleaseBeforeApplyingTheCheckpoint(t *testing.T) {
+	r := newTestReplica(t, Config{}, catalog.MemoryStore{})
+	body, err := (&model.Snapshot{Repo: model.NewRepoID(r.id), Seq: 1}).MarshalMsg(nil)
+	require.NoError(t, err)
+	requestDatabase := func() status.Code {
+		request := httptest.NewRequest(http.MethodPost, "/database?min_applied_index=5", bytes.NewReader(body))
+		return status.GetCode(r.store.serveDatabase(httptest.NewRecorder(), request))
+	}
+	require.Equal(t, status.Unavailable, requestDatabase())
+	r.catalog.Apply(5, nil)
+	require.Equal(t, status.NotFound, requestDatabase())
 }

@@ -62,7 +62,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		}
 	})
 	if err == nil {
-		err = r.copyDatabases(ctx, source, databases)
+		err = r.copyDatabases(ctx, source, databases, imported.Position.Index)
 	}
 	if err != nil {
 		return multiraft.Position{}, nil, err
@@ -99,8 +99,8 @@ func (r *Replica) importCatalog(ctx context.Context, source model.NodeID, visit 
 	return r.rows.ReadExport(response.Body, visit)
 }
 
-// copyDatabases makes the shard's directory hold the given databases.
-func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot) error {
+// copyDatabases makes the shard's directory hold the databases of the checkpoint at index.
+func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot, index uint64) error {
 	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
 	if err := repodb.CreateShardDirectory(directory); err != nil {
 		return err
@@ -114,7 +114,7 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 		if path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo); stored[path] && r.verifyDatabase(ctx, snapshot) == nil {
 			return durable.SyncFile(path) // An earlier process may have died before it synced an append.
 		}
-		return r.copyDatabaseLimited(ctx, source, snapshot)
+		return r.copyDatabaseLimited(ctx, source, snapshot, index)
 	})
 	if err != nil {
 		return err
@@ -144,11 +144,11 @@ func listPaths(directory string) (map[string]bool, error) {
 	return paths, err
 }
 
-func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, snapshot model.Snapshot) error {
+func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, snapshot model.Snapshot, index uint64) error {
 	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForWrites); err != nil {
 		return err
 	}
-	size, err := r.copyDatabase(ctx, source, snapshot)
+	size, err := r.copyDatabase(ctx, source, snapshot, index)
 	switch status.GetCode(err) {
 	case "":
 		for limiter := r.config.Extents.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {
