@@ -34,8 +34,19 @@ check as damage. The table of a 32 GiB pack has 32 MiB, so a writer spills it to
 
 An access to a mapping is a memory load, and a checksum per record would tax every lookup. A mapped
 page changes only if the kernel evicts it and reads it again, which happens mostly to idle
-repositories. So a worker verifies the whole mapping before a use, unless it did so recently, and
-always after a compaction, a large push or a derived pack has used it.
+repositories. The first design verified the whole mapping before a use, unless it had done so recently.
+Damage within that interval made an existing object absent, or gave it another object's offset.
+
+| Option | Result |
+| --- | --- |
+| Copy or lock the index in memory | Not built: an index can exceed the worker's memory limit |
+| Verify a page before each access | Not built: 4 KiB of checksum for a read of 24 bytes |
+| Verify a page at its first access in a call | Not built: the page can be evicted and read again during the call |
+| Record the pages that were read, and verify them before any result leaves (kept) | One bit test for each access, and one checksum for each page and call |
+
+The set belongs to the process, so a short call may verify pages that a long one has read. An accessor records
+a page just before it reads it. If another call verifies the page in between, only damage that arrives within
+that instant, to a page that has just been referenced, would be missed.
 
 A worker that finds damage exits. Values from the index may be in four caches, and the node already
 repeats the calls of a dead worker. The node repairs in place, so a mapping could be damaged, read and

@@ -25,7 +25,7 @@ func serveHTTP(listener net.Listener, host *actor.Host) {
 			http.DefaultServeMux.ServeHTTP(w, r)
 			return
 		}
-		output := &trackingWriter{ResponseWriter: w}
+		output := &trackingWriter{ResponseWriter: w, host: host}
 		err := host.RunCall(r.Context(), func(ctx context.Context) error { return serveContent(output, r.WithContext(ctx), host) })
 		if err != nil && output.hasOutput {
 			panic(http.ErrAbortHandler)
@@ -43,10 +43,12 @@ func serveHTTP(listener net.Listener, host *actor.Host) {
 // trackingWriter records whether a response has begun, after which an error must abort it.
 type trackingWriter struct {
 	http.ResponseWriter
+	host      *actor.Host
 	hasOutput bool
 }
 
 func (w *trackingWriter) Write(data []byte) (int, error) {
+	w.host.VerifyIndexReads()
 	w.hasOutput = true
 	return w.ResponseWriter.Write(data)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/pageset"
 )
 
 // An index is a header and six sections. Integers are little-endian.
@@ -60,6 +61,8 @@ type Index struct {
 	key       Key
 
 	ids, externals, entries, commits, fanout, lookup []byte
+	// reads is nil unless RecordReadsIn was called. Every access to a section passes through it.
+	reads *pageset.Set
 }
 
 // Entry describes one entry of a pack.
@@ -127,6 +130,10 @@ func ParseIndex(data []byte) (*Index, error) {
 	}
 	return x, nil
 }
+
+// RecordReadsIn makes the index record its reads of the data that it was parsed from, so that
+// storage can verify those pages. It must precede sharing the index.
+func (x *Index) RecordReadsIn(reads *pageset.Set) { x.reads = reads }
 
 func (x *Index) appendHeader(buffer []byte) []byte {
 	buffer = byteOrder.AppendUint16(append(buffer, indexSignature...), IndexVersion)
@@ -198,7 +205,7 @@ func (x *Index) GetHash(link uint32) []byte {
 	if x.IsExternal(link) {
 		link, table = link-x.count, x.externals
 	}
-	return table[int(link)*size:][:size]
+	return x.reads.RecordRead(table[int(link)*size:][:size])
 }
 
 // The byte offsets of the fields of an entry record. The first six bytes never change
@@ -222,7 +229,7 @@ func (x *Index) getDeltaKind(position uint32) Kind {
 }
 
 func (x *Index) getRecord(position uint32) *[entryRecordSize]byte {
-	return (*[entryRecordSize]byte)(x.entries[int(position)*entryRecordSize:])
+	return (*[entryRecordSize]byte)(x.reads.RecordRead(x.entries[int(position)*entryRecordSize:][:entryRecordSize]))
 }
 
 func encodeEntry(record *[entryRecordSize]byte, entry *Entry) {
@@ -308,11 +315,12 @@ func (x *Index) getCommitRecord(position uint32) []byte {
 // GetCommit returns the graph node of the object at position, which must be a commit.
 func (x *Index) GetCommit(position uint32) Commit {
 	record := x.getCommitRecord(position)
+	parentCount := byteOrder.Uint32(x.reads.RecordRead(record[:commitRecordSize])[16:])
 	return Commit{
 		Tree:       byteOrder.Uint32(record),
 		Generation: byteOrder.Uint32(record[4:]),
 		Time:       int64(byteOrder.Uint64(record[8:])),
-		parents:    record[commitRecordSize:][:int(byteOrder.Uint32(record[16:]))*wordSize],
+		parents:    x.reads.RecordRead(record[:commitRecordSize+int(parentCount)*wordSize])[commitRecordSize:],
 	}
 }
 

@@ -33,7 +33,8 @@ func (f *bucketFilter) add(prefix uint32) {
 
 // getBucket returns the range of lookup rows that may have the given id prefix.
 func (x *Index) getBucket(prefix uint32) (low, high int) {
-	bucket := (*[bucketSize + wordSize]byte)(x.fanout[prefix>>(32-getFanoutBits(x.count))*bucketSize:])
+	const size = bucketSize + wordSize
+	bucket := (*[size]byte)(x.reads.RecordRead(x.fanout[prefix>>(32-getFanoutBits(x.count))*bucketSize:][:size]))
 	var missingBits uint32
 	for word := range len(bucketFilter{}) {
 		missingBits |= getFilterBit(prefix, word) &^ byteOrder.Uint32(bucket[(1+word)*wordSize:])
@@ -44,7 +45,9 @@ func (x *Index) getBucket(prefix uint32) (low, high int) {
 	return int(byteOrder.Uint32(bucket[:])), int(byteOrder.Uint32(bucket[bucketSize:]))
 }
 
-func (x *Index) getLookupRow(rank int) uint64 { return byteOrder.Uint64(x.lookup[rank*lookupRowSize:]) }
+func (x *Index) getLookupRow(rank int) uint64 {
+	return byteOrder.Uint64(x.reads.RecordRead(x.lookup[rank*lookupRowSize:][:lookupRowSize]))
+}
 
 // Find returns the position of id.
 func (x *Index) Find(id object.ID) (position uint32, found bool) {
@@ -74,7 +77,7 @@ func (x *Index) FindHash(hash []byte) (position uint32, found bool) {
 
 // GetSortedPosition returns the position of the id with the given rank in id order.
 func (x *Index) GetSortedPosition(rank uint32) uint32 {
-	return byteOrder.Uint32(x.lookup[int(rank)*lookupRowSize:])
+	return uint32(x.getLookupRow(int(rank)))
 }
 
 // findOffset returns the position of the entry that starts at offset, which is below

@@ -182,18 +182,24 @@ func TestFile_damageAfterFirstUseIsDetectedAndRepaired(t *testing.T) {
 
 	// The next write changes an old modification time, whatever the resolution of the clock.
 	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
-	_, err := file.Map()
+	data, err := file.Map()
 	require.NoError(t, err)
-	require.NoError(t, file.VerifyMapping())
+	verifyLastByte := func() error {
+		file.GetMappedReads().RecordRead(data[len(data)-1:])
+		file.client.unverified.err = nil
+		return file.client.VerifyMappedReads()
+	}
+	require.NoError(t, verifyLastByte())
 	filetest.FlipBit(t, path, extent.Size-1)
-	require.ErrorIs(t, file.VerifyMapping(), chunkfile.ErrDamaged)
+	require.ErrorIs(t, verifyLastByte(), chunkfile.ErrDamaged)
+	require.ErrorIs(t, file.client.VerifyMappedReads(), chunkfile.ErrDamaged, "a concurrent call may have read the same page")
 
 	repaired, err := nodes[1].openExtent(t, extent).Map()
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(testContent, repaired))
-	require.ErrorContains(t, file.VerifyMapping(), "modified while it was mapped")
+	require.ErrorContains(t, verifyLastByte(), "modified while it was mapped")
 	require.NoError(t, os.Truncate(path, 0))
-	require.ErrorIs(t, file.VerifyMapping(), chunkfile.ErrDamaged)
+	require.ErrorIs(t, verifyLastByte(), chunkfile.ErrDamaged)
 }
 
 func TestCreate_repeatedIDReplacesExtent(t *testing.T) {

@@ -17,6 +17,7 @@ const localDirtyBytes = 12 << 20
 type Client struct {
 	node        transport.Endpoint
 	directories WriterDirectories
+	unverified  mappedReads
 }
 
 // WriterDirectories locates the unfinished files of node-local and of durable extents.

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/support/status"
@@ -86,7 +85,7 @@ func readContent(output []byte, offset, size int64, read func([]byte, int64) (in
 // File reads an extent, asking the node for the chunks that it does not know to be loaded.
 // It is safe for concurrent use.
 type File struct {
-	node   transport.Endpoint
+	client *Client
 	extent model.Extent
 	// nextMiss is the chunk at which a sequential reader would miss next.
 	nextMiss atomic.Int64
@@ -101,7 +100,7 @@ type File struct {
 
 // Open returns a reader of extent, which may outlive ctx. It loads no chunk.
 func (c *Client) Open(ctx context.Context, extent model.Extent) (*File, error) {
-	f := &File{node: c.node, extent: extent}
+	f := &File{client: c, extent: extent}
 	if extent.IsRows() {
 		return f, nil // Its effect may not have committed yet, and most row extents are never read.
 	}
@@ -120,7 +119,7 @@ func (f *File) loadChunks(ctx context.Context, request loadRequest, use func() e
 	nextMiss := int(f.nextMiss.Load())
 	request.Extent, request.Readahead = f.extent, max(request.First, 1) <= nextMiss && nextMiss < request.End
 	for attempt := 1; ; attempt++ {
-		response, err := loadMethod.Call(ctx, f.node, &request)
+		response, err := loadMethod.Call(ctx, f.client.node, &request)
 		if err == nil {
 			err = f.applyResponse(response, request.End, use)
 		}
@@ -184,6 +183,7 @@ func (f *File) Close() (err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if mapped := f.mapping.Swap(nil); mapped != nil {
+		_ = f.client.unverified.verifyAll() // VerifyMappedReads reports a failure.
 		err = unix.Munmap(mapped.data)
 	}
 	f.closed = true

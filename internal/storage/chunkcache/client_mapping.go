@@ -1,39 +1,39 @@
 package chunkcache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/support/pageset"
 )
 
-const (
-	// A mapping in use is verified again after minVerificationInterval, or later if that keeps
-	// the work below verifiedBytesPerSecond, which takes about 0.05% of a core.
-	minVerificationInterval = time.Second
-	verifiedBytesPerSecond  = 4 << 20
-)
-
-// mapping is the content and the block table of an extent in memory. Unlike a read, an access to
-// it is not verified, and the kernel reads an evicted page from the device again.
+// mapping is the content and the block table of an extent in memory. The kernel reads an evicted
+// page from the device again, so each page that was read is verified afterwards.
 type mapping struct {
 	data []byte
 	size int64
 	// path and info describe the file at the time of the first verification.
-	path string
-	info os.FileInfo
-
-	mutex      sync.Mutex
-	verifiedAt time.Time
+	path  string
+	info  os.FileInfo
+	reads *pageset.Set
 }
 
-func newMapping(file *os.File, size int64) (*mapping, error) {
+// mappedReads holds what the mappings of one Client have read since the last verification.
+type mappedReads struct {
+	mutex    sync.Mutex
+	mappings []*mapping
+	// err is the first failure of a verification.
+	err error
+}
+
+func newMapping(file *os.File, size int64, unverified *mappedReads) (*mapping, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -47,30 +47,45 @@ func newMapping(file *os.File, size int64) (*mapping, error) {
 		_ = unix.Munmap(data) // It fails only for a range that is not mapped.
 		return nil, err
 	}
-	return &mapping{data: data, size: size, path: file.Name(), info: info, verifiedAt: time.Now()}, nil
+	m := &mapping{data: data, size: size, path: file.Name(), info: info}
+	m.reads = pageset.New(data, &unverified.mutex, func() { unverified.mappings = append(unverified.mappings, m) })
+	return m, nil
 }
 
-// verifyContent does nothing if the last verification is more recent than maxAge.
-func (m *mapping) verifyContent(maxAge time.Duration) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if time.Since(m.verifiedAt) < maxAge {
-		return nil
-	}
-	if err := chunkfile.VerifyMapping(m.data, m.size); err != nil {
+func (m *mapping) verifyReads() (err error) {
+	m.reads.Drain(func(page int) {
+		offset := int64(page) * pageset.PageBytes
+		err = cmp.Or(err, chunkfile.VerifyMappedRange(m.data, m.size, offset, offset+pageset.PageBytes))
+	})
+	if err != nil {
 		return fmt.Errorf("mapping of %s: %w", m.path, err)
 	}
 	// Only a repair writes to a complete file, and the damage may have been read before it.
 	if info, err := os.Stat(m.path); err == nil && os.SameFile(info, m.info) && !info.ModTime().Equal(m.info.ModTime()) {
 		return fmt.Errorf("%s was modified while it was mapped", m.path)
 	}
-	m.verifiedAt = time.Now()
 	return nil
 }
 
+func (r *mappedReads) verifyAll() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, m := range r.mappings {
+		r.err = cmp.Or(r.err, m.verifyReads())
+	}
+	clear(r.mappings)
+	r.mappings = r.mappings[:0]
+	return r.err
+}
+
+// VerifyMappedReads fails if a read that was ever recorded in a result of GetMappedReads may have seen
+// damage. Every value that was computed from a mapping must then be discarded. Mapping the extent
+// through another File repairs it.
+func (c *Client) VerifyMappedReads() error { return c.unverified.verifyAll() }
+
 // OpenMapped is Open followed by Map, with one call to the node instead of two.
 func (c *Client) OpenMapped(extent model.Extent) (*File, []byte, error) {
-	f := &File{node: c.node, extent: extent}
+	f := &File{client: c, extent: extent}
 	data, err := f.Map()
 	if err != nil {
 		_ = f.Close()
@@ -89,7 +104,7 @@ func (f *File) Map() ([]byte, error) {
 		request := loadRequest{End: chunkfile.CountChunks(f.extent.Size)}
 		err := f.loadChunks(context.Background(), request, func() (err error) {
 			if mapped = f.mapping.Load(); mapped == nil {
-				mapped, err = newMapping(f.content.file, f.extent.Size)
+				mapped, err = newMapping(f.content.file, f.extent.Size, &f.client.unverified)
 				f.mapping.Store(mapped)
 			}
 			return err
@@ -101,11 +116,5 @@ func (f *File) Map() ([]byte, error) {
 	return mapped.data[:f.extent.Size], nil
 }
 
-// VerifyMapping fails if the result of Map has changed. Every value that was computed from the
-// mapping must then be discarded. Mapping the extent through another File repairs it.
-func (f *File) VerifyMapping() error { return f.mapping.Load().verifyContent(0) }
-
-// VerifyMappingIfDue is VerifyMapping at a bounded rate.
-func (f *File) VerifyMappingIfDue() error {
-	return f.mapping.Load().verifyContent(max(minVerificationInterval, time.Duration(f.extent.Size/verifiedBytesPerSecond)*time.Second))
-}
+// GetMappedReads returns the set in which the user of the result of Map records its reads.
+func (f *File) GetMappedReads() *pageset.Set { return f.mapping.Load().reads }

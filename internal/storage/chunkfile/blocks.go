@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
-	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -59,7 +58,12 @@ func appendTable(table []byte, parts ...[]byte) []byte {
 }
 
 // VerifyMapping checks the first GetTableEnd(size) bytes of a file.
-func VerifyMapping(mapping []byte, size int64) (err error) {
+func VerifyMapping(mapping []byte, size int64) error {
+	return VerifyMappedRange(mapping, size, 0, size)
+}
+
+// VerifyMappedRange is VerifyMapping for the blocks that overlap the bytes [start, end).
+func VerifyMappedRange(mapping []byte, size, start, end int64) (err error) {
 	// An access to a page that is unreadable, or beyond the end of the file, is a fault.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -67,10 +71,8 @@ func VerifyMapping(mapping []byte, size int64) (err error) {
 			err = ErrDamaged
 		}
 	}()
-	actual, expected := make([]byte, 0, chunkTableBytes), mapping[size:]
-	for chunk := range slices.Chunk(mapping[:size], ChunkBytes) {
-		var matches bool
-		if expected, matches = bytes.CutPrefix(expected, appendTable(actual, chunk)); !matches {
+	for offset := start &^ (blockBytes - 1); offset < min(end, size); offset += blockBytes {
+		if crc32.ChecksumIEEE(mapping[offset:min(offset+blockBytes, size)]) != binary.BigEndian.Uint32(mapping[size+getTableBytes(offset):]) {
 			return ErrDamaged
 		}
 	}

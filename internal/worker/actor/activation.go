@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/model"
@@ -61,8 +60,6 @@ type actor struct {
 	committed [3]*version
 	// prepared is the result of the last Prepare. It may never commit.
 	prepared *version
-	// verifiedSecond is the Unix time of the last verifyDueIndexes.
-	verifiedSecond atomic.Int64
 }
 
 func (a *actor) addCommitted(newest *version) {
@@ -98,7 +95,6 @@ func (h *Host) getVersion(ctx context.Context, state *model.RepoState) (*actor, 
 	if err != nil {
 		return nil, nil, err
 	}
-	active.verifyDueIndexes(found)
 	return active, found, nil
 }
 

@@ -41,7 +41,6 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return newStageResponse(work), nil
 	}
 	packs := committed.store.ListPacks()[first:end]
-	defer verifyIndexes(packs)
 	if err := quota.FromContext(ctx).Spend(measurePacks(packs) / copySpeedup); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"log/slog"
+	"runtime"
 	"slices"
 
 	"github.com/maypok86/otter/v2"
@@ -142,7 +143,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 	if err != nil {
 		return nil, err
 	}
-	defer verifyIndexes(store.ListPacks())
+	defer runtime.KeepAlive(store)
 	if key, err := spec.computeKey(store); err != nil {
 		return nil, err
 	} else if key != request.Key {

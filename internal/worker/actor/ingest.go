@@ -52,7 +52,6 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 		return nil, err
 	}
 	defer view.Release()
-	defer verifyIndexes(view.Store.ListPacks())
 	packID := request.Stage.NewExtentID(pushedPackOrdinal)
 	file, err := h.extents.Follow(ctx, packID)
 	if err != nil {

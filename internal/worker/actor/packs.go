@@ -18,8 +18,6 @@ import (
 type extentReader struct {
 	*chunkcache.File
 	extent model.Extent
-	// indexFile is open for as long as the pack's index is reachable. It is nil for an inline index.
-	indexFile *chunkcache.File
 }
 
 // extentPackCache lets versions and layers share an open pack for as long as one of them
@@ -66,7 +64,7 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	if stored.IsInline() {
 		return openInlinePack(stored)
 	}
-	index, indexFile, err := h.openIndex(stored)
+	index, err := h.openIndex(stored)
 	if err != nil {
 		return nil, fmt.Errorf("open the index of pack %s: %w", stored.DataExtent.ID, err)
 	}
@@ -74,33 +72,34 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	if err != nil {
 		return nil, fmt.Errorf("open pack %s: %w", stored.DataExtent.ID, err)
 	}
-	reader := &extentReader{File: file, extent: *stored.DataExtent, indexFile: indexFile}
+	reader := &extentReader{File: file, extent: *stored.DataExtent}
 	runtime.AddCleanup(reader, closeExtentFile, file)
 	opened := odb.NewPack(index, reader)
 	h.extentPacks.add(stored.DataExtent.ID, opened)
 	return opened, nil
 }
 
-func (h *Host) openIndex(stored *layer.Pack) (*pack.Index, *chunkcache.File, error) {
+func (h *Host) openIndex(stored *layer.Pack) (*pack.Index, error) {
 	if stored.IndexExtent != nil {
 		return h.mapIndex(*stored.IndexExtent)
 	}
-	index, err := pack.ParseIndex(stored.Index)
-	return index, nil, err
+	return pack.ParseIndex(stored.Index)
 }
 
-func (h *Host) mapIndex(extent model.Extent) (*pack.Index, *chunkcache.File, error) {
+func (h *Host) mapIndex(extent model.Extent) (*pack.Index, error) {
 	file, data, err := h.extents.OpenMapped(extent)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	file.GetMappedReads().RecordRead(data[:1]) // The header is in the first page.
 	index, err := pack.ParseIndex(data)
 	if err != nil {
 		closeExtentFile(file)
-		return nil, nil, err
+		return nil, err
 	}
+	index.RecordReadsIn(file.GetMappedReads())
 	runtime.AddCleanup(index, closeExtentFile, file)
-	return index, file, nil
+	return index, nil
 }
 
 func closeExtentFile(file *chunkcache.File) { _ = file.Close() }
