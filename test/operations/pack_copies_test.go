@@ -115,7 +115,9 @@ func (p *packCluster) leavePacksOnStoppedNode() *testcluster.Node {
 func TestRemove_keepsPacksThatOnlyAStoppedNodeHolds(t *testing.T) {
 	p := startPackCluster(t)
 	stopped := p.leavePacksOnStoppedNode()
-	status := p.WaitForStatus(func(status *api.Cluster) bool { return status.LeaderlessShards == 0 && status.UnderReplicatedShards <= 1 })
+	status := p.WaitForStatus(func(status *api.Cluster) bool {
+		return status.LeaderlessShards == 0 && status.UnderReplicatedShards <= 1
+	})
 	require.Equal(t, 1, status.UnderReplicatedShards)
 	require.Empty(t, status.UnhealthyShards[0].FullReplicas)
 	require.Contains(t, status.UnhealthyShards[0].Replicas, stopped.ID)
