@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 )
 
 // maxQueuedBytes of unsent frames make a connection refuse requests, drop one-way
@@ -48,6 +49,7 @@ type Conn struct {
 // outgoingCall is completed by whoever removes it from Conn.outgoing.
 type outgoingCall struct {
 	response message
+	stages   timeline.Stages
 	result   chan error
 	// Conn.mutex guards remainingTime.
 	remainingTime time.Duration
@@ -141,7 +143,10 @@ func (c *Conn) call(ctx context.Context, method methodSpec, request message, new
 			err = <-call.result
 		}
 	}
-	call.response = nil
+	for _, stage := range call.stages {
+		timeline.AddStage(ctx, stage)
+	}
+	call.response, call.stages = nil, nil
 	callPool.Put(call)
 	return response, err
 }
@@ -182,7 +187,7 @@ func (c *Conn) removeOutgoing(callID uint64) *outgoingCall {
 }
 
 // enqueueResponse answers an incoming call. It blocks while the queue is full.
-func (c *Conn) enqueueResponse(callID uint64, response message, err error) {
+func (c *Conn) enqueueResponse(callID uint64, response message, stages timeline.Stages, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.isQueueFullLocked() {
@@ -193,10 +198,10 @@ func (c *Conn) enqueueResponse(callID uint64, response message, err error) {
 	}
 	delete(c.incoming, callID)
 	if err == nil {
-		err = c.enqueueLocked(frameHeader{kind: kindResponse, callID: callID}, response)
+		err = c.enqueueLocked(frameHeader{kind: kindResponse, callID: callID}, attachStages(response, stages))
 	}
 	if err != nil {
-		_ = c.enqueueLocked(frameHeader{kind: kindError, callID: callID}, truncateError(err)) // A short error always encodes.
+		_ = c.enqueueLocked(frameHeader{kind: kindError, callID: callID}, attachStages(truncateError(err), stages)) // A short error always encodes.
 	}
 }
 

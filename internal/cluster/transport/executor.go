@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"gitfleet/internal/support/idlepool"
+	"gitfleet/internal/support/timeline"
 )
 
 type incomingCall struct {
@@ -21,7 +22,8 @@ type executor = idlepool.Pool[incomingCall]
 func newExecutor() *executor { return idlepool.New(runIncomingCall) }
 
 func runIncomingCall(call incomingCall) {
-	response, err := call.handler.run(call.ctx, call.request)
-	call.conn.enqueueResponse(call.id, response, err)
+	ctx := &timeline.Timeline{Context: call.ctx}
+	response, err := call.handler.run(ctx, call.request)
+	call.conn.enqueueResponse(call.id, response, ctx.ListStages(), err)
 	call.cancel()
 }

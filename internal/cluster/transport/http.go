@@ -234,7 +234,7 @@ func ReadError(response *http.Response) error {
 	if response.Header.Get("Content-Type") != errorContentType {
 		return status.Errorf(status.Internal, "HTTP status %d: %.200q", response.StatusCode, body)
 	}
-	return decodeResult(kindError, body, nil)
+	return new(outgoingCall).decodeResult(kindError, body)
 }
 
 // serveConnection passes an established connection to the HTTP server.

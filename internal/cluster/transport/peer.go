@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/support/wait"
 )
 
@@ -102,6 +103,7 @@ func (p *peer) waitForLink(ctx context.Context) (*link, error) {
 	if current.established.Load() {
 		return current, nil
 	}
+	defer timeline.RecordStage(ctx, "connect", time.Now())
 	waitForDial(ctx, current.dialEnded, current.dialStart.Add(current.waitDuration))
 	if current.established.Load() {
 		return current, nil

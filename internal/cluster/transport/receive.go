@@ -76,7 +76,7 @@ func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
 		}
 	case kindResponse, kindError:
 		if call := c.removeOutgoing(header.callID); call != nil {
-			call.result <- decodeResult(header.kind, payload, call.response)
+			call.result <- call.decodeResult(header.kind, payload)
 		}
 	case kindCancel:
 		c.mutex.Lock()
@@ -94,13 +94,18 @@ func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
 	return nil
 }
 
-func decodeResult(kind frameKind, payload []byte, response message) (result error) {
+func (call *outgoingCall) decodeResult(kind frameKind, payload []byte) (result error) {
 	defer panics.Recover(&result, status.OutcomeUnknown)
+	response := call.response
 	if kind == kindError {
 		failure := &status.Error{}
 		response, result = failure, failure
 	}
-	if _, err := response.UnmarshalMsg(payload); err != nil {
+	rest, err := response.UnmarshalMsg(payload)
+	if err == nil && len(rest) > 0 {
+		_, err = call.stages.UnmarshalMsg(rest)
+	}
+	if err != nil {
 		return status.Errorf(status.OutcomeUnknown, "decode %T: %v", response, err)
 	}
 	return result
