@@ -11,10 +11,10 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-// requireRefusal starts the released binary as node, and expects it to exit with expectedError.
-func requireRefusal(t *testing.T, node *testcluster.Node, expectedError string) {
+// requireRefusal starts the binary of release as node, and expects it to exit with expectedError.
+func requireRefusal(t *testing.T, node *testcluster.Node, release, expectedError string) {
 	t.Helper()
-	node.Command[0] = testcluster.GetReleasedExecutable(t, testcluster.LatestRelease)
+	node.Command[0] = testcluster.GetReleasedExecutable(t, release)
 	node.Start()
 	testcluster.WaitUntil(t, func() error {
 		if node.IsRunning() {
@@ -33,7 +33,7 @@ func TestClusterVersion_newClusterStartsAtSupportedVersion(t *testing.T) {
 	require.EqualValues(t, model.SupportedClusterVersion, status.ClusterVersion)
 	require.EqualValues(t, model.SupportedClusterVersion, status.Nodes[0].SupportedVersion)
 	cluster.KillAll()
-	requireRefusal(t, cluster.Nodes[0], "has format version 3")
+	requireRefusal(t, cluster.Nodes[0], testcluster.LatestRelease, "has format version 3")
 }
 
 func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
@@ -55,13 +55,13 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	waitForSupportedVersion(cluster)
 
 	const joinError = "the cluster is at version 3, but the release on node n3 supports only version 2"
-	requireRefusal(t, last, joinError)
+	requireRefusal(t, last, testcluster.LatestRelease, joinError)
 	last.RemoveData()
-	requireRefusal(t, last, joinError)
+	requireRefusal(t, last, testcluster.LatestRelease, joinError)
 	last.Command[0] = executable
 	last.Start()
 	last.WaitUntilReady()
 	d.verify(cluster.Nodes...)
 	last.Stop()
-	requireRefusal(t, last, "has format version 3")
+	requireRefusal(t, last, testcluster.LatestRelease, "has format version 3")
 }

@@ -1,5 +1,5 @@
-// Package upgrade checks that this checkout serves what the latest release stored, and can replace
-// it one node at a time. scenarios_test.go defines the data set.
+// Package upgrade checks that this checkout serves what each release stored, and can replace the
+// latest one node by node. scenarios_test.go defines the data set.
 package upgrade
 
 import (
@@ -22,9 +22,13 @@ const (
 	largeLogFlag = "--checkpoint-bytes=64MiB"
 )
 
-// startReleasedCluster has four nodes, so that each shard has a gateway without a replica.
 func startReleasedCluster(t *testing.T) *testcluster.Cluster {
-	executable := testcluster.GetReleasedExecutable(t, testcluster.LatestRelease)
+	return startClusterOfRelease(t, testcluster.LatestRelease)
+}
+
+// startClusterOfRelease has four nodes, so that each shard has a gateway without a replica.
+func startClusterOfRelease(t *testing.T, release string) *testcluster.Cluster {
+	executable := testcluster.GetReleasedExecutable(t, release)
 	return testcluster.Start(t, testcluster.Options{
 		NodeCount: 4, NodeFlags: []string{smallLogFlag}, ConfigureNode: func(node *testcluster.Node) { node.Command[0] = executable },
 	})
@@ -37,8 +41,12 @@ func installCurrentBinary(node *testcluster.Node, executable string) {
 
 // writeDataSet leaves one copy of the scenarios in databases, and one only in the log. A repository
 // of the first copy has effects in its tables, its journal and the log.
-func writeDataSet(t *testing.T, cluster *testcluster.Cluster) *dataSet {
-	d := newDataSet(t, cluster)
+func writeDataSet(t *testing.T, release string) *dataSet {
+	cluster := startClusterOfRelease(t, release)
+	d, scenarios := newDataSet(t, cluster), slices.Concat(scenarios, releaseScenarios[release])
+	if release == testcluster.LatestRelease {
+		writeForcedRecovery(d)
+	}
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "stored")
 	}
@@ -56,6 +64,7 @@ func writeDataSet(t *testing.T, cluster *testcluster.Cluster) *dataSet {
 		})
 	}
 	cluster.KillAll()
+	require.Subset(t, listStoredFormats(t, cluster), expectedFormats[release])
 	for _, node := range cluster.Nodes {
 		node.Command = append(node.Command, largeLogFlag)
 	}
@@ -92,6 +101,9 @@ func modifyAndCollect(d *dataSet) {
 		if index%3 != 0 {
 			d.pushCommit(fork, smallPushBytes)
 		}
+	}
+	for _, writeScenario := range version3Scenarios {
+		writeScenario(d, "upgraded")
 	}
 	for _, name := range []string{"stored/compacted", "stored/small", "logged/chain-4"} {
 		d.compactRepository(d.repositories[name])
@@ -130,32 +142,42 @@ func modifyAndCollect(d *dataSet) {
 	testcluster.WaitUntil(d.t, func() error { return checkRemoval("blobs") })
 }
 
-func TestUpgrade_afterFullStop(t *testing.T) {
+// startUpgradedCluster starts this checkout on every node of a stopped cluster, and verifies d.
+func startUpgradedCluster(d *dataSet) {
+	for _, node := range d.cluster.Nodes {
+		installCurrentBinary(node, testcluster.GetExecutable(d.t))
+	}
+	d.cluster.StartAll()
+	d.verify(d.cluster.Nodes...)
+	waitForSupportedVersion(d.cluster)
+}
+
+func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 	t.Parallel()
-	for name, stopNodes := range map[string]func(*testcluster.Cluster){
-		"killed": (*testcluster.Cluster).KillAll,
-		"clean": func(cluster *testcluster.Cluster) {
+	for _, release := range []string{testcluster.LatestRelease, testcluster.FirstRelease} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			d := writeDataSet(t, release)
+			cluster, last := d.cluster, d.createRepository("logged/last", "sha1")
+			d.pushCommit(last, smallPushBytes)
+			cluster.KillAll()
+			require.Empty(t, d.listDatabaseSizes(last), "the last push is no longer only in the log")
+			var crashedDirectories []string
+			for _, node := range cluster.Nodes {
+				crashedDirectories = append(crashedDirectories, node.CopyData())
+			}
+
+			cluster.StartAll()
 			for _, node := range cluster.Nodes {
 				node.Stop()
 			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
-			d := writeDataSet(t, cluster)
-			last := d.createRepository("logged/last", "sha1")
-			d.pushCommit(last, smallPushBytes)
-			stopNodes(cluster)
-			if name == "killed" {
-				require.Empty(t, d.listDatabaseSizes(last), "the last push is no longer only in the log")
-			}
+			startUpgradedCluster(d)
+
+			cluster.KillAll()
 			for _, node := range cluster.Nodes {
-				installCurrentBinary(node, executable)
+				node.RestoreData(crashedDirectories[node.Index])
 			}
-			cluster.StartAll()
-			d.verify(cluster.Nodes...)
-			waitForSupportedVersion(cluster)
+			startUpgradedCluster(d)
 			modifyAndCollect(d)
 		})
 	}
@@ -163,8 +185,8 @@ func TestUpgrade_afterFullStop(t *testing.T) {
 
 func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
-	d := writeDataSet(t, cluster)
+	executable, d := testcluster.GetExecutable(t), writeDataSet(t, testcluster.LatestRelease)
+	cluster := d.cluster
 	load, stopLoad := startLoad(d)
 	for _, node := range cluster.Nodes {
 		load.waitForRounds()

@@ -1,0 +1,90 @@
+package upgrade
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/catalogdb"
+	"gitfleet/internal/worker/repodb"
+	"gitfleet/test/testcluster"
+)
+
+var version1Formats = []string{"inline pack", "pack file", "restricted lineage"}
+
+// expectedFormats lists what the data set of each release must contain.
+var expectedFormats = map[string][]string{
+	testcluster.FirstRelease: append([]string{"index file"}, version1Formats...),
+	testcluster.LatestRelease: append([]string{
+		"row V", "table d", "finished recovery", "epochs", "pinned ancestors", "lost extent", "tag list", "row extent", "inline index beside a file",
+	}, version1Formats...),
+}
+
+// formatSet holds the names of stored formats.
+type formatSet map[string]bool
+
+func (s formatSet) addIf(isPresent bool, name string) {
+	if isPresent {
+		s[name] = true
+	}
+}
+
+// listStoredFormats reads the checkpoints of a stopped cluster, without changing them.
+func listStoredFormats(t *testing.T, cluster *testcluster.Cluster) []string {
+	formats := formatSet{}
+	for _, node := range cluster.Nodes {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(filepath.Join(directory, "catalog"), os.DirFS(filepath.Join(node.DataDirectory, "catalog"))))
+		catalogs, err := catalogdb.Open(directory)
+		require.NoError(t, err)
+		for _, shard := range catalogs.ListShards() {
+			rows := catalogs.GetShard(shard)
+			formats.addCatalog(rows)
+			for key, value := range rows.Scan("r", "r") {
+				formats.addRepository(t, node.DataDirectory, catalog.DecodeRepositoryRow(key, value))
+			}
+		}
+		require.NoError(t, catalogs.Close())
+	}
+	return slices.Sorted(maps.Keys(formats))
+}
+
+func (s formatSet) addCatalog(rows catalog.Store) {
+	s.addIf(rows.Get("V") != nil, "row V")
+	s.addIf(len(maps.Collect(rows.Scan("d", "d"))) > 0, "table d")
+	stored := catalog.New(rows, 0, nil)
+	s.addIf(stored.GetRecovery().Epoch != 0 && stored.GetRecovery().Phase == catalog.Recovered, "finished recovery")
+	for _, extent := range stored.ListExtents(catalog.ExtentKey{}, 1000) {
+		s.addIf(extent.IsLost, "lost extent")
+	}
+}
+
+func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *model.Repository) {
+	if catalog.IsReleased(record) {
+		return
+	}
+	state := &record.State
+	s.addIf(len(state.Epochs) > 0, "epochs")
+	s.addIf(len(record.PinnedAncestors) > 0, "pinned ancestors")
+	s.addIf(state.Lineage.RestrictedCount > 0, "restricted lineage")
+	s.addIf(state.Lineage.TagList != nil, "tag list")
+	if _, err := os.Stat(repodb.GetPath(dataDirectory, state.ID)); err != nil || state.Seq == 0 {
+		return // An interrupted checkpoint may have removed the database of a deleted repository.
+	}
+	own, err := repodb.Load(nil, dataDirectory, state.GetSnapshot(), state.Seq)
+	require.NoError(t, err)
+	for _, pack := range own.Packs {
+		isFile := !pack.IsInline() && !pack.IsRows()
+		s.addIf(pack.IsInline(), "inline pack")
+		s.addIf(pack.IsRows(), "row extent")
+		s.addIf(isFile, "pack file")
+		s.addIf(pack.IndexExtent != nil, "index file")
+		s.addIf(isFile && pack.IndexExtent == nil, "inline index beside a file")
+	}
+}
