@@ -15,7 +15,8 @@ const (
 	EventFailure = "failure"
 )
 
-// FirstEventCursor is the position before the first event of any repository.
+// FirstEventCursor is the position before the first event of a repository, or before the oldest
+// retained event of a namespace.
 const FirstEventCursor = "0"
 
 // CursorPrefix is the format version that starts every cursor. Clients treat cursors as opaque.
@@ -32,6 +33,12 @@ type RefUpdate struct {
 	Ref string     `json:"ref"`
 	Old NullString `json:"old"`
 	New NullString `json:"new"`
+	// Forced is set if a tag was moved, or New does not descend from Old.
+	Forced bool `json:"forced"`
+	// TokenID and TokenLabel are those of the pusher. TokenID is empty for the first refs of a fork,
+	// and for a push before cluster version 3.
+	TokenID    string `json:"token_id,omitempty"`
+	TokenLabel string `json:"token_label,omitempty"`
 }
 
 // RefEvent lists, in order, ref updates that were committed together.
@@ -39,4 +46,9 @@ type RefEvent struct {
 	Cursor  string      `json:"cursor"`
 	Time    time.Time   `json:"time,omitzero"`
 	Updates []RefUpdate `json:"updates,omitempty"`
+	// The other fields are set only in the feed of a namespace.
+	Repo   string `json:"repo,omitempty"`
+	RepoID string `json:"repo_id,omitempty"`
+	// Truncated is set, and Updates is empty, for a very large push that the repository's own feed no longer has.
+	Truncated bool `json:"truncated,omitempty"`
 }

@@ -254,9 +254,31 @@ paths:
           description: A ready event, then ref_update events, each with a RefEvent as data. A failure event has an ErrorResponse and ends the stream.
           content: { text/event-stream: {} }
         default: { $ref: "#/components/responses/Error" }
+  /v1/namespaces/{namespace}/events:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+    get:
+      operationId: streamNamespaceEvents
+      summary: Follow the ref updates of every repository of a namespace
+      parameters:
+        - { name: cursor, in: query, description: "Start after this event. 0 is the oldest retained event. By default, now.", schema: { type: string } }
+        - { name: Last-Event-ID, in: header, description: "Overrides cursor.", schema: { type: string } }
+      responses:
+        "200":
+          description: The events of a repository's feed, with repo and repo_id.
+          content: { text/event-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
   /v1/namespaces/{namespace}:
     parameters:
       - { $ref: "#/components/parameters/Namespace" }
+    get:
+      operationId: getNamespaceUsage
+      summary: Get the disk space of one copy of a namespace
+      responses:
+        "200":
+          description: The usage.
+          content: { application/json: { schema: { $ref: "#/components/schemas/NamespaceUsage" } } }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteNamespace
       summary: Delete up to 1,000 repositories of a namespace
@@ -428,6 +450,7 @@ components:
   schemas:
     NamePart: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$" }
     ObjectID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$" }
+    MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes. In a request, 0 selects the cluster's default." }
     Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256 } }
     ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
     TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log." }
@@ -462,6 +485,7 @@ components:
         object_format: { type: string, enum: [sha1, sha256] }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         size_bytes: { type: integer, format: int64, description: "One copy of its own packs." }
         inherited_bytes: { type: integer, format: int64, description: "The packs shared with ancestors." }
@@ -486,6 +510,7 @@ components:
         ttl_seconds: { type: integer, format: int64 }
         object_format: { type: string, enum: [sha1, sha256] }
         deny_force_push: { type: boolean }
+        max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
@@ -502,6 +527,7 @@ components:
         keep_tags: { type: boolean, description: "With ref or commit, also keep the tags of the commits in that history." }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
         access: { type: string, enum: [read, push, write], description: "The access of the returned token. By default, write." }
         read_repos: { $ref: "#/components/schemas/ReadRepos" }
@@ -514,6 +540,7 @@ components:
         default_branch: { type: string }
         read_only: { type: boolean }
         deny_force_push: { type: boolean }
+        max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
     RestoreRequest:
       type: object
@@ -527,6 +554,23 @@ components:
       properties:
         owner: { type: string }
         replicas: { type: array, items: { type: string } }
+    NamespaceUsage:
+      type: object
+      additionalProperties: false
+      required: [namespace, disk_bytes, live, restorable, deleted_ancestors]
+      properties:
+        namespace: { type: string }
+        disk_bytes: { type: integer, format: int64 }
+        live: { $ref: "#/components/schemas/Usage" }
+        restorable: { $ref: "#/components/schemas/Usage" }
+        deleted_ancestors: { $ref: "#/components/schemas/Usage" }
+    Usage:
+      type: object
+      additionalProperties: false
+      required: [repo_count, disk_bytes]
+      properties:
+        repo_count: { type: integer, format: int64 }
+        disk_bytes: { type: integer, format: int64 }
     NamespaceDeletion:
       type: object
       additionalProperties: false
@@ -672,6 +716,9 @@ components:
         ref: { type: string }
         old: { type: string, nullable: true }
         new: { type: string, nullable: true }
+        forced: { type: boolean, description: "A tag was moved, or new does not descend from old." }
+        token_id: { type: string, description: "The id of the pusher's token, or admin." }
+        token_label: { type: string }
     RefEvent:
       type: object
       additionalProperties: false
@@ -680,6 +727,9 @@ components:
         cursor: { type: string }
         time: { type: string, format: date-time }
         updates: { type: array, items: { $ref: "#/components/schemas/RefUpdate" } }
+        repo: { type: string, description: "Only in the feed of a namespace." }
+        repo_id: { type: string }
+        truncated: { type: boolean, description: "The updates of this very large push are no longer available." }
     Cluster:
       type: object
       additionalProperties: false

@@ -26,6 +26,8 @@ type Repository struct {
 	// size of the packs that it shares with its ancestors.
 	SizeBytes      int64 `json:"size_bytes"`
 	InheritedBytes int64 `json:"inherited_bytes"`
+	// MaxBytes limits SizeBytes. It is the cluster's default unless a request has set it.
+	MaxBytes int64 `json:"max_bytes"`
 	// Token is a token for this repository. Only create and fork return it.
 	Token          string     `json:"token,omitempty"`
 	TokenExpiresAt *time.Time `json:"token_expires_at,omitempty"`
@@ -54,6 +56,7 @@ type CreateRequest struct {
 	ObjectFormat  string            `json:"object_format,omitempty"`
 	DenyForcePush bool              `json:"deny_force_push,omitempty"`
 	Labels        map[string]string `json:"labels,omitempty"`
+	MaxBytes      int64             `json:"max_bytes,omitempty"`
 	// Access, ReadRepos and TokenLabel describe the returned token, like the fields of TokenRequest.
 	// Access defaults to AccessWrite.
 	Access     string   `json:"access,omitempty"`
@@ -72,6 +75,7 @@ type ForkRequest struct {
 	ReadOnly      bool              `json:"read_only,omitempty"`
 	DenyForcePush bool              `json:"deny_force_push,omitempty"`
 	Labels        map[string]string `json:"labels,omitempty"`
+	MaxBytes      int64             `json:"max_bytes,omitempty"`
 	// Access, ReadRepos and TokenLabel are those of CreateRequest.
 	Access     string   `json:"access,omitempty"`
 	ReadRepos  []string `json:"read_repos,omitempty"`
@@ -85,6 +89,8 @@ type UpdateRequest struct {
 	DefaultBranch *string `json:"default_branch,omitempty"`
 	ReadOnly      *bool   `json:"read_only,omitempty"`
 	DenyForcePush *bool   `json:"deny_force_push,omitempty"`
+	// MaxBytes 0 selects the cluster's default.
+	MaxBytes *int64 `json:"max_bytes,omitempty"`
 	// Labels replaces all labels. An empty map removes them.
 	Labels map[string]string `json:"labels,omitzero"`
 }
@@ -99,6 +105,24 @@ type RestoreRequest struct {
 type Placement struct {
 	Owner    string   `json:"owner"`
 	Replicas []string `json:"replicas"`
+}
+
+// NamespaceUsage describes one copy of what a namespace stores.
+type NamespaceUsage struct {
+	Namespace string `json:"namespace"`
+	// DiskBytes is the sum over the three groups.
+	DiskBytes int64 `json:"disk_bytes"`
+	Live      Usage `json:"live"`
+	// Restorable covers the deleted repositories whose restore window has not ended.
+	Restorable Usage `json:"restorable"`
+	// DeletedAncestors covers what other deleted repositories keep for their forks, in any namespace.
+	DeletedAncestors Usage `json:"deleted_ancestors"`
+}
+
+// Usage is a number of repositories and the size of their packs, indexes and databases.
+type Usage struct {
+	RepoCount int64 `json:"repo_count"`
+	DiskBytes int64 `json:"disk_bytes"`
 }
 
 // NamespaceDeletion is the result of one request to delete a namespace's repositories.

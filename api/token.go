@@ -9,6 +9,9 @@ const (
 	AccessWrite = "write"
 )
 
+// AdminTokenID stands for the admin token, which has no id, in ref events and in the audit log.
+const AdminTokenID = "admin"
+
 // Limits on the content of a token.
 const (
 	MaxTokenLabelBytes = 100

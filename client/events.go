@@ -22,8 +22,18 @@ var errWatchStopped = errors.New("the caller stopped the ref feed")
 // fails. The empty cursor means now, and api.FirstEventCursor the repository's creation.
 // It runs until the caller stops; an error, such as the end of ctx, is the last element.
 func (c *Client) WatchRefs(ctx context.Context, name, cursor string) iter.Seq2[api.RefEvent, error] {
+	return c.watchFeed(ctx, buildRepositoryPath(name)+"/events", cursor)
+}
+
+// WatchNamespace is WatchRefs for the pushes to every repository of namespace. The events of each
+// repository are in order. api.FirstEventCursor means the oldest retained event.
+func (c *Client) WatchNamespace(ctx context.Context, namespace, cursor string) iter.Seq2[api.RefEvent, error] {
+	return c.watchFeed(ctx, buildNamespacePath(namespace)+"/events", cursor)
+}
+
+func (c *Client) watchFeed(ctx context.Context, path, cursor string) iter.Seq2[api.RefEvent, error] {
 	return func(yield func(api.RefEvent, error) bool) {
-		feed := refFeed{client: c, path: buildRepositoryPath(name) + "/events", cursor: cursor, yield: yield}
+		feed := refFeed{client: c, path: path, cursor: cursor, yield: yield}
 		var err error
 		for err == nil {
 			if err = feed.readConnection(ctx); err == nil {

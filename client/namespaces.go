@@ -8,6 +8,11 @@ import (
 	"gitfleet/api"
 )
 
+// GetNamespaceUsage returns the repository counts and disk space of namespace.
+func (c *Client) GetNamespaceUsage(ctx context.Context, namespace string) (*api.NamespaceUsage, error) {
+	return getJSON[api.NamespaceUsage](ctx, c, buildNamespacePath(namespace), nil)
+}
+
 // NamespaceDeletionOptions configures DeleteNamespaceWithOptions.
 type NamespaceDeletionOptions struct {
 	// Force also deletes the repositories that have read_only or deny_force_push.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"os"
 	"slices"
 	"strconv"
@@ -59,6 +60,27 @@ func (b *byteSize) String() string {
 }
 
 func (b *byteSize) Type() string { return "size" }
+
+// addressRanges is a flag value of IP addresses and CIDR ranges, separated by commas or spaces.
+type addressRanges []netip.Prefix
+
+func (r *addressRanges) Set(text string) error {
+	for element := range strings.FieldsSeq(strings.ReplaceAll(text, ",", " ")) {
+		if address, err := netip.ParseAddr(element); err == nil {
+			element += "/" + strconv.Itoa(address.BitLen())
+		}
+		prefix, err := netip.ParsePrefix(element)
+		if err != nil {
+			return fmt.Errorf("%q is neither an IP address nor a CIDR range, such as 10.0.0.0/8", element)
+		}
+		*r = append(*r, prefix)
+	}
+	return nil
+}
+
+func (r *addressRanges) String() string { return strings.Trim(fmt.Sprint([]netip.Prefix(*r)), "[]") }
+
+func (r *addressRanges) Type() string { return "ranges" }
 
 // choice is a flag value from a fixed list, whose first element is the default.
 type choice struct {

@@ -17,6 +17,7 @@ import (
 const (
 	ttlHelp           = "delete the repository after this time, such as 90m or 24h"
 	labelHelp         = "a label by which listings can filter; can be repeated"
+	maxBytesHelp      = "limit on the repository's own bytes, such as 500MB; 0 is the cluster's default"
 	readOnlyHelp      = "reject every push"
 	denyForcePushHelp = "reject pushes that rewind or delete a branch"
 )
@@ -24,7 +25,7 @@ const (
 func newRepoCommand() *cobra.Command {
 	return newGroupCommand("repo", "Create, fork, list, show, update, delete, restore and import repositories",
 		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
-		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoImportCommand())
+		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoUsageCommand(), newRepoImportCommand())
 }
 
 func newRepoCreateCommand() *cobra.Command {
@@ -40,6 +41,7 @@ func newRepoCreateCommand() *cobra.Command {
 	flags.StringVar(&input.ObjectFormat, "object-format", "sha1", "sha1 or sha256")
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
 	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
 	return command
@@ -63,6 +65,7 @@ func newRepoForkCommand() *cobra.Command {
 	flags.Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)
 	flags.BoolVar(&input.ReadOnly, "read-only", false, readOnlyHelp)
 	flags.BoolVar(&input.DenyForcePush, "deny-force-push", false, denyForcePushHelp)
+	flags.Var((*byteCount)(&input.MaxBytes), "max-bytes", maxBytesHelp)
 	flags.Var((*labelMap)(&input.Labels), "label", labelHelp)
 	addTokenFlags(flags, &input.Access, &input.ReadRepos, "token-label", &input.TokenLabel)
 	return command
@@ -100,6 +103,25 @@ func newRepoListCommand() *cobra.Command {
 	return command
 }
 
+func newRepoUsageCommand() *cobra.Command {
+	return newClientCommand("usage NAMESPACE", "Show the disk space of one copy of a namespace", func(s *session, arguments []string) error {
+		usage, err := s.client.GetNamespaceUsage(s.ctx, strings.TrimSuffix(arguments[0], "/"))
+		if err != nil {
+			return err
+		}
+		return s.printResult(usage, func(table io.Writer) {
+			printRow := func(state string, group api.Usage) {
+				fmt.Fprintf(table, "%s\t%d\t%s\n", state, group.RepoCount, humanize.IBytes(uint64(group.DiskBytes)))
+			}
+			fmt.Fprintln(table, "STATE\tREPOSITORIES\tDISK")
+			printRow("live", usage.Live)
+			printRow("restorable", usage.Restorable)
+			printRow("deleted ancestors", usage.DeletedAncestors)
+			fmt.Fprintf(table, "total\t\t%s\n", humanize.IBytes(uint64(usage.DiskBytes)))
+		})
+	})
+}
+
 func newRepoShowCommand() *cobra.Command {
 	return newClientCommand("show NAMESPACE/NAME", "Show a repository", func(s *session, arguments []string) error {
 		name, err := parseRepositoryName(arguments[0])
@@ -111,7 +133,7 @@ func newRepoShowCommand() *cobra.Command {
 }
 
 func newRepoUpdateCommand() *cobra.Command {
-	var ttl int64
+	var ttl, maxBytes int64
 	var defaultBranch string
 	var readOnly, denyForcePush bool
 	var labels labelMap
@@ -126,6 +148,7 @@ func newRepoUpdateCommand() *cobra.Command {
 			DefaultBranch: selectIfChanged(command, "default-branch", &defaultBranch),
 			ReadOnly:      selectIfChanged(command, "read-only", &readOnly),
 			DenyForcePush: selectIfChanged(command, "deny-force-push", &denyForcePush),
+			MaxBytes:      selectIfChanged(command, "max-bytes", &maxBytes),
 			Labels:        labels,
 		}))
 	})
@@ -134,6 +157,7 @@ func newRepoUpdateCommand() *cobra.Command {
 	flags.StringVar(&defaultBranch, "default-branch", "", "the branch that a clone checks out")
 	flags.BoolVar(&readOnly, "read-only", false, readOnlyHelp+"; undo with --read-only=false")
 	flags.BoolVar(&denyForcePush, "deny-force-push", false, denyForcePushHelp+"; undo with --deny-force-push=false")
+	flags.Var((*byteCount)(&maxBytes), "max-bytes", maxBytesHelp)
 	flags.Var(&labels, "label", "replaces all labels; can be repeated, and --label '' removes them")
 	return command
 }
@@ -156,6 +180,9 @@ func (s *session) printRepository(r *api.Repository, err error) error {
 		fmt.Fprintf(table, "default branch\t%s\nobject format\t%s\n", r.DefaultBranch, r.ObjectFormat)
 		fmt.Fprintf(table, "read-only\t%t\ndeny force push\t%t\n", r.ReadOnly, r.DenyForcePush)
 		fmt.Fprintf(table, "size\t%s own, %s inherited\n", humanize.IBytes(uint64(r.SizeBytes)), humanize.IBytes(uint64(r.InheritedBytes)))
+		if r.MaxBytes > 0 {
+			fmt.Fprintf(table, "limit\t%s\n", humanize.IBytes(uint64(r.MaxBytes)))
+		}
 		fmt.Fprintf(table, "created\t%s\nlast push\t%s\nexpires\t%s\n", formatTime(&r.CreatedAt), formatTime(r.LastPushAt), formatTime(r.ExpiresAt))
 		if len(r.Labels) > 0 {
 			fmt.Fprintf(table, "labels\t%s\n", (*labelMap)(&r.Labels))

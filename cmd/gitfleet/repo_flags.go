@@ -2,10 +2,13 @@ package main
 
 import (
 	"errors"
+	"math"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"gitfleet/api"
@@ -36,6 +39,22 @@ func (n *repositoryNames) Set(text string) error {
 func (n *repositoryNames) String() string { return strings.Join(*n, ",") }
 
 func (n *repositoryNames) Type() string { return "NAMESPACE/NAME" }
+
+// byteCount is a flag value such as 0, 4096 or 500MB.
+type byteCount int64
+
+func (b *byteCount) Set(text string) error {
+	value, err := humanize.ParseBytes(text)
+	if err != nil || value > math.MaxInt64 {
+		return errors.New("expected a size, such as 512MiB or 10GB")
+	}
+	*b = byteCount(value)
+	return nil
+}
+
+func (b *byteCount) String() string { return strconv.FormatInt(int64(*b), 10) }
+
+func (b *byteCount) Type() string { return "size" }
 
 // labelMap is a repeatable flag value of the form KEY=VALUE. An empty argument adds no label, but makes the map non-nil.
 type labelMap map[string]string

@@ -37,6 +37,8 @@ type call struct {
 	// input is the decoded request body, if there is one.
 	input    any
 	hasBegun bool
+	// issuedToken is the id of the token in the response, if there is one.
+	issuedToken model.TokenID
 }
 
 // serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
@@ -116,7 +118,7 @@ func (s *Server) authenticateCall(c *call) (err error) {
 	if token == "" || isBasic && c.request.Method != http.MethodGet {
 		return status.Errorf(status.Unauthenticated, "the header 'Authorization: Bearer TOKEN' is required")
 	}
-	c.claims, err = s.authority.Verify(token, c.start)
+	c.claims, err = s.authority.Verify(token, time.Now())
 	c.tokenID = c.claims.ID
 	return err
 }

@@ -31,6 +31,7 @@ func (s *Server) createRepository(c *call) error {
 		Format:        format,
 		TTLSeconds:    input.TTLSeconds,
 		DenyForcePush: input.DenyForcePush,
+		MaxBytes:      input.MaxBytes,
 	}
 	return s.sendCreated(c, request, input.Labels, tokenOptions{access: input.Access, label: input.TokenLabel, readRepos: input.ReadRepos})
 }
@@ -52,6 +53,7 @@ func (s *Server) forkRepository(c *call) error {
 		TTLSeconds:    input.TTLSeconds,
 		ReadOnly:      input.ReadOnly,
 		DenyForcePush: input.DenyForcePush,
+		MaxBytes:      input.MaxBytes,
 	}
 	if c.claims.Scope == auth.RepositoryScope {
 		request.Limits = &shardapi.ForkLimits{TokenExpiresAt: c.claims.ExpiresAt + maxClockSkew.Milliseconds()}
@@ -63,7 +65,7 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	var labelsErr error
 	request.Labels, labelsErr = s.convertLabels(labels)
 	options.access = cmp.Or(options.access, api.AccessWrite)
-	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), labelsErr, s.checkTokenOptions(c, options)); err != nil {
+	if err := cmp.Or(validateTTL(request.TTLSeconds, MaxTTLSeconds), s.checkMaxBytes(request.MaxBytes), labelsErr, s.checkTokenOptions(c, options)); err != nil {
 		return err
 	}
 	record, err := s.createRecord(c, request, options)
@@ -72,6 +74,7 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	}
 	claims := c.claims.DeriveInitialClaims(record)
 	options.applyToClaims(&claims, record.ReadRepos)
+	c.issuedToken = claims.ID
 	repository := s.describeRepository(c, record)
 	repository.Token, repository.TokenExpiresAt = s.authority.Sign(claims), convertTime(claims.ExpiresAt)
 	c.writer.Header().Set("Location", getPathPrefix(c.request)+"/v1/repos/"+record.Name)

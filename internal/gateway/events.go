@@ -14,7 +14,6 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
@@ -27,11 +26,35 @@ func (s *Server) streamEvents(c *call) error {
 		return err
 	}
 	target.ID = record.State.ID
-	// A reconnecting EventSource repeats its original URL, so the header takes precedence.
-	seq, err := parseEventCursor(cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("cursor")), &record.State)
+	seq, err := parseEventCursor(c.getEventCursor(), &record.State)
 	if err != nil {
 		return err
 	}
+	epochs := record.State.Epochs
+	return s.relayEvents(c, epochs.FormatEventCursor(target.ID, seq), func(ctx context.Context, output *bytes.Buffer) error {
+		response, err := s.backend.ReadEvents(ctx, target, seq)
+		if err != nil {
+			return err
+		}
+		if response.LastSeq < seq || response.Epochs.FindEpoch(seq) != epochs.FindEpoch(seq) {
+			return newDroppedCursorError(epochs.FormatEventCursor(target.ID, seq))
+		}
+		seq, epochs = response.LastSeq, response.Epochs
+		for _, event := range response.Events {
+			writeRefEvent(output, api.EventRefUpdate, describeEvent(epochs.FormatEventCursor(target.ID, event.Seq), &event))
+		}
+		return nil
+	})
+}
+
+// getEventCursor prefers the header, because a reconnecting EventSource repeats its original URL.
+func (c *call) getEventCursor() string {
+	return cmp.Or(c.request.Header.Get("Last-Event-ID"), c.query.Get("cursor"))
+}
+
+// relayEvents streams what each call of readEvents writes. It returns when the client leaves, the server
+// stops, or a failure event has been written.
+func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(context.Context, *bytes.Buffer) error) error {
 	if err := c.reservation.BeginTransfer(c.ctx, 0); err != nil {
 		return err
 	}
@@ -40,43 +63,31 @@ func (s *Server) streamEvents(c *call) error {
 	if c.request.Method == http.MethodHead {
 		return nil
 	}
-	writeRefEvent(c.writer, api.EventReady, api.RefEvent{Cursor: record.State.Epochs.FormatEventCursor(target.ID, seq)})
-	s.relayEvents(c, target, seq, record.State.Epochs)
-	return nil
-}
-
-// relayEvents returns when the client leaves, the server stops, or a failure event has been written.
-func (s *Server) relayEvents(c *call, target shardapi.Target, seq uint64, epochs model.EpochStarts) {
+	writeRefEvent(c.writer, api.EventReady, api.RefEvent{Cursor: firstCursor})
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
 	// Write errors are sticky, so Flush reports them.
 	for http.NewResponseController(c.writer).Flush() == nil {
-		response, err := s.backend.ReadEvents(ctx, target, seq)
-		if ctx.Err() != nil {
-			return
-		}
-		if err == nil && (response.LastSeq < seq || response.Epochs.FindEpoch(seq) != epochs.FindEpoch(seq)) {
-			err = newDroppedCursorError(epochs.FormatEventCursor(target.ID, seq))
-		}
-		// The owner checks revocation in every read, and this checks expiry.
-		if err = cmp.Or(err, s.authenticateCall(c)); err != nil {
-			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
-			return
-		}
 		var output bytes.Buffer
-		for i := range response.Events {
-			writeRefEvent(&output, api.EventRefUpdate, describeEvent(target.ID, response.Epochs, &response.Events[i]))
+		err := readEvents(ctx, &output)
+		if ctx.Err() != nil {
+			break
 		}
-		if len(response.Events) == 0 {
+		if output.Len() == 0 {
 			output.WriteString(": keepalive\n\n")
 		}
-		seq, epochs = response.LastSeq, response.Epochs
-		if err := c.reservation.SendBytes(ctx, c.writer, output.Bytes(), true, func() {}); err != nil {
+		// The owner checks revocation in every read, and this checks expiry.
+		err = cmp.Or(err, s.authenticateCall(c))
+		if err == nil {
+			err = c.reservation.SendBytes(ctx, c.writer, output.Bytes(), true, func() {})
+		}
+		if err != nil {
 			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
-			return
+			break
 		}
 	}
+	return nil
 }
 
 func writeRefEvent(writer io.Writer, eventType string, event api.RefEvent) {
@@ -89,12 +100,23 @@ func writeEvent(writer io.Writer, eventType string, data any) {
 	_, _ = fmt.Fprintf(writer, "event: %s\ndata: %s\n\n", eventType, encoded)
 }
 
-func describeEvent(repo model.RepoID, epochs model.EpochStarts, event *model.RefEvent) api.RefEvent {
-	described := api.RefEvent{Cursor: epochs.FormatEventCursor(repo, event.Seq), Time: time.UnixMilli(event.Time).UTC()}
+func describeEvent(cursor string, event *model.RefEvent) api.RefEvent {
+	described := api.RefEvent{Cursor: cursor, Time: time.UnixMilli(event.Time).UTC()}
 	for _, update := range event.Updates {
 		described.Updates = append(described.Updates, api.RefUpdate{
 			Ref: update.Name, Old: api.NullString(update.Old.String()), New: api.NullString(update.New.String()),
 		})
+	}
+	remaining := described.Updates
+	for _, push := range event.Attributions {
+		tokenID := formatTokenID(push.Pusher.Token)
+		for index := range push.UpdateCount {
+			remaining[index].TokenID, remaining[index].TokenLabel = tokenID, push.Pusher.Label
+		}
+		for _, index := range push.ForcedIndexes {
+			remaining[index].Forced = true
+		}
+		remaining = remaining[push.UpdateCount:]
 	}
 	return described
 }

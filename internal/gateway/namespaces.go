@@ -72,6 +72,23 @@ func (s *Server) checkLabelFilter(labels []string) error {
 	return nil
 }
 
+func (s *Server) getNamespaceUsage(c *call) error {
+	if err := s.checkClusterVersion3("the usage of a namespace"); err != nil {
+		return err
+	}
+	usage, err := s.backend.GetUsage(c.ctx, c.subject, c.claims.ID)
+	if err != nil {
+		return err
+	}
+	return c.sendJSON(http.StatusOK, api.NamespaceUsage{
+		Namespace:        c.subject,
+		DiskBytes:        usage.Live.DiskBytes + usage.Restorable.DiskBytes + usage.DeletedAncestors.DiskBytes,
+		Live:             api.Usage(usage.Live),
+		Restorable:       api.Usage(usage.Restorable),
+		DeletedAncestors: api.Usage(usage.DeletedAncestors),
+	})
+}
+
 // deleteNamespace deletes one page of repositories, so that a request has a bounded duration.
 func (s *Server) deleteNamespace(c *call) error {
 	isForced, forceErr := c.parseFlag("force")

@@ -33,13 +33,16 @@ func (s *Server) updateRepository(c *call) error {
 	if input.TTLSeconds != nil {
 		err = validateTTL(*input.TTLSeconds, MaxTTLSeconds)
 	}
+	if input.MaxBytes != nil {
+		err = cmp.Or(err, s.checkMaxBytes(*input.MaxBytes))
+	}
 	if input.DefaultBranch != nil && err == nil {
 		*input.DefaultBranch, err = parseBranch("default_branch", *input.DefaultBranch)
 	}
 	if err != nil {
 		return err
 	}
-	settings := model.RepoSettings{TTLSeconds: input.TTLSeconds, DefaultBranch: input.DefaultBranch, ReadOnly: input.ReadOnly, DenyForcePush: input.DenyForcePush}
+	settings := model.RepoSettings{TTLSeconds: input.TTLSeconds, DefaultBranch: input.DefaultBranch, ReadOnly: input.ReadOnly, DenyForcePush: input.DenyForcePush, MaxBytes: input.MaxBytes}
 	if input.Labels != nil {
 		labels, err := s.convertLabels(input.Labels)
 		if err != nil {
@@ -48,7 +51,7 @@ func (s *Server) updateRepository(c *call) error {
 		settings.Labels = &labels
 	}
 	if settings == (model.RepoSettings{}) {
-		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push or labels")
+		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, max_bytes or labels")
 	}
 	record, err := s.backend.Update(c.ctx, c.getTarget(), settings, c.getIdempotency())
 	if err != nil {
@@ -90,6 +93,16 @@ func (s *Server) restoreRepository(c *call) error {
 func (s *Server) checkClusterVersion3(feature string) error {
 	if s.config.Directory.GetClusterVersion() < model.ClusterVersion3 {
 		return status.Errorf(status.Unavailable, "%s requires cluster version 3; finish upgrading every node", feature)
+	}
+	return nil
+}
+
+func (s *Server) checkMaxBytes(maxBytes int64) error {
+	switch {
+	case maxBytes < 0:
+		return status.Errorf(status.Invalid, "max_bytes is %d: expected a positive number, or 0 for the cluster's default", maxBytes)
+	case maxBytes > 0:
+		return s.checkClusterVersion3("max_bytes")
 	}
 	return nil
 }
@@ -136,6 +149,7 @@ func (s *Server) describeRepository(c *call, record *model.Repository) api.Repos
 		DenyForcePush:  record.State.DenyForcePush,
 		Labels:         record.Labels.ConvertToMap(),
 		SizeBytes:      record.SizeBytes,
+		MaxBytes:       cmp.Or(record.MaxBytes, s.config.MaxRepositoryBytes),
 		InheritedBytes: record.InheritedBytes,
 	}
 	if !record.ParentID.IsZero() {

@@ -39,6 +39,8 @@ func (s *Server) listRoutes() []route {
 		{"POST", repositoryPath + "/restore", auth.Manage, s.restoreRepository, initial, catalogMetrics, ""},
 		{"POST", repositoryPath + "/forks", auth.Fork, s.forkRepository, initial, forkMetrics, ""},
 		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, initial, catalogMetrics, ""},
+		{"GET", "/v1/namespaces/{namespace}", auth.List, s.getNamespaceUsage, content, catalogMetrics, ""},
+		{"GET", "/v1/namespaces/{namespace}/events", auth.List, s.streamNamespaceEvents, content, feedMetrics, "cursor"},
 		{"DELETE", "/v1/namespaces/{namespace}", auth.Manage, s.deleteNamespace, content, adminMetrics, "force purge"},
 
 		{"GET", repositoryPath + "/refs", auth.Read, s.relayJSON("/refs"), content, contentMetrics, "prefix cursor limit"},
@@ -69,7 +71,7 @@ func (s *Server) newMux() *http.ServeMux {
 	profiles := route{"GET", "/debug/pprof/{profile...}", auth.Administer, s.serveProfile, nil, adminMetrics, "seconds debug gc worker"}
 	for _, route := range append(s.listRoutes(), profiles) {
 		mux.HandleFunc(route.method+" "+route.path, func(writer http.ResponseWriter, request *http.Request) {
-			serveCall(writer, request, route.metrics, func(c *call) error { return s.serveRoute(c, &route) })
+			serveCall(writer, request, route.metrics, func(c *call) error { return s.serveAuditedRoute(c, &route) })
 		})
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -57,6 +58,10 @@ type Config struct {
 	WorkerProfiles http.HandlerFunc
 	// PublicURL is the base of every `remote`. If it is empty, the request's host is used.
 	PublicURL string
+	// TrustedProxies lists the senders whose X-Forwarded-For names the client in the audit log.
+	TrustedProxies []netip.Prefix
+	// MaxRepositoryBytes limits the repositories that have no max_bytes.
+	MaxRepositoryBytes int64
 	// TLSCertificateFile and TLSKeyFile are PEM files that enable HTTPS.
 	TLSCertificateFile, TLSKeyFile string
 }
@@ -84,6 +89,7 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	s.git = &smarthttp.Service{Backend: s.backend, Directory: config.Directory, Authority: s.authority, Admission: s.admission, Extents: config.Extents, Streamer: config.Streamer}
+	s.git.MaxRepositoryBytes = config.MaxRepositoryBytes
 	s.mux = s.newMux()
 	s.http = httpserver.New(httpserver.Config{
 		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout,
@@ -129,6 +135,10 @@ func (s *Server) AbortRequests() { s.http.AbortRequests() }
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if operation, name, ok := smarthttp.MatchRoute(request.Method, request.URL.Path, request.URL.RawQuery); ok {
 		s.adaptGitRequest(writer, request, operation, name)
+		return
+	}
+	if name, ok := matchUploadArchive(request); ok {
+		s.refuseUploadArchive(writer, request, name)
 		return
 	}
 	if url := request.URL; strings.HasPrefix(url.Path, "/v1/") {

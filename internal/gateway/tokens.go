@@ -97,6 +97,7 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.issuedToken = claims.ID
 	return c.sendJSON(http.StatusCreated, api.Token{
 		ID:        claims.ID.String(),
 		Token:     s.authority.Sign(claims),

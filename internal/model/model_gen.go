@@ -51,6 +51,135 @@ func (z Attempt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Attribution) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Pusher.Token)[:])
+	o = msgp.AppendString(o, z.Pusher.Label)
+	o = msgp.AppendInt(o, z.UpdateCount)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ForcedIndexes)))
+	for za0002 := range z.ForcedIndexes {
+		o = msgp.AppendInt(o, z.ForcedIndexes[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Attribution) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pusher")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Pusher.Token)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Pusher", "Token")
+		return
+	}
+	z.Pusher.Label, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pusher", "Label")
+		return
+	}
+	z.UpdateCount, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UpdateCount")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ForcedIndexes")
+		return
+	}
+	if cap(z.ForcedIndexes) >= int(zb0003) {
+		z.ForcedIndexes = (z.ForcedIndexes)[:zb0003]
+	} else {
+		z.ForcedIndexes = make([]int, zb0003)
+	}
+	for za0002 := range z.ForcedIndexes {
+		z.ForcedIndexes[za0002], bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ForcedIndexes", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Attribution) Msgsize() (s int) {
+	s = 1 + 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Pusher.Label) + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.ForcedIndexes) * (msgp.IntSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Attributions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o, err = z[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Attributions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Attributions, zb0002)
+	}
+	for zb0001 := range *z {
+		bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Attributions) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		s += z[zb0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -534,6 +663,150 @@ func (z *ExtentID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ExtentID) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FeedCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "e"
+	o = append(o, 0x82, 0xa1, 0x65)
+	o = msgp.AppendUint64(o, uint64(z.Epoch))
+	// string "p"
+	o = append(o, 0xa1, 0x70)
+	o = msgp.AppendUint64(o, z.Position)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "e":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Epoch")
+					return
+				}
+				z.Epoch = RecoveryEpoch(zb0002)
+			}
+		case "p":
+			z.Position, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Position")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FeedCursor) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FeedEvent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "r"
+	o = append(o, 0x84, 0xa1, 0x72)
+	o = msgp.AppendBytes(o, (z.Repo)[:])
+	// string "n"
+	o = append(o, 0xa1, 0x6e)
+	o = msgp.AppendString(o, z.Name)
+	// string "t"
+	o = append(o, 0xa1, 0x74)
+	o = msgp.AppendInt64(o, z.Time)
+	// string "d"
+	o = append(o, 0xa1, 0x64)
+	o = msgp.AppendBytes(o, z.Data)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			bts, err = msgp.ReadExactBytes(bts, (z.Repo)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
+		case "n":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "t":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "d":
+			z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Data")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FeedEvent) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Int64Size + 2 + msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 
@@ -1153,6 +1426,48 @@ func (z *PushResult) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Pusher) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, (z.Token)[:])
+	o = msgp.AppendString(o, z.Label)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Pusher) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = msgp.ReadExactBytes(bts, (z.Token)[:])
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	z.Label, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Label")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Pusher) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Label)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RecoveryEpoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -1239,29 +1554,54 @@ func (z *Ref) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RefEvent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Seq"
-	o = append(o, 0x83, 0xa3, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "Time"
-	o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
-	o = msgp.AppendInt64(o, z.Time)
-	// string "Updates"
-	o = append(o, 0xa7, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
-	for za0001 := range z.Updates {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Updates[za0001].Name)
-		o, err = z.Updates[za0001].Old.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001, "Old")
-			return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Attributions == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Seq"
+		o = append(o, 0xa3, 0x53, 0x65, 0x71)
+		o = msgp.AppendUint64(o, z.Seq)
+		// string "Time"
+		o = append(o, 0xa4, 0x54, 0x69, 0x6d, 0x65)
+		o = msgp.AppendInt64(o, z.Time)
+		// string "Updates"
+		o = append(o, 0xa7, 0x55, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+		for za0001 := range z.Updates {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendString(o, z.Updates[za0001].Name)
+			o, err = z.Updates[za0001].Old.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0001, "Old")
+				return
+			}
+			o, err = z.Updates[za0001].New.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0001, "New")
+				return
+			}
 		}
-		o, err = z.Updates[za0001].New.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Updates", za0001, "New")
-			return
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "a"
+			o = append(o, 0xa1, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Attributions)))
+			for za0002 := range z.Attributions {
+				o, err = z.Attributions[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Attributions", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -1336,6 +1676,25 @@ func (z *RefEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "a":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attributions")
+				return
+			}
+			if cap(z.Attributions) >= int(zb0004) {
+				z.Attributions = (z.Attributions)[:zb0004]
+			} else {
+				z.Attributions = make(Attributions, zb0004)
+			}
+			for za0002 := range z.Attributions {
+				bts, err = z.Attributions[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attributions", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1353,6 +1712,10 @@ func (z *RefEvent) Msgsize() (s int) {
 	s = 1 + 4 + msgp.Uint64Size + 5 + msgp.Int64Size + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Updates {
 		s += 1 + msgp.StringPrefixSize + len(z.Updates[za0001].Name) + z.Updates[za0001].Old.Msgsize() + z.Updates[za0001].New.Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Attributions {
+		s += z.Attributions[za0002].Msgsize()
 	}
 	return
 }
@@ -1587,8 +1950,8 @@ func (z *RepoID) Msgsize() (s int) {
 func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.TTLSeconds == nil {
 		zb0001Len--
@@ -1609,6 +1972,10 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Labels == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.MaxBytes == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1661,6 +2028,15 @@ func (z *RepoSettings) MarshalMsg(b []byte) (o []byte, err error) {
 				for za0001 := range *z.Labels {
 					o = msgp.AppendString(o, (*z.Labels)[za0001])
 				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "m"
+			o = append(o, 0xa1, 0x6d)
+			if z.MaxBytes == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendInt64(o, *z.MaxBytes)
 			}
 		}
 	}
@@ -1783,6 +2159,23 @@ func (z *RepoSettings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "m":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.MaxBytes = nil
+			} else {
+				if z.MaxBytes == nil {
+					z.MaxBytes = new(int64)
+				}
+				*z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MaxBytes")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1829,6 +2222,12 @@ func (z *RepoSettings) Msgsize() (s int) {
 		for za0001 := range *z.Labels {
 			s += msgp.StringPrefixSize + len((*z.Labels)[za0001])
 		}
+	}
+	s += 2
+	if z.MaxBytes == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
 	}
 	return
 }
@@ -2063,8 +2462,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -2106,21 +2505,25 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.MaxBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.ReadRepos == nil {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.IsSelfProtected == false {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.DeletedIndex == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.DeletedIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2200,11 +2603,16 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "M"
+			o = append(o, 0xa1, 0x4d)
+			o = msgp.AppendInt64(o, z.MaxBytes)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
@@ -2212,12 +2620,12 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
@@ -2358,6 +2766,12 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "M":
+			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxBytes")
+				return
+			}
 		case "I":
 			bts, err = msgp.ReadExactBytes(bts, (z.CreatedBy)[:])
 			if err != nil {
@@ -2413,7 +2827,7 @@ func (z *Repository) Msgsize() (s int) {
 	for za0004 := range z.Labels {
 		s += msgp.StringPrefixSize + len(z.Labels[za0004])
 	}
-	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.Uint64Size
+	s += 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.Uint64Size
 	return
 }
 

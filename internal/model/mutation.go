@@ -26,6 +26,7 @@ type RepoSettings struct {
 	ReadOnly      *bool   `msg:"r,omitempty"`
 	DenyForcePush *bool   `msg:"d,omitempty"`
 	Labels        *Labels `msg:"l,omitempty"`
+	MaxBytes      *int64  `msg:"m,omitempty"`
 }
 
 // GetTTLSeconds returns 0 if TTLSeconds is nil.

@@ -85,6 +85,8 @@ type Repository struct {
 	// PinnedAncestors lists what the fork pins besides its parent, which a forced recovery dropped.
 	PinnedAncestors []RepoID `msg:"A,omitempty"`
 	Labels          Labels   `msg:"L,omitempty"`
+	// MaxBytes limits SizeBytes. With 0 the limit is the node's default.
+	MaxBytes int64 `msg:"M,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
 	CreatedBy TokenID `msg:"I,omitzero"`
 	// ReadRepos has the ids of the read_repos of the first token, so that a repeated request returns the same token.

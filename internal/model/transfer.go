@@ -91,11 +91,3 @@ type PushResult struct {
 	// updates were accepted or if UnpackError is set.
 	Rejections []string `msg:"r,omitempty"`
 }
-
-// RefEvent lists the ref updates that one effect committed.
-type RefEvent struct {
-	Seq uint64
-	// Time is in Unix milliseconds.
-	Time    int64
-	Updates []RefUpdate
-}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"regexp"
 	"time"
@@ -23,12 +24,14 @@ type Config struct {
 
 	ListenAddress, PeerListenAddress, AdvertiseAddress string
 	MonitorListenAddress                               string
+	TrustedProxies                                     []netip.Prefix
 	Seeds                                              []string
 	PublicURL, TLSCertificateFile, TLSKeyFile          string
 
 	UseCgroups                             bool
 	CPUCount, WorkerCount, ActorsPerWorker int
 	MemoryBytes, HeapBytes                 int64
+	MaxRepositoryBytes                     int64
 	CacheBytes, CheckpointBytes            int64
 	MaxMoves                               int
 	GracePeriod, RestoreWindow             time.Duration

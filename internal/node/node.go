@@ -190,7 +190,7 @@ func (n *node) openShards() (err error) {
 	n.replicas.RegisterMethods(n.workerMux)
 	n.owner = owner.NewService(owner.Config{
 		Network: n.network, Directory: n.directory, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
-		RestoreWindow: n.config.RestoreWindow,
+		RestoreWindow: n.config.RestoreWindow, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})
 	snapshot.Serve(snapshot.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,
@@ -238,6 +238,7 @@ func (n *node) startGateway() (err error) {
 		Backend: router.New(n.network, n.directory), Secret: n.secret, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
 		Network: n.network, Directory: n.directory, Cluster: n.placement, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
+		TrustedProxies: n.config.TrustedProxies, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func TestRefFeedHasNoGapWhenEachNodeIsKilled(t *testing.T) {
 		for range 3 {
 			parent := tip
 			tip = f.createCommit("team/app", newCommitRequest("main", parent, "a", parent))
-			expected = append(expected, api.RefUpdate{Ref: "refs/heads/main", Old: api.NullString(parent), New: api.NullString(tip)})
+			expected = append(expected, api.RefUpdate{Ref: "refs/heads/main", Old: api.NullString(parent), New: api.NullString(tip), TokenID: api.AdminTokenID})
 		}
 		for _, update := range expected {
 			event, err, _ := readEvent()

@@ -43,6 +43,8 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"POST", "/" + name + ".git/git-receive-pack", fmt.Sprintf("0062%040d %040d refs/heads/a0000", 1, 0), pushers, 200},
 		{"POST", "/v1/repos", api.CreateRequest{Name: namespace + "/new"}, managers, 201},
 		{"GET", "/v1/repos?namespace=" + namespace, nil, listers, 200},
+		{"GET", "/v1/namespaces/" + namespace, nil, listers, 200},
+		{"GET", "/v1/namespaces/" + namespace + "/events?cursor=0", nil, listers, 200},
 		{"GET", path, nil, readers, 200},
 		{"PATCH", path, api.UpdateRequest{TTLSeconds: new(int64(3600))}, managers, 200},
 		{"POST", path + "/forks", api.ForkRequest{Name: namespace + "/fork"}, writers, 201},

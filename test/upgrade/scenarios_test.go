@@ -154,6 +154,7 @@ func writeCursors(d *dataSet, namespace string) {
 				break
 			}
 		}
-		require.Equal(d.t, []api.RefUpdate{{Ref: "refs/heads/topic", New: api.NullString(second.ID)}}, updates)
+		require.Contains(d.t, []string{"", api.AdminTokenID}, updates[0].TokenID)
+		require.Equal(d.t, []api.RefUpdate{{TokenID: updates[0].TokenID, Ref: "refs/heads/topic", New: api.NullString(second.ID)}}, updates)
 	})
 }

@@ -23,7 +23,7 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		}
 		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
 		if request.Limits != nil {
-			bound.Limits = &shardapi.ForkLimits{TokenExpiresAt: request.Limits.TokenExpiresAt, ExpiresAt: parent.ExpiresAt}
+			bound.Limits = &shardapi.ForkLimits{TokenExpiresAt: request.Limits.TokenExpiresAt, ExpiresAt: parent.ExpiresAt, MaxBytes: parent.MaxBytes}
 		}
 	}
 	return decodeResult[model.Repository](r.sendWrite(ctx, &bound.Target,

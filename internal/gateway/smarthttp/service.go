@@ -41,6 +41,8 @@ type Service struct {
 	Admission *admission.Controller
 	Extents   *filestore.Store
 	Streamer  *packstream.Streamer
+	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
+	MaxRepositoryBytes int64
 }
 
 // ErrNoCredentials answers the first request of every Git command that has its token in the URL.

@@ -8,6 +8,8 @@ import (
 
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/status"
 )
@@ -33,6 +35,8 @@ var errPushEnded = errors.New("the push ended before its pack was received")
 // slow client holds nothing outside this node.
 type spooledPush struct {
 	*exchange
+	// repository is the record from before the push. The owner checks the quota again.
+	repository *model.Repository
 	// head holds the commands.
 	head  *admission.Buffer
 	spool *filestore.Spool
@@ -47,6 +51,10 @@ type spooledPush struct {
 // serveSpooledPush serves a push whose commands are head, and whose pack is packStart followed by body.
 func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte, body io.Reader, hasSideBand bool) (err error) {
 	p := &spooledPush{exchange: e}
+	p.repository, err = e.Backend.Get(ctx, e.target)
+	if err != nil {
+		return err
+	}
 	if p.spool, err = e.Extents.CreateSpool(); err != nil {
 		return newSpoolError(err)
 	}
@@ -101,6 +109,9 @@ func (p *spooledPush) appendBytes(data []byte) error {
 
 func (p *spooledPush) receivePack(ctx context.Context, body io.Reader) error {
 	for buffer := make([]byte, slowReadBytes); ; {
+		if err := shardapi.CheckQuota(p.repository, p.MaxRepositoryBytes, p.size); err != nil {
+			return err
+		}
 		if p.push == nil && !p.isSlow && p.size >= minOverlapBytes {
 			p.startPush(ctx, true)
 			buffer = make([]byte, fastReadBytes)

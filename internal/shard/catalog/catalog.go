@@ -65,6 +65,8 @@ type Outcome struct {
 	Repeated bool
 	// Pins parallels the Forks of a Pin command.
 	Pins []*Pin
+	// Expired lists the live repositories that Expire deleted.
+	Expired []*model.Repository
 	// Index is the log index of the command.
 	Index uint64
 }
@@ -144,6 +146,10 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.closeStage(command.DiscardStage, nil)
 	case command.Revoke != nil:
 		c.revokeToken(command.Revoke)
+	case command.AppendEvents != nil:
+		c.appendToFeeds(command)
+	case command.TrimOutbox != nil:
+		c.trimOutbox(command.TrimOutbox)
 	case command.Recovery != nil:
 		c.advanceRecovery(command.Recovery)
 	case command.RestorePins != nil:
@@ -157,7 +163,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:
-		c.expireRows(command)
+		return Outcome{Expired: c.expireRows(command)}
 	}
 	return Outcome{}
 }

@@ -48,6 +48,10 @@ type Command struct {
 	Resolve      *model.Attempt `msg:"rs,omitempty"`
 	Revoke       *Revocation    `msg:"rv,omitempty"`
 	Derive       *Derivation    `msg:"dt,omitempty"`
+	// AppendEvents adds events to the feeds of their namespaces.
+	AppendEvents []*OutboxEvent `msg:"fa,omitempty"`
+	// TrimOutbox lists the log indexes of events that their feeds have stored.
+	TrimOutbox []uint64 `msg:"fk,omitempty"`
 	// Recovery begins an epoch or advances its phase.
 	Recovery    *Recovery  `msg:"rc,omitempty"`
 	RestorePins []PinClaim `msg:"rp,omitempty"`
@@ -122,6 +126,8 @@ type Commit struct {
 	Effect                Effect       `msg:"e"`
 	// Pushes has one element per Command.Attempts; a compaction has none.
 	Pushes []Push `msg:"p,omitempty"`
+	// Event, if not empty, is the Data of the effect's model.FeedEvent.
+	Event []byte `msg:"v,omitempty"`
 	// Stages lists the log indexes of the open stages that the commit closes.
 	Stages []uint64 `msg:"g,omitempty"`
 }

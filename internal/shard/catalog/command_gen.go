@@ -100,8 +100,8 @@ func (z *AddPins) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -187,37 +187,45 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Recovery == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.RestorePins == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.RecordPins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.MarkLost == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.ClearLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Collect == false {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Expire == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Collect == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -526,6 +534,30 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "fa"
+			o = append(o, 0xa2, 0x66, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
+			for za0003 := range z.AppendEvents {
+				if z.AppendEvents[za0003] == nil {
+					o = msgp.AppendNil(o)
+				} else {
+					o, err = z.AppendEvents[za0003].MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "AppendEvents", za0003)
+						return
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "fk"
+			o = append(o, 0xa2, 0x66, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
+			for za0004 := range z.TrimOutbox {
+				o = msgp.AppendUint64(o, z.TrimOutbox[za0004])
+			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -544,85 +576,85 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
-			for za0003 := range z.RestorePins {
-				o, err = z.RestorePins[za0003].MarshalMsg(o)
+			for za0005 := range z.RestorePins {
+				o, err = z.RestorePins[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0003)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
-			// string "ra"
-			o = append(o, 0xa2, 0x72, 0x61)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
-			for za0004 := range z.RecordPins {
-				o, err = z.RecordPins[za0004].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0004)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "ml"
-			o = append(o, 0xa2, 0x6d, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
-			for za0005 := range z.MarkLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.MarkLost[za0005].Repo.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0005, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0005].Extent.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0005, "Extent")
+					err = msgp.WrapError(err, "RestorePins", za0005)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "ul"
-			o = append(o, 0xa2, 0x75, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
-			for za0006 := range z.ClearLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.ClearLost[za0006].Repo.MarshalMsg(o)
+			// string "ra"
+			o = append(o, 0xa2, 0x72, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
+			for za0006 := range z.RecordPins {
+				o, err = z.RecordPins[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0006, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.ClearLost[za0006].Extent.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0006, "Extent")
+					err = msgp.WrapError(err, "RecordPins", za0006)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "ml"
+			o = append(o, 0xa2, 0x6d, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
+			for za0007 := range z.MarkLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.MarkLost[za0007].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.MarkLost[za0007].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "ul"
+			o = append(o, 0xa2, 0x75, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
+			for za0008 := range z.ClearLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.ClearLost[za0008].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.ClearLost[za0008].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1146,6 +1178,55 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "fa":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AppendEvents")
+				return
+			}
+			if cap(z.AppendEvents) >= int(zb0010) {
+				z.AppendEvents = (z.AppendEvents)[:zb0010]
+			} else {
+				z.AppendEvents = make([]*OutboxEvent, zb0010)
+			}
+			for za0003 := range z.AppendEvents {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.AppendEvents[za0003] = nil
+				} else {
+					if z.AppendEvents[za0003] == nil {
+						z.AppendEvents[za0003] = new(OutboxEvent)
+					}
+					bts, err = z.AppendEvents[za0003].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AppendEvents", za0003)
+						return
+					}
+				}
+			}
+		case "fk":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrimOutbox")
+				return
+			}
+			if cap(z.TrimOutbox) >= int(zb0011) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0011]
+			} else {
+				z.TrimOutbox = make([]uint64, zb0011)
+			}
+			for za0004 := range z.TrimOutbox {
+				z.TrimOutbox[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "TrimOutbox", za0004)
+					return
+				}
+			}
 		case "rc":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1157,14 +1238,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0012 > 0 {
+					zb0012--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -1179,13 +1260,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0011 uint8
-							zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0013 uint8
+							zb0013, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0011)
+							z.Recovery.Phase = RecoveryPhase(zb0013)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1197,134 +1278,134 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0012) {
-				z.RestorePins = (z.RestorePins)[:zb0012]
+			if cap(z.RestorePins) >= int(zb0014) {
+				z.RestorePins = (z.RestorePins)[:zb0014]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0012)
+				z.RestorePins = make([]PinClaim, zb0014)
 			}
-			for za0003 := range z.RestorePins {
-				bts, err = z.RestorePins[za0003].UnmarshalMsg(bts)
+			for za0005 := range z.RestorePins {
+				bts, err = z.RestorePins[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0003)
+					err = msgp.WrapError(err, "RestorePins", za0005)
 					return
 				}
 			}
 		case "ra":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0013) {
-				z.RecordPins = (z.RecordPins)[:zb0013]
+			if cap(z.RecordPins) >= int(zb0015) {
+				z.RecordPins = (z.RecordPins)[:zb0015]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0013)
+				z.RecordPins = make([]PinClaim, zb0015)
 			}
-			for za0004 := range z.RecordPins {
-				bts, err = z.RecordPins[za0004].UnmarshalMsg(bts)
+			for za0006 := range z.RecordPins {
+				bts, err = z.RecordPins[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0004)
+					err = msgp.WrapError(err, "RecordPins", za0006)
 					return
 				}
 			}
 		case "ml":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0014) {
-				z.MarkLost = (z.MarkLost)[:zb0014]
+			if cap(z.MarkLost) >= int(zb0016) {
+				z.MarkLost = (z.MarkLost)[:zb0016]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0014)
+				z.MarkLost = make([]ExtentKey, zb0016)
 			}
-			for za0005 := range z.MarkLost {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0005)
-					return
-				}
-				for zb0015 > 0 {
-					zb0015--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "MarkLost", za0005)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "r":
-						bts, err = z.MarkLost[za0005].Repo.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0005, "Repo")
-							return
-						}
-					case "b":
-						bts, err = z.MarkLost[za0005].Extent.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0005, "Extent")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0005)
-							return
-						}
-					}
-				}
-			}
-		case "ul":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ClearLost")
-				return
-			}
-			if cap(z.ClearLost) >= int(zb0016) {
-				z.ClearLost = (z.ClearLost)[:zb0016]
-			} else {
-				z.ClearLost = make([]ExtentKey, zb0016)
-			}
-			for za0006 := range z.ClearLost {
+			for za0007 := range z.MarkLost {
 				var zb0017 uint32
 				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0006)
+					err = msgp.WrapError(err, "MarkLost", za0007)
 					return
 				}
 				for zb0017 > 0 {
 					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ClearLost", za0006)
+						err = msgp.WrapError(err, "MarkLost", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.ClearLost[za0006].Repo.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0007].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0006, "Repo")
+							err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.ClearLost[za0006].Extent.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0007].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0006, "Extent")
+							err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0006)
+							err = msgp.WrapError(err, "MarkLost", za0007)
+							return
+						}
+					}
+				}
+			}
+		case "ul":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClearLost")
+				return
+			}
+			if cap(z.ClearLost) >= int(zb0018) {
+				z.ClearLost = (z.ClearLost)[:zb0018]
+			} else {
+				z.ClearLost = make([]ExtentKey, zb0018)
+			}
+			for za0008 := range z.ClearLost {
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0008)
+					return
+				}
+				for zb0019 > 0 {
+					zb0019--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "ClearLost", za0008)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						bts, err = z.ClearLost[za0008].Repo.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
+							return
+						}
+					case "b":
+						bts, err = z.ClearLost[za0008].Extent.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "ClearLost", za0008)
 							return
 						}
 					}
@@ -1459,27 +1540,35 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += 1 + 2 + z.Derive.Issuer.Msgsize() + 2 + z.Derive.Derived.Msgsize() + 2 + msgp.Int64Size
 	}
-	s += 3
+	s += 3 + msgp.ArrayHeaderSize
+	for za0003 := range z.AppendEvents {
+		if z.AppendEvents[za0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.AppendEvents[za0003].Msgsize()
+		}
+	}
+	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3
 	if z.Recovery == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0003 := range z.RestorePins {
-		s += z.RestorePins[za0003].Msgsize()
+	for za0005 := range z.RestorePins {
+		s += z.RestorePins[za0005].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0004 := range z.RecordPins {
-		s += z.RecordPins[za0004].Msgsize()
+	for za0006 := range z.RecordPins {
+		s += z.RecordPins[za0006].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0005 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0005].Repo.Msgsize() + 2 + z.MarkLost[za0005].Extent.Msgsize()
+	for za0007 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0007].Repo.Msgsize() + 2 + z.MarkLost[za0007].Extent.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0006 := range z.ClearLost {
-		s += 1 + 2 + z.ClearLost[za0006].Repo.Msgsize() + 2 + z.ClearLost[za0006].Extent.Msgsize()
+	for za0008 := range z.ClearLost {
+		s += 1 + 2 + z.ClearLost[za0008].Repo.Msgsize() + 2 + z.ClearLost[za0008].Extent.Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
@@ -1489,8 +1578,8 @@ func (z *Command) Msgsize() (s int) {
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.ExpectedDenyForcePush == false {
 		zb0001Len--
@@ -1500,9 +1589,13 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Stages == nil {
+	if z.Event == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Stages == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1547,6 +1640,11 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendBytes(o, z.Event)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stages)))
@@ -1625,6 +1723,12 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "v":
+			z.Event, bts, err = msgp.ReadBytesBytes(bts, z.Event)
+			if err != nil {
+				err = msgp.WrapError(err, "Event")
+				return
+			}
 		case "g":
 			var zb0003 uint32
 			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1662,7 +1766,7 @@ func (z *Commit) Msgsize() (s int) {
 	for za0001 := range z.Pushes {
 		s += z.Pushes[za0001].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Stages) * (msgp.Uint64Size))
+	s += 2 + msgp.BytesPrefixSize + len(z.Event) + 2 + msgp.ArrayHeaderSize + (len(z.Stages) * (msgp.Uint64Size))
 	return
 }
 

@@ -58,6 +58,7 @@ func (c *Catalog) applyCommit(command *Command) error {
 		c.attempts.addRecord(attemptRecord{Nonce: command.Attempts[i].Nonce, Index: c.applied}, push.Result)
 		c.putIdempotencyRecord(push.Idempotency, push.IdempotencyRecord, command.Time)
 	}
+	c.addToOutbox(&repository, command)
 	c.putRepository(&repository)
 	c.observer.OnRepositoryChange(&repository)
 	return nil

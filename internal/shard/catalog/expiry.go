@@ -1,6 +1,6 @@
 package catalog
 
-import "strings"
+import "gitfleet/internal/model"
 
 // MaxExpiriesPerCommand bounds the rows that one Expire removes.
 const MaxExpiriesPerCommand = 256
@@ -47,14 +47,22 @@ func (c *Catalog) listExpired(now int64) (expired []string) {
 	return expired
 }
 
-func (c *Catalog) expireRows(command *Command) {
+// expireRows returns the repositories that were live.
+func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 	for _, suffix := range c.listExpired(command.Time) {
-		key := suffix[8:]
-		if id, isRepository := strings.CutPrefix(key, repositoryTable); isRepository {
-			c.deleteWithWindow(*c.GetRepository(parseRepoID(id)), command)
-		} else {
+		switch key := suffix[8:]; key[:1] {
+		case repositoryTable:
+			repository := c.GetRepository(parseRepoID(key[1:]))
+			if repository.Phase == model.Live {
+				expired = append(expired, repository)
+			}
+			c.deleteWithWindow(*repository, command)
+		case feedTable:
+			c.removeFeedRow(key)
+		default:
 			c.removeRow(expiryTable + suffix)
 			c.removeRow(key)
 		}
 	}
+	return expired
 }

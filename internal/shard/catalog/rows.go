@@ -11,11 +11,16 @@ import (
 // The first byte of a key names its table. Numbers in keys are big-endian.
 const (
 	recoveryKey            = "E" // -> Recovery
+	feedPositionsKey       = "F" // -> feedPositions
 	retiredIndexKey        = "V" // -> numberRow (unused); present once retiredTable is maintained
 	attemptLogKey          = "a" // -> attemptLog
 	extentTable            = "b" // repository id, extent id -> extentRow
 	collectionTable        = "c" // kind of task, its arguments -> cursorRow
 	retiredTable           = "d" // repository id, RetiredSeq, ^AddedSeq, extent id -> numberRow (unused)
+	outboxTable            = "e" // log index -> OutboxEvent
+	feedTable              = "f" // namespace, "/", position -> feedRow
+	feedSummaryTable       = "g" // namespace -> feedSummary
+	feedOriginTable        = "h" // shard -> Origin of its last event in this shard's feeds
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
 	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"log/slog"
 	"time"
 
 	"gitfleet/internal/shard/catalog"
@@ -38,8 +39,12 @@ func (l leader) expireRows() (time.Duration, error) {
 		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
 	}
 	count, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
-	if err = cmp.Or(err, l.service.maintenanceRate.WaitN(l.ctx, count)); err == nil {
-		_, err = l.propose(&catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()})
+	if err := cmp.Or(err, l.service.maintenanceRate.WaitN(l.ctx, count)); err != nil {
+		return 0, err
+	}
+	outcome, err := l.propose(&catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()})
+	for _, repository := range outcome.Expired {
+		slog.Info("audit", "method", "EXPIRE", "path", "/v1/repos/"+repository.Name, "outcome", "applied")
 	}
 	return 0, err
 }

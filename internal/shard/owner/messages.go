@@ -17,8 +17,16 @@ var (
 	clockMethod     = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
 
 	recordDerivationMethod = transport.NewMethod[derivationCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
+	appendEventsMethod     = transport.NewMethod[appendEventsCall, actorapi.Empty](204).WithTimeout(transport.ShortTimeout)
 	reclaimSpaceMethod     = transport.NewMethod[shardCall, actorapi.Empty](188).WithTimeout(transport.ShortTimeout)
 )
+
+type appendEventsCall struct {
+	Shard  model.ShardID
+	Events []*catalog.OutboxEvent
+}
+
+func (c *appendEventsCall) FindShard(int) model.ShardID { return c.Shard }
 
 type derivationCall struct{ Derivation catalog.Derivation }
 

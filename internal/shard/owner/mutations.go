@@ -34,14 +34,14 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 			ID: model.NewRepoID(l.shard.id), Format: request.Format,
 			DefaultBranch: request.DefaultBranch, DenyForcePush: request.DenyForcePush,
 		},
-		Name: request.Target.Name, ReadOnly: request.ReadOnly, Labels: request.Labels, ReadRepos: request.ReadRepos,
+		Name: request.Target.Name, ReadOnly: request.ReadOnly, Labels: request.Labels, ReadRepos: request.ReadRepos, MaxBytes: request.MaxBytes,
 		CreatedAt: now, ExpiresAt: catalog.ComputeExpiry(now, request.TTLSeconds),
 	}
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		repository.CreatedBy = request.Target.TokenID
 	}
 	if request.Limits != nil {
-		limitFork(repository, request.Limits)
+		l.service.limitFork(repository, request.Limits)
 	}
 	if request.Parent != nil {
 		return l.createFork(ctx, call, repository)
@@ -49,9 +49,12 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	return l.proposeAttempt(&catalog.Command{Time: now, Create: repository}, call.Attempt, request.Idempotency)
 }
 
-// limitFork keeps a fork from outliving the repository whose token makes it.
-func limitFork(fork *model.Repository, limits *shardapi.ForkLimits) {
+// limitFork keeps a fork from outliving or outgrowing the repository whose token makes it.
+func (s *Service) limitFork(fork *model.Repository, limits *shardapi.ForkLimits) {
 	fork.ExpiresAt = chooseStricterLimit(fork.ExpiresAt, limits.ExpiresAt)
+	if fork.MaxBytes == 0 || fork.MaxBytes > cmp.Or(limits.MaxBytes, s.config.MaxRepositoryBytes) {
+		fork.MaxBytes = limits.MaxBytes
+	}
 	fork.IsSelfProtected = fork.IsProtected() && !fork.CreatedBy.IsZero()
 }
 

@@ -50,6 +50,9 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, ca
 			AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs,
 		},
 	}
+	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
+		write.mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
+	}
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)
 	}
@@ -91,7 +94,7 @@ func (s *shard) runBatch(id model.RepoID, batch []*queuedWrite) {
 func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	repository, err := l.replica.GetLiveRepository(id)
 	if err != nil {
-		return err
+		return status.Errorf(status.Unavailable, "%v", err) // A later leader may have restored it, so the push needs a confirmed read.
 	}
 	request := &actorapi.PrepareRequest{Repo: repository.GetActorState(), ClusterVersion: l.service.config.Directory.GetClusterVersion()}
 	batch = l.dropCopies(&request.Repo, batch)
@@ -109,6 +112,9 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if prepared.Backlogged {
 		l.startDueCompactions(id, prepared)
 		return &status.Error{Code: status.Unavailable, Message: "the repository's compaction is behind its pushes", Leader: uint64(l.service.config.Network.Self())}
+	}
+	if err := l.checkQuota(repository, batch, prepared); err != nil {
+		return l.refuseOverQuota(id, batch, err)
 	}
 	command, err := newCommitCommand(&request.Repo, batch, prepared)
 	if err != nil {
@@ -131,7 +137,7 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 	commit := &catalog.Commit{
 		Repo: state.ID, ExpectedSeq: state.Seq,
 		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush,
-		Effect: catalog.Effect{Change: prepared.Change, Data: prepared.Effect},
+		Effect: catalog.Effect{Change: prepared.Change, Data: prepared.Effect}, Event: prepared.Event,
 	}
 	for _, index := range prepared.RowMutations {
 		commit.Effect.Rows = append(commit.Effect.Rows, catalog.RowBytes{Data: batch[index].getPack()})
@@ -182,6 +188,7 @@ func (l leader) commitEffect(command *catalog.Command, batch []*queuedWrite, pre
 		}
 	}
 	outcome, err := l.propose(command)
+	l.shard.observer.outboxSignal.Notify()
 	if err != nil {
 		return 0, err
 	}

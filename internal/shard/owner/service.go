@@ -52,6 +52,8 @@ type Config struct {
 	Disk      *diskspace.Monitor
 	// RestoreWindow is how long a deleted or expired repository can be restored.
 	RestoreWindow time.Duration
+	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
+	MaxRepositoryBytes int64
 }
 
 // Service holds what the shards that one node leads have in common.
@@ -62,6 +64,7 @@ type Service struct {
 
 	refs         *refCache
 	recentPushes *recentPushCache
+	forwarder    forwarder
 	resends      resendCaches
 	requests     requestSampler
 	load         *admission.OwnerLoad
@@ -106,6 +109,9 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.GetBaseIndex, leader.getBaseIndex)
 	handleOnLeader(s, shardapi.Resolve, leader.resolveAttempt)
 	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)
+	handleOnLeader(s, shardapi.ReadFeed, leader.readFeed)
+	handleOnLeader(s, appendEventsMethod, leader.appendEvents)
+	handleOnLeader(s, shardapi.GetUsage, leader.getUsage)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)
 	handleOnLeader(s, pinMethod, leader.addPin)

@@ -39,7 +39,7 @@ type shard struct {
 
 // OpenShard opens the local replica of a data shard and starts the loops of its owner, which end with the replica.
 func (s *Service) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.StateMachine, error) {
-	changes := &observer{id: id, refs: s.refs, recentPushes: s.recentPushes, maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal()}
+	changes := &observer{id: id, refs: s.refs, recentPushes: s.recentPushes, maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), outboxSignal: wait.NewSignal()}
 	r, err := s.config.Replicas.OpenReplica(host, id, changes)
 	if err != nil {
 		return nil, err
@@ -52,6 +52,7 @@ func (s *Service) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.S
 	r.StartTask(opened.runExpiry)
 	r.StartTask(opened.runRecovery)
 	r.StartTask(opened.runReclamation)
+	r.StartTask(opened.runOutbox)
 	s.shards.Store(id, opened)
 	context.AfterFunc(r.Context(), func() { s.shards.CompareAndDelete(id, opened) })
 	return r, nil
@@ -63,7 +64,9 @@ type observer struct {
 	refs         *refCache
 	recentPushes *recentPushCache
 
-	maintenanceSignal, expirySignal wait.Signal
+	feeds feedBuffer
+
+	maintenanceSignal, expirySignal, outboxSignal wait.Signal
 	// expiryCheckTime is when runExpiry runs next without a signal, in Unix milliseconds.
 	expiryCheckTime atomic.Int64
 }
@@ -71,6 +74,8 @@ type observer struct {
 func (o *observer) OnNewTerm() {
 	o.maintenanceSignal.Notify()
 	o.expirySignal.Notify()
+	o.outboxSignal.Notify()
+	o.feeds.endWaits()
 }
 
 func (o *observer) OnRelease(id model.RepoID) {

@@ -210,8 +210,7 @@ func (r *Replica) GetGroup() (*multiraft.Group, error) {
 	return nil, NewNoReplicaError(r.id)
 }
 
-// GetLiveRepository returns the record of a live repository. A failure needs no confirmation of
-// leadership, because a deletion is final.
+// GetLiveRepository returns the record of a live repository. It does not confirm leadership.
 func (r *Replica) GetLiveRepository(id model.RepoID) (repository *model.Repository, err error) {
 	err = r.ViewCatalog(func(c *catalog.Catalog) error {
 		repository, err = c.GetLiveRepository(id)

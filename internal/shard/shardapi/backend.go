@@ -21,6 +21,7 @@ type Backend interface {
 	// Restore makes the newest restorable repository with the name of target live again.
 	Restore(ctx context.Context, target Target, ttlSeconds int64, idempotency *model.Idempotency) (*model.Repository, error)
 	List(ctx context.Context, request ListRequest) (*ListPage, error)
+	GetUsage(ctx context.Context, namespace string, token model.TokenID) (Usage, error)
 
 	// IsOwnerOverloaded reports whether the owner of name has just refused an Advertise for
 	// overload. It does not block.
@@ -33,6 +34,8 @@ type Backend interface {
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)
 	// ReadEvents returns the ref events after afterSeq, waiting a few seconds for the first.
 	ReadEvents(ctx context.Context, target Target, afterSeq uint64) (*actorapi.EventsResponse, error)
+	// ReadFeed reads the ref events of a namespace.
+	ReadFeed(ctx context.Context, call *FeedCall) (*FeedPage, error)
 	// RequestContent sends an HTTP request to the content handler of the repository's actor and
 	// returns its streamed response. requestURI is a path and query, such as "/log?ref=main".
 	RequestContent(ctx context.Context, target Target, requestURI string, body []byte) (*http.Response, error)

@@ -21,6 +21,8 @@ type Target struct {
 	TokenFamily model.TokenID `msg:"f,omitzero"`
 	// TokenRepo is the repository of a repository token, or of the token's grant. Any other is Forbidden.
 	TokenRepo model.RepoID
+	// TokenLabel is recorded with a push.
+	TokenLabel string `msg:"l,omitempty"`
 	// TokenHome is set if a repository token reads Name through a grant. It must be readable too.
 	TokenHome *Target `msg:"h,omitempty"`
 }
@@ -41,6 +43,7 @@ type CreateRequest struct {
 	KeepsTags     bool           `msg:",omitempty"`
 	Labels        model.Labels   `msg:",omitempty"`
 	ReadRepos     []model.RepoID `msg:",omitempty"`
+	MaxBytes      int64          `msg:",omitempty"`
 	// Limits is set for a fork that a repository token makes.
 	Limits *ForkLimits `msg:",omitempty"`
 }
@@ -49,8 +52,8 @@ type CreateRequest struct {
 type ForkLimits struct {
 	// TokenExpiresAt is a time after which no node accepts the token.
 	TokenExpiresAt int64
-	// ExpiresAt is that of the parent. Backend.Create sets it.
-	ExpiresAt int64
+	// ExpiresAt and MaxBytes are those of the parent. Backend.Create sets them.
+	ExpiresAt, MaxBytes int64
 }
 
 // Advertisement is what a Git client learns from GET info/refs.

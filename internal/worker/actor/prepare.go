@@ -64,7 +64,11 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	}
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
 	for index := range request.Mutations {
+		changeCount := len(d.effect.Changes)
 		if response.Results[index], err = d.addPush(ctx, index, &request.Mutations[index], pendingPacks[index]); err != nil {
+			return nil, err
+		}
+		if err := d.attributeChanges(ctx, changeCount, request.Mutations[index].Pusher); err != nil {
 			return nil, err
 		}
 	}
@@ -78,6 +82,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		}
 		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs
 		response.RowMutations = d.rowMutations
+		response.Event = d.encodeFeedEvent()
 		requestCompactions(response, result.own)
 	}
 	if result.refs.Len() <= actorapi.MaxCachedRefs {

@@ -59,6 +59,8 @@ type Mutation struct {
 	AdmittedObjects []object.ID `msg:",omitempty"`
 	// RequiresNoRefs rejects the updates if the repository has a ref.
 	RequiresNoRefs bool `msg:",omitempty"`
+	// Pusher is nil for a compaction, and before cluster version 3.
+	Pusher *model.Pusher `msg:",omitempty"`
 	// At most one of Pack (a complete pack that travels in the log) and PendingPack (StageResponse.PendingPack) is set.
 	Pack        []byte
 	PendingPack []byte `msg:"Staged"`
@@ -80,6 +82,8 @@ type PrepareResponse struct {
 	// Effect produces sequence number Repo.Seq+1. It is nil if nothing was accepted.
 	Effect []byte
 	Change model.Change
+	// Event is model.FeedEvent.Data, or nil if Effect has no event for its namespace's feed.
+	Event []byte `msg:",omitempty"`
 	// RowMutations has, for each row extent of Effect, the index of the mutation whose pack that is.
 	RowMutations []int
 	// Refs is the ref list after Effect, or nil if it exceeds MaxCachedRefs.

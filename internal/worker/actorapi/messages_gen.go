@@ -1605,8 +1605,8 @@ func (z *LoggedRowsRequest) Msgsize() (s int) {
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -1615,6 +1615,10 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.RequiresNoRefs == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Pusher == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1653,6 +1657,19 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "RequiresNoRefs"
 			o = append(o, 0xae, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x4e, 0x6f, 0x52, 0x65, 0x66, 0x73)
 			o = msgp.AppendBool(o, z.RequiresNoRefs)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "Pusher"
+			o = append(o, 0xa6, 0x50, 0x75, 0x73, 0x68, 0x65, 0x72)
+			if z.Pusher == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Pusher.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Pusher")
+					return
+				}
+			}
 		}
 		// string "Pack"
 		o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
@@ -1738,6 +1755,23 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RequiresNoRefs")
 				return
 			}
+		case "Pusher":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Pusher = nil
+			} else {
+				if z.Pusher == nil {
+					z.Pusher = new(model.Pusher)
+				}
+				bts, err = z.Pusher.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pusher")
+					return
+				}
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -1772,7 +1806,13 @@ func (z *Mutation) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.PendingPack)
+	s += 15 + msgp.BoolSize + 7
+	if z.Pusher == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Pusher.Msgsize()
+	}
+	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.PendingPack)
 	return
 }
 
@@ -1933,63 +1973,81 @@ func (z *PrepareRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "Results"
-	o = append(o, 0x89, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
-	for za0001 := range z.Results {
-		o, err = z.Results[za0001].MarshalMsg(o)
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.Event == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Results"
+		o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
+		for za0001 := range z.Results {
+			o, err = z.Results[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Results", za0001)
+				return
+			}
+		}
+		// string "Effect"
+		o = append(o, 0xa6, 0x45, 0x66, 0x66, 0x65, 0x63, 0x74)
+		o = msgp.AppendBytes(o, z.Effect)
+		// string "Change"
+		o = append(o, 0xa6, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65)
+		o, err = z.Change.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "Change")
 			return
 		}
-	}
-	// string "Effect"
-	o = append(o, 0xa6, 0x45, 0x66, 0x66, 0x65, 0x63, 0x74)
-	o = msgp.AppendBytes(o, z.Effect)
-	// string "Change"
-	o = append(o, 0xa6, 0x43, 0x68, 0x61, 0x6e, 0x67, 0x65)
-	o, err = z.Change.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change")
-		return
-	}
-	// string "RowMutations"
-	o = append(o, 0xac, 0x52, 0x6f, 0x77, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RowMutations)))
-	for za0002 := range z.RowMutations {
-		o = msgp.AppendInt(o, z.RowMutations[za0002])
-	}
-	// string "Refs"
-	o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
-	if z.Refs == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Refs.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Refs")
-			return
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Event"
+			o = append(o, 0xa5, 0x45, 0x76, 0x65, 0x6e, 0x74)
+			o = msgp.AppendBytes(o, z.Event)
 		}
-	}
-	// string "CommitDiffs"
-	o = append(o, 0xab, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x44, 0x69, 0x66, 0x66, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.CommitDiffs)))
-	for za0003 := range z.CommitDiffs {
-		o, err = z.CommitDiffs[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "CommitDiffs", za0003)
-			return
+		// string "RowMutations"
+		o = append(o, 0xac, 0x52, 0x6f, 0x77, 0x4d, 0x75, 0x74, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.RowMutations)))
+		for za0002 := range z.RowMutations {
+			o = msgp.AppendInt(o, z.RowMutations[za0002])
 		}
+		// string "Refs"
+		o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
+		if z.Refs == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Refs.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Refs")
+				return
+			}
+		}
+		// string "CommitDiffs"
+		o = append(o, 0xab, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x44, 0x69, 0x66, 0x66, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.CommitDiffs)))
+		for za0003 := range z.CommitDiffs {
+			o, err = z.CommitDiffs[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "CommitDiffs", za0003)
+				return
+			}
+		}
+		// string "NeedsMinorCompaction"
+		o = append(o, 0xb4, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4d, 0x69, 0x6e, 0x6f, 0x72, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendBool(o, z.NeedsMinorCompaction)
+		// string "NeedsMajorCompaction"
+		o = append(o, 0xb4, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendBool(o, z.NeedsMajorCompaction)
+		// string "Backlogged"
+		o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67, 0x67, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Backlogged)
 	}
-	// string "NeedsMinorCompaction"
-	o = append(o, 0xb4, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4d, 0x69, 0x6e, 0x6f, 0x72, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendBool(o, z.NeedsMinorCompaction)
-	// string "NeedsMajorCompaction"
-	o = append(o, 0xb4, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72, 0x43, 0x6f, 0x6d, 0x70, 0x61, 0x63, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendBool(o, z.NeedsMajorCompaction)
-	// string "Backlogged"
-	o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67, 0x67, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Backlogged)
 	return
 }
 
@@ -2040,6 +2098,12 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Change.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Change")
+				return
+			}
+		case "Event":
+			z.Event, bts, err = msgp.ReadBytesBytes(bts, z.Event)
+			if err != nil {
+				err = msgp.WrapError(err, "Event")
 				return
 			}
 		case "RowMutations":
@@ -2133,7 +2197,7 @@ func (z *PrepareResponse) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += 7 + msgp.BytesPrefixSize + len(z.Effect) + 7 + z.Change.Msgsize() + 13 + msgp.ArrayHeaderSize + (len(z.RowMutations) * (msgp.IntSize)) + 5
+	s += 7 + msgp.BytesPrefixSize + len(z.Effect) + 7 + z.Change.Msgsize() + 6 + msgp.BytesPrefixSize + len(z.Event) + 13 + msgp.ArrayHeaderSize + (len(z.RowMutations) * (msgp.IntSize)) + 5
 	if z.Refs == nil {
 		s += msgp.NilSize
 	} else {

@@ -102,6 +102,8 @@ type Effect struct {
 	// RetiredPacks are removed before AddedPacks are inserted.
 	RetiredPacks OrdinalRange
 	AddedPacks   []*Pack
+	// Attributions is that of model.RefEvent. Encode appends it to the tuple, from cluster version 3.
+	Attributions model.Attributions `msg:"-"`
 }
 
 // AppendRefEntries appends the entries that the effect writes, in order of application.
@@ -115,7 +117,7 @@ func (e *Effect) AppendRefEntries(entries []RefEntry) []RefEntry {
 
 // GetEvent returns the ref updates of the effect, which produced sequence number seq.
 func (e *Effect) GetEvent(seq uint64) model.RefEvent {
-	event := model.RefEvent{Seq: seq, Time: e.Time, Updates: make([]model.RefUpdate, len(e.Changes))}
+	event := model.RefEvent{Seq: seq, Time: e.Time, Updates: make([]model.RefUpdate, len(e.Changes)), Attributions: e.Attributions}
 	for index, change := range e.Changes {
 		event.Updates[index] = model.RefUpdate{Name: change.Entry.Ref.Name, Old: change.Old, New: change.Entry.Ref.ID}
 	}

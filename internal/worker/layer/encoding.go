@@ -17,6 +17,9 @@ const maxSlabBytes = 128 << 10
 func Encode(value msgp.MarshalSizer) []byte {
 	buffer := append(make([]byte, 0, 1+value.Msgsize()), FormatVersion)
 	encoded, _ := value.MarshalMsg(buffer) // Only interface and extension fields can fail.
+	if effect, isEffect := value.(*Effect); isEffect && len(effect.Attributions) > 0 {
+		encoded, _ = effect.Attributions.MarshalMsg(encoded)
+	}
 	return encoded
 }
 
@@ -25,7 +28,11 @@ func Decode(data []byte, value msgp.Unmarshaler) error {
 	if len(data) == 0 || data[0] != FormatVersion {
 		return fmt.Errorf("decode %T: the value has format version %v, expected %d", value, data[:min(1, len(data))], FormatVersion)
 	}
-	if _, err := value.UnmarshalMsg(data[1:]); err != nil {
+	rest, err := value.UnmarshalMsg(data[1:])
+	if effect, isEffect := value.(*Effect); isEffect && err == nil && len(rest) > 0 {
+		_, err = effect.Attributions.UnmarshalMsg(rest)
+	}
+	if err != nil {
 		return fmt.Errorf("decode %T: %w", value, err)
 	}
 	return nil

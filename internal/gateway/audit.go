@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"slices"
+
+	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// serveAuditedRoute logs every change that was or may have been applied, except the changes of refs,
+// which the feeds record. Unlike the log of failures, it has no rate limit.
+func (s *Server) serveAuditedRoute(c *call, route *route) error {
+	err := s.serveRoute(c, route)
+	if route.method == http.MethodGet || route.permission == auth.Push {
+		return err
+	}
+	outcome := "applied"
+	if err != nil && !c.hasBegun {
+		if code := getPublicCode(status.GetCode(err)); code != status.OutcomeUnknown && code != status.Internal {
+			return err
+		}
+		outcome = "unknown"
+	}
+	attributes := []any{
+		"method", c.method, "path", auth.RedactTokens(c.request.URL.RequestURI()), "outcome", outcome, "request_id", c.id,
+		"client_address", findClientAddress(c.request, s.config.TrustedProxies).String(), "token_id", formatTokenID(c.claims.ID),
+	}
+	if c.claims.Label != "" {
+		attributes = append(attributes, "token_label", c.claims.Label)
+	}
+	if c.input != nil {
+		body, _ := json.Marshal(c.input) // input was decoded from JSON.
+		attributes = append(attributes, "body", auth.RedactTokens(string(body)))
+	}
+	if !c.issuedToken.IsZero() {
+		attributes = append(attributes, "issued_token_id", c.issuedToken.String())
+	}
+	slog.Info("audit", attributes...)
+	return err
+}
+
+func formatTokenID(id model.TokenID) string {
+	if id.IsZero() {
+		return api.AdminTokenID
+	}
+	return id.String()
+}
+
+// findClientAddress follows X-Forwarded-For from its end for as long as trusted proxies have extended
+// it. Earlier elements come from the client.
+func findClientAddress(request *http.Request, trustedProxies []netip.Prefix) netip.Addr {
+	address := getRemoteAddress(request).Addr().Unmap()
+	for _, element := range slices.Backward(listHeaderValues(request.Header, "X-Forwarded-For")) {
+		sender, err := netip.ParseAddr(element)
+		if err != nil {
+			withPort, _ := netip.ParseAddrPort(element)
+			sender = withPort.Addr()
+		}
+		if !sender.IsValid() || !slices.ContainsFunc(trustedProxies, func(proxies netip.Prefix) bool { return proxies.Contains(address) }) {
+			break
+		}
+		address = sender.Unmap()
+	}
+	return address
+}

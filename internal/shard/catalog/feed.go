@@ -1,0 +1,169 @@
+package catalog
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// A feed keeps its events for feedRetention, and only the newest maxFeedBytes of them.
+const (
+	feedRetention = 24 * time.Hour
+	maxFeedBytes  = 256 << 20
+	// Expiry times are multiples of feedExpiryStep, so that few Expire commands remove many rows.
+	feedExpiryStep = time.Minute
+)
+
+// Origin is the log entry that committed an event, in the shard of its repository.
+type Origin struct {
+	Epoch model.RecoveryEpoch `msg:"e,omitempty"`
+	Index uint64              `msg:"i"`
+}
+
+// OutboxEvent is an event on its way to its namespace's feed.
+type OutboxEvent struct {
+	Origin Origin          `msg:"o"`
+	Event  model.FeedEvent `msg:"e"`
+}
+
+// feedRow holds the events that one command added to one feed. They have consecutive positions,
+// and the row's key has the last.
+type feedRow struct {
+	Events    []model.FeedEvent `msg:"e"`
+	SizeBytes int64             `msg:"z"`
+	ExpiresAt int64             `msg:"x"`
+}
+
+// feedSummary describes a feed that has rows.
+type feedSummary struct {
+	// Floor is at least the position of each event that was removed from the feed.
+	Floor     uint64 `msg:"f"`
+	SizeBytes int64  `msg:"z"`
+}
+
+// feedPositions is common to the feeds of a shard.
+type feedPositions struct {
+	Last uint64 `msg:"l"`
+	// Floor is that of every feed without a feedSummary.
+	Floor uint64 `msg:"f"`
+}
+
+func makeFeedPrefix(namespace string) string { return feedTable + namespace + "/" }
+
+func (c *Catalog) getFeedPositions() feedPositions {
+	return *cmp.Or(getRow[feedPositions](&c.overlay, feedPositionsKey), new(feedPositions))
+}
+
+func (c *Catalog) getFeedSummary(namespace string) feedSummary {
+	if summary := getRow[feedSummary](&c.overlay, feedSummaryTable+namespace); summary != nil {
+		return *summary
+	}
+	return feedSummary{Floor: c.getFeedPositions().Floor}
+}
+
+func (c *Catalog) appendToFeeds(command *Command) {
+	expiresAt := time.UnixMilli(command.Time).Add(feedRetention + feedExpiryStep).Truncate(feedExpiryStep).UnixMilli()
+	rows := map[string]*feedRow{}
+	for _, sent := range command.AppendEvents {
+		if !c.advanceOrigin(sent) {
+			continue
+		}
+		namespace, _, _ := strings.Cut(sent.Event.Name, "/")
+		if rows[namespace] == nil {
+			rows[namespace] = &feedRow{ExpiresAt: expiresAt}
+		}
+		const eventOverheadBytes = 40
+		rows[namespace].Events = append(rows[namespace].Events, sent.Event)
+		rows[namespace].SizeBytes += int64(eventOverheadBytes + len(sent.Event.Name) + len(sent.Event.Data))
+	}
+	for _, namespace := range slices.Sorted(maps.Keys(rows)) {
+		c.addFeedRow(namespace, rows[namespace])
+	}
+}
+
+// advanceOrigin reports whether event is new. Every leader of a shard sends its events in log order,
+// from one that is not after the first missing one, so the last origin identifies all repetitions.
+func (c *Catalog) advanceOrigin(event *OutboxEvent) bool {
+	key, origin := appendNumber(feedOriginTable, uint64(event.Event.Repo.Shard())), event.Origin
+	last := getRow[Origin](&c.overlay, key)
+	if last != nil && cmp.Or(cmp.Compare(origin.Epoch, last.Epoch), cmp.Compare(origin.Index, last.Index)) <= 0 {
+		return false
+	}
+	c.putRow(key, &origin)
+	return true
+}
+
+func (c *Catalog) addFeedRow(namespace string, row *feedRow) {
+	positions, summary, prefix := c.getFeedPositions(), c.getFeedSummary(namespace), makeFeedPrefix(namespace)
+	positions.Last += uint64(len(row.Events))
+	summary.SizeBytes += row.SizeBytes
+	key := appendNumber(prefix, positions.Last)
+	c.putRow(feedPositionsKey, &positions)
+	c.putRow(feedSummaryTable+namespace, &summary)
+	c.insertRow(key, row)
+	c.scheduleExpiry(row.ExpiresAt, key)
+	for c.getFeedSummary(namespace).SizeBytes > maxFeedBytes {
+		oldest, _ := findFirstRow[feedRow](&c.overlay, prefix, "")
+		c.removeFeedRow(prefix + oldest)
+	}
+}
+
+func (c *Catalog) removeFeedRow(key string) {
+	namespace, lastPosition, _ := strings.Cut(key[len(feedTable):], "/")
+	row, summary := getRow[feedRow](&c.overlay, key), c.getFeedSummary(namespace)
+	c.removeRow(key)
+	c.cancelExpiry(row.ExpiresAt, key)
+	summary.Floor = max(summary.Floor, parseNumber(lastPosition))
+	summary.SizeBytes -= row.SizeBytes
+	if summary.SizeBytes > 0 {
+		c.putRow(feedSummaryTable+namespace, &summary)
+		return
+	}
+	positions := c.getFeedPositions()
+	positions.Floor = max(positions.Floor, summary.Floor)
+	c.putRow(feedPositionsKey, &positions)
+	c.removeRow(feedSummaryTable + namespace)
+}
+
+// GetFeedBounds returns the oldest and the newest valid cursor of a namespace's feed.
+func (c *Catalog) GetFeedBounds(namespace string) (oldest, newest model.FeedCursor) {
+	epoch := c.recovery.Epoch
+	return model.FeedCursor{Epoch: epoch, Position: c.getFeedSummary(namespace).Floor}, model.FeedCursor{Epoch: epoch, Position: c.getFeedPositions().Last}
+}
+
+// CheckFeedCursor fails unless the feed has every event after cursor.
+func (c *Catalog) CheckFeedCursor(namespace string, cursor model.FeedCursor) error {
+	const remedy = "follow the feed without a cursor, and list the repositories to find earlier pushes"
+	switch oldest, newest := c.GetFeedBounds(namespace); {
+	case cursor.Epoch != newest.Epoch:
+		return status.Errorf(status.Conflict, "a recovery of the feed's shard may have dropped events after the cursor; %s", remedy)
+	case cursor.Position > newest.Position:
+		return status.Errorf(status.Invalid, "the cursor is not one of the feed of namespace %s", namespace)
+	case cursor.Position < oldest.Position:
+		return status.Errorf(status.Invalid, "the cursor has expired; %s", remedy)
+	}
+	return nil
+}
+
+// ListFeed yields the positions and events of a namespace after afterPosition.
+func (c *Catalog) ListFeed(namespace string, afterPosition uint64) iter.Seq2[uint64, *model.FeedEvent] {
+	return func(yield func(uint64, *model.FeedEvent) bool) {
+		for lastPosition, row := range scanRows[feedRow](&c.overlay, makeFeedPrefix(namespace), appendNumber("", afterPosition+1)) {
+			position := parseNumber(lastPosition) - uint64(len(row.Events))
+			for index := range row.Events {
+				position++
+				if position > afterPosition && !yield(position, &row.Events[index]) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/wait"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// The leader of a feed shard holds the forwarders' calls and commits them in one entry. A forwarder
+// has one call at a time, so the delay also sets the rate of calls. See journal/namespace-feed.md.
+const (
+	followedFeedDelay   = 25 * time.Millisecond
+	unfollowedFeedDelay = 5 * time.Second
+	// feedBatchBytes ends a call, an entry's delay and a page.
+	feedBatchBytes  = 256 << 10
+	feedWaitTimeout = 5 * time.Second
+	// feedStartDelay lets the events of earlier pushes arrive, so that a stream without a cursor can skip them.
+	feedStartDelay = 200 * time.Millisecond
+)
+
+// feedBuffer holds the events that wait for the next entry of a feed shard, and the readers that wait for it.
+type feedBuffer struct {
+	mutex      sync.Mutex
+	pending    *feedBatch
+	lastReadAt time.Time
+	// changed is closed by wakeReaders. It is nil if no reader waits.
+	changed chan struct{}
+}
+
+type feedBatch struct {
+	events    []*catalog.OutboxEvent
+	byteCount int
+	flush     wait.Signal
+	// done is closed once err is final.
+	done chan struct{}
+	err  error
+}
+
+// addEvents returns the batch that commit will be called with.
+func (b *feedBuffer) addEvents(ctx context.Context, call *appendEventsCall, commit func([]*catalog.OutboxEvent) error) *feedBatch {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pending == nil {
+		delay := unfollowedFeedDelay
+		if time.Since(b.lastReadAt) < 2*feedWaitTimeout {
+			delay = followedFeedDelay
+		}
+		b.pending = &feedBatch{flush: wait.NewSignal(), done: make(chan struct{})}
+		go b.commitAfterDelay(ctx, b.pending, delay, commit)
+	}
+	batch := b.pending
+	batch.events = append(batch.events, call.Events...)
+	batch.byteCount += call.Msgsize()
+	if batch.byteCount >= feedBatchBytes {
+		b.pending = nil
+		batch.flush.Notify()
+	}
+	return batch
+}
+
+func (b *feedBuffer) commitAfterDelay(ctx context.Context, batch *feedBatch, delay time.Duration, commit func([]*catalog.OutboxEvent) error) {
+	defer close(batch.done)
+	batch.flush.WaitWithTimeout(ctx, delay)
+	b.mutex.Lock()
+	if b.pending == batch {
+		b.pending = nil
+	}
+	b.mutex.Unlock()
+	batch.err = commit(batch.events)
+	b.wakeReaders()
+}
+
+// registerReader ends the long delay of a feed that had no reader, and returns a signal of the next change.
+func (b *feedBuffer) registerReader() wait.Signal {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pending != nil && time.Since(b.lastReadAt) >= 2*feedWaitTimeout {
+		b.pending.flush.Notify()
+	}
+	b.lastReadAt = time.Now()
+	if b.changed == nil {
+		b.changed = make(chan struct{})
+	}
+	return b.changed
+}
+
+func (b *feedBuffer) wakeReaders() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.changed != nil {
+		close(b.changed)
+		b.changed = nil
+	}
+}
+
+// endWaits lets held calls and readers find a new leader without delay.
+func (b *feedBuffer) endWaits() {
+	b.wakeReaders()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pending != nil {
+		b.pending.flush.Notify()
+	}
+}
+
+func (l leader) appendEvents(_ context.Context, call *appendEventsCall) (*actorapi.Empty, error) {
+	batch := l.shard.observer.feeds.addEvents(l.ctx, call, func(events []*catalog.OutboxEvent) error {
+		_, err := l.propose(&catalog.Command{AppendEvents: events})
+		return err
+	})
+	<-batch.done
+	return nil, batch.err
+}
+
+func (l leader) readFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
+	if call.Start != 0 {
+		return l.startFeed(ctx, call)
+	}
+	for deadline := time.Now().Add(feedWaitTimeout); ; {
+		changed := l.shard.observer.feeds.registerReader()
+		page, err := l.readFeedPage(ctx, call)
+		if err != nil || len(page.Events) > 0 || time.Now().After(deadline) || !changed.WaitWithTimeout(ctx, time.Until(deadline)) {
+			return page, err
+		}
+	}
+}
+
+func (l leader) readFeedPage(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
+	page := new(shardapi.FeedPage)
+	return page, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		if err := cmp.Or(checkToken(c, call.Token), c.CheckFeedCursor(call.Namespace, call.Cursor)); err != nil {
+			return err
+		}
+		_, page.Next = c.GetFeedBounds(call.Namespace)
+		byteCount := 0
+		for position, event := range c.ListFeed(call.Namespace, call.Cursor.Position) {
+			page.Events = append(page.Events, event)
+			page.Positions = append(page.Positions, position)
+			byteCount += event.Msgsize()
+			if byteCount >= feedBatchBytes {
+				page.Next.Position = position
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// startFeed returns the first cursor of a stream. For StartNow it skips only events that were committed
+// before it returns, so a wrong clock cannot hide a push that follows the start of the stream.
+func (l leader) startFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
+	page, startTime := &shardapi.FeedPage{Next: call.Cursor}, time.Now().UnixMilli()
+	l.shard.observer.feeds.registerReader()
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		switch oldest, newest := c.GetFeedBounds(call.Namespace); call.Start {
+		case shardapi.StartAtOldest:
+			page.Next = oldest
+		case shardapi.StartNow:
+			page.Next = newest
+		}
+		return cmp.Or(checkToken(c, call.Token), c.CheckFeedCursor(call.Namespace, page.Next))
+	})
+	if err != nil || call.Start != shardapi.StartNow {
+		return page, err
+	}
+	wait.Sleep(ctx, feedStartDelay)
+	return page, l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		for position, event := range c.ListFeed(call.Namespace, page.Next.Position) {
+			if event.Time > startTime {
+				break
+			}
+			page.Next.Position = position
+		}
+		return nil
+	})
+}

@@ -1,0 +1,166 @@
+package owner
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/wait"
+)
+
+// outboxPageSize bounds the events that one round queues, and that one log entry removes.
+const outboxPageSize = 1024
+
+// outbox is the progress of one leader, in one term, in forwarding its shard's events to their feeds.
+// The next leader starts again at the oldest event that was not trimmed; a feed ignores repetitions.
+type outbox struct {
+	leader      leader
+	queuedIndex uint64
+	trimmedAt   time.Time
+
+	mutex            sync.Mutex
+	deliveredIndexes []uint64
+}
+
+func (s *shard) runOutbox() {
+	var current *outbox
+	s.runLeaderLoop("outbox", s.observer.outboxSignal, func(l leader) (time.Duration, error) {
+		if current == nil || current.leader.term != l.term {
+			current = &outbox{leader: l, trimmedAt: time.Now()}
+		}
+		return current.runRound()
+	})
+}
+
+func (o *outbox) runRound() (time.Duration, error) {
+	service := o.leader.service
+	shardCount := service.config.Directory.GetShardCount()
+	events, err := replica.QueryCatalog(o.leader.replica, func(c *catalog.Catalog) []*catalog.OutboxEvent { return c.ListOutbox(o.queuedIndex, outboxPageSize) })
+	if err != nil || shardCount == 0 {
+		return retryInterval, err
+	}
+	for _, event := range events {
+		namespace, _, _ := strings.Cut(event.Event.Name, "/")
+		o.queuedIndex = event.Origin.Index
+		service.forwarder.addEvent(model.FindFeedShard(namespace, shardCount), queuedEvent{outbox: o, index: o.queuedIndex})
+	}
+	trimmedCount, err := o.trimDelivered()
+	if max(len(events), trimmedCount) == outboxPageSize {
+		return 0, err
+	}
+	return maintenanceInterval, err
+}
+
+// trimDelivered waits for a full page or for maintenanceInterval, so that its entry is shared by many pushes.
+func (o *outbox) trimDelivered() (trimmedCount int, err error) {
+	o.mutex.Lock()
+	indexes := o.deliveredIndexes[:min(len(o.deliveredIndexes), outboxPageSize)]
+	o.mutex.Unlock()
+	if len(indexes) == 0 || len(indexes) < outboxPageSize && time.Since(o.trimmedAt) < maintenanceInterval {
+		return 0, nil
+	}
+	if _, err := o.leader.propose(&catalog.Command{TrimOutbox: indexes}); err != nil {
+		return 0, err
+	}
+	o.trimmedAt = time.Now()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.deliveredIndexes = o.deliveredIndexes[len(indexes):]
+	return len(indexes), nil
+}
+
+// queuedEvent only locates an event, so the queue of an unavailable feed takes little memory.
+type queuedEvent struct {
+	outbox *outbox
+	index  uint64
+}
+
+// readEvent returns nil, for this and every later event of the outbox, once its leader's term has ended.
+func (e queuedEvent) readEvent() *catalog.OutboxEvent {
+	if e.outbox.leader.hasTermEnded() {
+		return nil
+	}
+	event, _ := replica.QueryCatalog(e.outbox.leader.replica, func(c *catalog.Catalog) *catalog.OutboxEvent { return c.GetOutboxEvent(e.index) })
+	return event
+}
+
+func (e queuedEvent) markDelivered() {
+	e.outbox.mutex.Lock()
+	defer e.outbox.mutex.Unlock()
+	e.outbox.deliveredIndexes = append(e.outbox.deliveredIndexes, e.index)
+}
+
+// forwarder sends the events of all shards that a node leads, with one call at a time to each feed shard.
+type forwarder struct {
+	mutex sync.Mutex
+	// queues has a key for each feed shard whose runQueue is running.
+	queues map[model.ShardID][]queuedEvent
+}
+
+func (f *forwarder) addEvent(feedShard model.ShardID, event queuedEvent) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.queues == nil {
+		f.queues = map[model.ShardID][]queuedEvent{}
+	}
+	if f.queues[feedShard] == nil {
+		go f.runQueue(event.outbox.leader.service.router, feedShard)
+	}
+	f.queues[feedShard] = append(f.queues[feedShard], event)
+}
+
+// advanceQueue removes the first count events and returns the rest. If there are none, runQueue must end.
+func (f *forwarder) advanceQueue(feedShard model.ShardID, count int) []queuedEvent {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.queues[feedShard] = f.queues[feedShard][count:]
+	if len(f.queues[feedShard]) == 0 {
+		delete(f.queues, feedShard)
+	}
+	return f.queues[feedShard]
+}
+
+func (f *forwarder) runQueue(r *router.Router, feedShard model.ShardID) {
+	backoff := wait.Backoff{Initial: retryInterval, Max: maintenanceInterval}
+	for queue := f.advanceQueue(feedShard, 0); len(queue) > 0; {
+		count, err := sendEvents(r, feedShard, queue)
+		if err == nil {
+			backoff.Reset()
+		} else {
+			slog.Warn("cannot forward ref events to their namespace's feed", "feed_shard", feedShard, "event_count", len(queue), "error", err)
+			backoff.Wait(queue[0].outbox.leader.ctx)
+		}
+		queue = f.advanceQueue(feedShard, count)
+	}
+}
+
+// sendEvents returns the number of events at the start of queue that it has delivered or left to a later leader.
+func sendEvents(r *router.Router, feedShard model.ShardID, queue []queuedEvent) (count int, err error) {
+	call := &appendEventsCall{Shard: feedShard}
+	var sent []queuedEvent
+	var ctx context.Context
+	for byteCount := 0; count < len(queue) && byteCount < feedBatchBytes; count++ {
+		if event := queue[count].readEvent(); event != nil {
+			call.Events = append(call.Events, event)
+			sent = append(sent, queue[count])
+			ctx = queue[count].outbox.leader.ctx
+			byteCount += event.Msgsize()
+		}
+	}
+	if len(sent) == 0 {
+		return count, nil
+	}
+	if _, err := router.Call(ctx, r, appendEventsMethod, call); err != nil {
+		return 0, err
+	}
+	for _, event := range sent {
+		event.markDelivered()
+	}
+	return count, nil
+}

@@ -1,0 +1,60 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const usagePageSize = 256
+
+func (l leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*shardapi.Usage, error) {
+	if err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error { return checkToken(c, call.Token) }); err != nil {
+		return nil, err
+	}
+	usage := new(shardapi.Usage)
+	byPhase := map[model.Phase]*shardapi.PhaseUsage{model.Live: &usage.Live, model.Restorable: &usage.Restorable, model.Deleted: &usage.DeletedAncestors}
+	for scan := catalog.NewNamespaceScan(call.Namespace); !scan.IsComplete(); {
+		page, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return scan.ReadPage(c, usagePageSize) })
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		for _, repository := range page {
+			diskBytes, err := l.replica.MeasureDiskBytes(repository)
+			if err != nil {
+				return nil, err
+			}
+			if total := byPhase[repository.Phase]; total != nil {
+				total.Add(shardapi.PhaseUsage{RepoCount: 1, DiskBytes: diskBytes})
+			}
+		}
+	}
+	return usage, nil
+}
+
+// checkQuota fails if the prepared pushes would grow repository beyond its limit. A compaction by
+// itself is never refused, and neither is a push that stores nothing.
+func (l leader) checkQuota(repository *model.Repository, batch []*queuedWrite, prepared *actorapi.PrepareResponse) error {
+	addedBytes := prepared.Change.SizeBytes - repository.SizeBytes
+	if addedBytes <= 0 || len(batch) == 1 && batch[0].call == nil {
+		return nil
+	}
+	return shardapi.CheckQuota(repository, l.service.config.MaxRepositoryBytes, addedBytes)
+}
+
+// refuseOverQuota takes the error of checkQuota. It decides the writes of a larger batch one by one,
+// so that only those fail which do not fit.
+func (l leader) refuseOverQuota(id model.RepoID, batch []*queuedWrite, quotaError error) error {
+	if len(batch) == 1 {
+		return quotaError
+	}
+	for index := range batch {
+		l.shard.runBatch(id, batch[index:index+1])
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package product
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/test/testcluster"
+)
+
+func TestQuotaRefusesPushesOfEverySize(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeFlags: []string{"--max-repository-bytes=4MiB"}})
+	base, _ := f.createWithLargePack("team/base")
+	require.EqualValues(t, 4<<20, base.MaxBytes)
+	fork := runJSON[api.Repository](f.newCommandLine(), "repo", "fork", base.Name, "team/app", "--max-bytes=35kB", "--access=write")
+	for parent, requestedBytes := range map[*api.Repository]int64{&base: 1 << 40, &fork: 0} {
+		require.Equal(t, parent.MaxBytes, f.forkWithToken(parent.Token, parent.Name, api.ForkRequest{Name: parent.Name + "-copy", MaxBytes: requestedBytes}).MaxBytes)
+	}
+	clone := testcluster.CloneWorkTree(t, fork.GetAuthenticatedRemote())
+	pushBytes := func(size int) error {
+		clone.RunGit("reset", "--hard", "origin/main")
+		clone.CommitFile("junk", testcluster.GenerateBytes(uint64(size), size))
+		_, err := clone.TryGit("push")
+		return err
+	}
+	for _, size := range []int{40_000, 500_000, 3 << 20} {
+		require.ErrorContains(t, pushBytes(size), "its limit max_bytes is 35000")
+	}
+
+	// Concurrent writes share batches, and exactly those succeed that fit.
+	var group errgroup.Group
+	for index := range 16 {
+		group.Go(func() error {
+			input := newOrphanRequest(fmt.Sprint("topic-", index), "a", "")
+			input.Changes = []api.FileChange{{Path: "a", ContentBase64: testcluster.GenerateBytes(uint64(index), 10_000)}}
+			if _, err := f.admin.CreateCommit(t.Context(), fork.Name, input); client.GetCode(err) != client.CodeLimitExceeded {
+				return err
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.Len(t, decodeJSON[api.RefList](t, f.getContent("/refs?prefix=refs/heads/topic-")).Refs, 3)
+
+	f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/team/app", api.UpdateRequest{MaxBytes: new(int64(1))})
+	clone.RunGit("push", "origin", "origin/main:refs/heads/without-objects")
+	f.newCommandLine().runCommand("repo", "update", fork.Name, "--max-bytes=0")
+	require.NoError(t, pushBytes(3<<20))
+	require.ErrorContains(t, pushBytes(2<<20), "quota exceeded")
+}
+
+func TestNamespaceUsageAddsUpToFilesOnDisk(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--restore-window=1h"}})
+	for _, name := range []string{"team/live", "team/restorable", "team/ancestor"} {
+		f.createWithLargePack(name)
+	}
+	f.Nodes[0].ForkRepository("team/ancestor", "team2/fork")
+	afterFork := testcluster.CloneWorkTree(t, f.Nodes[0].GetRemote("team/ancestor"))
+	afterFork.CommitFile("later", testcluster.GenerateBytes(2, 2<<20))
+	afterFork.RunGit("push")
+	f.Nodes[0].DeleteRepository("team/restorable")
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "team/ancestor"))
+
+	usage := decodeJSON[api.NamespaceUsage](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/namespaces/team", nil))
+	for _, group := range []api.Usage{usage.Live, usage.Restorable, usage.DeletedAncestors} {
+		require.EqualValues(t, 1, group.RepoCount)
+		require.InEpsilon(t, 2<<20, group.DiskBytes, 0.1)
+	}
+	testcluster.WaitUntil(t, func() error {
+		var fileBytes int64
+		for _, size := range f.Nodes[0].ListFiles("blobs", "repos") {
+			fileBytes += size
+		}
+		if max(fileBytes-usage.DiskBytes, usage.DiskBytes-fileBytes) > fileBytes/100 {
+			return fmt.Errorf("the files have %d bytes, and the usage is %d", fileBytes, usage.DiskBytes)
+		}
+		return nil
+	})
+	expected := api.NamespaceUsage{Namespace: "team2", Live: api.Usage{RepoCount: 1}}
+	require.Equal(t, expected, runJSON[api.NamespaceUsage](f.newCommandLine(), "repo", "usage", "team2"))
+}
