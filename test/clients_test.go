@@ -176,3 +176,15 @@ func TestClients_generatedHistories(t *testing.T) {
 		})
 	}
 }
+
+// Git has supported `archive --remote` over HTTP since 2.44.
+func TestRemoteArchiveIsRefusedWithTheRESTCall(t *testing.T) {
+	t.Parallel()
+	git := findClientInstallation(t) + "/conda/bin/git"
+	node := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Nodes[0]
+	command := exec.Command(git, "archive", "--remote="+node.GetRemote(node.CreateRepository("clients/archive").Name), "HEAD")
+	command.Dir, command.Env = t.TempDir(), gittest.BuildEnvironment()
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "GET "+node.URL+"/v1/repos/clients/archive/archive?ref=")
+}

@@ -71,6 +71,11 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 	if err := s.checkSourceObjects(directory, revisions, options.allowsLFSPointers); err != nil {
 		return nil, err
 	}
+	if tip := refs[branchPrefix+branch]; tip != "" {
+		if err := s.reportSubmodules(directory, tip); err != nil {
+			return nil, err
+		}
+	}
 	return &importSource{directory: directory, objectFormat: fields[0], defaultBranch: branch, refs: refs, refspecs: refspecs}, nil
 }
 

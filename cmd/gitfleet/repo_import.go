@@ -23,30 +23,42 @@ type importOptions struct {
 	api.CreateRequest
 	allowsLFSPointers bool
 	admittedObjects   []string
+	isForced, prunes  bool
+	// existing is the repository to refresh, or nil.
+	existing *api.Repository
 }
 
 func newRepoImportCommand() *cobra.Command {
 	var options importOptions
-	command := newClientCommand("import SOURCE NAMESPACE/NAME", "Create a repository from a Git URL or a local repository", func(s *session, arguments []string) (err error) {
+	command := newClientCommand("import SOURCE NAMESPACE/NAME", "Create or refresh a repository from a Git URL or a local repository", func(s *session, arguments []string) (err error) {
 		if options.Name, err = parseRepositoryName(arguments[1]); err != nil {
 			return err
 		}
-		// Fail before a long download if the name is taken or the token is wrong.
-		if _, err := s.client.GetRepository(s.ctx, options.Name); err == nil {
-			return fmt.Errorf("repository %q already exists", options.Name)
-		} else if client.GetCode(err) != client.CodeNotFound {
+		// Fail before a long download if the token is wrong or the push would be refused.
+		options.existing, err = s.client.GetRepository(s.ctx, options.Name)
+		if err != nil && client.GetCode(err) != client.CodeNotFound {
 			return err
 		}
-		source := arguments[0]
-		if info, err := os.Stat(source); err == nil && info.IsDir() {
-			return s.printRepository(s.importDirectory(source, options))
+		if err == nil && options.existing.ReadOnly {
+			return fmt.Errorf("repository %[1]s already exists and is read-only: to refresh it, first run `gitfleet repo update %[1]s --read-only=false`", options.Name)
 		}
-		return s.printRepository(s.importURL(source, options))
+		importSource := s.importURL
+		if info, err := os.Stat(arguments[0]); err == nil && info.IsDir() {
+			importSource = s.importDirectory
+		}
+		imported, err := importSource(arguments[0], options)
+		if err != nil && options.existing != nil {
+			return fmt.Errorf("repository %s already exists, and its refresh failed: %w", options.Name, err)
+		}
+		return s.printRepository(imported, err)
 	})
 	command.Long = command.Short + ".\nIt runs git on this machine, with your credentials for SOURCE, and copies branches, tags and notes."
 	flags := command.Flags()
 	flags.Var((*ttlSeconds)(&options.TTLSeconds), "ttl", ttlHelp)
 	flags.StringVar(&options.DefaultBranch, "default-branch", "", "the branch that a clone checks out (default: HEAD of SOURCE)")
+	flags.Var((*labelMap)(&options.Labels), "label", labelHelp)
+	flags.BoolVar(&options.isForced, "force", false, "in a refresh, also overwrite the branches and tags that differ from SOURCE")
+	flags.BoolVar(&options.prunes, "prune", false, "in a refresh, delete the branches, tags and notes that SOURCE lacks")
 	flags.BoolVar(&options.allowsLFSPointers, "allow-lfs-pointers", false, "import Git LFS pointer files without their content")
 	flags.StringSliceVar(&options.admittedObjects, protocol.AdmitObjectsOption, nil, "ids of objects to store although they fail a check, as a refused import lists them")
 	return command
@@ -66,6 +78,9 @@ func (s *session) importURL(source string, options importOptions) (*api.Reposito
 
 // importDirectory creates the repository and pushes to it. A failed import leaves no repository.
 func (s *session) importDirectory(directory string, options importOptions) (*api.Repository, error) {
+	if options.existing != nil {
+		return s.refreshFromDirectory(directory, options)
+	}
 	source, err := s.inspectSource(directory, options)
 	if err != nil {
 		return nil, err
@@ -80,7 +95,7 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	// The repository's own token cannot address another repository that takes its name.
 	owner := s.client.WithToken(created.Token)
 	var imported *api.Repository
-	if err = s.pushRefs(source, created, options.admittedObjects); err == nil {
+	if err = s.pushRefs(source, created.Token, options); err == nil {
 		imported, err = s.verifyImport(owner, source, created.Name)
 	}
 	if err == nil {
@@ -95,14 +110,18 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 
 // pushRefs sends the token only to the configured URL: not to the remote in a response, and not
 // to the target of a redirect.
-func (s *session) pushRefs(source *importSource, destination *api.Repository, admittedObjects []string) error {
+func (s *session) pushRefs(source *importSource, token string, options importOptions) error {
 	if len(source.refs) == 0 {
 		return nil
 	}
-	remote := s.client.GetRemote(destination.Name)
+	remote := s.client.GetRemote(options.Name)
 	arguments := append([]string{"push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", remote}, source.refspecs...)
-	token := destination.Token
-	for _, id := range admittedObjects {
+	for flag, isSet := range map[string]bool{"--atomic": options.existing != nil, "--force": options.isForced, "--prune": options.prunes} {
+		if isSet {
+			arguments = append(arguments, flag)
+		}
+	}
+	for _, id := range options.admittedObjects {
 		// A repository token may not admit objects.
 		token = strings.TrimSpace(s.config.Token)
 		arguments = append(arguments, "--push-option="+protocol.AdmitObjectsOption+"="+id)
@@ -118,9 +137,23 @@ func (s *session) pushRefs(source *importSource, destination *api.Repository, ad
 	}
 	s.printProgress("Pushing to %s", remote)
 	report, err := s.runGit(source.directory, environment, arguments...)
-	if _, rejections, found := strings.Cut(report, "\n!\t"); err != nil && found {
-		first, _, _ := strings.Cut(rejections, "\n")
-		return fmt.Errorf("%w: %s", err, first)
+	if err != nil {
+		return describeRejection(report, err)
+	}
+	return nil
+}
+
+// describeRejection adds to err the first ref in the report of git push that failed for a reason of its own.
+func describeRejection(report string, err error) error {
+	for line := range strings.SplitSeq(report, "\n") {
+		rejection, isRejection := strings.CutPrefix(line, "!\t")
+		switch {
+		case !isRejection || strings.Contains(rejection, "(atomic push fail"):
+		case strings.Contains(rejection, "[rejected]"):
+			return fmt.Errorf("%w: %s; --force overwrites the refs that differ from the source", err, rejection)
+		default:
+			return fmt.Errorf("%w: %s", err, rejection)
+		}
 	}
 	return err
 }

@@ -97,7 +97,7 @@ func TestCommandLineImportsRepository(t *testing.T) {
 		imported := runJSON[api.Repository](cli, "repo", "import", location, name)
 		require.Equal(t, source.RunGit("ls-remote", "--symref", "."), source.RunGit("ls-remote", "--symref", imported.GetAuthenticatedRemote()))
 	}
-	cli.requireFailure("already exists", "repo", "import", source.Directory, "team/url")
+	cli.requireFailure("already exists", "repo", "import", testcluster.NewWorkTree(t).Directory, "team/url")
 	cli.requireFailure("subdirectory", "repo", "import", filepath.Join(source.Directory, "directory"), "team/failed")
 	cli.requireFailure("shallow clone", "repo", "import", testcluster.CloneWorkTree(t, "file://"+source.Directory, "--depth=1").Directory, "team/failed")
 	blob := source.RunGit("rev-parse", "HEAD:a")

@@ -146,7 +146,7 @@ func TestOpenFeedsEndWithTheirToken(t *testing.T) {
 		for _, lastError = range feed {
 			onEvent()
 		}
-		require.Equal(t, client.CodeUnauthenticated, client.GetCode(lastError))
+		require.Equal(t, "unauthenticated", client.GetCode(lastError))
 	}
 	expiring := f.mintToken(api.TokenRequest{Repo: "team/app", Access: api.AccessRead, TTLSeconds: 1})
 	commitCount := 0

@@ -2,6 +2,7 @@ package product
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,7 +38,7 @@ func TestQuotaRefusesPushesOfEverySize(t *testing.T) {
 		group.Go(func() error {
 			input := newOrphanRequest(fmt.Sprint("topic-", index), "a", "")
 			input.Changes = []api.FileChange{{Path: "a", ContentBase64: testcluster.GenerateBytes(uint64(index), 10_000)}}
-			if _, err := f.admin.CreateCommit(t.Context(), fork.Name, input); client.GetCode(err) != client.CodeLimitExceeded {
+			if _, err := f.admin.CreateCommit(t.Context(), fork.Name, input); client.GetCode(err) != "limit_exceeded" {
 				return err
 			}
 			return nil
@@ -59,6 +60,13 @@ func TestNamespaceUsageAddsUpToFilesOnDisk(t *testing.T) {
 		f.createWithLargePack(name)
 	}
 	f.Nodes[0].ForkRepository("team/ancestor", "team2/fork")
+	var fileBytes int64
+	for path, size := range f.Nodes[0].ListFiles("blobs", "repos") {
+		if filepath.Base(filepath.Dir(path)) != "tmp" {
+			fileBytes += size
+		}
+	}
+	// The fork does not need this pack, so the deleted ancestor does not keep it.
 	afterFork := testcluster.CloneWorkTree(t, f.Nodes[0].GetRemote("team/ancestor"))
 	afterFork.CommitFile("later", testcluster.GenerateBytes(2, 2<<20))
 	afterFork.RunGit("push")
@@ -70,16 +78,7 @@ func TestNamespaceUsageAddsUpToFilesOnDisk(t *testing.T) {
 		require.EqualValues(t, 1, group.RepoCount)
 		require.InEpsilon(t, 2<<20, group.DiskBytes, 0.1)
 	}
-	testcluster.WaitUntil(t, func() error {
-		var fileBytes int64
-		for _, size := range f.Nodes[0].ListFiles("blobs", "repos") {
-			fileBytes += size
-		}
-		if max(fileBytes-usage.DiskBytes, usage.DiskBytes-fileBytes) > fileBytes/100 {
-			return fmt.Errorf("the files have %d bytes, and the usage is %d", fileBytes, usage.DiskBytes)
-		}
-		return nil
-	})
+	require.InEpsilon(t, fileBytes, usage.DiskBytes, 0.01)
 	expected := api.NamespaceUsage{Namespace: "team2", Live: api.Usage{RepoCount: 1}}
 	require.Equal(t, expected, runJSON[api.NamespaceUsage](f.newCommandLine(), "repo", "usage", "team2"))
 }

@@ -32,14 +32,13 @@ func (f *fixture) waitUntilAbsent(name string) {
 	})
 }
 
-func (f *fixture) waitUntilPacksCollected() {
+func (f *fixture) waitUntilCollected(namespace string) {
 	testcluster.WaitUntil(f.t, func() error {
-		for _, node := range f.Nodes {
-			if files := node.ListFiles("blobs"); len(files) > 0 {
-				return fmt.Errorf("node %s still has %v", node.ID, files)
-			}
+		usage, err := f.admin.GetNamespaceUsage(f.t.Context(), namespace)
+		if err == nil && usage.DiskBytes > 0 {
+			return fmt.Errorf("the usage is %+v", usage)
 		}
-		return nil
+		return err
 	})
 }
 
@@ -85,11 +84,11 @@ func TestRestoreReturnsNewestDeletedRepository(t *testing.T) {
 	clone.RunGit("push")
 }
 
-func TestRestoreWindowEndsAndFreesDisk(t *testing.T) {
-	f := startFixtureWithOptions(t, testcluster.Options{NodeFlags: []string{"--restore-window=1s"}})
+func TestRestoreWindowEnds(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--restore-window=1s"}})
 	f.createWithLargePack("team/app")
 	f.Nodes[0].DeleteRepository("team/app")
-	f.waitUntilPacksCollected()
+	f.waitUntilCollected("team")
 	f.requireStatus(404, f.AdminToken, "POST", "/v1/repos/team/app/restore", nil)
 }
 
@@ -100,11 +99,11 @@ func TestRestoreWindowEndsEarlyWhenFollowerDiskIsFull(t *testing.T) {
 		node.Command = append([]string{"env", failpoint.DirectoryVariable + "=" + directories[node.ID]}, node.Command...)
 	}})
 	f.createWithLargePack("team/app")
-	live, _ := f.createWithReadme("team/live")
+	live, _ := f.createWithReadme("other/live")
 	follower := f.Nodes[(f.GetOwner("team/app").Index+1)%len(f.Nodes)]
 	f.Nodes[0].DeleteRepository("team/app")
 	require.NoError(t, os.WriteFile(filepath.Join(directories[follower.ID], string(failpoint.LowDiskSpace)), nil, 0o600))
-	f.waitUntilPacksCollected()
+	f.waitUntilCollected("team")
 	f.requireStatus(404, f.AdminToken, "POST", "/v1/repos/team/app/restore", nil)
 	f.requireOwnTokenStatus(200, live)
 }

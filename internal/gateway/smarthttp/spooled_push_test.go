@@ -89,3 +89,7 @@ func TestService_Serve_ownerWorksOnAPackOnlyWhileItsClientIsFast(t *testing.T) {
 		})
 	}
 }
+
+func (b *uploadBackend) Get(context.Context, shardapi.Target) (*model.Repository, error) {
+	return &model.Repository{MaxBytes: 1 << 30}, nil
+}

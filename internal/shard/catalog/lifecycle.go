@@ -76,6 +76,7 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	assignIfSet(&repository.State.DefaultBranch, settings.DefaultBranch)
 	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
 	assignIfSet(&repository.ReadOnly, settings.ReadOnly)
+	assignIfSet(&repository.MaxBytes, settings.MaxBytes)
 	if settings.ReadOnly != nil && *settings.ReadOnly || settings.DenyForcePush != nil && *settings.DenyForcePush {
 		repository.IsSelfProtected = false
 	}

@@ -37,7 +37,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), w.newSession(ctx).auditNames())
+	return errors.Join(group.Wait(), w.newSession(ctx).auditNames(), w.newSession(ctx).auditNamespaceFeed())
 }
 
 // DeleteAll deletes every repository of the workload. The history does not record this.

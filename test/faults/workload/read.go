@@ -148,18 +148,24 @@ func (s *session) readFeed(target *repository, timeout time.Duration, lastCommit
 		defer feedClient.CloseIdleConnections()
 		var event api.RefEvent
 		for event, err = range feedClient.WatchRefs(ctx, target.name, api.FirstEventCursor) {
-			var updates []history.Update
-			for _, update := range event.Updates {
-				if ref := slices.Index(history.RefNames[:], update.Ref); ref >= 0 {
-					updates = append(updates, history.Update{Ref: ref, Old: string(update.Old), New: string(update.New)})
-					isComplete = isComplete || lastCommit != "" && string(update.New) == lastCommit
-				}
-			}
-			if operation.Events = append(operation.Events, updates); isComplete {
+			updates := convertEvent(event)
+			operation.Events = append(operation.Events, updates)
+			isComplete = lastCommit != "" && slices.ContainsFunc(updates, func(update history.Update) bool { return update.New == lastCommit })
+			if isComplete {
 				break
 			}
 		}
 	}
 	s.recordOperation(operation, err)
 	return isComplete
+}
+
+// convertEvent returns the updates of event that concern history.RefNames.
+func convertEvent(event api.RefEvent) (updates []history.Update) {
+	for _, update := range event.Updates {
+		if ref := slices.Index(history.RefNames[:], update.Ref); ref >= 0 {
+			updates = append(updates, history.Update{Ref: ref, Old: string(update.Old), New: string(update.New)})
+		}
+	}
+	return updates
 }

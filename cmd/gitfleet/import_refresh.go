@@ -1,0 +1,46 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"gitfleet/api"
+)
+
+// refreshFromDirectory updates options.existing in one atomic push. Without --force it only adds
+// refs and advances branches, and the source must contain the default branch, so a mistyped name changes nothing.
+func (s *session) refreshFromDirectory(directory string, options importOptions) (*api.Repository, error) {
+	existing := options.existing
+	update := api.UpdateRequest{Labels: options.Labels}
+	if options.TTLSeconds > 0 {
+		update.TTLSeconds = &options.TTLSeconds
+	}
+	if options.DefaultBranch != "" {
+		update.DefaultBranch = &options.DefaultBranch
+	}
+	isEmpty := existing.SizeBytes+existing.InheritedBytes == 0
+	if !isEmpty {
+		options.DefaultBranch = cmp.Or(options.DefaultBranch, existing.DefaultBranch)
+	}
+	source, err := s.inspectSource(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case source.objectFormat != existing.ObjectFormat:
+		return nil, fmt.Errorf("its object format is %s, and that of the source is %s", existing.ObjectFormat, source.objectFormat)
+	case !isEmpty && !options.isForced && source.refs[branchPrefix+existing.DefaultBranch] == "":
+		return nil, fmt.Errorf("the source lacks its default branch %q; pass --force if it is the right source", existing.DefaultBranch)
+	case source.defaultBranch != existing.DefaultBranch:
+		update.DefaultBranch = &source.defaultBranch
+	}
+	if err := s.pushRefs(source, strings.TrimSpace(s.config.Token), options); err != nil {
+		return nil, err
+	}
+	refreshed, err := s.verifyImport(s.client, source, existing.Name)
+	if err != nil || update.TTLSeconds == nil && update.DefaultBranch == nil && update.Labels == nil {
+		return refreshed, err
+	}
+	return s.client.UpdateRepository(s.ctx, existing.Name, update)
+}
