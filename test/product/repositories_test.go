@@ -72,7 +72,7 @@ func TestInvalidRequestGetsClearErrorAndChangesNothing(t *testing.T) {
 		{"POST /v1/repos", strings.Repeat(" ", 100_000), 413, "exceeds the limit"},
 		{"POST /v1/repos/team/absent/forks", `{"name": "a/b"}`, 404, "team/absent"},
 		{"PATCH /v1/repos/team/app", `{"ttl_seconds": null}`, 400, "0 removes the expiry"},
-		{"POST /v1/tokens", `{"repo": "team/app"}`, 400, `expected "read" or "write"`},
+		{"POST /v1/tokens", `{"repo": "team/app"}`, 400, `expected "read", "push" or "write"`},
 		{"DELETE /v1/tokens/self", ``, 400, "cannot be revoked"},
 		{"PUT /v1/repos/team/app", ``, 405, "GET, PATCH, DELETE"},
 		{"GET /v1/repo", ``, 404, "openapi.yaml"},

@@ -107,7 +107,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	disk := diskspace.NewMonitor(n.directory)
 	replicas, err := replica.Open(replica.Config{DataDirectory: n.directory, Network: n.network, Directory: c, Workers: workers, Extents: n.extents, Disk: disk})
 	require.NoError(t, err)
-	n.Service = NewService(Config{Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk})
+	n.Service = NewService(Config{MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk})
 	// The log is in memory, because a stalled disk would move the leadership.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")
 	require.NoError(t, err)

@@ -53,6 +53,12 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 		"list": func() status.Code {
 			return getCallCode(n, shardapi.List, &shardapi.ListCall{Shards: []model.ShardID{1}, Limit: 9})
 		},
+		"namespace feed": func() status.Code { return getCallCode(n, shardapi.ReadFeed, &shardapi.FeedCall{Namespace: "a"}) },
+		"usage":          func() status.Code { return getCallCode(n, shardapi.GetUsage, &shardapi.UsageCall{Shard: 1}) },
+		"restore absent": func() status.Code { return getCallCode(n, shardapi.Restore, &shardapi.ChangeCall{Target: absent}) },
+		"derived tokens": func() status.Code {
+			return getCallCode(n, shardapi.ListDerivedTokens, &shardapi.DerivedTokensCall{Issuer: model.NewTokenID(1)})
+		},
 		"idempotency record": func() status.Code {
 			return getCallCode(n, shardapi.IdempotencyRecord, &shardapi.IdempotencyRecordCall{})
 		},
