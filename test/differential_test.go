@@ -68,7 +68,7 @@ func TestDifferential_frequentFetches(t *testing.T) {
 
 // clientPair is a client of stock git and one of gitfleet that have run the same commands.
 type clientPair struct {
-	expected, actual *testcluster.WorkTree
+	expected, actual *tracedClient
 }
 
 type differentialRun struct {
@@ -156,7 +156,7 @@ func (r *differentialRun) clone() {
 
 // cloneWithOptions takes the shallow option, or "", first.
 func (r *differentialRun) cloneWithOptions(options ...string) {
-	pair := clientPair{testcluster.NewEmptyDirectory(r.t), testcluster.NewEmptyDirectory(r.t)}
+	pair := clientPair{newTracedClient(r.t), newTracedClient(r.t)}
 	if r.runOnBoth(pair, "clone --no-checkout server:repository . "+strings.Join(options, " ")) {
 		pair.requireEqualOutput(r.t, listStoredObjects)
 		r.clients = append(r.clients, pair)
@@ -168,7 +168,10 @@ func (r *differentialRun) fetch() {
 	for len(r.clients) == 0 {
 		r.clone()
 	}
-	pair := chooseElement(r.random, r.clients...)
+	r.fetchInto(chooseElement(r.random, r.clients...))
+}
+
+func (r *differentialRun) fetchInto(pair clientPair) {
 	options := []string{
 		chooseElement(r.random, "", r.chooseShallowOption(), r.chooseShallowOption(), fmt.Sprint("--deepen=", 1+r.random.IntN(3)), "--unshallow"),
 		chooseElement(r.random, "", "", "--tags", "+refs/*:refs/all/*", "+refs/heads/"+r.history.chooseBranch()+":refs/one/branch"),
@@ -189,7 +192,7 @@ func (r *differentialRun) runOnBoth(pair clientPair, command string) (succeeded 
 	// Which tags a v0 client follows depends on whether it unpacks, so both clients must agree on that.
 	command = fmt.Sprintf("-c protocol.version=%d -c fetch.unpackLimit=%d %s",
 		chooseElement(r.random, 0, 2, 2), chooseElement(r.random, 1, 1, 1, 100_000), command)
-	runGit := func(client *testcluster.WorkTree, remote string) (string, error) {
+	runGit := func(client *tracedClient, remote string) (string, error) {
 		return client.TryGit(append([]string{"-c", "url." + remote + ".insteadOf=server:repository"}, strings.Fields(command)...)...)
 	}
 	expectedOutput, expectedErr := runGit(pair.expected, r.referenceURL)
@@ -197,6 +200,9 @@ func (r *differentialRun) runOnBoth(pair clientPair, command string) (succeeded 
 	r.t.Logf("client %s, succeeds %t: git %s", filepath.Base(pair.actual.Directory), expectedErr == nil, command)
 	require.Equal(r.t, expectedErr == nil, err == nil, "stock git: %v\ngitfleet: %v", expectedErr, err)
 	require.Equal(r.t, expectedOutput, output)
+	packs := pair.actual.takeNewPacks(r.t)
+	redundantCount := pair.actual.decodePacks(r.t, r.history.Format, packs)
+	r.t.Logf("received %d bytes with %d redundant objects; from stock git %d", len(packs), redundantCount, len(pair.expected.takeNewPacks(r.t)))
 	return err == nil
 }
 
@@ -228,7 +234,7 @@ func (r *differentialRun) compareClients(pair clientPair, shallowOption string) 
 
 // listReachableObjects includes the objects that a partial clone lacks. Which ones it has after
 // a fetch depends on the server's choice of delta bases, because the client fetches those by id.
-func listReachableObjects(client *testcluster.WorkTree) string {
+func listReachableObjects(client *tracedClient) string {
 	arguments := []string{"rev-list", "--all", "--objects", "--no-object-names", "--missing=print"}
 	if client.RunGit("config", "--default=", "remote.origin.partialCloneFilter") == "tree:0" {
 		arguments = append(arguments, "--filter=tree:0")
@@ -236,7 +242,7 @@ func listReachableObjects(client *testcluster.WorkTree) string {
 	return strings.ReplaceAll(client.RunGit(arguments...), "?", "")
 }
 
-func readShallowFile(t *testing.T, client *testcluster.WorkTree) string {
+func readShallowFile(t *testing.T, client *tracedClient) string {
 	content, err := os.ReadFile(filepath.Join(client.RunGit("rev-parse", "--absolute-git-dir"), "shallow"))
 	if !os.IsNotExist(err) {
 		require.NoError(t, err)

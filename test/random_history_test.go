@@ -22,11 +22,12 @@ type fileVersion struct {
 }
 
 type historyCommit struct {
-	mark  int
-	files map[string]fileVersion
+	mark int
+	// parentFiles are those of the first parent.
+	files, parentFiles map[string]fileVersion
 }
 
-// randomHistory grows a seeded repository with merges, several roots, reverts, renamed and
+// randomHistory grows a seeded repository with merges, several roots, reverts, cherry-picks, renamed and
 // copied directories, rewound and deleted branches, skewed dates, notes, and tags
 // of commits, blobs and tags. Stock git cannot serve a tag of a tree with the filter tree:0.
 type randomHistory struct {
@@ -118,8 +119,31 @@ func (h *randomHistory) writeCommit(branch string, parents []*historyCommit, cha
 	for range changeCount {
 		h.changeFiles(commit.files, changeCount < 10)
 	}
+	if len(parents) == 1 && changeCount < 2 {
+		h.repeatChanges(commit.files)
+	}
+	commit.parentFiles = previousFiles
 	h.writeFileChanges(previousFiles, commit.files)
 	h.commits, h.branches[branch] = append(h.commits, commit), commit
+}
+
+// repeatChanges cherry-picks or reverts the tip of a branch or a recent commit.
+func (h *randomHistory) repeatChanges(files map[string]fileVersion) {
+	source := chooseElement(h.random, h.branches[h.chooseBranch()], chooseElement(h.random, h.commits[max(len(h.commits)-8, 0):]...))
+	removed, added := source.parentFiles, source.files
+	if h.random.IntN(3) == 0 && removed != nil {
+		removed, added = added, removed
+	}
+	for path, version := range removed {
+		if added[path] != version {
+			delete(files, path)
+		}
+	}
+	for path, version := range added {
+		if removed[path] != version {
+			files[path] = version
+		}
+	}
 }
 
 func (h *randomHistory) changeFiles(files map[string]fileVersion, isSmallCommit bool) {

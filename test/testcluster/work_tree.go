@@ -21,11 +21,13 @@ import (
 // WorkTree is a client's repository in a temporary directory.
 type WorkTree struct {
 	Directory string
-	t         testing.TB
+	// Environment holds further variables of each git command.
+	Environment []string
+	t           testing.TB
 }
 
 // NewEmptyDirectory returns a directory into which a client can clone.
-func NewEmptyDirectory(t testing.TB) *WorkTree { return &WorkTree{t.TempDir(), t} }
+func NewEmptyDirectory(t testing.TB) *WorkTree { return &WorkTree{Directory: t.TempDir(), t: t} }
 
 // NewWorkTree creates an empty repository on the branch main. options are those of git init.
 func NewWorkTree(t testing.TB, options ...string) *WorkTree {
@@ -61,7 +63,7 @@ func (w *WorkTree) executeGit(environment []string, diagnostics *strings.Builder
 	ctx, cancel := context.WithTimeout(w.t.Context(), Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "git", arguments...)
-	command.Dir, command.Env, command.Stderr = w.Directory, gittest.BuildEnvironment(environment...), diagnostics
+	command.Dir, command.Env, command.Stderr = w.Directory, gittest.BuildEnvironment(append(environment, w.Environment...)...), diagnostics
 	command.WaitDelay = 10 * time.Second // The remote helper of a killed git keeps the pipes open.
 	output, err := command.Output()
 	if err != nil {
