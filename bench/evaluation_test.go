@@ -18,7 +18,7 @@ func TestEvaluation_runsEveryCaseOnGitfleetAndThePeer(t *testing.T) {
 	source, err := dataset.Cache{Directory: t.TempDir(), Scale: 0.0005}.Prepare("history")
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "reports.json")
-	arguments := "evaluation --samples=2 --listed-forks=3 --pushes=3 --idle=0s --forks=4 --commits=2 --clients=2 --seed=1"
+	arguments := "evaluation --samples=2 --rounds=1 --diff-forks=2 --listed-forks=3 --pushes=3 --idle=0s --forks=4 --commits=2 --clients=2 --seed=1"
 	output, err := runBench(t, append(strings.Fields(arguments), "--repository", source, "--json", path, "--data-dir", t.TempDir(),
 		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--targets", testcluster.GetExecutable(t)+",peer")...)
 	require.NoError(t, err, output)
@@ -29,6 +29,8 @@ func TestEvaluation_runsEveryCaseOnGitfleetAndThePeer(t *testing.T) {
 		cases, batch := reports[index], reports[index+1]
 		require.Empty(t, append(cases.Errors, batch.Errors...))
 		require.Positive(t, cases.Operations["incremental: fetch 10 behind, first"].PackBytes, output)
+		require.Positive(t, cases.Operations["session: blobless diff"].PackBytes, output)
+		require.EqualValues(t, 2, cases.Operations["sparse-diff: diff"].Outcomes[report.Completed], output)
 		require.EqualValues(t, 3, cases.Operations["ls-remote: ls-remote"].Outcomes[report.Completed], output)
 		require.EqualValues(t, 4, batch.Operations["push"].Outcomes[report.Completed], output)
 	}

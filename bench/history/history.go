@@ -3,6 +3,7 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -49,6 +50,29 @@ func Open(path, directory string) (*History, error) {
 // GetAncestor returns HEAD~distance, or the root commit if the history is shorter.
 func (h *History) GetAncestor(distance int) object.ID {
 	return h.Commits[max(len(h.Commits)-1-distance, 0)]
+}
+
+// ListAncestors returns commit, which is one of h.Commits, and those before it, newest first.
+func (h *History) ListAncestors(commit object.ID) []object.ID {
+	ancestors := slices.Clone(h.Commits[:slices.Index(h.Commits, commit)+1])
+	slices.Reverse(ancestors)
+	return ancestors
+}
+
+// ChooseChangedFile returns a regular file of the commit newer, if possible one that differs in older.
+func (h *History) ChooseChangedFile(older, newer string, seed uint64) (path string, err error) {
+	olderListing, olderErr := stockgit.Run(h.Directory, nil, "ls-tree", "-r", "-z", older)
+	listing, err := stockgit.Run(h.Directory, nil, "ls-tree", "-r", "-z", newer)
+	olderEntries := slices.Sorted(strings.SplitSeq(olderListing, "\x00"))
+	changed := slices.DeleteFunc(strings.Split(listing, "\x00"), func(entry string) bool {
+		_, isUnchanged := slices.BinarySearch(olderEntries, entry)
+		return isUnchanged
+	})
+	path, blob := chooseFile(strings.Join(changed, "\x00"), seed)
+	if blob == "" {
+		path, _ = chooseFile(listing, seed)
+	}
+	return path, errors.Join(olderErr, err)
 }
 
 // SpreadCommits returns up to count distinct, evenly spaced commits, oldest first. The last is HEAD.

@@ -97,7 +97,7 @@ func (r *Report) PrintTimeline(output io.Writer) {
 func PrintComparison(output io.Writer, reports []*Report) {
 	reference := reports[len(reports)-1]
 	table := newTable(output)
-	fmt.Fprint(table, "\np50 ms (server CPU ms)")
+	fmt.Fprint(table, "\np50 ms (server CPU ms, pack kB)")
 	for _, r := range reports {
 		fmt.Fprintf(table, "\t%s", r.Target)
 	}
@@ -107,7 +107,8 @@ func PrintComparison(output io.Writer, reports []*Report) {
 			series := getOrCreateSeries(r.Operations, name)
 			fmt.Fprintf(table, "\t%.1f", toMilliseconds(series.Latency.GetQuantile(0.5)))
 			if series.ServerCPUSeconds > 0 {
-				fmt.Fprintf(table, " (%.1f)", series.ServerCPUSeconds*1e3/float64(series.Outcomes[Completed]))
+				count := float64(series.Outcomes[Completed])
+				fmt.Fprintf(table, " (%.1f, %.1f)", series.ServerCPUSeconds*1e3/count, float64(series.PackBytes)/1e3/count)
 			}
 		}
 	}

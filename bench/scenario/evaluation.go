@@ -25,6 +25,8 @@ type Evaluation struct {
 	SampleCount int
 	// AdvertisedForkCount is the number of forks of the ls-remote case.
 	AdvertisedForkCount int
+	// RoundCount is the length of each session of the session case, and DiffForkCount the number of forks of the sparse-diff case.
+	RoundCount, DiffForkCount int
 	// IdleDuration precedes the pushes of the idle-push case.
 	IdleDuration time.Duration
 	// BaselinePushCount pushes carry the baseline, and ComparedPushCount its copy in the many-pushes case.
@@ -39,6 +41,8 @@ var evaluationCases = []struct {
 	name string
 	run  func(*evaluationRun, context.Context) error
 }{
+	{"session", (*evaluationRun).runSessions},
+	{"sparse-diff", (*evaluationRun).diffInSparseClones},
 	{"old-commit", (*evaluationRun).cloneOldCommits},
 	{"ls-remote", (*evaluationRun).listRefsOfForks},
 	{"incremental", (*evaluationRun).fetchIncrements},
