@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 )
 
@@ -21,12 +20,8 @@ func (m *treeMerge) mayHaveMergeAttribute(filePath string) (bool, error) {
 		}
 	}
 	for _, id := range ids {
-		size, err := m.getSize(id)
-		if size > diff.MaxTextBytes || err != nil {
-			return true, err
-		}
-		content, err := m.readObject(id)
-		if maySetMergeAttribute(string(content), path.Base(filePath)) || err != nil {
+		content, isRead, err := m.readSmallObject(id)
+		if !isRead || maySetMergeAttribute(string(content), path.Base(filePath)) {
 			return true, err
 		}
 	}

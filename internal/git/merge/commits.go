@@ -2,6 +2,9 @@ package merge
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -19,6 +22,34 @@ func (w *Workspace) newWalker() *revwalk.Walker {
 
 func (w *Workspace) getTreeID(commit odb.Location) object.ID {
 	return w.store.ListPacks()[commit.Pack].Index.GetID(w.store.GetCommit(commit).Tree)
+}
+
+// CommitMerge merges source into tip and returns the new tip, as `git merge --no-ff` or, with
+// isSquash, as `git merge --squash`. signature is the author and committer. If there is nothing to merge, it returns tip.
+func (w *Workspace) CommitMerge(tip, source odb.Location, isSquash bool, signature, message string) (object.ID, error) {
+	parents := []object.ID{w.store.GetID(tip), w.store.GetID(source)}
+	bases, err := w.newWalker().FindMergeBases(tip, source)
+	if err != nil || slices.Contains(bases, source) {
+		return parents[0], err
+	}
+	created := createdCommit{parentTree: w.getTreeID(tip)}
+	created.tree, err = w.MergeCommits(tip, source, bases)
+	if err != nil || isSquash && created.tree == created.parentTree {
+		return parents[0], err
+	}
+	if isSquash {
+		parents = parents[:1]
+	}
+	return w.addCommit(created, EncodeCommit(created.tree, parents, signature, message))
+}
+
+// EncodeCommit returns a commit whose author and committer are signature.
+func EncodeCommit(tree object.ID, parents []object.ID, signature, message string) []byte {
+	content := fmt.Appendf(nil, "tree %s\n", tree)
+	for _, parent := range parents {
+		content = fmt.Appendf(content, "parent %s\n", parent)
+	}
+	return fmt.Appendf(content, "author %s\ncommitter %s\n\n%s\n", signature, signature, strings.TrimSuffix(message, "\n"))
 }
 
 // MergeCommits returns the tree of `git merge`, given the merge bases of the two commits.

@@ -24,14 +24,11 @@ func (m *treeMerge) mergeBlobs(path string, nodes [3]diff.Node) (id object.ID, c
 	}
 	var contents [3][]byte
 	for version, node := range nodes {
-		size, err := m.getSize(node.ID)
-		if size > diff.MaxTextBytes || err != nil {
+		content, isRead, err := m.readSmallObject(node.ID)
+		if !isRead || !diff.IsComparable(content) {
 			return id, conflictNotText, err
 		}
-		contents[version], err = m.readObject(node.ID)
-		if !diff.IsComparable(contents[version]) || err != nil {
-			return id, conflictNotText, err
-		}
+		contents[version] = content
 	}
 	merged, conflict, err := mergeTexts(m.store.GetAccount(), contents)
 	if conflict != "" || err != nil {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 
+	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 )
@@ -50,7 +51,12 @@ type Workspace struct {
 	format                  object.Format
 	created                 map[object.ID][]byte
 	createdBytes, readBytes int64
+	// commits lists the created commits, oldest first.
+	commits []createdCommit
 }
+
+// createdCommit is a commit with its tree and that of its first parent.
+type createdCommit struct{ id, tree, parentTree object.ID }
 
 // NewWorkspace returns a workspace that reads store and charges its account.
 func NewWorkspace(ctx context.Context, store *odb.Store) *Workspace {
@@ -90,6 +96,17 @@ func (w *Workspace) readObject(id object.ID) ([]byte, error) {
 	return content, cmp.Or(err, account.Charge(objectOverheadBytes), account.Spend(int64(len(content))/scanSpeedup))
 }
 
+// readSmallObject is readObject, except that it leaves a stored object of more than diff.MaxTextBytes unread.
+func (w *Workspace) readSmallObject(id object.ID) (content []byte, isRead bool, err error) {
+	if _, isCreated := w.created[id]; !isCreated && !id.IsZero() {
+		if size, err := w.getSize(id); size > diff.MaxTextBytes || err != nil {
+			return nil, false, err
+		}
+	}
+	content, err = w.readObject(id)
+	return content, err == nil, err
+}
+
 func (w *Workspace) openTree(id object.ID) (object.TreeIterator, error) {
 	content, err := w.readObject(id)
 	return w.format.IterateTree(content), err
@@ -111,4 +128,10 @@ func (w *Workspace) addObject(objectType object.Type, content []byte) (object.ID
 	}
 	w.created[id] = content
 	return id, nil
+}
+
+func (w *Workspace) addCommit(created createdCommit, content []byte) (_ object.ID, err error) {
+	created.id, err = w.addObject(object.TypeCommit, content)
+	w.commits = append(w.commits, created)
+	return created.id, err
 }

@@ -1,0 +1,141 @@
+package merge
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"gitfleet/internal/git/diff"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+)
+
+// ErrPackTooLarge reports that the result of BuildPack would exceed maxBytes.
+var ErrPackTooLarge = errors.New("the pack of the merged objects is too large")
+
+// deflateSlowdown is the work of compressing a byte, in the unit of quota.Account.Spend.
+const deflateSlowdown = 4
+
+type packBuilder struct {
+	*Workspace
+	stored   *odb.Store
+	maxBytes int
+	data     []byte
+	packed   map[object.ID]bool
+}
+
+// BuildPack returns a thin pack of the commits that the workspace has created and of their trees and
+// blobs that stored lacks, or nil if there is no such commit. The packs of stored are a prefix of those
+// of the workspace, and contain the parents of the commits.
+func (w *Workspace) BuildPack(stored *odb.Store, maxBytes int) ([]byte, error) {
+	if len(w.commits) == 0 {
+		return nil, nil
+	}
+	const usualBytes = 2 << 10
+	b := packBuilder{Workspace: w, stored: stored, maxBytes: maxBytes, data: make([]byte, pack.HeaderSize, usualBytes), packed: map[object.ID]bool{}}
+	for _, commit := range w.commits {
+		if err := b.addEntry(object.TypeCommit, commit.id, w.created[commit.id], object.ID{}, nil); err != nil {
+			return nil, err
+		}
+		if err := b.addNode(diff.Node{Mode: object.ModeTree, ID: commit.tree}, commit.parentTree); err != nil {
+			return nil, err
+		}
+	}
+	pack.AppendHeader(b.data[:0], uint32(len(b.packed)))
+	return slices.Clone(pack.AppendChecksum(b.data, w.format)), nil
+}
+
+// addNode adds a tree or blob and what it contains, unless it is stored or packed. baseID is zero, or an
+// object of the same type that is stored or packed.
+func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
+	if node.ID == baseID || node.Mode == object.ModeSubmodule || b.packed[node.ID] {
+		return nil
+	}
+	_, isCreated := b.created[node.ID]
+	source, entry := b.findUnstoredEntry(node.ID)
+	if !isCreated && source == nil || b.stored.HasUnrestrictedCopy(node.ID.Bytes()) {
+		return nil
+	}
+	if node.IsTree() {
+		if err := b.addChildren(node.ID, baseID); err != nil {
+			return err
+		}
+	}
+	if source != nil && (!entry.Kind.IsDelta() || source.Index.IsExternal(entry.Base)) {
+		return b.copyEntry(node.ID, source, entry)
+	}
+	content, isRead, err := b.readSmallObject(node.ID)
+	if !isRead {
+		return cmp.Or(err, ErrPackTooLarge)
+	}
+	baseContent, _, err := b.readSmallObject(baseID)
+	if err != nil {
+		return err
+	}
+	return b.addEntry(node.Mode.GetType(), node.ID, content, baseID, baseContent)
+}
+
+// findUnstoredEntry looks id up in the packs that b.stored does not have.
+func (b *packBuilder) findUnstoredEntry(id object.ID) (*odb.Pack, pack.Entry) {
+	for _, source := range b.store.ListPacks()[len(b.stored.ListPacks()):] {
+		if position, found := source.Index.Find(id); found {
+			return source, source.Index.GetEntry(position)
+		}
+	}
+	return nil, pack.Entry{}
+}
+
+func (b *packBuilder) addChildren(id, baseID object.ID) error {
+	entries, err := b.openTree(id)
+	if err != nil {
+		return err
+	}
+	var baseCursor treeCursor
+	baseCursor.TreeIterator, err = b.openTree(baseID)
+	baseCursor.advance()
+	for err == nil && entries.Next() {
+		entry := &entries.Entry
+		if !baseCursor.isDone && string(baseCursor.Entry.Raw) == string(entry.Raw) {
+			baseCursor.advance()
+			continue
+		}
+		for !baseCursor.isDone && baseCursor.Entry.Compare(entry) < 0 {
+			baseCursor.advance()
+		}
+		var childBaseID object.ID
+		if !baseCursor.isDone && baseCursor.Entry.Compare(entry) == 0 && baseCursor.Entry.Mode.GetType() == entry.Mode.GetType() {
+			childBaseID = baseCursor.Entry.GetID()
+			baseCursor.advance()
+		}
+		err = b.addNode(diff.NewNode(entry), childBaseID)
+	}
+	return err
+}
+
+func (b *packBuilder) copyEntry(id object.ID, source *odb.Pack, entry pack.Entry) error {
+	if entry.Length > int64(b.maxBytes-len(b.data)) {
+		return ErrPackTooLarge
+	}
+	start := len(b.data)
+	b.data, b.packed[id] = append(b.data, make([]byte, entry.Length)...), true
+	_, err := source.Data.ReadAt(b.data[start:], entry.Offset)
+	return err
+}
+
+func (b *packBuilder) addEntry(objectType object.Type, id object.ID, content []byte, baseID object.ID, baseContent []byte) error {
+	header := pack.EntryHeader{Kind: pack.Kind(objectType)}
+	if len(baseContent) > 0 {
+		if delta, isEncoded := pack.AppendDelta(nil, baseContent, content, len(content)/2); isEncoded {
+			header, content = pack.EntryHeader{Kind: pack.RefDelta, BaseID: baseID}, delta
+		}
+	}
+	if err := b.store.GetAccount().Spend(deflateSlowdown * int64(len(content))); err != nil {
+		return err
+	}
+	b.data, b.packed[id] = pack.AppendEntry(b.data, header, content), true
+	if len(b.data) > b.maxBytes {
+		return ErrPackTooLarge
+	}
+	return nil
+}
