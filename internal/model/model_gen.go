@@ -393,6 +393,67 @@ func (z ClusterVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Conflict) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "p"
+	o = append(o, 0x82, 0xa1, 0x70)
+	o = msgp.AppendString(o, z.Path)
+	// string "r"
+	o = append(o, 0xa1, 0x72)
+	o = msgp.AppendString(o, z.Reason)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Conflict) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "p":
+			z.Path, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Path")
+				return
+			}
+		case "r":
+			z.Reason, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reason")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Conflict) Msgsize() (s int) {
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.Path) + 2 + msgp.StringPrefixSize + len(z.Reason)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z EpochStart) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -915,6 +976,264 @@ func (z Labels) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.UpdateIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Conflicts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "i"
+			o = append(o, 0xa1, 0x69)
+			o = msgp.AppendInt(o, z.UpdateIndex)
+		}
+		// string "o"
+		o = append(o, 0xa1, 0x6f)
+		o, err = z.Old.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Old")
+			return
+		}
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o, err = z.New.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "New")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Conflicts)))
+			for za0001 := range z.Conflicts {
+				// map header, size 2
+				// string "p"
+				o = append(o, 0x82, 0xa1, 0x70)
+				o = msgp.AppendString(o, z.Conflicts[za0001].Path)
+				// string "r"
+				o = append(o, 0xa1, 0x72)
+				o = msgp.AppendString(o, z.Conflicts[za0001].Reason)
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Landing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			z.UpdateIndex, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpdateIndex")
+				return
+			}
+		case "o":
+			bts, err = z.Old.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Old")
+				return
+			}
+		case "n":
+			bts, err = z.New.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "New")
+				return
+			}
+		case "c":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conflicts")
+				return
+			}
+			if cap(z.Conflicts) >= int(zb0002) {
+				z.Conflicts = (z.Conflicts)[:zb0002]
+			} else {
+				z.Conflicts = make([]Conflict, zb0002)
+			}
+			for za0001 := range z.Conflicts {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Conflicts", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Conflicts", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "p":
+						z.Conflicts[za0001].Path, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Conflicts", za0001, "Path")
+							return
+						}
+					case "r":
+						z.Conflicts[za0001].Reason, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Conflicts", za0001, "Reason")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Conflicts", za0001)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Landing) Msgsize() (s int) {
+	s = 1 + 2 + msgp.IntSize + 2 + z.Old.Msgsize() + 2 + z.New.Msgsize() + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Conflicts {
+		s += 1 + 2 + msgp.StringPrefixSize + len(z.Conflicts[za0001].Path) + 2 + msgp.StringPrefixSize + len(z.Conflicts[za0001].Reason)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "Strategy"
+	o = append(o, 0x85, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
+	o = msgp.AppendUint8(o, uint8(z.Strategy))
+	// string "ExpectedTip"
+	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x65, 0x63, 0x74, 0x65, 0x64, 0x54, 0x69, 0x70)
+	o, err = z.ExpectedTip.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ExpectedTip")
+		return
+	}
+	// string "Signature"
+	o = append(o, 0xa9, 0x53, 0x69, 0x67, 0x6e, 0x61, 0x74, 0x75, 0x72, 0x65)
+	o = msgp.AppendString(o, z.Signature)
+	// string "Message"
+	o = append(o, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+	o = msgp.AppendString(o, z.Message)
+	// string "RequiresUnchangedPaths"
+	o = append(o, 0xb6, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x55, 0x6e, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x50, 0x61, 0x74, 0x68, 0x73)
+	o = msgp.AppendBool(o, z.RequiresUnchangedPaths)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Strategy":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Strategy")
+					return
+				}
+				z.Strategy = Strategy(zb0002)
+			}
+		case "ExpectedTip":
+			bts, err = z.ExpectedTip.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpectedTip")
+				return
+			}
+		case "Signature":
+			z.Signature, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signature")
+				return
+			}
+		case "Message":
+			z.Message, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Message")
+				return
+			}
+		case "RequiresUnchangedPaths":
+			z.RequiresUnchangedPaths, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiresUnchangedPaths")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LandingOptions) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint8Size + 12 + z.ExpectedTip.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Signature) + 8 + msgp.StringPrefixSize + len(z.Message) + 23 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1328,8 +1647,8 @@ func (z *Plan) Msgsize() (s int) {
 func (z *PushResult) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.UnpackError == "" {
 		zb0001Len--
@@ -1338,6 +1657,10 @@ func (z *PushResult) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Rejections == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.Landings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1355,6 +1678,18 @@ func (z *PushResult) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Rejections)))
 			for za0001 := range z.Rejections {
 				o = msgp.AppendString(o, z.Rejections[za0001])
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Landings)))
+			for za0002 := range z.Landings {
+				o, err = z.Landings[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Landings", za0002)
+					return
+				}
 			}
 		}
 	}
@@ -1404,6 +1739,25 @@ func (z *PushResult) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "l":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Landings")
+				return
+			}
+			if cap(z.Landings) >= int(zb0003) {
+				z.Landings = (z.Landings)[:zb0003]
+			} else {
+				z.Landings = make([]Landing, zb0003)
+			}
+			for za0002 := range z.Landings {
+				bts, err = z.Landings[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Landings", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1421,6 +1775,10 @@ func (z *PushResult) Msgsize() (s int) {
 	s = 1 + 2 + msgp.StringPrefixSize + len(z.UnpackError) + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Rejections {
 		s += msgp.StringPrefixSize + len(z.Rejections[za0001])
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Landings {
+		s += z.Landings[za0002].Msgsize()
 	}
 	return
 }
@@ -3069,6 +3427,34 @@ func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Stage) Msgsize() (s int) {
 	s = 1 + 6 + msgp.Uint32Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Strategy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Strategy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Strategy(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Strategy) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

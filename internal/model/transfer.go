@@ -90,4 +90,6 @@ type PushResult struct {
 	// Rejections has one reason per update, empty for an accepted one. It is nil if all
 	// updates were accepted or if UnpackError is set.
 	Rejections []string `msg:"r,omitempty"`
+	// Landings is ordered by UpdateIndex. It is nil if UnpackError is set.
+	Landings []Landing `msg:"l,omitempty"`
 }

@@ -81,9 +81,11 @@ func parsePush(body []byte) (commands *protocol.PushRequest, rest []byte, err er
 }
 
 func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
+	// The actor recognizes the copy of a landing by its commits, and answers it with success.
+	isOnlyLanding := len(commands.Updates) == 1 && protocol.IsLanding(commands.Updates[0])
 	return &shardapi.PushRequest{
 		Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow,
-		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: true,
+		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: !isOnlyLanding,
 	}
 }
 

@@ -8,10 +8,11 @@ import (
 
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
 )
 
-// MaxConflicts bounds the conflicts of a Refusal.
-const MaxConflicts = 100
+// MaxConflicts bounds the conflicts of a Refusal, and maxConflictBytes the total length of their paths.
+const MaxConflicts, maxConflictBytes = 100, 6 << 10
 
 // maxOpenTreeBytes bounds the trees that a merge holds at once: the three versions of each directory of a path.
 const maxOpenTreeBytes = 32 << 20
@@ -29,7 +30,8 @@ type treeMerge struct {
 	// directories has the three versions of each directory from the root to the current one.
 	directories   [][3][]byte
 	openTreeBytes int
-	conflicts     []Conflict
+	conflicts     []model.Conflict
+	conflictBytes int
 	renames       renameCheck
 }
 
@@ -51,8 +53,8 @@ func (w *Workspace) MergeTrees(baseID, oursID, theirsID object.ID) (object.ID, e
 	case err != nil:
 		return object.ID{}, err
 	case len(m.conflicts) > 0:
-		slices.SortStableFunc(m.conflicts, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })
-		conflicts := slices.CompactFunc(m.conflicts, func(a, b Conflict) bool { return a.Path == b.Path })
+		slices.SortStableFunc(m.conflicts, func(a, b model.Conflict) int { return strings.Compare(a.Path, b.Path) })
+		conflicts := slices.CompactFunc(m.conflicts, func(a, b model.Conflict) bool { return a.Path == b.Path })
 		return object.ID{}, &Refusal{Reason: "merge conflict", Conflicts: conflicts}
 	case merged.IsZero():
 		return w.addObject(object.TypeTree, nil)
@@ -60,9 +62,14 @@ func (w *Workspace) MergeTrees(baseID, oursID, theirsID object.ID) (object.ID, e
 	return merged, nil
 }
 
+func (m *treeMerge) hasEnoughConflicts() bool {
+	return len(m.conflicts) >= MaxConflicts || m.conflictBytes >= maxConflictBytes
+}
+
 func (m *treeMerge) addConflict(path, reason string) {
-	if len(m.conflicts) < MaxConflicts {
-		m.conflicts = append(m.conflicts, Conflict{Path: path, Reason: reason})
+	if !m.hasEnoughConflicts() {
+		m.conflictBytes += len(path)
+		m.conflicts = append(m.conflicts, model.Conflict{Path: path, Reason: reason})
 	}
 }
 
@@ -218,7 +225,7 @@ func (m *treeMerge) mergeFile(path string, nodes [3]diff.Node) (merged diff.Node
 		conflict = "a symbolic link or submodule changed on both sides"
 	case nodes[base].ID == nodes[ours].ID:
 		merged.ID = nodes[theirs].ID
-	case nodes[base].ID != nodes[theirs].ID && nodes[ours].ID != nodes[theirs].ID && len(m.conflicts) < MaxConflicts:
+	case nodes[base].ID != nodes[theirs].ID && nodes[ours].ID != nodes[theirs].ID && !m.hasEnoughConflicts():
 		merged.ID, conflict, err = m.mergeBlobs(path, nodes)
 	}
 	if conflict != "" {

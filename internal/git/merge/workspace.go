@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/model"
 )
 
 const (
@@ -25,14 +26,11 @@ const (
 	scanSpeedup = 4
 )
 
-// Conflict is a path that cannot be merged.
-type Conflict struct{ Path, Reason string }
-
 // Refusal is the error of a merge that conflicts, is not supported or exceeds a limit.
 type Refusal struct {
 	Reason string
 	// Conflicts has up to MaxConflicts elements, in path order. It is empty if no path is the cause.
-	Conflicts []Conflict
+	Conflicts []model.Conflict
 }
 
 func (r *Refusal) Error() string { return r.Reason }

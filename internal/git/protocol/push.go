@@ -30,6 +30,12 @@ const PossibleCopyReason = "an earlier copy may have been applied"
 // HasRefsReason rejects an update that is valid only in a repository without refs.
 const HasRefsReason = "the repository has refs"
 
+// NonFastForwardReason rejects an update whose new commit does not descend from the branch.
+const NonFastForwardReason = "non-fast-forward"
+
+// MissingBranchReason rejects a landing whose strategy cannot create its branch.
+const MissingBranchReason = "the branch does not exist"
+
 const maxMessageBytes = 1000
 
 // PushRequest is the part of a git-receive-pack request that precedes the pack.
@@ -42,7 +48,7 @@ type PushRequest struct {
 	// FromShallow is set if the client sent shallow lines.
 	FromShallow bool
 	// The capabilities that the client requested.
-	Atomic, ReportStatus, SideBand, Quiet bool
+	Atomic, ReportStatus, ReportsOptions, SideBand, Quiet bool
 
 	// AdmittedObjects holds the ids of every AdmitObjectsOption. OptionError is set if one is malformed.
 	AdmittedObjects []object.ID
@@ -126,6 +132,7 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 			r.Atomic = true
 		case "report-status", ReportStatusV2:
 			r.ReportStatus = true
+			r.ReportsOptions = r.ReportsOptions || string(capability) == ReportStatusV2
 		case "side-band-64k":
 			r.SideBand = true
 		case "quiet":
@@ -163,6 +170,7 @@ func AppendPushReport(buffer []byte, request *PushRequest, result *model.PushRes
 		buffer = pktline.AppendBand(buffer, pktline.ProgressBand, []byte(result.UnpackError+"\n"))
 		result = &model.PushResult{UnpackError: reason}
 	}
+	buffer = appendLandingMessages(buffer, request, result)
 	var scratch [256]byte
 	report := appendStatusLines(scratch[:0], request, result)
 	return pktline.AppendFlush(pktline.AppendBand(buffer, pktline.DataBand, report))
@@ -195,6 +203,9 @@ func appendStatusLines(buffer []byte, request *PushRequest, result *model.PushRe
 			buffer = pktline.AppendLine(buffer, "ng ", name, " ", formatMessage(result.Rejections[index]))
 		default:
 			buffer = pktline.AppendLine(buffer, "ok ", name)
+			if request.ReportsOptions {
+				buffer = appendLandingOptions(buffer, result.Landings, index)
+			}
 		}
 	}
 	return pktline.AppendFlush(buffer)

@@ -47,7 +47,7 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, ca
 		call: call,
 		mutation: actorapi.Mutation{
 			Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack,
-			AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs,
+			AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs, Landing: request.Landing,
 		},
 	}
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
@@ -147,12 +147,12 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 		result := &prepared.Results[i]
 		write.response = new(shardapi.WriteResponse)
 		isApplied := result.UnpackError == "" && len(result.Rejections) == 0
-		if !isApplied {
+		if !isApplied || result.Landings != nil {
 			var err error
 			if write.response.Result, err = result.MarshalMsg(nil); err != nil {
 				return nil, err
 			}
-			isApplied = slices.Contains(result.Rejections, "")
+			isApplied = isApplied || slices.Contains(result.Rejections, "")
 		}
 		if write.stage != nil {
 			commit.Stages = append(commit.Stages, write.stage.id.Index)
@@ -160,7 +160,11 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 		if isApplied && write.call != nil {
 			request := &write.call.Request
 			command.Attempts = append(command.Attempts, write.call.Attempt)
-			commit.Pushes = append(commit.Pushes, catalog.Push{Result: write.response.Result, Idempotency: request.Idempotency, IdempotencyRecord: request.IdempotencyRecord})
+			push := catalog.Push{Result: write.response.Result, Idempotency: request.Idempotency, IdempotencyRecord: request.IdempotencyRecord}
+			if request.Landing != nil && request.Idempotency != nil {
+				push.IdempotencyRecord = push.Result // The gateway could not know the new tip.
+			}
+			commit.Pushes = append(commit.Pushes, push)
 		}
 	}
 	return command, nil

@@ -52,6 +52,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	}
 	response.Advertisement.Refs = *refs
 	if call.ForPush {
+		l.service.clonedTips.extendHaves(termRepository{l.term, state.ID}, &response.Advertisement.Refs)
 		response.Index, err = l.recordPushAdvertisement(state.ID, call.Target.TokenID)
 	}
 	return response, err
@@ -121,7 +122,11 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 			return response, nil
 		}
 	}
-	return callActor(ctx, l, repository.State.ID, actorapi.Fetch, request)
+	response, err := callActor(ctx, l, repository.State.ID, actorapi.Fetch, request)
+	if err == nil {
+		l.service.clonedTips.addTips(termRepository{l.term, repository.State.ID}, response.ClonedTips)
+	}
+	return response, err
 }
 
 func (l leader) getPlacement(ctx context.Context, target *shardapi.Target) (*shardapi.Placement, error) {

@@ -65,6 +65,7 @@ type Service struct {
 	refs         *refCache
 	recentPushes *recentPushCache
 	forwarder    forwarder
+	clonedTips   clonedTipCache
 	resends      resendCaches
 	requests     requestSampler
 	load         *admission.OwnerLoad
@@ -81,6 +82,7 @@ func NewService(config Config) *Service {
 		router:          router.New(config.Network, config.Directory),
 		refs:            newRefCache(),
 		recentPushes:    newRecentPushCache(),
+		clonedTips:      newClonedTipCache(),
 		resends:         newResendCaches(),
 		load:            admission.NewOwnerLoad(),
 		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),

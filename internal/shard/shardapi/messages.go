@@ -77,6 +77,8 @@ type PushRequest struct {
 	// FollowsAdvertisement is set for the push of a Git client. The owner then answers a possible copy of an
 	// earlier push with protocol.PossibleCopyReason. An owner that predates the field ignores it.
 	FollowsAdvertisement bool `msg:",omitempty"`
+	// Landing is nil for the push of a Git client. A landing needs cluster version 3.
+	Landing *model.LandingOptions `msg:",omitempty"`
 	// Pack is a complete pack that travels in the log. A larger one is in
 	// Spool, which the gateway may still be writing.
 	Pack  []byte

@@ -2243,8 +2243,8 @@ func (z *PushCall) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -2257,6 +2257,10 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.FollowsAdvertisement == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Landing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2307,6 +2311,19 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "FollowsAdvertisement"
 			o = append(o, 0xb4, 0x46, 0x6f, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x41, 0x64, 0x76, 0x65, 0x72, 0x74, 0x69, 0x73, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 			o = msgp.AppendBool(o, z.FollowsAdvertisement)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Landing"
+			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+			if z.Landing == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Landing.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Landing")
+					return
+				}
+			}
 		}
 		// string "Pack"
 		o = append(o, 0xa4, 0x50, 0x61, 0x63, 0x6b)
@@ -2426,6 +2443,23 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FollowsAdvertisement")
 				return
 			}
+		case "Landing":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Landing = nil
+			} else {
+				if z.Landing == nil {
+					z.Landing = new(model.LandingOptions)
+				}
+				bts, err = z.Landing.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Landing")
+					return
+				}
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -2494,7 +2528,13 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Pack) + 6
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 8
+	if z.Landing == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Landing.Msgsize()
+	}
+	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 6
 	if z.Spool == nil {
 		s += msgp.NilSize
 	} else {

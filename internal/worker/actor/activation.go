@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/model"
@@ -60,6 +61,8 @@ type actor struct {
 	committed [3]*version
 	// prepared is the result of the last Prepare. It may never commit.
 	prepared *version
+	// histories is nil before the first landing, and while a batch uses it.
+	histories atomic.Pointer[historyCache]
 }
 
 func (a *actor) addCommitted(newest *version) {
@@ -77,7 +80,7 @@ func (a *actor) estimateSize() int64 {
 		}
 		size, newer = max(size, committed.estimateSize()), committed
 	}
-	return actorOverheadBytes + size + olderRefBytes
+	return actorOverheadBytes + size + olderRefBytes + a.histories.Load().getSize()
 }
 
 // getVersion returns the repository's actor and the version that state names. Both stay

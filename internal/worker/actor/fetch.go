@@ -37,7 +37,11 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 	if err != nil {
 		return nil, err
 	}
-	return &actorapi.FetchResponse{Prefix: response.Prefix, Plan: response.Plan, SideBand: response.SideBand}, nil
+	result := &actorapi.FetchResponse{Prefix: response.Prefix, Plan: response.Plan, SideBand: response.SideBand}
+	if response.Plan != nil {
+		result.ClonedTips = listClonedTips(view, request)
+	}
+	return result, nil
 }
 
 // fetchEnvironment is the uploadpack.Environment of one call.

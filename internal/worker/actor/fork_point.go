@@ -101,6 +101,9 @@ func (v *version) newStartRef(ctx context.Context, name string, id object.ID) (m
 	if name == protocol.BranchPrefix+"HEAD" {
 		return model.Ref{}, status.Errorf(status.Invalid, "ref HEAD is not a branch name: omit ref to use the default branch")
 	}
+	if strings.HasPrefix(name, protocol.LandingPrefix) {
+		return model.Ref{}, status.Errorf(status.Invalid, "ref %.200q is reserved for landings", name)
+	}
 	if err := protocol.ValidateRefName(name); err != nil {
 		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)
 	}

@@ -18,7 +18,9 @@ type effectBuilder struct {
 	host  *Host
 	state *model.RepoState
 	// base is the committed own layer.
-	base *layer.Layer
+	base           *layer.Layer
+	clusterVersion model.ClusterVersion
+	histories      branchHistories
 
 	inherited    *inheritance
 	store        *odb.Store
@@ -53,6 +55,8 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	d := h.newEffectBuilder(&request.Repo, committed)
 	d.store = committed.getStore(ctx)
 	defer runtime.KeepAlive(d)
+	d.clusterVersion, d.histories = request.ClusterVersion, branchHistories{actor: active, committedRefs: committed.refs}
+	defer d.histories.release()
 	pendingPacks, err := d.addCompactions(ctx, request.Mutations)
 	if err != nil {
 		return nil, err

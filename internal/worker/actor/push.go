@@ -25,13 +25,22 @@ type push struct {
 	// rejections is nil, or has one reason per update.
 	rejections    []string
 	rejectedCount int
+
+	landings []model.Landing
+	// landedPacks hold the objects that the landings have created. In store they follow the
+	// pushed pack, unless replacesPushedPack is set. landedBytes is their size.
+	landedPacks        []*layer.Pack
+	landedBytes        int
+	replacesPushedPack bool
 }
 
 // addPush decides a mutation. The checks that need no objects come first, so that the
 // loser of a race costs no indexing.
 func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation *actorapi.Mutation, work *pendingPack) (model.PushResult, error) {
 	p := push{effectBuilder: d, mutation: mutation, mutationIndex: mutationIndex, store: d.store}
-	if p.checkCommands(); p.isRejected() {
+	p.resolveLandings()
+	p.checkCommands()
+	if p.isRejected() {
 		return p.getResult(), nil
 	}
 	work, err := p.addPackToStore(ctx, work)
@@ -40,6 +49,9 @@ func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation
 	}
 	if work.UnpackError != "" {
 		return p.rejectPack(work), nil
+	}
+	if err := p.computeLandings(ctx); err != nil {
+		return model.PushResult{}, err
 	}
 	changes, err := p.checkTargets(ctx)
 	if err != nil {
@@ -120,14 +132,21 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pus
 	if err != nil {
 		return err
 	}
-	if needsPack {
+	if needsPack && pushed != nil {
 		if len(pushed.Data) > model.MaxInlinePackBytes {
 			pushed = d.newRowPack(pushed.Index, pushed.GetSize(), p.mutationIndex)
 		}
 		d.addPack(pushed, d.nextOrdinal)
 		d.store = p.store
 		d.nextOrdinal++
-		p.recordCommitDiff(pushed)
+		if len(p.landedPacks) == 0 {
+			p.recordCommitDiff(pushed)
+		}
+	}
+	for _, landed := range p.landedPacks {
+		d.addPack(landed, d.nextOrdinal)
+		d.store = p.store
+		d.nextOrdinal++
 	}
 	d.addRefChanges(accepted)
 	return nil
@@ -135,6 +154,9 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pus
 
 // needsPushedPack reports whether the target of one of changes is not visible without the pushed pack.
 func (p *push) needsPushedPack(ctx context.Context, changes []layer.RefChange) (bool, error) {
+	if len(p.landedPacks) > 0 {
+		return !p.replacesPushedPack, nil
+	}
 	stored := visibility.NewChecker(ctx, p.effectBuilder.store)
 	for _, change := range changes {
 		if id := change.Entry.Ref.ID; !id.IsZero() {
@@ -163,11 +185,13 @@ func (p *push) recordCommitDiff(pushed *layer.Pack) {
 // iterateRemaining yields the updates that have not been rejected.
 func (p *push) iterateRemaining(yield func(int, *model.RefUpdate) bool) {
 	for index := range p.mutation.Updates {
-		if (p.rejections == nil || p.rejections[index] == "") && !yield(index, &p.mutation.Updates[index]) {
+		if p.isRemaining(index) && !yield(index, &p.mutation.Updates[index]) {
 			return
 		}
 	}
 }
+
+func (p *push) isRemaining(index int) bool { return p.rejections == nil || p.rejections[index] == "" }
 
 // rejectUpdate rejects a remaining update, unless reason is empty.
 func (p *push) rejectUpdate(index int, reason string) {
@@ -192,5 +216,5 @@ func (p *push) getResult() model.PushResult {
 			p.rejectUpdate(index, reasonAtomic)
 		}
 	}
-	return model.PushResult{Rejections: p.rejections}
+	return model.PushResult{Rejections: p.rejections, Landings: p.listLandings()}
 }

@@ -28,7 +28,7 @@ const (
 	reasonDuplicate      = "multiple updates for one ref not allowed"
 	reasonDefaultBranch  = "deletion of the current branch prohibited"
 	reasonDeletion       = "deletion prohibited"
-	reasonNonFastForward = "non-fast-forward"
+	reasonNonFastForward = protocol.NonFastForwardReason
 	reasonMissingObject  = "missing necessary objects"
 	reasonObjectFormat   = "object id is not in the repository's object format"
 	reasonNotCommit      = "a branch must point to a commit"

@@ -47,6 +47,9 @@ func (v *version) listRefs() *model.RefList {
 			break
 		}
 	}
+	if root := v.inherited.lineage.Root; root != nil {
+		addHave(*root)
+	}
 	for _, tip := range v.own.FormerTips {
 		addHave(tip)
 	}

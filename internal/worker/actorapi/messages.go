@@ -47,6 +47,8 @@ type FetchResponse struct {
 	Prefix   []byte
 	Plan     *model.Plan
 	SideBand bool
+	// ClonedTips lists commits at which the client starts a history. Only the owner reads it.
+	ClonedTips []object.ID `msg:",omitempty"`
 }
 
 // Mutation is one push or one finished compaction.
@@ -61,6 +63,8 @@ type Mutation struct {
 	RequiresNoRefs bool `msg:",omitempty"`
 	// Pusher is nil for a compaction, and before cluster version 3.
 	Pusher *model.Pusher `msg:",omitempty"`
+	// Landing is nil for the push of a Git client.
+	Landing *model.LandingOptions `msg:",omitempty"`
 	// At most one of Pack (a complete pack that travels in the log) and PendingPack (StageResponse.PendingPack) is set.
 	Pack        []byte
 	PendingPack []byte `msg:"Staged"`

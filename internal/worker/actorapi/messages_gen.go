@@ -1022,24 +1022,49 @@ func (z *FetchRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Prefix"
-	o = append(o, 0x83, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
-	o = msgp.AppendBytes(o, z.Prefix)
-	// string "Plan"
-	o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
-	if z.Plan == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Plan.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Plan")
-			return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.ClonedTips == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Prefix"
+		o = append(o, 0xa6, 0x50, 0x72, 0x65, 0x66, 0x69, 0x78)
+		o = msgp.AppendBytes(o, z.Prefix)
+		// string "Plan"
+		o = append(o, 0xa4, 0x50, 0x6c, 0x61, 0x6e)
+		if z.Plan == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Plan.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Plan")
+				return
+			}
+		}
+		// string "SideBand"
+		o = append(o, 0xa8, 0x53, 0x69, 0x64, 0x65, 0x42, 0x61, 0x6e, 0x64)
+		o = msgp.AppendBool(o, z.SideBand)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "ClonedTips"
+			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x6e, 0x65, 0x64, 0x54, 0x69, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClonedTips)))
+			for za0001 := range z.ClonedTips {
+				o, err = z.ClonedTips[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClonedTips", za0001)
+					return
+				}
+			}
 		}
 	}
-	// string "SideBand"
-	o = append(o, 0xa8, 0x53, 0x69, 0x64, 0x65, 0x42, 0x61, 0x6e, 0x64)
-	o = msgp.AppendBool(o, z.SideBand)
 	return
 }
 
@@ -1090,6 +1115,25 @@ func (z *FetchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SideBand")
 				return
 			}
+		case "ClonedTips":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClonedTips")
+				return
+			}
+			if cap(z.ClonedTips) >= int(zb0002) {
+				z.ClonedTips = (z.ClonedTips)[:zb0002]
+			} else {
+				z.ClonedTips = make([]object.ID, zb0002)
+			}
+			for za0001 := range z.ClonedTips {
+				bts, err = z.ClonedTips[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClonedTips", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1110,7 +1154,10 @@ func (z *FetchResponse) Msgsize() (s int) {
 	} else {
 		s += z.Plan.Msgsize()
 	}
-	s += 9 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 11 + msgp.ArrayHeaderSize
+	for za0001 := range z.ClonedTips {
+		s += z.ClonedTips[za0001].Msgsize()
+	}
 	return
 }
 
@@ -1605,8 +1652,8 @@ func (z *LoggedRowsRequest) Msgsize() (s int) {
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -1619,6 +1666,10 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Pusher == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Landing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1667,6 +1718,19 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Pusher.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Pusher")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "Landing"
+			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
+			if z.Landing == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Landing.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Landing")
 					return
 				}
 			}
@@ -1772,6 +1836,23 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Landing":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Landing = nil
+			} else {
+				if z.Landing == nil {
+					z.Landing = new(model.LandingOptions)
+				}
+				bts, err = z.Landing.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Landing")
+					return
+				}
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -1811,6 +1892,12 @@ func (z *Mutation) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Pusher.Msgsize()
+	}
+	s += 8
+	if z.Landing == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Landing.Msgsize()
 	}
 	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.PendingPack)
 	return

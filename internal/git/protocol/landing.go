@@ -1,0 +1,85 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// LandingPrefix and a branch's short name are the ref name of a landing. No such ref is stored.
+const LandingPrefix = "refs/land/"
+
+// IsLanding reports whether update is a landing. A deletion is not: it removes a ref that cluster version 2 stored.
+func IsLanding(update model.RefUpdate) bool {
+	return strings.HasPrefix(update.Name, LandingPrefix) && !update.New.IsZero()
+}
+
+// CheckLandingVersion refuses landings until no owner would store them as refs.
+func CheckLandingVersion(updates []model.RefUpdate, version model.ClusterVersion) error {
+	if version < model.ClusterVersion3 && slices.ContainsFunc(updates, IsLanding) {
+		return status.Errorf(status.Invalid, "landing and merging require cluster version 3; finish upgrading every node")
+	}
+	return nil
+}
+
+// DescribeConflicts returns a rejection that names as many of the conflicting paths as a status line holds.
+func DescribeConflicts(reason string, conflicts []model.Conflict) string {
+	const suffixBytes = 20
+	separator := " in "
+	for index, conflict := range conflicts {
+		path := quotePath(conflict.Path)
+		if index > 0 && len(reason)+len(path) > maxMessageBytes-suffixBytes {
+			return fmt.Sprintf("%s and %d more", reason, len(conflicts)-index)
+		}
+		reason, separator = reason+separator+path, ", "
+	}
+	return reason
+}
+
+// quotePath keeps the control characters of a path from reaching a terminal.
+func quotePath(path string) string {
+	if quoted := strconv.Quote(path); len(quoted) != len(path)+2 {
+		return quoted
+	}
+	return path
+}
+
+// appendLandingMessages appends what Git displays about each landing of an unpacked push.
+func appendLandingMessages(buffer []byte, request *PushRequest, result *model.PushResult) []byte {
+	for _, landing := range result.Landings {
+		var message []byte
+		branch := strings.TrimPrefix(request.Updates[landing.UpdateIndex].Name, LandingPrefix)
+		switch {
+		case len(result.Rejections) > 0 && result.Rejections[landing.UpdateIndex] != "":
+			for _, conflict := range landing.Conflicts {
+				message = fmt.Appendf(message, "CONFLICT in %s: %s\n", quotePath(conflict.Path), conflict.Reason)
+			}
+		case landing.New == landing.Old:
+			message = fmt.Appendf(message, "Already landed: %s is at %s\n", branch, landing.New)
+		default:
+			message = fmt.Appendf(message, "Landed on %s as %s\n", branch, landing.New)
+		}
+		if len(message) > 0 {
+			buffer = pktline.AppendBand(buffer, pktline.ProgressBand, message)
+		}
+	}
+	return buffer
+}
+
+// appendLandingOptions appends the report-status-v2 lines of the accepted update at index, if that is a landing.
+// It does not name the branch, because Git would then move its tracking ref to a commit that it does not have.
+func appendLandingOptions(buffer []byte, landings []model.Landing, index int) []byte {
+	position, found := slices.BinarySearchFunc(landings, index, func(landing model.Landing, index int) int { return landing.UpdateIndex - index })
+	if !found {
+		return buffer
+	}
+	if old := landings[position].Old; !old.IsZero() {
+		buffer = pktline.AppendLine(buffer, "option old-oid ", old.String())
+	}
+	return pktline.AppendLine(buffer, "option new-oid ", landings[position].New.String())
+}

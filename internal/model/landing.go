@@ -1,0 +1,42 @@
+package model
+
+import "gitfleet/internal/git/object"
+
+// Strategy is how a landing combines its commits with a branch.
+type Strategy uint8
+
+// The strategies. A Git client's landing is a StrategyRebase.
+const (
+	StrategyRebase Strategy = iota
+	StrategyFastForward
+	StrategyMerge
+	StrategySquash
+)
+
+// LandingOptions changes how the landings of a push are carried out. A landing is a RefUpdate
+// whose name is refs/land/BRANCH, and whose New is the commit to bring onto that branch.
+type LandingOptions struct {
+	Strategy Strategy
+	// ExpectedTip rejects the landing if the branch is elsewhere, unless it is zero.
+	ExpectedTip object.ID
+	// Signature and Message describe the commit of StrategyMerge and StrategySquash.
+	Signature, Message string
+	// RequiresUnchangedPaths makes every file a conflict that both sides have changed.
+	RequiresUnchangedPaths bool
+}
+
+// Landing is the outcome of the landing at UpdateIndex.
+type Landing struct {
+	UpdateIndex int `msg:"i,omitempty"`
+	// Old is the tip that the landing found, and New the one that it left. They are equal if it
+	// was rejected or had nothing to add.
+	Old       object.ID  `msg:"o"`
+	New       object.ID  `msg:"n"`
+	Conflicts []Conflict `msg:"c,omitempty"`
+}
+
+// Conflict is a path that cannot be merged.
+type Conflict struct {
+	Path   string `msg:"p"`
+	Reason string `msg:"r"`
+}

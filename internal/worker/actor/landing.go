@@ -1,0 +1,176 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"gitfleet/internal/git/ingest"
+	"gitfleet/internal/git/merge"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/layer"
+)
+
+const (
+	// maxLandings bounds the landings of one push.
+	maxLandings = 16
+	// maxLandedBytes bounds the packs that the landings of one push build. They travel inside the effect.
+	maxLandedBytes = model.MaxRowPackBytes
+)
+
+var reasonLandedBytes = fmt.Sprintf("limit exceeded: the merged files, directories and commits need more than %d compressed bytes; merge with git and push", maxLandedBytes)
+
+// A landing becomes an ordinary update of its branch in two steps, so every rule of a push applies
+// to it: resolveLandings sets its name and old id, and computeLandings its new id.
+
+// resolveLandings replaces p.mutation by a copy in which each landing names its branch.
+func (p *push) resolveLandings() {
+	if !slices.ContainsFunc(p.mutation.Updates, protocol.IsLanding) {
+		return
+	}
+	p.mutation = new(*p.mutation)
+	p.mutation.Updates = slices.Clone(p.mutation.Updates)
+	p.mutation.Landing = cmp.Or(p.mutation.Landing, new(model.LandingOptions))
+	versionErr := protocol.CheckLandingVersion(p.mutation.Updates, p.effectBuilder.clusterVersion)
+	for index, update := range p.iterateRemaining {
+		switch {
+		case !protocol.IsLanding(*update):
+		case versionErr != nil:
+			p.rejectUpdate(index, versionErr.Error())
+		case len(p.landings) == maxLandings:
+			p.rejectUpdate(index, fmt.Sprintf("limit exceeded: a push has at most %d landings", maxLandings))
+		default:
+			branch := strings.TrimPrefix(strings.TrimPrefix(update.Name, protocol.LandingPrefix), protocol.BranchPrefix)
+			if branch == "HEAD" {
+				branch = p.effectBuilder.state.DefaultBranch
+			}
+			tip, _ := p.effectBuilder.refs.Find(protocol.BranchPrefix + branch)
+			update.Name, update.Old = protocol.BranchPrefix+branch, cmp.Or(p.mutation.Landing.ExpectedTip, tip.ID)
+			p.landings = append(p.landings, model.Landing{UpdateIndex: index, Old: tip.ID, New: tip.ID})
+		}
+	}
+}
+
+// computeLandings builds the new tip of each remaining landing, or rejects it.
+func (p *push) computeLandings(ctx context.Context) error {
+	for index := range p.landings {
+		landing := &p.landings[index]
+		if !p.isRemaining(landing.UpdateIndex) {
+			continue
+		}
+		err := p.computeLanding(ctx, &p.mutation.Updates[landing.UpdateIndex])
+		if refusal, isRefusal := errors.AsType[*merge.Refusal](err); isRefusal {
+			landing.Conflicts = refusal.Conflicts
+			p.rejectUpdate(landing.UpdateIndex, protocol.DescribeConflicts(refusal.Reason, refusal.Conflicts))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listLandings returns the outcome of each landing once the push is decided.
+func (p *push) listLandings() []model.Landing {
+	for index, landing := range p.landings {
+		if p.isRemaining(landing.UpdateIndex) {
+			p.landings[index].New = p.mutation.Updates[landing.UpdateIndex].New
+		}
+	}
+	return p.landings
+}
+
+// computeLanding replaces update.New, the source commit, by the new tip, and adds its objects to p.store.
+func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate) error {
+	options := p.mutation.Landing
+	reason, err := p.checkTarget(ctx, &model.Ref{Name: update.Name, ID: update.New}, object.ID{})
+	switch {
+	case err != nil:
+		return err
+	case reason != "":
+		return &merge.Refusal{Reason: reason}
+	case update.Old.IsZero() && (options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash):
+		return &merge.Refusal{Reason: protocol.MissingBranchReason}
+	case update.Old.IsZero():
+		return nil
+	}
+	tip, tipErr := p.store.Locate(update.Old)
+	source, sourceErr := p.store.Locate(update.New)
+	if err := cmp.Or(tipErr, sourceErr); err != nil {
+		return err
+	}
+	workspace := merge.NewWorkspace(ctx, p.store)
+	defer workspace.Release()
+	workspace.MergesContent = !options.RequiresUnchangedPaths
+	update.New, err = p.applyStrategy(ctx, workspace, update.Name, tip, source)
+	if err != nil {
+		return err
+	}
+	return p.addLandedPack(ctx, workspace)
+}
+
+// applyStrategy returns the new tip of branch.
+func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, branch string, tip, source odb.Location) (object.ID, error) {
+	options, walker := p.mutation.Landing, p.newWalker(ctx)
+	if options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash {
+		return workspace.CommitMerge(tip, source, options.Strategy == model.StrategySquash, options.Signature, options.Message)
+	}
+	if isFastForward, err := walker.HasAncestor(source, tip); isFastForward || err != nil {
+		return p.store.GetID(source), err
+	}
+	if options.Strategy == model.StrategyFastForward {
+		if isMerged, err := walker.HasAncestor(tip, source); isMerged || err != nil {
+			return p.store.GetID(tip), err
+		}
+		return object.ID{}, &merge.Refusal{Reason: protocol.NonFastForwardReason}
+	}
+	history, err := p.effectBuilder.histories.advanceHistory(p.store, walker, branch, tip)
+	if err != nil {
+		return object.ID{}, err
+	}
+	return workspace.Rebase(history, tip, source, time.UnixMilli(p.effectBuilder.effect.Time))
+}
+
+// addLandedPack packs the commits of workspace and validates them like a pushed pack. Where it can, it
+// copies what they need of the pushed pack, so that the commits that were replaced are not stored.
+func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) error {
+	var data []byte
+	stored, err := p.effectBuilder.store, merge.ErrPackTooLarge
+	if len(p.mutation.Updates) == 1 && p.mutation.Landing.Strategy != model.StrategyMerge {
+		data, err = workspace.BuildPack(stored, model.MaxInlinePackBytes)
+	}
+	if errors.Is(err, merge.ErrPackTooLarge) {
+		stored = p.store
+		data, err = workspace.BuildPack(stored, maxLandedBytes-p.landedBytes)
+	}
+	if errors.Is(err, merge.ErrPackTooLarge) {
+		return &merge.Refusal{Reason: reasonLandedBytes}
+	}
+	if data == nil || err != nil {
+		return err
+	}
+	// The copies are in the version, the effect and the response.
+	if err := stored.GetAccount().Charge(3 * int64(len(data))); err != nil {
+		return err
+	}
+	index, extended, err := ingest.IndexSmallPack(ctx, stored, data, p.mutation.AdmittedObjects...)
+	if errors.Is(err, pack.ErrInvalid) {
+		reason, _, _ := strings.Cut(err.Error(), "\n")
+		return &merge.Refusal{Reason: "the merged result was refused: " + reason}
+	}
+	if err != nil {
+		return err
+	}
+	p.landedPacks = append(p.landedPacks, &layer.Pack{Data: data, Index: index})
+	p.landedBytes += len(data)
+	p.replacesPushedPack = len(stored.ListPacks()) < len(p.store.ListPacks())
+	p.store = extended
+	return nil
+}
