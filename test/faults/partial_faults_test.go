@@ -38,7 +38,8 @@ func (h *harness) requireNoFailures(inject func(), faulty ...*testcluster.Node) 
 		if operation.Start < start || slices.ContainsFunc(faulty, func(node *testcluster.Node) bool { return node.URL == operation.URL }) {
 			continue
 		}
-		if operation.IsTransient() && !unrelatedFailurePattern.MatchString(operation.Error) {
+		losesReportOnPurpose := operation.Kind == history.SwapRegister && !slices.Contains(h.listURLs(), operation.URL)
+		if operation.IsTransient() && !losesReportOnPurpose && !unrelatedFailurePattern.MatchString(operation.Error) {
 			h.t.Errorf("a request through a healthy node failed: %s", operation)
 		}
 		if operation.Kind != history.Feed { // A subscription stays open on purpose.

@@ -15,6 +15,7 @@ const (
 	Linearizability = "linearizability"
 	SingleWinner    = "single winner"
 	NeverApplied    = "never applied"
+	AtMostOnce      = "at most once"
 	ForkIsolation   = "fork isolation"
 	Content         = "content"
 	Idempotency     = "idempotency"
@@ -78,6 +79,7 @@ func checkBranch(operations []*history.Operation) []Violation {
 	c.checkIdempotency()
 	c.checkRevocation()
 	c.checkFeeds()
+	c.checkRegisters()
 	c.checkLinearizability()
 	return c.violations
 }

@@ -32,16 +32,25 @@ var nameModel = porcupine.Model{
 func (c *checker) checkLinearizability() {
 	names := c.buildPartitions()
 	for _, name := range slices.Sorted(maps.Keys(names)) {
-		steps := append(c.listSteps(names[name]), step{start: never - 1, end: never - 1, apply: func(state) (state, bool) { return final, true }})
-		operations := make([]porcupine.Operation, len(steps))
-		for index, current := range steps {
-			operations[index] = porcupine.Operation{Input: current, Call: int64(current.start), Return: int64(current.end)}
-		}
-		if result := porcupine.CheckOperationsTimeout(nameModel, operations, searchTimeout); result != porcupine.Ok {
-			_, info := porcupine.CheckOperationsVerbose(nameModel, operations, searchTimeout/10)
-			c.reportf(Linearizability, "name %s is %s; %s", name, result, describeFailure(steps, info.PartialLinearizations()[0]))
+		if failure := findNonlinearizableStep(c.listSteps(names[name])); failure != "" {
+			c.reportf(Linearizability, "name %s is %s", name, failure)
 		}
 	}
+}
+
+// findNonlinearizableStep returns the empty string if steps are linearizable, and otherwise the reason.
+func findNonlinearizableStep(steps []step) string {
+	steps = append(steps, step{start: never - 1, end: never - 1, apply: func(state) (state, bool) { return final, true }})
+	operations := make([]porcupine.Operation, len(steps))
+	for index, current := range steps {
+		operations[index] = porcupine.Operation{Input: current, Call: int64(current.start), Return: int64(current.end)}
+	}
+	result := porcupine.CheckOperationsTimeout(nameModel, operations, searchTimeout)
+	if result == porcupine.Ok {
+		return ""
+	}
+	_, info := porcupine.CheckOperationsVerbose(nameModel, operations, searchTimeout/10)
+	return fmt.Sprintf("%s; %s", result, describeFailure(steps, info.PartialLinearizations()[0]))
 }
 
 // describeFailure names the step that cannot follow the longest partial linearization.

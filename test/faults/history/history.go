@@ -36,6 +36,9 @@ const (
 	Feed     Kind = "feed"
 	Revoke   Kind = "revoke"
 	UseToken Kind = "use_token"
+	// ReadRegister and SwapRegister access Register.
+	ReadRegister Kind = "read_register"
+	SwapRegister Kind = "swap_register"
 	// Rollback is no request. A forced recovery that began after End returned Names to their state
 	// at Start, when no write was running.
 	Rollback Kind = "rollback"
@@ -84,6 +87,10 @@ type Update struct {
 	IsRejected bool `json:",omitempty"`
 }
 
+// RegisterAccess is a compare-and-swap of a register: a ref that is not in RefNames, and may return to
+// an earlier value. In a read, Old and New are both the result.
+type RegisterAccess struct{ Name, Old, New string }
+
 // Operation is one request and its response.
 type Operation struct {
 	Kind    Kind
@@ -102,14 +109,15 @@ type Operation struct {
 	// Ref is the index of the one ref that was read, or to which a fork is restricted.
 	Ref *int `json:",omitempty"`
 	// Commit is the target of a Probe or a failed fetch, or the commit to which a fork is restricted.
-	Commit   string     `json:",omitempty"`
-	Refs     Refs       `json:",omitzero"`
-	Updates  []Update   `json:",omitempty"`
-	IsAtomic bool       `json:",omitempty"`
-	Events   [][]Update `json:",omitempty"`
-	Names    []string   `json:",omitempty"`
-	TokenID  string     `json:",omitempty"`
-	Error    string     `json:",omitempty"`
+	Commit   string         `json:",omitempty"`
+	Refs     Refs           `json:",omitzero"`
+	Updates  []Update       `json:",omitempty"`
+	Register RegisterAccess `json:",omitzero"`
+	IsAtomic bool           `json:",omitempty"`
+	Events   [][]Update     `json:",omitempty"`
+	Names    []string       `json:",omitempty"`
+	TokenID  string         `json:",omitempty"`
+	Error    string         `json:",omitempty"`
 	// Defect describes a response that is wrong in any state, such as an incomplete pack.
 	Defect string `json:",omitempty"`
 }
@@ -119,7 +127,7 @@ func (o *Operation) MayBeApplied() bool { return o.Outcome == OK || o.Outcome ==
 
 // IsWrite reports whether the request changes the state that the history describes.
 func (o *Operation) IsWrite() bool {
-	return slices.Contains([]Kind{Create, Fork, Delete, Restore, Push, Revoke}, o.Kind)
+	return slices.Contains([]Kind{Create, Fork, Delete, Restore, Push, Revoke, SwapRegister}, o.Kind)
 }
 
 // IsTransient reports whether the response says nothing about the state of the cluster.

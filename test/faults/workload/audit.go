@@ -28,7 +28,7 @@ func (w *Workload) Audit(ctx context.Context) error {
 	w.newSession(ctx).addTemporary(w.chainTip)
 	var group errgroup.Group
 	group.SetLimit(auditConcurrency)
-	for _, target := range slices.Concat(w.permanent, w.temporary.copyItems()) {
+	for _, target := range slices.Concat(w.permanent, w.retained.copyItems(), w.temporary.copyItems()) {
 		group.Go(func() error {
 			if err := w.newSession(ctx).auditRepository(target); err != nil {
 				const defect = "the repository fails the audit after all faults have ended"
@@ -69,7 +69,7 @@ func (s *session) auditRepository(target *repository) error {
 	endpoint := s.pickEndpoint()
 	clone := s.beginOperation(history.Read, target, endpoint)
 	var err error
-	if clone.Refs, err = cloneAndVerify(strings.Replace(endpoint.URL, "://", "://git:"+target.token+"@", 1) + "/" + target.name); err != nil {
+	if clone.Refs, err = cloneAndVerify(target.getGitURL(endpoint.URL)); err != nil {
 		return err
 	}
 	s.recordOperation(clone, nil)

@@ -51,6 +51,9 @@ type Workload struct {
 	// permanent does not change after New.
 	permanent []*repository
 	temporary list[*repository]
+	// retained repositories are audited, and receive no random action. One of them holds the registers.
+	retained  list[*repository]
+	registers *repository
 	// chainTip is the newest fork of the chain. Only extendChain uses it.
 	chainTip *repository
 	// replays repeat a completed request.
@@ -114,7 +117,9 @@ func New(ctx context.Context, config Config) (*Workload, error) {
 		}
 		w.permanent = append(w.permanent, created)
 	}
-	return w, nil
+	var err error
+	w.registers, err = s.createRetainedRepository("registers")
+	return w, err
 }
 
 // SetURLs replaces the nodes that receive requests.
@@ -137,11 +142,13 @@ func (w *Workload) Run(ctx context.Context) {
 		groups[index].SetLimit(action.maxConcurrency)
 		weighted = append(weighted, slices.Repeat([]int{index}, action.weight)...)
 	}
-	var listers sync.WaitGroup
-	defer listers.Wait()
+	var loops sync.WaitGroup
+	defer loops.Wait()
 	for range listerCount {
-		listers.Go(w.newSession(ctx).runListings)
+		loops.Go(w.newSession(ctx).runListings)
 	}
+	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).pushWithGit) })
+	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).loseReport) })
 	random := rand.New(rand.NewPCG(w.config.Seed, 0))
 	for ticks := time.Tick(time.Second / time.Duration(w.config.ActionsPerSecond)); ctx.Err() == nil; <-ticks {
 		index := weighted[random.IntN(len(weighted))]
