@@ -1,0 +1,68 @@
+# Resent pushes
+
+## Problem
+
+The POST of a push has no request id. libcurl resends it when a reused connection closes before any byte of the
+response, and a proxy may be configured to do the same. 679e562 kept the connection after the advertisement, marked
+it with a capability, and applied a recognized copy "if it can be". That assumed that a compare-and-swap makes a
+second application impossible. It does not if another client has rewound or deleted the ref in between. The marker
+also missed a faulty gateway's 503, which preceded the check, and every copy behind an HTTP proxy.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Have git echo a nonce | Nothing carries one. `session-id` and cookies are off by default, `push-cert` needs a signature, and the echoed capabilities hold about three bits. A redirect costs a request, prints a warning and fails with `http.followRedirects=false` |
+| Send the head of the response before proposing, or wait for its TCP acknowledgment | The packet can be lost, and the acknowledgment may come from a load balancer |
+| Keep the marker, and never apply a marked POST that starts a connection | Safe without an HTTP proxy, and free. But a push whose `pre-push` hook or packing outlasts any idle timeout on the path would fail every time, and so would some pushes through a proxy that pools connections |
+| Apply such a POST only if the owner finds no earlier copy | The original can still be waiting in a paused gateway, and be applied after the copy and a rewind |
+| Keep the connection only while the repository has never had a ref deleted or set to a stored object, and refuse a marked POST whose old value has recurred since | Right as far as we can see, and free for the main job. Not built: it needs a new replicated field, a scan of the events since that point, all of the marker's rules for refusals, and still the check below for proxies |
+| **End the connection after the advertisement** | Chosen. libcurl never resends on a new connection, so no state and no clock is involved |
+
+The price is the second TCP and TLS handshake of a push, which was [7% of the server CPU](git-over-http.md) of the main job with TLS.
+
+## HTTP proxies
+
+`Connection: close` ends one hop. haproxy keeps its client's connection, and closes it without a response when the
+server does, so that the client resends. It turned out that haproxy 2.6 does end the client's connection if the body
+has no length, so the advertisement has none. libgit2 1.9 cannot read such a body, so only git itself gets it.
+
+nginx re-frames the body, and haproxy's `retry-on` resends by itself. For these the owner looks for the very update in
+the repository's last 4,096 ref updates:
+
+- If the update is there and would be rejected, the outcome is unknown. Answering `ok` would let two clients that
+  create one lock ref at one commit both win.
+- If it is there and would be applied, it is either a copy or a deliberate repetition, such as taking a lock again. A
+  new command begins with an advertisement, and a copy does not. So it is applied only if its token has received a push
+  advertisement since the ref last changed.
+
+The events are replicated, so a new owner recognizes a copy too. The record of advertisements is in memory, and its
+loss only turns a deliberate repetition into an unknown outcome. A push to a repository that has not changed since the
+advertisement costs one map lookup. A gateway cannot consult the owner when it refuses a POST, so it sends 504 instead
+of 429 or 503 if a header shows a proxy.
+
+This is a mitigation, not a proof. A copy passes if another command with the same token starts between the rewind and
+the copy, or if 4,096 updates lie between the two. The requests are identical in that case, so no server can do better
+without refusing deliberate repetitions.
+
+## REST
+
+- net/http resends a request that has an `Idempotency-Key` if it can rewind the body or has none. The client now gives
+  every mutation a body that cannot be rewound, so its own loop sees each unanswered attempt.
+- Only the gateway looked up a commit's key, so a delayed original could follow its retry and a rewind. The owner now
+  checks the key in the repository's write queue.
+- A replayed commit got 404 if the repository had been deleted since. It now gets the recorded result.
+
+## The tests at 679e562
+
+| Test | Failure |
+| --- | --- |
+| `TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected` | git exited with 0 in all 20 cases with a rewind, deletion or recreation, through TCP, haproxy, a retrying haproxy and nginx. Four of the other eight printed `rejected (fetch first)` |
+| `TestPush_copyIsRecognizedByNextOwner` | git exited with 0 after the branch had been deleted |
+| `TestPush_faultyGatewayDoesNotRefuseAppliedPush` | `HTTP 503` on all four paths |
+| `TestClient_transportDoesNotHideUnansweredAttempt` | The retryable code of the replay instead of `outcome_unknown` |
+| `TestCreateCommit_replayAfterDeletionReturnsFirstResult` | 404 |
+| `TestRemote_followsForwardingHeaders` | `https://git.test:8080` instead of `https://git.test` |
+| `TestFetch_keepalivePassesNginx` | No byte arrived in two minutes |
+| `TestServer_refusesInvalidHead`, `TestServer_servesNoRequestAfterAmbiguousBody` | 200 for a request with two lengths or a folded line |
+| `TestPromisesHoldUnderFaults` | Violations of "at most once" |
