@@ -34,7 +34,8 @@ the repository's last 4,096 ref updates:
   create one lock ref at one commit both win.
 - If it is there and would be applied, it is either a copy or a deliberate repetition, such as taking a lock again. A
   new command begins with an advertisement, and a copy does not. So it is applied only if its token has received a push
-  advertisement since the ref last changed.
+  advertisement since the ref returned to the old id.
+- An atomic push is a possible copy only if all of its updates are there.
 
 The events are replicated, so a new owner recognizes a copy too. The record of advertisements is in memory, and its
 loss only turns a deliberate repetition into an unknown outcome. A push to a repository that has not changed since the

@@ -39,7 +39,9 @@ func (h *harness) requireNoFailures(inject func(), faulty ...*testcluster.Node) 
 			continue
 		}
 		losesReportOnPurpose := operation.Kind == history.SwapRegister && !slices.Contains(h.listURLs(), operation.URL)
-		if operation.IsTransient() && !losesReportOnPurpose && !unrelatedFailurePattern.MatchString(operation.Error) {
+		// Two probes can name one commit.
+		lostRaceToSameUpdate := operation.Kind == history.Probe && strings.Contains(operation.Error, "this exact ref update was made recently")
+		if operation.IsTransient() && !losesReportOnPurpose && !lostRaceToSameUpdate && !unrelatedFailurePattern.MatchString(operation.Error) {
 			h.t.Errorf("a request through a healthy node failed: %s", operation)
 		}
 		if operation.Kind != history.Feed { // A subscription stays open on purpose.

@@ -102,6 +102,10 @@ func TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected(t *testing
 		t.Run(pathName+"/races", func(t *testing.T) {
 			require.ErrorContains(t, pushAfterRival(t, workTree, remote, b+":refs/heads/raced", direct, a+":refs/heads/raced"), "raced (fetch first)")
 			require.Error(t, pushAfterRival(t, workTree, remote, a+":refs/locks/x", direct, a+":refs/locks/x"), "two clients hold the lock")
+			formatRelease := func(commit string) string {
+				return "--atomic " + a + ":refs/tags/same " + commit + ":refs/heads/release"
+			}
+			require.ErrorContains(t, pushAfterRival(t, workTree, remote, formatRelease(b), direct, formatRelease(c)), "release (fetch first)")
 		})
 	}
 }
@@ -110,7 +114,7 @@ func TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected(t *testing
 func pushAfterRival(t *testing.T, workTree *testcluster.WorkTree, remote, refspec, rivalRemote, rivalRefspec string) error {
 	hooks := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(hooks, "pre-push"), fmt.Appendf(nil, "#!/bin/sh\ngit push -q --no-verify %s %s\n", rivalRemote, rivalRefspec), 0o700))
-	_, err := workTree.TryGit("-c", "core.hooksPath="+hooks, "push", remote, refspec)
+	_, err := workTree.TryGit(append([]string{"-c", "core.hooksPath=" + hooks, "push", remote}, strings.Fields(refspec)...)...)
 	return err
 }
 

@@ -17,7 +17,7 @@ import (
 
 // Behind an HTTP proxy, the POST of a push can arrive twice, and it carries no request id. An update
 // is a possible copy if the ref events contain the same name, old id and new id. It is applied
-// only if its token has received an advertisement since the ref last changed, as a client that
+// only if its token has received an advertisement since the ref returned to the old id, as a client that
 // repeats an update on purpose has. Otherwise its outcome is unknown: it is not accepted, because
 // it may come from a second client that creates the same lock ref, and not reported as rejected,
 // because it may come from the first. See journal/resent-pushes.md.
@@ -107,15 +107,26 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 		return false, nil
 	}
 	observedSeq, _ := l.service.resends.advertisedSeqs.Peek(advertisementKey{termRepository{l.term, state.ID}, request.Target.TokenID})
+	// Only an update whose ref has returned to its old id can pass its compare-and-swap twice.
+	var reverted []model.RefUpdate
+	if observedSeq < state.Seq {
+		err := l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
+			reverted, err = history.listReverted(request.Updates, observedSeq, state.Seq, readEvents)
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
+	}
 	for _, update := range request.Updates {
 		if earlier.newValues[model.Ref{Name: update.Name, ID: update.Old}] {
 			if earlier.newValues[model.Ref{Name: update.Name, ID: update.New}] {
 				return true, nil
 			}
-			observedSeq = 0
+			reverted = append(reverted, update)
 		}
 	}
-	return l.wasAnyApplied(l.ctx, state, request.Updates, observedSeq)
+	return l.mayHaveApplied(l.ctx, state, request, reverted)
 }
 
 // batchPrefix describes the pushes that precede one in its batch.
@@ -157,7 +168,7 @@ func (l leader) checkRejections(ctx context.Context, id model.RepoID, call *shar
 	isCopy := false
 	repository, err := l.replica.GetLiveRepository(id)
 	if err == nil {
-		isCopy, err = l.wasAnyApplied(ctx, new(repository.GetActorState()), rejected, 0)
+		isCopy, err = l.mayHaveApplied(ctx, new(repository.GetActorState()), &call.Request, rejected)
 	}
 	switch {
 	case err != nil && len(rejected) == len(call.Request.Updates):
@@ -174,15 +185,29 @@ func newCopyResponse(call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
 	return &shardapi.WriteResponse{Result: encoded, Index: call.Attempt.BaseIndex}, err
 }
 
-// wasAnyApplied reports whether one of updates is in the recent events of a ref that has changed after observedSeq.
-func (l leader) wasAnyApplied(ctx context.Context, state *model.RepoState, updates []model.RefUpdate, observedSeq uint64) (bool, error) {
-	if observedSeq >= state.Seq {
+// mayHaveApplied reports whether the recent events have one of the updates suspects of request.
+// Of an atomic push they must have every update.
+func (l leader) mayHaveApplied(ctx context.Context, state *model.RepoState, request *shardapi.PushRequest, suspects []model.RefUpdate) (bool, error) {
+	if len(suspects) == 0 {
 		return false, nil
 	}
+	requiredCount, appliedCount := 1, 0
+	if request.Atomic {
+		suspects = slices.DeleteFunc(slices.Clone(request.Updates), func(update model.RefUpdate) bool { return update.Old == update.New })
+		requiredCount = max(1, min(len(suspects), maxHistoryLength/2)) // The history has only a part of a larger push.
+	}
+	err := l.useHistory(ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
+		appliedCount, err = history.countApplied(suspects, state.Seq, readEvents)
+		return err
+	})
+	return appliedCount >= requiredCount, err
+}
+
+func (l leader) useHistory(ctx context.Context, state *model.RepoState, use func(*updateHistory, eventReader) error) error {
 	key := termRepository{l.term, state.ID}
 	history, _ := l.service.resends.histories.SetIfAbsent(key, new(updateHistory))
 	defer l.service.resends.histories.Set(key, history) // This updates its weight.
-	return history.containsAny(updates, observedSeq, state.Seq, func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error) {
+	return use(history, func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error) {
 		request := &actorapi.EventsRequest{Repo: *state, AfterSeq: afterSeq}
 		request.Repo.Seq = untilSeq
 		return callActor(ctx, l, state.ID, actorapi.ReadEvents, request)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -17,7 +18,7 @@ const maxHistoryLength = 4096
 var updateSeed = maphash.MakeSeed()
 
 // pastUpdate is a ref update of the effect at seq. A hash collision makes the outcome of a push unknown.
-type pastUpdate struct{ seq, nameHash, updateHash uint64 }
+type pastUpdate struct{ seq, newValueHash, updateHash uint64 }
 
 // eventReader returns the first ref events in (afterSeq, untilSeq]. It fails with status.Invalid if some have expired.
 type eventReader func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error)
@@ -33,28 +34,48 @@ type updateHistory struct {
 	afterSeq, untilSeq uint64
 }
 
-// containsAny reports whether one of updates was made up to seq, on a ref that has changed after observedSeq.
-func (h *updateHistory) containsAny(updates []model.RefUpdate, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
+// listReverted returns those of updates whose ref was set to their old id in (observedSeq, seq].
+func (h *updateHistory) listReverted(updates []model.RefUpdate, observedSeq, seq uint64, readEvents eventReader) (reverted []model.RefUpdate, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if err := h.loadRange(observedSeq, seq, readEvents); err != nil {
-		return false, err
+		return nil, err
 	}
-	updateHashes := make(map[uint64]uint64, len(updates))
+	assigned := map[uint64]bool{}
+	for index := len(h.updates) - 1; index >= 0 && h.updates[index].seq > observedSeq; index-- {
+		assigned[h.updates[index].newValueHash] = true
+	}
 	for _, update := range updates {
-		updateHashes[maphash.String(updateSeed, update.Name)] = maphash.Comparable(updateSeed, update)
-	}
-	candidates := map[uint64]bool{}
-	for index := len(h.updates) - 1; index >= 0 && h.updates[index].seq > observedSeq && len(candidates) < len(updateHashes); index-- {
-		if updateHash, found := updateHashes[h.updates[index].nameHash]; found {
-			candidates[updateHash] = true
+		if assigned[hashRefValue(update.Name, update.Old)] {
+			reverted = append(reverted, update)
 		}
 	}
-	if len(candidates) == 0 {
-		return false, nil
+	return reverted, nil
+}
+
+// countApplied returns how many of updates were made up to seq.
+func (h *updateHistory) countApplied(updates []model.RefUpdate, seq uint64, readEvents eventReader) (int, error) {
+	hashes := make([]uint64, len(updates))
+	for index, update := range updates {
+		hashes[index] = maphash.Comparable(updateSeed, update)
 	}
-	err := h.loadRange(0, seq, readEvents)
-	return slices.ContainsFunc(h.updates, func(past pastUpdate) bool { return candidates[past.updateHash] }), err
+	slices.Sort(hashes)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err := h.loadRange(0, seq, readEvents); err != nil {
+		return 0, err
+	}
+	applied := map[uint64]bool{}
+	for _, past := range h.updates {
+		if _, found := slices.BinarySearch(hashes, past.updateHash); found {
+			applied[past.updateHash] = true
+		}
+	}
+	return len(applied), nil
+}
+
+func hashRefValue(name string, id object.ID) uint64 {
+	return maphash.Comparable(updateSeed, model.Ref{Name: name, ID: id})
 }
 
 // loadRange extends the history to the effects in (afterSeq, untilSeq].
@@ -106,7 +127,7 @@ func readUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader
 		}
 		for _, event := range page.Events {
 			for _, update := range keepNewest(event.Updates, maxCount) {
-				updates = append(updates, pastUpdate{event.Seq, maphash.String(updateSeed, update.Name), maphash.Comparable(updateSeed, update)})
+				updates = append(updates, pastUpdate{event.Seq, hashRefValue(update.Name, update.New), maphash.Comparable(updateSeed, update)})
 			}
 		}
 		updates, afterSeq = keepNewest(updates, maxCount), page.LastSeq

@@ -38,12 +38,16 @@ func (l *eventLog) readEvents(afterSeq, untilSeq uint64) (*actorapi.EventsRespon
 	return &actorapi.EventsResponse{Events: l.events[afterSeq:untilSeq], LastSeq: untilSeq}, nil
 }
 
+func (l *eventLog) hasUpdate(afterSeq int, matches func(model.RefUpdate) bool) bool {
+	return slices.ContainsFunc(l.events[afterSeq:], func(event model.RefEvent) bool { return slices.ContainsFunc(event.Updates, matches) })
+}
+
 func newUpdate(ref int, oldByte, newByte byte) model.RefUpdate {
 	newID := func(value byte) object.ID { return object.NewID(bytes.Repeat([]byte{value}, object.SHA1.Size())) }
 	return model.RefUpdate{Name: fmt.Sprint("refs/heads/", ref), Old: newID(oldByte), New: newID(newByte)}
 }
 
-func TestUpdateHistory_containsAny_matchesScanOfEvents(t *testing.T) {
+func TestUpdateHistory_matchesScanOfEvents(t *testing.T) {
 	updates := rapid.SliceOfNDistinct(rapid.Custom(func(t *rapid.T) model.RefUpdate {
 		return newUpdate(rapid.IntRange(0, 3).Draw(t, "ref"), rapid.ByteRange(1, 3).Draw(t, "old"), rapid.ByteRange(1, 3).Draw(t, "new"))
 	}), 0, 2, func(update model.RefUpdate) string { return update.Name })
@@ -55,25 +59,30 @@ func TestUpdateHistory_containsAny_matchesScanOfEvents(t *testing.T) {
 				log.addEvent(updates.Draw(t, "event")...)
 			}
 			pushed, observedSeq := updates.Draw(t, "pushed"), rapid.IntRange(0, len(log.events)).Draw(t, "observedSeq")
-			expected := slices.ContainsFunc(pushed, func(update model.RefUpdate) bool {
-				wasMade, hasChanged := false, false
-				for index, event := range log.events {
-					for _, past := range event.Updates {
-						wasMade = wasMade || past == update
-						hasChanged = hasChanged || index >= observedSeq && past.Name == update.Name
-					}
+			var expectedReverted []model.RefUpdate
+			expectedCount := 0
+			for _, update := range pushed {
+				if log.hasUpdate(observedSeq, func(past model.RefUpdate) bool { return past.Name == update.Name && past.New == update.Old }) {
+					expectedReverted = append(expectedReverted, update)
 				}
-				return wasMade && hasChanged
-			})
-			found, err := history.containsAny(pushed, uint64(observedSeq), uint64(len(log.events)), log.readEvents)
+				if log.hasUpdate(0, func(past model.RefUpdate) bool { return past == update }) {
+					expectedCount++
+				}
+			}
+			reverted, err := history.listReverted(pushed, uint64(observedSeq), uint64(len(log.events)), log.readEvents)
 			require.NoError(t, err)
-			require.Equal(t, expected, found)
+			require.Equal(t, expectedReverted, reverted)
+			if len(reverted) > 0 {
+				appliedCount, err := history.countApplied(pushed, uint64(len(log.events)), log.readEvents)
+				require.NoError(t, err)
+				require.Equal(t, expectedCount, appliedCount)
+			}
 		}
 		require.LessOrEqual(t, log.readCount, len(log.events), "an event was read twice")
 	})
 }
 
-func TestUpdateHistory_containsAny_readsBoundedRetainedEvents(t *testing.T) {
+func TestUpdateHistory_countApplied_readsBoundedRetainedEvents(t *testing.T) {
 	for _, expiredSeq := range []uint64{0, 3*maxHistoryLength - 100} {
 		log := eventLog{expiredSeq: expiredSeq}
 		var seq uint64
@@ -81,9 +90,9 @@ func TestUpdateHistory_containsAny_readsBoundedRetainedEvents(t *testing.T) {
 			seq = log.addEvent(newUpdate(ref, 1, 2))
 		}
 		var history updateHistory
-		found, err := history.containsAny(log.events[seq-50].Updates, 0, seq, log.readEvents)
+		appliedCount, err := history.countApplied(log.events[seq-50].Updates, seq, log.readEvents)
 		require.NoError(t, err)
-		require.True(t, found)
+		require.Equal(t, 1, appliedCount)
 		require.LessOrEqual(t, len(history.updates), maxHistoryLength)
 		require.Less(t, log.readCount, 2*maxHistoryLength)
 	}
