@@ -45,7 +45,6 @@ func startDataLossWith(t *testing.T, executable string) *dataLoss {
 	getPlacement := func(shard model.ShardID) api.Placement {
 		return c.Nodes[0].GetPlacement(c.Nodes[0].CreateRepository(findName("probe", shard, lossShardCount)).Name)
 	}
-	// The owner has every acknowledged write until it is killed.
 	placement := getPlacement(d.rolledBackShard)
 	for _, node := range c.Nodes {
 		switch {
@@ -99,6 +98,12 @@ func (d *dataLoss) verifyClone(name, expectedTip string) {
 
 // dropWrites runs write while survivor is down, and then leaves only survivor and gateway running.
 func (d *dataLoss) dropWrites(write func()) {
+	// An owner acknowledges an entry that both followers have synced, even if it has not written it
+	// yet. Only a write that needs survivor for its quorum shows that it has stored the earlier ones.
+	d.lost[0].Pause()
+	d.createRepository("barrier", d.rolledBackShard)
+	d.lost[0].Resume()
+	d.WaitUntilHealthy()
 	d.survivor.Kill()
 	write()
 	for _, node := range d.lost {
