@@ -30,6 +30,6 @@ func newRootCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.AddCommand(newMixedCommand(), newFleetCommand(), newSessionCommand(), newOverloadCommand(), newColdCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(), newGrowthCommand(),
-		newEvaluationCommand(), newSoakCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newPackSizesCommand(), newPinnedVersionsCommand(), newNeighboursCommand(), newNeighbourCommand(), newMergeCommand(), newPeerCommand())
+		newEvaluationCommand(), newSoakCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newPackSizesCommand(), newPinnedVersionsCommand(), newStorageGrowthCommand(), newNeighboursCommand(), newNeighbourCommand(), newMergeCommand(), newPeerCommand())
 	return root
 }

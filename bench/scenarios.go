@@ -184,6 +184,16 @@ func newPackSizesCommand() *cobra.Command {
 	})
 }
 
+func newStorageGrowthCommand() *cobra.Command {
+	var s scenario.StorageGrowth
+	return newScenarioCommand("storage-growth", "Count the disk writes of sessions that fork to checkpoint, or create and delete refs", &s, func(flags *pflag.FlagSet) {
+		flags.IntVar(&s.PushCount, "pushes", 480, "pushes of the session that forks after every fourth")
+		addCountFlag(flags, &s.PushKiB, "push-kib", 880, "size of each of those pushes")
+		flags.IntVar(&s.RefPushCount, "ref-pushes", 1200, "pushes that create or delete 1,000 refs")
+		flags.DurationVar(&s.CheckpointWait, "checkpoint-wait", 24*time.Second, "idle time in which the nodes finish a checkpoint")
+	})
+}
+
 func newPinnedVersionsCommand() *cobra.Command {
 	var s scenario.PinnedVersions
 	return newScenarioCommand("pinned-versions", "Fork a parent after each of its pushes, and let all forks expire together", &s, func(flags *pflag.FlagSet) {

@@ -35,8 +35,9 @@ type Node struct {
 	ID  string `json:"id"`
 	URL string `json:"url"`
 	// PID leads the node's process group. It is 0 for a node on another machine.
-	PID     int    `json:"pid"`
-	LogPath string `json:"log_file,omitempty"`
+	PID           int    `json:"pid"`
+	LogPath       string `json:"log_file,omitempty"`
+	DataDirectory string `json:"data_dir,omitempty"`
 	// Endpoint is set by Deployment.Resolve.
 	Endpoint *gitclient.Endpoint `json:"-"`
 

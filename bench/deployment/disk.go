@@ -1,6 +1,8 @@
 package deployment
 
 import (
+	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -19,6 +21,22 @@ func (d *Deployment) ReadWrittenBytes() (total int64) {
 		if counters, err := process.IO(); err == nil {
 			total += int64(counters.WriteBytes) - counters.CancelledWriteBytes
 		}
+	}
+	return total
+}
+
+// SumFileSizes returns the size of the files below subdirectory of each local node's data directory.
+func (d *Deployment) SumFileSizes(subdirectory string) (total int64) {
+	for _, node := range d.Nodes {
+		if node.DataDirectory == "" {
+			continue
+		}
+		_ = filepath.Walk(filepath.Join(node.DataDirectory, subdirectory), func(_ string, info fs.FileInfo, err error) error {
+			if err == nil && info.Mode().IsRegular() { // A file may be removed meanwhile.
+				total += info.Size()
+			}
+			return nil
+		})
 	}
 	return total
 }

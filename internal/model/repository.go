@@ -34,6 +34,18 @@ type Lineage struct {
 // ListSnapshots returns every layer that a repository with the lineage reads.
 func (l *Lineage) ListSnapshots() []Snapshot { return slices.Concat(l.Ancestors, l.Flattened) }
 
+// SeqRange holds the sequence numbers from Start up to, but without, End.
+type SeqRange struct {
+	Start uint64 `msg:"s"`
+	End   uint64 `msg:"e"`
+}
+
+// Contains reports whether seq is in the range.
+func (r SeqRange) Contains(seq uint64) bool { return r.Start <= seq && seq < r.End }
+
+// IsZero reports whether r is the zero value.
+func (r SeqRange) IsZero() bool { return r == SeqRange{} }
+
 // RepoState is the committed state that accompanies every call to an actor.
 type RepoState struct {
 	ID RepoID `msg:"i"`
@@ -45,6 +57,9 @@ type RepoState struct {
 	DenyForcePush bool          `msg:"d,omitempty"`
 	Lineage       Lineage       `msg:"l"`
 	Epochs        EpochStarts   `msg:"E,omitempty"`
+	// Collected holds the versions that have objects which a garbage collection has removed. Its End is
+	// the Seq of the last such collection, or 0.
+	Collected SeqRange `msg:"P,omitzero"`
 	// Namespace is scheduler.Key.Namespace. It is set only by Repository.GetActorState, and never stored.
 	Namespace uint64 `msg:"w,omitempty"`
 }

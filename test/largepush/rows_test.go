@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/filetest"
-	"gitfleet/internal/worker/repodb"
 	"gitfleet/test/testcluster"
 )
 
@@ -94,7 +94,7 @@ func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
 	node := cluster.Nodes[0]
 	created, source := node.CreateRepository(repositoryName), testcluster.NewWorkTree(t)
 	// The large pushes start a compaction into a file, and the small ones make it an old version.
-	for index := range forkCount + 2*repodb.RecentVersionCount {
+	for index := range forkCount + 2*housekeeping.RecentVersionCount {
 		source.CommitFile("file", testcluster.GenerateBytes(uint64(index), []int{pushBytes, 10}[min(index/forkCount, 1)]))
 		source.RunGit("push", node.GetRemote(repositoryName), "main")
 		if index < forkCount {

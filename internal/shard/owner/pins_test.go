@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
@@ -75,7 +76,7 @@ func TestCheckpoint_keepsEveryPinnedVersionOfSeveralPages(t *testing.T) {
 	l := n.waitForLeader(1)
 	parent := addRecord(t, l, model.Repository{})
 	var pinned []model.Snapshot
-	for seq := uint64(1); seq <= pinnedCount+2*repodb.RecentVersionCount; seq++ {
+	for seq := uint64(1); seq <= pinnedCount+2*housekeeping.RecentVersionCount; seq++ {
 		version := addEmptyEffect(t, l, parent, seq)
 		if seq <= pinnedCount {
 			addPins(t, l, parent, addRecord(t, l, model.Repository{ParentID: parent}))

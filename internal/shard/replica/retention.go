@@ -24,25 +24,41 @@ func (r *Replica) listPinnedSeqs(id model.RepoID) (seqs []uint64, err error) {
 	}
 }
 
+// setRetention completes request with what the database has to keep.
+func (r *Replica) setRetention(request *actorapi.CheckpointRequest) (err error) {
+	request.ClusterVersion = r.config.Directory.GetClusterVersion()
+	if request.PinnedSeqs, err = r.listPinnedSeqs(request.Repo); err != nil {
+		return err
+	}
+	return r.ViewCatalog(func(c *catalog.Catalog) error {
+		if repository := c.GetRepository(request.Repo); repository != nil {
+			request.Collected = repository.State.Collected
+		}
+		return nil
+	})
+}
+
 // updateTables has a worker move the journal and the effects of request into the tables. The caller locks the database.
-func (r *Replica) updateTables(ctx context.Context, request *actorapi.CheckpointRequest) (err error) {
-	if request.PinnedSeqs, err = r.listPinnedSeqs(request.Repo); err == nil {
+func (r *Replica) updateTables(ctx context.Context, request *actorapi.CheckpointRequest) error {
+	err := r.setRetention(request)
+	if err == nil {
 		_, err = worker.Call(ctx, r.config.Workers, request.Repo, actorapi.Checkpoint, request)
 	}
 	return err
 }
 
-// shrinkDatabase rewrites a database that has reached stored.Seq if enough of its versions have lost
-// their pins. A failure costs only space, and the scrub tries again.
+// shrinkDatabase prunes a database that has reached stored.Seq if enough of its versions have lost their
+// pins, or if it holds collected objects. A failure costs only space, and the scrub tries again.
 func (r *Replica) shrinkDatabase(ctx context.Context, stored model.Snapshot) {
 	defer r.lockDatabase(stored.Repo).Unlock()
-	pinnedSeqs, err := r.listPinnedSeqs(stored.Repo)
+	request := &actorapi.CheckpointRequest{Repo: stored.Repo, FirstSeq: stored.Seq + 1}
+	err := r.setRetention(request)
 	isDue := false
 	if err == nil {
-		isDue, err = repodb.NeedsPruning(r.config.DataDirectory, stored, pinnedSeqs)
+		isDue, err = repodb.NeedsPruning(r.config.DataDirectory, request)
 	}
 	if isDue && err == nil {
-		err = r.updateTables(ctx, &actorapi.CheckpointRequest{Repo: stored.Repo, FirstSeq: stored.Seq + 1})
+		err = r.updateTables(ctx, request)
 	}
 	if ctx.Err() != nil {
 		return

@@ -12,7 +12,7 @@ const (
 	// compactionRowBytes bounds a database, which a checkpoint copies.
 	compactionPackCount   = 128
 	compactionInlineBytes = 2 << 20
-	compactionRowBytes    = 8 << 20
+	compactionRowBytes    = sealedBytes
 	inlineBytesPerWeight  = compactionInlineBytes / compactionPackCount
 	rowBytesPerWeight     = compactionRowBytes / compactionPackCount
 	// extentPackWeight is the number of inline packs that one mergeable file counts as.
@@ -21,7 +21,7 @@ const (
 	// Pushes wait for compaction at any of these limits, which bound an actor and its database.
 	backlogPackCount   = 4096
 	backlogInlineBytes = 12 << 20
-	backlogRowBytes    = 64 << 20
+	backlogRowBytes    = 96 << 20
 
 	// majorPackBytes is the size from which only a major compaction rewrites a pack.
 	majorPackBytes = 1 << 20

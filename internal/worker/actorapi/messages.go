@@ -165,6 +165,9 @@ type CheckpointRequest struct {
 	// PinnedSeqs lists, in ascending order, the snapshots that must stay exportable
 	// in addition to the one that the last effect produces.
 	PinnedSeqs []uint64
+	// Collected is that of the repository's current state.
+	Collected      model.SeqRange
+	ClusterVersion model.ClusterVersion
 }
 
 // SeqIndex is the log index of the effect at Seq.

@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 7
 	// string "Repo"
-	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x87, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -43,6 +43,20 @@ func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
 	for za0003 := range z.PinnedSeqs {
 		o = msgp.AppendUint64(o, z.PinnedSeqs[za0003])
+	}
+	// string "Collected"
+	o = append(o, 0xa9, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x65, 0x64)
+	o, err = z.Collected.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Collected")
+		return
+	}
+	// string "ClusterVersion"
+	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.ClusterVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClusterVersion")
+		return
 	}
 	return
 }
@@ -149,6 +163,18 @@ func (z *CheckpointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Collected":
+			bts, err = z.Collected.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collected")
+				return
+			}
+		case "ClusterVersion":
+			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -167,7 +193,7 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 	for za0001 := range z.Effects {
 		s += msgp.BytesPrefixSize + len(z.Effects[za0001])
 	}
-	s += 11 + msgp.ArrayHeaderSize + (len(z.RowIndexes) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
+	s += 11 + msgp.ArrayHeaderSize + (len(z.RowIndexes) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 10 + z.Collected.Msgsize() + 15 + z.ClusterVersion.Msgsize()
 	return
 }
 

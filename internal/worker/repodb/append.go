@@ -11,10 +11,11 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb/pagemap"
 )
 
-// readLastTrailer returns the trailer at the end of file, if there is one.
-func readLastTrailer(file *os.File, repo model.RepoID) (last trailer, isValid bool) {
+// readLastTrailer returns the trailer at the end of file, if the journal ends there.
+func readLastTrailer(file *os.File, header []byte, repo model.RepoID) (last trailer, isValid bool) {
 	var encoded [trailerSize]byte
 	size, err := file.Seek(0, unix.SEEK_END)
 	if err == nil {
@@ -23,7 +24,15 @@ func readLastTrailer(file *os.File, repo model.RepoID) (last trailer, isValid bo
 	if err != nil {
 		return trailer{}, false
 	}
-	return decodeTrailer(computeChecksumSeed(repo), encoded[:])
+	last, isValid = decodeTrailer(computeChecksumSeed(repo), encoded[:])
+	journalOffset, err := pagemap.FindEnd(file, header)
+	return last, isValid && err == nil && journalOffset+int64(last.journalSize) == size
+}
+
+// tryLockFile excludes other appends until file is closed. The node serializes the writes to a
+// database, but a worker that it has given up on may still be running.
+func tryLockFile(file *os.File) bool {
+	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
 }
 
 // AppendEffects durably adds the effects of request to the journal, without SQLite. It changes
@@ -40,10 +49,14 @@ func AppendEffects(dataDirectory string, request *actorapi.CheckpointRequest) (i
 		return false, nil //nolint:nilerr // Checkpoint creates the file or reports the failure.
 	}
 	defer file.Close()
-	if err := checkFileVersion(file); err != nil {
+	if !tryLockFile(file) {
+		return false, nil
+	}
+	header := readHeader(file)
+	if err := checkHeaderVersion(file, header); err != nil {
 		return false, err
 	}
-	last, isValid := readLastTrailer(file, request.Repo)
+	last, isValid := readLastTrailer(file, header, request.Repo)
 	if !isValid || last.seq+1 != request.FirstSeq || last.journalSize+uint64(addedSize) > maxJournalBytes {
 		return false, nil
 	}

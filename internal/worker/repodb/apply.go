@@ -30,9 +30,9 @@ func (d *difference) addEffect(effect *layer.Effect) {
 }
 
 // applyEffects stores the encoded effects that follow the newest version of the tables.
-func (db *database) applyEffects(copied *copiedPages, effects [][]byte, kept retention, readRows RowsReader) (err error) {
-	current, pending := copied.version, difference{refs: make(map[string]*layer.RefEntry), visible: copied.visible}
-	for _, encoded := range effects {
+func (db *database) applyEffects(update *tableUpdate) (err error) {
+	current, pending := update.version, difference{refs: make(map[string]*layer.RefEntry), visible: update.visible}
+	for _, encoded := range update.effects {
 		var effect layer.Effect
 		if err := layer.Decode(encoded, &effect); err != nil {
 			return err
@@ -46,8 +46,8 @@ func (db *database) applyEffects(copied *copiedPages, effects [][]byte, kept ret
 			return err
 		}
 		pending.addEffect(&effect)
-		if kept.contains(seq) {
-			if err := db.writeVersion(&current, &pending, readRows); err != nil {
+		if update.kept.Contains(seq) {
+			if err := db.writeVersion(&current, &pending, update.readRows); err != nil {
 				return err
 			}
 			clear(pending.refs)

@@ -16,6 +16,16 @@ import (
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb/pagemap"
+)
+
+// See journal/appended-pages.md.
+const (
+	// maxCopiedBytes is the largest database that a checkpoint copies instead of appending its changed pages.
+	maxCopiedBytes = 512 << 10
+	// A file that exceeds its database by maxFileSizeFactor is copied without its unused pages. So the
+	// copies add up to no more than the bytes that checkpoints have replaced.
+	maxFileSizeFactor = 2
 )
 
 // getTemplate returns the bytes of an empty database, which are much cheaper to write
@@ -44,69 +54,99 @@ func Checkpoint(dataDirectory string, request *actorapi.CheckpointRequest, readR
 		return status.Errorf(status.Internal, "checkpoint of repository %s has FirstSeq 0", request.Repo)
 	}
 	path := GetPath(dataDirectory, request.Repo)
-	temporaryPath := path + temporarySuffix
-	err := writeUpdatedCopy(dataDirectory, temporaryPath, request, readRows)
-	if err == nil {
-		err = unix.Rename(temporaryPath, path)
+	file, err := openFile(path, unix.O_RDWR)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && request.FirstSeq == 1:
+		err = createDatabase(path, newTableUpdate(request, readRows, 0))
+	case err == nil:
+		defer file.Close()
+		err = updateDatabase(file, request, readRows)
 	}
 	if err != nil {
-		_ = unix.Unlink(temporaryPath) // It may not exist.
-		return fmt.Errorf("checkpoint from seq %d: %w", request.FirstSeq, err)
+		return fmt.Errorf("checkpoint from seq %d: %w", request.FirstSeq, classifyError(request.Repo, err))
+	}
+	return nil
+}
+
+func createDatabase(path string, update *tableUpdate) error {
+	template, err := getTemplate()
+	if err != nil {
+		return err
+	}
+	return replaceWithUpdatedCopy(path, bytes.NewReader(template), update)
+}
+
+func updateDatabase(file *os.File, request *actorapi.CheckpointRequest, readRows RowsReader) error {
+	mayAppend := request.ClusterVersion >= model.ClusterVersion3 && tryLockFile(file)
+	return readOpenFile(descriptor(file.Fd()), file.Name(), request.Repo, request.FirstSeq-1, func(r *reader) error {
+		update := newTableUpdate(request, readRows, r.image.GetSize())
+		if err := update.readStoredState(r, request); err != nil {
+			return err
+		}
+		if !mayAppend || r.image.GetSize() <= maxCopiedBytes || update.addsChunksTable() || update.needsErasure {
+			return replaceWithUpdatedCopy(file.Name(), io.NewSectionReader(&r.image, 0, r.image.GetSize()), update)
+		}
+		transaction, err := pagemap.Begin(file, r.fileSize, &r.image, r.pages.GetPageSize())
+		if err != nil {
+			return err
+		}
+		return appendUpdatedPages(file.Name(), transaction, update)
+	})
+}
+
+func appendUpdatedPages(path string, transaction *pagemap.Transaction, update *tableUpdate) error {
+	if err := withMountedDatabase(transaction, writeParameters, update.repo, update.hasChunks, update.updateTables); err != nil {
+		transaction.Abort()
+		return err
+	}
+	if transaction.GetFileSize() <= maxFileSizeFactor*transaction.GetSize() {
+		return transaction.Commit(update.encodeJournal())
+	}
+	defer transaction.Abort()
+	return replaceFile(path, io.NewSectionReader(transaction, 0, transaction.GetSize()), nil, update.encodeJournal())
+}
+
+func replaceWithUpdatedCopy(path string, pages io.Reader, update *tableUpdate) error {
+	return replaceFile(path, pages, func(copyPath string) error {
+		return withDatabase(copyPath, writeParameters, update.repo, update.hasChunks || update.addsRows, update.updateTables)
+	}, update.encodeJournal())
+}
+
+// replaceFile durably replaces path with a copy of pages, which change modifies unless it is nil, and journal.
+func replaceFile(path string, pages io.Reader, change func(copyPath string) error, journal []byte) error {
+	copyPath := path + temporarySuffix
+	err := writeCopy(copyPath, pages, change, journal)
+	if err == nil {
+		err = unix.Rename(copyPath, path)
+	}
+	if err != nil {
+		_ = unix.Unlink(copyPath) // It may not exist.
+		return err
 	}
 	return durable.SyncDirectory(filepath.Dir(path))
 }
 
-func writeUpdatedCopy(dataDirectory, copyPath string, request *actorapi.CheckpointRequest, readRows RowsReader) error {
+func writeCopy(copyPath string, pages io.Reader, change func(copyPath string) error, journal []byte) error {
 	file, err := createFile(copyPath)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	copied, err := copyPages(file, dataDirectory, request)
-	if err != nil {
+	if _, err := io.Copy(file, pages); err != nil {
 		return err
 	}
-	storedCount := copied.version.Summary.Seq + uint64(len(copied.journal)) - (request.FirstSeq - 1)
-	effects := append(copied.journal, request.Effects[min(storedCount, uint64(len(request.Effects))):]...)
-	kept := retention{pinnedSeqs: request.PinnedSeqs, lastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1}
-	hasChunks := copied.hasChunks || len(request.RowIndexes) > 0
-	err = withDatabase(copyPath, writeParameters, request.Repo, hasChunks, func(db *database) error {
-		return db.updateTables(&copied, effects, kept, readRows)
-	})
-	if err != nil {
-		return classifyError(request.Repo, err)
+	if change != nil {
+		if err := change(copyPath); err != nil {
+			return err
+		}
 	}
 	if _, err := file.Seek(0, io.SeekEnd); err != nil {
 		return err
 	}
-	if _, err := file.Write(encodeEmptyJournal(request.Repo, copied.version.Summary.Seq+uint64(len(effects)))); err != nil {
+	if _, err := file.Write(journal); err != nil {
 		return err
 	}
 	return file.Sync()
-}
-
-func (db *database) updateTables(copied *copiedPages, effects [][]byte, kept retention, readRows RowsReader) error {
-	if db.hasChunks && !copied.hasChunks {
-		if err := db.addChunksTable(); err != nil {
-			return err
-		}
-	}
-	if _, err := db.executeStatement(`BEGIN`); err != nil {
-		return err
-	}
-	if copied.isRewound {
-		if err := db.rewindTables(copied.version.Summary.Seq); err != nil {
-			return err
-		}
-	}
-	if err := db.applyEffects(copied, effects, kept, readRows); err != nil {
-		return err
-	}
-	if err := db.pruneVersions(kept); err != nil {
-		return err
-	}
-	_, err := db.executeStatement(`COMMIT`)
-	return err
 }
 
 // createFile creates a new inode, which a dying worker's interrupted checkpoint cannot
@@ -132,48 +172,4 @@ func createFile(path string) (*os.File, error) {
 func CreateShardDirectory(directory string) error {
 	parent := filepath.Dir(directory)
 	return errors.Join(os.MkdirAll(directory, 0o700), durable.SyncDirectory(parent), durable.SyncDirectory(filepath.Dir(parent)))
-}
-
-// copiedPages is the newest version in the pages of a database, and the effects of its journal.
-// With isRewound they end before the request, and the pages may hold later versions of a dropped history.
-type copiedPages struct {
-	version              version
-	journal              [][]byte
-	isRewound, hasChunks bool
-	// visible is nil unless many versions are pinned.
-	visible *visiblePacks
-}
-
-// copyPages writes the pages of the database that request extends to output. A request from
-// seq 1 may start an empty database.
-func copyPages(output *os.File, dataDirectory string, request *actorapi.CheckpointRequest) (copied copiedPages, err error) {
-	if len(request.PinnedSeqs) >= minPinsForPackSeqs {
-		copied.visible = new(visiblePacks)
-	}
-	if request.FirstSeq == 1 && errors.Is(unix.Access(GetPath(dataDirectory, request.Repo), unix.F_OK), fs.ErrNotExist) {
-		template, err := getTemplate()
-		if err == nil {
-			_, err = output.Write(template)
-		}
-		return copied, err
-	}
-	err = withReader(dataDirectory, request.Repo, request.FirstSeq-1, func(r *reader) (err error) {
-		stored := r.journal
-		copied.version, copied.hasChunks = r.tableVersion, r.hasChunks
-		if copied.isRewound, err = r.hasDroppedEffects(request); copied.isRewound && err == nil {
-			copied.version, stored, err = r.findRewindTarget(request.FirstSeq - 1)
-		}
-		if copied.visible != nil && err == nil {
-			copied.visible, err = r.listVisiblePacks(copied.version)
-		}
-		if err != nil {
-			return err
-		}
-		for _, effect := range stored {
-			copied.journal = append(copied.journal, bytes.Clone(effect))
-		}
-		_, err = io.Copy(output, io.NewSectionReader(r.source, 0, r.pages.GetSize()))
-		return err
-	})
-	return copied, err
 }

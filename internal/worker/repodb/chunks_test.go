@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/repodb/sqlitefile"
@@ -47,7 +48,7 @@ func TestReadChunks_servesExactlyTheRetainedVersions(t *testing.T) {
 
 		retainedSeqs, allSeqs := []uint64{pinnedSeq}, []uint64(nil)
 		for seq := uint64(1); seq <= lastSeq; seq++ {
-			if allSeqs = append(allSeqs, seq); seq > lastSeq-RecentVersionCount {
+			if allSeqs = append(allSeqs, seq); seq > lastSeq-housekeeping.RecentVersionCount {
 				retainedSeqs = append(retainedSeqs, seq)
 				require.NoError(t, h.compareVersion(seq))
 			}

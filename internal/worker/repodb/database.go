@@ -1,9 +1,10 @@
 // Package repodb stores one repository's layer, with its history, in a SQLite database.
 //
-// No stored byte of a database file changes. AppendEffects adds effects to a short journal
-// after the last page. Checkpoint has SQLite apply them to the tables of a copy, which it renames
-// into place. So readers take no locks, nothing needs recovery, and a file can be copied to a
-// peer at any time. Readers decode the pages directly; no connection outlives a call.
+// No stored page of a database file changes. AppendEffects adds effects to a short journal
+// after the last page. Checkpoint has SQLite apply them to the tables: of a small file in a copy,
+// which it renames into place, and of a large one in appended pages (package pagemap). So readers
+// take no locks, nothing needs recovery, and a file can be copied to a peer, from its start, at any
+// time. Readers decode the pages directly; no connection outlives a call.
 //
 // Refs and packs are versioned: a row is visible for added_seq <= seq < retired_seq.
 // Every record has a checksum and every version counts its rows, so that damaged,
@@ -25,12 +26,13 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/repodb/pagemap"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
 const (
 	// SchemaVersion is the highest user_version that this release reads.
-	SchemaVersion = chunksSchemaVersion
+	SchemaVersion = pagemap.MappedVersion
 	// initialSchemaVersion is that of a database without the chunks table.
 	initialSchemaVersion = 1
 )
@@ -108,10 +110,10 @@ type database struct {
 }
 
 // Connection parameters. Cache sizes are in KiB, few of which are used twice.
-// A writer owns a private copy, which it discards on failure.
+// A writer owns the pages that it changes, and discards them on failure. It overwrites deleted rows.
 const (
 	readParameters  = "mode=ro&immutable=1&_mutex=no&_cache_size=-64"
-	writeParameters = "nolock=1&_mutex=no&_journal=OFF&_sync=OFF&_locking=EXCLUSIVE&_cache_size=-256"
+	writeParameters = "nolock=1&_mutex=no&_journal=OFF&_sync=OFF&_locking=EXCLUSIVE&_cache_size=-256&_secure_delete=FAST"
 )
 
 // withDatabase runs use on a connection to path.
@@ -122,6 +124,18 @@ func withDatabase(path, parameters string, repo model.RepoID, hasChunks bool, us
 	}
 	db := &database{checksumSeed: computeChecksumSeed(repo), connection: connection.(*sqlite3.SQLiteConn), hasChunks: hasChunks}
 	return errors.Join(use(db), db.close())
+}
+
+// withMountedDatabase runs use on a connection to content.
+func withMountedDatabase(content pagemap.Content, parameters string, repo model.RepoID, hasChunks bool, use func(*database) error) error {
+	return pagemap.Mount(content, func(name, vfsParameter string) error {
+		return withDatabase(name, parameters+"&"+vfsParameter, repo, hasChunks, func(db *database) error {
+			if _, err := db.executeStatement(`PRAGMA temp_store = MEMORY`); err != nil {
+				return err
+			}
+			return use(db)
+		})
+	})
 }
 
 // classifyError names repo in err, which may be nil, and gives damage the code status.Corrupt.
@@ -138,6 +152,9 @@ func classifyError(repo model.RepoID, err error) error {
 
 // isDamage distinguishes a bad file from a shortage of space, memory or descriptors.
 func isDamage(err error) bool {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" {
+		return errors.Is(err, unix.EIO)
+	}
 	failure, ok := errors.AsType[sqlite3.Error](err)
 	if !ok {
 		return errors.Is(err, sqlitefile.ErrInvalid) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, errUnreadable)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -64,7 +65,7 @@ func newHistory(t testing.TB, seed uint64, effectCount, packBytes, mergeInterval
 }
 
 func (h *history) newRequest(firstSeq, lastSeq uint64, pinnedSeqs ...uint64) *actorapi.CheckpointRequest {
-	request := &actorapi.CheckpointRequest{Repo: h.repo, FirstSeq: firstSeq, Effects: h.effects[firstSeq-1 : lastSeq], PinnedSeqs: pinnedSeqs}
+	request := &actorapi.CheckpointRequest{Repo: h.repo, FirstSeq: firstSeq, Effects: h.effects[firstSeq-1 : lastSeq], PinnedSeqs: pinnedSeqs, ClusterVersion: model.ClusterVersion3}
 	for seq := firstSeq; seq <= lastSeq; seq++ {
 		if h.rows[seq] != nil {
 			request.RowIndexes = append(request.RowIndexes, actorapi.SeqIndex{Seq: seq})
@@ -119,7 +120,7 @@ func TestCheckpoint_servesPinnedAndRecentVersions(t *testing.T) {
 			storedSeq = lastSeq
 			require.NoError(t, h.verify(storedSeq))
 			for seq := uint64(1); seq <= storedSeq; seq++ {
-				if seq+RecentVersionCount > storedSeq || slices.Contains(pinnedSeqs, seq) {
+				if seq+housekeeping.RecentVersionCount > storedSeq || slices.Contains(pinnedSeqs, seq) {
 					require.NoError(t, h.compareVersion(seq))
 				} else if seq%16 == 0 {
 					require.Equal(t, status.Unavailable, status.GetCode(h.compareVersion(seq)))
@@ -207,7 +208,7 @@ func TestLoad_damageIsHarmlessOrCorrupt(t *testing.T) {
 }
 
 func TestReadEvents_expiredCursorIsInvalid(t *testing.T) {
-	const lastSeq = RetainedEventCount + 10
+	const lastSeq = housekeeping.RetainedEventCount + 10
 	h := newHistory(t, 1, lastSeq, 1, 5)
 	require.NoError(t, h.checkpoint(1, lastSeq))
 	var seqs []uint64
@@ -245,7 +246,7 @@ func TestNeedsPruning_waitsForAShareOfThePins(t *testing.T) {
 		pinnedSeqs = append(pinnedSeqs, seq+1)
 	}
 	needsPruning := func(pinnedSeqs []uint64) bool {
-		isDue, err := NeedsPruning(h.directory, model.Snapshot{Repo: h.repo, Seq: lastSeq}, pinnedSeqs)
+		isDue, err := NeedsPruning(h.directory, h.newRequest(lastSeq+1, lastSeq, pinnedSeqs...))
 		require.NoError(t, err)
 		return isDue
 	}

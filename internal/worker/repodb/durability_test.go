@@ -40,3 +40,12 @@ func TestDatabase_everyWriteIsDurable(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckpoint_appendedPagesAreDurable(t *testing.T) {
+	durabletest.RequireDurableOrError(t, func(directory string) func() error {
+		h := newHistory(t, 1, 41, 20_000, 1000)
+		h.directory = directory
+		require.NoError(t, h.checkpoint(1, 40))
+		return func() error { return h.checkpoint(41, 41) }
+	})
+}

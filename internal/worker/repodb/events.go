@@ -15,7 +15,11 @@ const eventCopyCount = 6
 // account, which may be nil, is charged for the events.
 func ReadEvents(account *quota.Account, dataDirectory string, repo model.RepoID, afterSeq, untilSeq uint64, visit func(model.RefEvent) bool) error {
 	return withReader(dataDirectory, repo, untilSeq, func(r *reader) error {
-		if oldestCursor := getOldestCursor(r.getLastSeq()); afterSeq < oldestCursor {
+		oldestCursor, err := r.findOldestCursor(r.getLastSeq())
+		if err != nil {
+			return err
+		}
+		if afterSeq < oldestCursor {
 			return status.Errorf(status.Invalid, "cursor %d has expired: the oldest retained cursor is %d; list the refs and follow events without a cursor",
 				afterSeq, oldestCursor)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -41,7 +42,7 @@ func TestAppendEffects_servesTheSameVersionsAndEventsAsTables(t *testing.T) {
 			}
 			storedSeq = lastSeq
 			require.NoError(t, h.verify(storedSeq))
-			for _, seq := range []uint64{storedSeq, min(pinnedSeq, storedSeq), storedSeq - random.Uint64N(min(storedSeq, RecentVersionCount))} {
+			for _, seq := range []uint64{storedSeq, min(pinnedSeq, storedSeq), storedSeq - random.Uint64N(min(storedSeq, housekeeping.RecentVersionCount))} {
 				require.NoError(t, h.compareVersion(seq))
 			}
 			afterSeq, limit := random.Uint64N(storedSeq), 1+random.IntN(100)

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
+	"gitfleet/internal/worker/repodb/pagemap"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
@@ -29,12 +30,13 @@ var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 type reader struct {
 	checksumSeed
 	source    descriptor
+	fileSize  int64
+	image     pagemap.Image
 	pages     *sqlitefile.File
 	hasChunks bool
 	// tableVersion is the newest version in the tables. The encoded effects in journal follow it.
 	tableVersion version
 	journal      [][]byte
-	journalSize  int
 	// records is the unused space for copyRecord.
 	records []byte
 }
@@ -70,46 +72,82 @@ func withReader(dataDirectory string, repo model.RepoID, requiredSeq uint64, use
 		return classifyError(repo, os.NewSyscallError("open", err))
 	}
 	defer func() { _ = unix.Close(opened) }()
+	return classifyError(repo, readOpenFile(descriptor(opened), path, repo, requiredSeq, use))
+}
+
+// readOpenFile is withReader for an open file, without the classification of errors.
+func readOpenFile(source descriptor, path string, repo model.RepoID, requiredSeq uint64, use func(*reader) error) error {
 	pooled := bufferPool.Get().(*buffers)
 	defer bufferPool.Put(pooled)
-	r := &reader{checksumSeed: computeChecksumSeed(repo), source: descriptor(opened), records: pooled.records[:]}
-	if err = r.openPages(path, pooled.prefix[:]); err == nil {
-		err = r.readJournal(requiredSeq)
+	r := &reader{checksumSeed: computeChecksumSeed(repo), source: source, records: pooled.records[:]}
+	prefix, err := r.openImage(path, pooled.prefix[:])
+	if err == nil {
+		err = r.openPages(prefix)
+	}
+	if err == nil {
+		err = r.readJournal(prefix, requiredSeq)
 	}
 	if err == nil {
 		err = use(r)
 	}
-	return classifyError(repo, err)
+	return err
 }
 
-func (r *reader) openPages(path string, buffer []byte) error {
-	size, err := unix.Seek(int(r.source), 0, io.SeekEnd)
-	if err != nil {
-		return os.NewSyscallError("lseek", err)
+// openImage returns the start of the file, which it reads into buffer.
+func (r *reader) openImage(path string, buffer []byte) (prefix []byte, err error) {
+	count, err := r.source.ReadAt(buffer, 0)
+	switch {
+	case errors.Is(err, io.EOF):
+		r.fileSize = int64(count)
+	case err != nil:
+		return nil, err
+	default:
+		if r.fileSize, err = unix.Seek(int(r.source), 0, io.SeekEnd); err != nil {
+			return nil, os.NewSyscallError("lseek", err)
+		}
 	}
-	count, err := r.source.ReadAt(buffer[:min(size, int64(len(buffer)))], 0)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
+	prefix = buffer[:count]
+	if version := sqlitefile.ReadUserVersion(prefix); version == 0 || version > SchemaVersion {
+		return nil, cmp.Or(durable.CheckVersion(path, version, SchemaVersion), status.Errorf(status.Corrupt, "the header is invalid or has the schema version %d", version))
 	}
-	version := sqlitefile.ReadUserVersion(buffer[:count])
-	if r.hasChunks = version == chunksSchemaVersion; version != initialSchemaVersion && !r.hasChunks {
-		return cmp.Or(durable.CheckVersion(path, version, SchemaVersion), status.Errorf(status.Corrupt, "the header is invalid or has the schema version %d", version))
-	}
-	if r.pages, err = sqlitefile.Open(r.source, size, buffer[:count]); err != nil {
-		return err
-	}
-	r.journalSize = int(min(size-r.pages.GetSize(), maxJournalBytes))
-	return nil
+	r.image, err = pagemap.Open(r.source, prefix, r.fileSize)
+	return prefix, err
 }
 
-func (r *reader) readJournal(requiredSeq uint64) error {
+func (r *reader) openPages(prefix []byte) (err error) {
+	if r.image.IsMapped() {
+		prefix = make([]byte, sqlitefile.HeaderSize)
+		if _, err := r.image.ReadAt(prefix, 0); err != nil {
+			return err
+		}
+	}
+	r.hasChunks = sqlitefile.ReadUserVersion(prefix) == chunksSchemaVersion
+	r.pages, err = sqlitefile.Open(&r.image, r.image.GetSize(), prefix)
+	return err
+}
+
+// readJournalBytes returns at least the journal. prefix is the start of the file.
+func (r *reader) readJournalBytes(prefix []byte) ([]byte, error) {
+	start, end := r.image.GetEnd(), min(r.fileSize, r.image.GetEnd()+maxJournalBytes)
+	if end <= int64(len(prefix)) {
+		return prefix[start:end], nil
+	}
+	encoded := make([]byte, end-start)
+	count, err := r.source.ReadAt(encoded, start)
+	if errors.Is(err, io.EOF) { // A failed checkpoint has removed its pages.
+		err = nil
+	}
+	return encoded[:count], err
+}
+
+func (r *reader) readJournal(prefix []byte, requiredSeq uint64) error {
 	err := r.pages.ReadLastRow(versionsRootPage, func(row *sqlitefile.Row) error {
 		return r.decodeRecord(row.ReadBlob(seqRecordColumn), &r.tableVersion)
 	})
 	if err != nil {
 		return err
 	}
-	encoded, err := r.pages.ReadRange(r.pages.GetSize(), r.journalSize)
+	encoded, err := r.readJournalBytes(prefix)
 	if err != nil {
 		return err
 	}

@@ -1,73 +1,83 @@
 package repodb
 
 import (
+	"encoding/binary"
+	"fmt"
 	"slices"
+	"strconv"
 
-	"gitfleet/internal/model"
+	"gitfleet/internal/housekeeping"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
-const (
-	// RecentVersionCount is the number of newest versions that stay readable without a pin,
-	// for requests that were routed before the checkpoint began.
-	RecentVersionCount = 16
-	// RetainedEventCount is the number of newest effects whose ref events are kept.
-	RetainedEventCount = 10_000
-	// A database is rewritten for its unused versions once they are at least one in
-	// pinsPerUnusedVersion of the pinned ones. So the copies add up to a multiple of its size.
-	pinsPerUnusedVersion = 4
-)
-
-// getOldestCursor returns the seq after which a database at latestSeq has every event.
-func getOldestCursor(latestSeq uint64) uint64 { return latestSeq - min(latestSeq, RetainedEventCount) }
-
-// retention is the set of versions that a checkpoint keeps.
-type retention struct {
-	// pinnedSeqs is sorted.
-	pinnedSeqs []uint64
-	// lastSeq is the checkpoint's last effect. The database may be further ahead, and
-	// pinnedSeqs says nothing about those later versions.
-	lastSeq uint64
+// retentionBounds records that a database keeps less than housekeeping's counts of versions and events.
+// From cluster version 3 it is the record of row 0 of events. Without that row both are 0.
+type retentionBounds struct {
+	// The database has every event after oldestCursor, and every version from firstRecentSeq.
+	oldestCursor, firstRecentSeq uint64
 }
 
-func (r retention) getFirstRecentSeq() uint64 {
-	return r.lastSeq - min(r.lastSeq, RecentVersionCount-1)
+const retentionBoundsSize = 16
+
+func (r *reader) readRetentionBounds() (bounds retentionBounds, err error) {
+	err = r.pages.ScanTableFrom(eventsRootPage, 0, func(row *sqlitefile.Row) error {
+		if row.ID != 0 {
+			return sqlitefile.ErrStop
+		}
+		fields, isIntact := r.stripChecksum(row.ReadBlob(seqRecordColumn))
+		if !isIntact || len(fields) != retentionBoundsSize {
+			return status.Errorf(status.Corrupt, "the record of the retention bounds is invalid")
+		}
+		bounds = retentionBounds{binary.BigEndian.Uint64(fields), binary.BigEndian.Uint64(fields[8:])}
+		return sqlitefile.ErrStop
+	})
+	return bounds, err
 }
 
-func (r retention) contains(seq uint64) bool {
-	_, isPinned := slices.BinarySearch(r.pinnedSeqs, seq)
-	return isPinned || seq >= r.getFirstRecentSeq()
+// findOldestCursor returns the seq after which the database, once it is at latestSeq, has every event.
+func (r *reader) findOldestCursor(latestSeq uint64) (uint64, error) {
+	bounds, err := r.readRetentionBounds()
+	return max(bounds.oldestCursor, housekeeping.GetOldestCursor(latestSeq)), err
 }
 
-// NeedsPruning reports whether a Checkpoint without effects after stored.Seq would remove enough versions.
-func NeedsPruning(dataDirectory string, stored model.Snapshot, pinnedSeqs []uint64) (bool, error) {
-	kept, unusedCount := retention{pinnedSeqs: pinnedSeqs, lastSeq: stored.Seq}, 0
-	if kept.getFirstRecentSeq() <= 1 {
+func getRetention(request *actorapi.CheckpointRequest) housekeeping.Retention {
+	return housekeeping.Retention{PinnedSeqs: request.PinnedSeqs, LastSeq: request.FirstSeq + uint64(len(request.Effects)) - 1, Collected: request.Collected}
+}
+
+func (r *reader) listVersionSeqs() (seqs []uint64, err error) {
+	err = r.pages.ScanTable(versionsRootPage, func(row *sqlitefile.Row) error {
+		seqs = append(seqs, uint64(row.ID))
+		return nil
+	})
+	return seqs, err
+}
+
+// NeedsPruning reports whether a Checkpoint of request, which has no effects, would remove enough.
+func NeedsPruning(dataDirectory string, request *actorapi.CheckpointRequest) (isDue bool, err error) {
+	kept := getRetention(request)
+	if kept.GetFirstRecentSeq() <= 1 {
 		return false, nil
 	}
-	err := withReader(dataDirectory, stored.Repo, stored.Seq, func(r *reader) error {
-		// The recent versions of the tables stay until the journal is full, with or without a pin.
-		kept.lastSeq = min(kept.lastSeq, r.getTableSeq())
-		return r.pages.ScanTable(versionsRootPage, func(row *sqlitefile.Row) error {
-			if !kept.contains(uint64(row.ID)) {
-				unusedCount++
-			}
-			return nil
-		})
+	err = withReader(dataDirectory, request.Repo, kept.LastSeq, func(r *reader) error {
+		storedSeqs, err := r.listVersionSeqs()
+		isDue = kept.NeedsPruning(storedSeqs)
+		return err
 	})
-	return unusedCount > 0 && unusedCount*pinsPerUnusedVersion >= len(pinnedSeqs), err
+	return isDue, err
 }
 
 // pruneVersions deletes the versions that kept does not contain and the rows that only they
 // could see. The commit then truncates the file, because of auto_vacuum.
-func (db *database) pruneVersions(kept retention) error {
-	firstRecentSeq := kept.getFirstRecentSeq()
+func (db *database) pruneVersions(kept housekeeping.Retention) error {
+	firstRecentSeq := kept.GetFirstRecentSeq()
 	if firstRecentSeq <= 1 {
 		return nil
 	}
-	pinCount, _ := slices.BinarySearch(kept.pinnedSeqs, firstRecentSeq)
+	pinCount, _ := slices.BinarySearch(kept.PinnedSeqs, firstRecentSeq)
 	previousSeq := uint64(0)
-	for _, seq := range append(kept.pinnedSeqs[:pinCount:pinCount], firstRecentSeq) {
+	for _, seq := range append(kept.PinnedSeqs[:pinCount:pinCount], firstRecentSeq) {
 		if seq > previousSeq+1 {
 			if _, err := db.executeStatement(`DELETE FROM versions WHERE seq > ? AND seq < ?`, int64(previousSeq), int64(seq)); err != nil {
 				return err
@@ -76,14 +86,44 @@ func (db *database) pruneVersions(kept retention) error {
 		previousSeq = seq
 	}
 	const isUnused = ` WHERE retired_seq <= ? AND NOT EXISTS (SELECT 1 FROM versions WHERE seq >= added_seq AND seq < retired_seq)`
-	for _, text := range [...]string{`DELETE FROM refs` + isUnused, `DELETE FROM packs` + isUnused} {
-		if _, err := db.executeStatement(text, int64(firstRecentSeq)); err != nil {
-			return err
-		}
-	}
-	if err := db.pruneChunks(); err != nil {
+	if _, err := db.executeStatement(`DELETE FROM refs`+isUnused, int64(firstRecentSeq)); err != nil {
 		return err
 	}
-	_, err := db.executeStatement(`DELETE FROM events WHERE seq <= ?`, int64(getOldestCursor(kept.lastSeq)))
+	if deletedCount, err := db.executeStatement(`DELETE FROM packs`+isUnused, int64(firstRecentSeq)); err != nil || deletedCount == 0 {
+		return err
+	}
+	return db.pruneChunks()
+}
+
+// pruneEvents deletes the oldest events, and records the bounds that the counts do not imply.
+func (db *database) pruneEvents(update *tableUpdate) error {
+	implied := retentionBounds{housekeeping.GetOldestCursor(update.kept.LastSeq), housekeeping.Retention{LastSeq: update.kept.LastSeq}.GetFirstRecentSeq()}
+	bounds := update.bounds
+	if seq := update.kept.GetFirstRecentSeq(); seq > implied.firstRecentSeq {
+		bounds.firstRecentSeq = max(bounds.firstRecentSeq, seq)
+	}
+	if update.limitsEventBytes {
+		seq, err := db.findEventBeforeBytes(housekeeping.RetainedEventBytes)
+		if err != nil {
+			return err
+		}
+		bounds.oldestCursor = max(bounds.oldestCursor, seq)
+	}
+	_, err := db.executeStatement(`DELETE FROM events WHERE seq BETWEEN 1 AND ?`, int64(max(bounds.oldestCursor, implied.oldestCursor)))
+	if err == nil && bounds != update.bounds {
+		fields := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, bounds.oldestCursor), bounds.firstRecentSeq)
+		_, err = db.executeStatement(`INSERT OR REPLACE INTO events VALUES (0, ?)`, db.appendChecksum(fields, retentionBoundsSize))
+	}
 	return err
+}
+
+// findEventBeforeBytes returns the seq of the newest event that is followed by size bytes of events, or 0.
+func (db *database) findEventBeforeBytes(size int) (uint64, error) {
+	text, err := db.queryText(fmt.Sprintf(`SELECT CAST(coalesce(max(seq), 0) AS TEXT) FROM
+		(SELECT seq, sum(size) OVER (ORDER BY seq DESC) - size AS later_size FROM (SELECT seq, length(record) AS size FROM events LIMIT -1))
+		WHERE later_size >= %d`, size))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(text, 10, 64)
 }

@@ -43,10 +43,11 @@ func (r *reader) findRewindTarget(seq uint64) (target version, journal [][]byte,
 	if seq >= r.getTableSeq() {
 		return r.tableVersion, r.journal[:seq-r.getTableSeq()], nil
 	}
-	if seq > 0 {
+	oldestCursor, err := r.findOldestCursor(r.getTableSeq())
+	if err == nil && seq > 0 {
 		target, err = r.chooseVersion(seq)
 	}
-	if err != nil || getOldestCursor(r.getTableSeq()) > 0 {
+	if err != nil || oldestCursor > 0 {
 		return version{}, nil, status.Errorf(status.Corrupt, "the effects after seq %d belong to a dropped history, and that version or its events are pruned", seq)
 	}
 	return target, nil, nil

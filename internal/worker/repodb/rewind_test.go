@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
@@ -37,7 +38,7 @@ func TestCheckpoint_replacesEffectsOfDroppedHistory(t *testing.T) {
 			require.NoError(t, Verify(h.directory, expected))
 			require.NoError(t, h.checkpoint(keptSeq+2, lastSeq))
 			require.NoError(t, Verify(h.directory, model.Snapshot{Repo: h.repo, Seq: lastSeq}))
-			for seq := uint64(lastSeq - RecentVersionCount + 1); seq <= lastSeq; seq++ {
+			for seq := uint64(lastSeq - housekeeping.RecentVersionCount + 1); seq <= lastSeq; seq++ {
 				require.NoError(t, h.compareVersion(seq))
 			}
 		}

@@ -21,11 +21,15 @@ func CheckSchemaVersion(dataDirectory string, repo model.RepoID) error {
 		return err
 	}
 	defer file.Close()
-	return checkFileVersion(file)
+	return checkHeaderVersion(file, readHeader(file))
 }
 
-func checkFileVersion(file *os.File) error {
-	var header [sqlitefile.HeaderSize]byte
-	count, _ := file.ReadAt(header[:], 0) // An unreadable header is damage.
-	return durable.CheckVersion(file.Name(), sqlitefile.ReadUserVersion(header[:count]), SchemaVersion)
+func readHeader(file *os.File) []byte {
+	header := make([]byte, sqlitefile.HeaderSize)
+	count, _ := file.ReadAt(header, 0) // An unreadable header is damage.
+	return header[:count]
+}
+
+func checkHeaderVersion(file *os.File, header []byte) error {
+	return durable.CheckVersion(file.Name(), sqlitefile.ReadUserVersion(header), SchemaVersion)
 }

@@ -14,13 +14,17 @@ import (
 // and has reached snapshot.Seq. If snapshot.EffectID is set, the database must also retain that version.
 func Verify(dataDirectory string, snapshot model.Snapshot) error {
 	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(r *reader) error {
-		if err := withDatabase(GetPath(dataDirectory, snapshot.Repo), readParameters, snapshot.Repo, r.hasChunks, (*database).verifyStructure); err != nil {
+		if err := withMountedDatabase(&r.image, readParameters, snapshot.Repo, r.hasChunks, (*database).verifyStructure); err != nil {
 			return err
 		}
 		if err := cmp.Or(r.verifyRows(), r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
 			return err
 		}
-		return r.readEvents(nil, getOldestCursor(r.getTableSeq()), r.getTableSeq(), func(model.RefEvent) bool { return true })
+		oldestCursor, err := r.findOldestCursor(r.getTableSeq())
+		if err != nil {
+			return err
+		}
+		return r.readEvents(nil, oldestCursor, r.getTableSeq(), func(model.RefEvent) bool { return true })
 	})
 }
 

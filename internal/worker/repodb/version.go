@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb/sqlitefile"
@@ -51,10 +52,14 @@ func (r *reader) chooseVersion(seq uint64) (chosen version, err error) {
 	err = r.pages.ScanTableFrom(versionsRootPage, int64(seq), func(row *sqlitefile.Row) error {
 		return cmp.Or(r.decodeRecord(row.ReadBlob(seqRecordColumn), &chosen), sqlitefile.ErrStop)
 	})
-	switch {
-	case err != nil || chosen.Summary.Seq == seq:
+	if err != nil || chosen.Summary.Seq == seq {
 		return chosen, err
-	case seq+RecentVersionCount > r.getTableSeq():
+	}
+	bounds, err := r.readRetentionBounds()
+	switch {
+	case err != nil:
+		return chosen, err
+	case seq+housekeeping.RecentVersionCount > r.getTableSeq() && seq >= bounds.firstRecentSeq:
 		return chosen, status.Errorf(status.Corrupt, "the recent seq %d is missing", seq)
 	default:
 		return chosen, status.Errorf(status.Unavailable, "seq %d is neither recent nor pinned", seq)

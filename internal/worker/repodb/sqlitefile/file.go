@@ -57,6 +57,14 @@ func ReadUserVersion(prefix []byte) uint32 {
 	return binary.BigEndian.Uint32(prefix[userVersionField:])
 }
 
+// ReadSize returns the size of the pages of a file that starts with prefix, or 0 if prefix lacks the header.
+func ReadSize(prefix []byte) int64 {
+	if !hasHeader(prefix) {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint32(prefix[pageCountField:])) * int64(binary.BigEndian.Uint16(prefix[pageSizeField:]))
+}
+
 // Open parses the header of source, which has size bytes and starts with prefix. The prefix
 // includes the header; pages inside it are read without I/O or copying.
 func Open(source io.ReaderAt, size int64, prefix []byte) (*File, error) {
@@ -78,6 +86,9 @@ func Open(source io.ReaderAt, size int64, prefix []byte) (*File, error) {
 
 // GetReadCount returns the number of pages that traversals have visited.
 func (f *File) GetReadCount() int { return f.readCount }
+
+// GetPageSize returns the size of a page.
+func (f *File) GetPageSize() int64 { return int64(f.pageSize) }
 
 // GetSize returns the offset at which the last page ends.
 func (f *File) GetSize() int64 { return int64(f.pageCount) * int64(f.pageSize) }
