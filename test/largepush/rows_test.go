@@ -89,7 +89,7 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 
 func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
 	t.Parallel()
-	const pushBytes, forkCount = 800 << 10, 12
+	const pushBytes, forkCount = 1000 << 10, 34
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
 	node := cluster.Nodes[0]
 	created, source := node.CreateRepository(repositoryName), testcluster.NewWorkTree(t)

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/repack"
 	"gitfleet/internal/git/visibility"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/worker/actorapi"
@@ -67,16 +68,16 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 func planCompaction(committed *version, isMajor bool) (input *compaction, first, end int) {
 	inherited := committed.inherited
 	if ancestorCount := len(inherited.layers); ancestorCount > actorapi.MaxAncestors && !isMajor {
-		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: countKeptAncestors(inherited.layers)}
+		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: housekeeping.CountKeptAncestors(inherited.layers)}
 		return input, inherited.countPacks(input.KeptAncestorCount), len(inherited.packs)
 	}
-	chosen, isDue := planMerge(committed.own.Packs, isMajor)
+	chosen, isDue := housekeeping.PlanMerge(committed.own.Packs, isMajor)
 	if !isDue {
 		return nil, 0, 0
 	}
-	first, end = len(inherited.packs)+chosen.first, len(inherited.packs)+chosen.end
+	first, end = len(inherited.packs)+chosen.First, len(inherited.packs)+chosen.End
 	return &compaction{
-		FirstOrdinal: committed.own.Packs[chosen.first].Ordinal,
+		FirstOrdinal: committed.own.Packs[chosen.First].Ordinal,
 		PackCount:    end - first,
 		KeyDigest:    computeKeyDigest(committed.store.ListPacks()[first:end]),
 	}, first, end
@@ -224,4 +225,10 @@ func (d *effectBuilder) replaceAncestors(keptCount int, merged *layer.Pack) {
 	}
 	lineage.Ancestors = slices.Clone(lineage.Ancestors[:keptCount])
 	d.change.Lineage = &lineage
+}
+
+// requestCompactions asks the node for the compactions that are due in own.
+func requestCompactions(response *actorapi.PrepareResponse, own *layer.Layer) {
+	_, response.NeedsMinorCompaction = housekeeping.PlanMerge(own.Packs, false)
+	_, response.NeedsMajorCompaction = housekeeping.PlanMerge(own.Packs, true)
 }

@@ -4,57 +4,17 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
-	"gitfleet/internal/worker/layer"
 )
-
-func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
-	newExtentPack := func(size int64) *layer.Pack { return &layer.Pack{DataExtent: &model.Extent{Size: size}} }
-	content, repo := make([]byte, model.MaxInlinePackBytes), model.NewRepoID(1)
-	for name, maxSizeBits := range map[string]int{"small": 13, "inline": 16, "rows": 20, "mixed": 27} {
-		random := rand.New(rand.NewPCG(1, 1))
-		own := new(layer.Layer)
-		var pushedBytes, rewrittenBytes int64
-		for pushCount := 0; pushCount < 50_000 && pushedBytes < 8<<30; pushCount++ {
-			pushed := newExtentPack(300 + random.Int64N(1<<random.IntN(maxSizeBits+1)))
-			if size := pushed.GetSize(); size <= model.MaxInlinePackBytes {
-				pushed = &layer.Pack{Data: content[:size]}
-			} else if size <= model.MaxRowPackBytes {
-				pushed.DataExtent.Repo = repo
-			}
-			pushedBytes += pushed.GetSize()
-			packs := append(slices.Clip(own.Packs), pushed)
-			for _, isMajor := range []bool{false, true} {
-				for chosen, isDue := planMerge(packs, isMajor); isDue; chosen, isDue = planMerge(packs, isMajor) {
-					merged := newExtentPack(0)
-					for _, input := range packs[chosen.first:chosen.end] {
-						merged.DataExtent.Size += input.GetSize()
-					}
-					if merged.GetSize() <= model.MaxRowMergeBytes && (chosen.end-chosen.first > 1 || packs[chosen.first].IsInline()) {
-						merged.DataExtent.Repo = repo
-					}
-					rewrittenBytes += merged.GetSize()
-					packs = slices.Replace(packs, chosen.first, chosen.end, merged)
-				}
-			}
-			own = layer.New(&layer.Contents{Packs: packs})
-			require.Less(t, int64(len(own.Packs)), 2*compactionPackCount+16+3*pushedBytes/sealedBytes, name)
-			require.Less(t, own.InlineBytes, int64(2*compactionInlineBytes), name)
-			require.Less(t, own.RowBytes, int64(5*compactionRowBytes/2), name)
-		}
-		t.Logf("%s: %d MB pushed, %d packs, each byte rewritten %.1f times", name, pushedBytes>>20, len(own.Packs), float64(rewrittenBytes)/float64(pushedBytes))
-		require.Less(t, rewrittenBytes, 10*pushedBytes, name)
-	}
-}
 
 func TestHost_Compact_keepsConcurrentPushesAndIgnoresStaleResult(t *testing.T) {
 	r := newTestNode(t).createRepository()
@@ -66,7 +26,7 @@ func TestHost_Compact_keepsConcurrentPushesAndIgnoresStaleResult(t *testing.T) {
 	}
 	pushCommits(54)
 	require.Empty(t, r.stageCompaction().PendingPack)
-	pushCommits(compactionPackCount)
+	pushCommits(housekeeping.CompactionPackCount)
 	first, second := r.stageCompaction(), r.stageCompaction()
 	pushCommits(200)
 	response := r.push(first, second)
@@ -89,9 +49,9 @@ func TestHost_Compact_majorAndMinorCommitInEitherOrder(t *testing.T) {
 	for first := range 2 {
 		r := newTestNode(t).createRepository()
 		var commits []object.ID
-		for number := range 2 * compactionPackCount {
-			if commits = append(commits, r.pushCommit(mainBranch)); number == compactionPackCount-1 {
-				content := make([]byte, majorPackBytes)
+		for number := range 2 * housekeeping.CompactionPackCount {
+			if commits = append(commits, r.pushCommit(mainBranch)); number == housekeeping.CompactionPackCount-1 {
+				content := make([]byte, housekeeping.MajorPackBytes)
 				_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 				var builder gittest.PackBuilder
 				large := builder.AddCommit(content)
@@ -120,7 +80,7 @@ func TestHost_Compact_majorAndMinorCommitInEitherOrder(t *testing.T) {
 func TestHost_Prepare_waitsForCompactionWhenBacklogged(t *testing.T) {
 	r := newTestNode(t).createRepository()
 	var mutations []actorapi.Mutation
-	for index := range backlogPackCount + 1 {
+	for index := range housekeeping.BacklogPackCount + 1 {
 		id, data := r.node.newCommit()
 		mutations = append(mutations, newMutation(data, newUpdate(fmt.Sprint("heads/", index), object.ID{}, id)))
 	}

@@ -30,7 +30,7 @@ func (h *Host) Checkpoint(ctx context.Context, request *actorapi.CheckpointReque
 	lock := &h.checkpoints[request.Repo[len(request.Repo)-1]]
 	lock.Lock()
 	defer lock.Unlock()
-	// The node has reserved the memory for the effects. The work is mostly the copy of the file.
+	// The node has reserved the memory for the effects. The work is mostly the scan of the tables.
 	if err := quota.FromContext(ctx).Spend(h.getDatabaseSize(request.Repo)); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -61,7 +62,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if d.isEmpty() && isBacklogged(d.base) {
+	if d.isEmpty() && housekeeping.IsBacklogged(d.base) {
 		response := &actorapi.PrepareResponse{Backlogged: true}
 		requestCompactions(response, d.base)
 		return response, nil

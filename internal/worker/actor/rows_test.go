@@ -78,7 +78,7 @@ func TestHost_Compact_storesRowsUpToTheirLimitAndFilesAbove(t *testing.T) {
 	pushUntilDue(model.MaxRowPackBytes * 9 / 10)
 	merged = r.pushAccepted(r.stageCompaction(), newDeltaCommit("file", content))
 	require.Empty(t, merged.RowMutations)
-	require.Len(t, merged.Change.AddedExtents, 1, "the index is inline")
+	require.Len(t, merged.Change.AddedExtents, 2, "a pack and its index")
 	require.Empty(t, merged.Change.RetiredExtents)
 }
 

@@ -14,6 +14,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/visibility"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -301,7 +302,7 @@ func TestHost_visibilityMatchesPlainWalk(t *testing.T) {
 			}
 			require.Greater(t, len(chain), 2*actorapi.MaxAncestors)
 			last := chain[len(chain)-1]
-			for len(last.openView().Store.ListPacks())-last.openView().InheritedPackCount < compactionPackCount {
+			for len(last.openView().Store.ListPacks())-last.openView().InheritedPackCount < housekeeping.CompactionPackCount {
 				last.pushRandomly()
 			}
 			require.NotNil(t, last.compact().Effect)

@@ -1,30 +1,29 @@
-package actor
+package housekeeping
 
 import (
 	"gitfleet/internal/model"
-	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
 
 // See journal/compaction-and-flattening.md.
 const (
 	// Compaction starts at any of these thresholds. An agent session of 54 pushes reaches none.
-	// compactionRowBytes bounds a database, which a checkpoint copies.
-	compactionPackCount   = 128
+	// Rows are moved to a file only once that is sealed, so that their bytes are rewritten once.
+	CompactionPackCount   = 128
 	compactionInlineBytes = 2 << 20
 	compactionRowBytes    = sealedBytes
-	inlineBytesPerWeight  = compactionInlineBytes / compactionPackCount
-	rowBytesPerWeight     = compactionRowBytes / compactionPackCount
+	inlineBytesPerWeight  = compactionInlineBytes / CompactionPackCount
+	rowBytesPerWeight     = compactionRowBytes / CompactionPackCount
 	// extentPackWeight is the number of inline packs that one mergeable file counts as.
 	extentPackWeight = 8
 
 	// Pushes wait for compaction at any of these limits, which bound an actor and its database.
-	backlogPackCount   = 4096
+	BacklogPackCount   = 4096
 	backlogInlineBytes = 12 << 20
 	backlogRowBytes    = 96 << 20
 
-	// majorPackBytes is the size from which only a major compaction rewrites a pack.
-	majorPackBytes = 1 << 20
+	// MajorPackBytes is the size from which only a major compaction rewrites a pack.
+	MajorPackBytes = 1 << 20
 	// sealedBytes is the size from which a pack or a layer is no longer rewritten.
 	sealedBytes = 32 << 20
 	// maxMergeBytes ends a merge, so that one cannot delay the next for long.
@@ -39,29 +38,24 @@ const (
 	maxKeptAncestors = 12
 )
 
-// planMerge returns the range of packs that a minor or a major compaction has to merge now.
-// A minor one considers the packs after the newest one of majorPackBytes, and a major one
+// PlanMerge returns the range of packs that a minor or a major compaction has to merge now.
+// A minor one considers the packs after the newest one of MajorPackBytes, and a major one
 // the others, so they can run concurrently.
-func planMerge(packs []*layer.Pack, isMajor bool) (chosen mergeRange, isDue bool) {
+func PlanMerge(packs []*layer.Pack, isMajor bool) (chosen MergeRange, isDue bool) {
 	first, end := len(packs), len(packs)
-	for first > 0 && packs[first-1].GetSize() < majorPackBytes {
+	for first > 0 && packs[first-1].GetSize() < MajorPackBytes {
 		first--
 	}
 	if isMajor {
 		first, end = 0, first
 	}
 	chosen, totalWeight := chooseMergeRange(packs[first:end])
-	return mergeRange{first + chosen.first, first + chosen.end, chosen.weight}, totalWeight >= compactionPackCount
+	return MergeRange{first + chosen.First, first + chosen.End, chosen.weight}, totalWeight >= CompactionPackCount
 }
 
-// requestCompactions asks the node for the compactions that are due in own.
-func requestCompactions(response *actorapi.PrepareResponse, own *layer.Layer) {
-	_, response.NeedsMinorCompaction = planMerge(own.Packs, false)
-	_, response.NeedsMajorCompaction = planMerge(own.Packs, true)
-}
-
-func isBacklogged(own *layer.Layer) bool {
-	if len(own.Packs) < backlogPackCount && own.InlineBytes < backlogInlineBytes {
+// IsBacklogged reports whether pushes to own have to wait for a compaction.
+func IsBacklogged(own *layer.Layer) bool {
+	if len(own.Packs) < BacklogPackCount && own.InlineBytes < backlogInlineBytes {
 		return own.RowBytes >= backlogRowBytes
 	}
 	// Sealed packs and their inline indexes do not count, because no compaction would reduce them.
@@ -72,17 +66,17 @@ func isBacklogged(own *layer.Layer) bool {
 		}
 	}
 	_, totalWeight := chooseMergeRange(own.Packs)
-	return totalWeight >= backlogPackCount || inlineBytes >= backlogInlineBytes || own.RowBytes >= backlogRowBytes
+	return totalWeight >= BacklogPackCount || inlineBytes >= backlogInlineBytes || own.RowBytes >= backlogRowBytes
 }
 
 func isFile(stored *layer.Pack) bool { return !stored.IsInline() && !stored.IsRows() }
 
-// mergeRange is packs[first:end]. Its weight measures what merging it would save.
-type mergeRange struct{ first, end, weight int }
+// MergeRange is packs[First:End]. Its weight measures what merging it would save.
+type MergeRange struct{ First, End, weight int }
 
 // chooseMergeRange partitions the unsealed packs, from the newest, into geometric
 // ranges. It returns the one of the greatest weight and the sum of all weights.
-func chooseMergeRange(packs []*layer.Pack) (best mergeRange, totalWeight int) {
+func chooseMergeRange(packs []*layer.Pack) (best MergeRange, totalWeight int) {
 	var rowBytes int64
 	for _, stored := range packs {
 		rowBytes += stored.GetRowBytes()
@@ -92,18 +86,18 @@ func chooseMergeRange(packs []*layer.Pack) (best mergeRange, totalWeight int) {
 		if totalWeight += candidate.weight; candidate.weight > best.weight {
 			best = candidate
 		}
-		end = min(candidate.first, end-1)
+		end = min(candidate.First, end-1)
 	}
 	return best, totalWeight
 }
 
 // extendMergeRange returns the longest range before end that is worth one merge. With keepsRows,
 // it adds no row extent that would turn the result into a file.
-func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) mergeRange {
-	candidate := mergeRange{first: end, end: end}
+func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) MergeRange {
+	candidate := MergeRange{First: end, End: end}
 	var mergedBytes, inlineBytes, rowBytes int64
-	for ; candidate.first > 0 && mergedBytes < maxMergeBytes; candidate.first-- {
-		older := packs[candidate.first-1]
+	for ; candidate.First > 0 && mergedBytes < maxMergeBytes; candidate.First-- {
+		older := packs[candidate.First-1]
 		size := older.GetSize()
 		if !older.IsInline() && (size >= sealedBytes || mergedBytes > 0 && size > mergeFactor*mergedBytes) {
 			break
@@ -118,7 +112,7 @@ func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) mergeRange {
 		candidate.weight++
 		inlineBytes, rowBytes = inlineBytes+older.GetInlineBytes(), rowBytes+older.GetRowBytes()
 	}
-	if candidate.end-candidate.first == 1 && isFile(packs[candidate.first]) {
+	if candidate.End-candidate.First == 1 && isFile(packs[candidate.First]) {
 		candidate.weight = 0
 	}
 	candidate.weight = max(candidate.weight, int((inlineBytes+inlineBytesPerWeight-1)/inlineBytesPerWeight))
@@ -128,9 +122,9 @@ func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) mergeRange {
 	return candidate
 }
 
-// countKeptAncestors returns how many of the oldest layers flattening leaves shared.
+// CountKeptAncestors returns how many of the oldest layers flattening leaves shared.
 // The first one, usually a baseline with many forks, is never copied.
-func countKeptAncestors(ancestors []*layer.Layer) int {
+func CountKeptAncestors(ancestors []*layer.Layer) int {
 	keptCount, copiedBytes := len(ancestors), int64(0)
 	for ; keptCount > 1; keptCount-- {
 		older := ancestors[keptCount-1]
