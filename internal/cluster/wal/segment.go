@@ -108,7 +108,8 @@ func (s *segment) writeBatch(batch []byte, offset uint64) error {
 	// Filling the last page keeps the kernel from reading it from a recycled file first.
 	fileOffset := s.getFileOffset(offset)
 	batch = append(batch, zeros[:-(fileOffset+int64(len(batch)))&(pageSize-1)]...)
-	if end := fileOffset + int64(len(batch)); end > s.fileSize {
+	// The zeros after a large batch would save few syncs of the inode, and double the bytes written.
+	if end := fileOffset + int64(len(batch)); end > s.fileSize && len(batch) <= len(zeros)/4 {
 		count, _ := s.file.WriteAt(zeros[:min(end-pageSize, int64(len(zeros)))], end) // On a full disk, batch alone may fit later.
 		s.fileSize = end + int64(count)
 	}
