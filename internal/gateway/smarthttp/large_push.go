@@ -43,8 +43,7 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 	}
 	defer received.Close()
 	allowLongPause(e.request.Body, true)
-	maxLoggedBytes := e.Directory.GetClusterVersion().GetMaxLoggedPackBytes()
-	if err := skipToLargePack(io.MultiReader(received.NewReader(), io.TeeReader(rest, received)), maxLoggedBytes); err != nil {
+	if err := skipToLargePack(io.MultiReader(received.NewReader(), io.TeeReader(rest, received)), model.MaxRowPackBytes); err != nil {
 		return admission.NewReadError(received.Size(), err)
 	}
 	allowLongPause(e.request.Body, false)
@@ -62,10 +61,10 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 	if err := e.checkPushOptions(commands); err != nil {
 		return e.rejectPush(ctx, received, rest, nil, err)
 	}
-	if len(commands.Updates) == 0 || !commands.HasPack() && len(packStart) > maxLoggedBytes {
+	if len(commands.Updates) == 0 || !commands.HasPack() && len(packStart) > model.MaxRowPackBytes {
 		return status.Errorf(status.Invalid, "the push contains a pack but neither creates nor updates a ref")
 	}
-	if len(packStart) > maxLoggedBytes {
+	if len(packStart) > model.MaxRowPackBytes {
 		received.Close()
 		return e.serveSpooledPush(ctx, data[:len(data)-len(packStart)], packStart, rest, commands.SideBand)
 	}
@@ -229,7 +228,7 @@ func (e *exchange) sendFatalError(message string) error {
 
 // PushBuffer is Backend.Push for a request whose Pack is in memory and may be too large for the log.
 func (s *Service) PushBuffer(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
-	if len(request.Pack) <= s.Directory.GetClusterVersion().GetMaxLoggedPackBytes() {
+	if len(request.Pack) <= model.MaxRowPackBytes {
 		return s.Backend.Push(ctx, request)
 	}
 	spool, err := s.Extents.CreateSpool()

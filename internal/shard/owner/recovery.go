@@ -34,7 +34,7 @@ var errRevocationsComplete = errors.New("a shard has supplied every revocation")
 // other command and read of that term.
 func (l leader) enterEpoch() error {
 	epoch := model.GetRecoveryEpoch(l.term)
-	if epoch == 0 || l.shard.enteredTerm.Load() == l.term || l.service.config.Directory.GetClusterVersion() < model.ClusterVersion2 {
+	if epoch == 0 || l.shard.enteredTerm.Load() == l.term {
 		return nil
 	}
 	recovery, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetRecovery)

@@ -31,7 +31,7 @@ type Status struct {
 type PullExtentCall struct {
 	ID     model.ExtentID
 	Source model.Extent
-	// Repo is the repository of the stage. Release 0b2bdf3 omits it.
+	// Repo is the repository of the stage.
 	Repo model.RepoID
 }
 

@@ -155,7 +155,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 		return environment.buildChangeTable(store, *spec.ChangeTablePack)
 	}
 	if spec.Clone == nil {
-		response.Data, err = environment.buildReachableSet(store, &spec, request.IsLeaf)
+		response.Data, err = environment.buildReachableSet(store, &spec)
 		return response, err
 	}
 	neighbors := make([]*uploadpack.DerivedPack, len(request.Neighbors))

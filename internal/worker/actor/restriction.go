@@ -57,17 +57,13 @@ func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestor
 	return reachable.Contains, nil
 }
 
-// buildReachableSet encodes the objects that spec.Root reaches. A leaf derivation may not wait for
-// change tables; only release 0b2bdf3 requests the set as one.
-func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec, isLeaf bool) ([]byte, error) {
+// buildReachableSet encodes the objects that spec.Root reaches.
+func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec) ([]byte, error) {
 	root, err := store.Locate(spec.Root)
 	if err != nil {
 		return nil, err
 	}
 	reachable, err := revwalk.NewWalker(store, e.CheckCost).SelectReachable(root, func(packIndex int) (io.ReadCloser, error) {
-		if isLeaf {
-			return nil, nil
-		}
 		return e.openChangeTable(store, &deriveSpec{Format: spec.Format, Lineage: spec.Lineage, ChangeTablePack: &packIndex})
 	})
 	if err != nil {
