@@ -36,7 +36,6 @@ func writeForcedRecovery(d *dataSet) {
 	cluster := d.cluster
 	cluster.WaitUntilBalanced()
 	var rolledBack model.ShardID
-	// The owner has every acknowledged write until it is killed.
 	var survivor *testcluster.Node
 	root := d.createRepository(d.findName("root", func(shard model.ShardID, placement api.Placement) bool {
 		rolledBack, survivor = shard, cluster.GetNode(placement.Owner)
@@ -52,7 +51,7 @@ func writeForcedRecovery(d *dataSet) {
 	lostFiles := survivor.ListFiles(fmt.Sprint("blobs/", rolledBack))
 	d.pushCommit(root, largePushBytes)
 
-	survivor.Kill()
+	survivor.Stop() // An owner can acknowledge an entry before its own log has it.
 	orphan := d.forkRepository(d.forkRepository(root, api.ForkRequest{Name: droppedName}), api.ForkRequest{Name: orphanName})
 	for _, node := range lostNodes {
 		node.Kill()
