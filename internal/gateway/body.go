@@ -1,19 +1,23 @@
 package gateway
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"time"
+
+	"gitfleet/internal/support/timeline"
 )
 
 const longPauseTimeout = 15 * time.Minute
 
 // openBody returns the request body, which may take any time as long as it does not stall.
-func openBody(writer http.ResponseWriter, request *http.Request) io.Reader {
-	return &streamedBody{body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout, deadline: time.Now().Add(stallTimeout)}
+func openBody(ctx context.Context, writer http.ResponseWriter, request *http.Request) io.Reader {
+	return &streamedBody{ctx: ctx, body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout, deadline: time.Now().Add(stallTimeout)}
 }
 
 type streamedBody struct {
+	ctx        context.Context
 	body       io.Reader
 	controller *http.ResponseController
 	timeout    time.Duration
@@ -29,9 +33,11 @@ func (b *streamedBody) AllowLongPause(isAllowed bool) {
 }
 
 func (b *streamedBody) Read(buffer []byte) (int, error) {
-	if deadline := time.Now().Add(b.timeout); deadline.Sub(b.deadline).Abs() > time.Second {
+	now := time.Now()
+	if deadline := now.Add(b.timeout); deadline.Sub(b.deadline).Abs() > time.Second {
 		b.deadline = deadline
 		_ = b.controller.SetReadDeadline(deadline) // On a closed connection the read fails too.
 	}
+	defer timeline.RecordStage(b.ctx, "receive", now)
 	return b.body.Read(buffer)
 }

@@ -19,6 +19,7 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 )
 
 const jsonType = "application/json"
@@ -42,10 +43,11 @@ type call struct {
 }
 
 // serveCall runs handler and reports its error: as JSON, or by aborting a response that has begun.
-func serveCall(writer http.ResponseWriter, request *http.Request, metrics *operationMetrics, handler func(*call) error) {
-	c := &call{ctx: request.Context(), request: request, writer: writer}
+func (s *Server) serveCall(writer http.ResponseWriter, request *http.Request, metrics *operationMetrics, handler func(*call) error) {
+	ctx := &timeline.Timeline{Context: request.Context()}
+	c := &call{ctx: ctx, request: request, writer: writer}
 	c.requestRecord = requestRecord{
-		method: request.Method, path: request.URL.Path, remoteAddress: getRemoteAddress(request),
+		config: &s.config, method: request.Method, path: request.URL.Path, remoteAddress: getRemoteAddress(request),
 		id: chooseRequestID(request.Header.Get(api.RequestIDHeader)), metrics: metrics, start: time.Now(), statusCode: http.StatusOK,
 	}
 	header := writer.Header()
@@ -56,7 +58,7 @@ func serveCall(writer http.ResponseWriter, request *http.Request, metrics *opera
 	if err != nil && !c.hasBegun {
 		c.statusCode = writeJSONError(writer, err)
 	}
-	c.recordOutcome(c.ctx, err)
+	c.recordOutcome(ctx, err)
 	if err != nil && c.hasBegun {
 		panic(http.ErrAbortHandler)
 	}
@@ -129,6 +131,7 @@ func (c *call) authorizePath(permission auth.Permission) error {
 	switch {
 	case name != "":
 		c.subject = namespace + "/" + strings.TrimSuffix(name, ".git")
+		c.repository = c.subject
 		err = api.ValidateName(c.subject)
 	case namespace != "":
 		c.subject = namespace

@@ -27,7 +27,7 @@ const (
 // decodeBody reads the JSON body into the struct that input points to. It ignores the
 // Content-Type header, and treats an empty body as an empty object.
 func (c *call) decodeBody(input any, limit int64) error {
-	body, err := c.reservation.ReadBody(c.ctx, openBody(c.writer, c.request), c.request.ContentLength, limit)
+	body, err := c.reservation.ReadBody(c.ctx, openBody(c.ctx, c.writer, c.request), c.request.ContentLength, limit)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 )
 
 const plainTextType = "text/plain; charset=utf-8"
@@ -31,10 +31,10 @@ var (
 )
 
 // serveGit serves a Git request, and reports its error.
-func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, response smarthttp.ResponseWriter) {
+func (s *Server) serveGit(ctx *timeline.Timeline, request *smarthttp.Request, response smarthttp.ResponseWriter) {
 	record := requestRecord{
 		method: request.Method, path: request.Path, remoteAddress: request.RemoteAddress, id: request.RequestID,
-		metrics: gitMetrics[request.Operation], start: time.Now(), statusCode: http.StatusOK,
+		config: &s.config, repository: request.Name, metrics: gitMetrics[request.Operation], start: time.Now(), statusCode: http.StatusOK,
 	}
 	serve := func() error {
 		if err := s.config.Network.GetFault(); err != nil {
@@ -43,6 +43,7 @@ func (s *Server) serveGit(ctx context.Context, request *smarthttp.Request, respo
 		return s.git.Serve(ctx, request, response)
 	}
 	err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve)
+	record.tokenID = request.TokenID
 	if request.MayBeResent && isRetryable(status.GetCode(err)) {
 		err = status.Errorf(status.OutcomeUnknown, "the push came through a proxy, so %s; this copy was refused: %v", protocol.PossibleCopyReason, err)
 	}

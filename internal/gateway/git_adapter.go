@@ -11,11 +11,13 @@ import (
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/support/pacing"
 	"gitfleet/internal/support/socket"
+	"gitfleet/internal/support/timeline"
 )
 
 // adaptGitRequest passes a Git request to package smarthttp.
 func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
-	s.serveGit(request.Context(), &smarthttp.Request{
+	ctx := &timeline.Timeline{Context: request.Context()}
+	s.serveGit(ctx, &smarthttp.Request{
 		Operation:       operation,
 		Name:            name,
 		Method:          request.Method,
@@ -29,7 +31,7 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		MayBeResent:     operation == smarthttp.Push && isForwarded(request.Header),
 		IsAdmitted:      httpserver.WasAdmitted(writer),
 		ContentLength:   request.ContentLength,
-		Body:            openBody(writer, request),
+		Body:            openBody(ctx, writer, request),
 	}, &gitResponse{ResponseWriter: writer, slot: pacing.FindSlot(writer)})
 }
 

@@ -71,7 +71,7 @@ func (s *Server) newMux() *http.ServeMux {
 	profiles := route{"GET", "/debug/pprof/{profile...}", auth.Administer, s.serveProfile, nil, adminMetrics, "seconds debug gc worker"}
 	for _, route := range append(s.listRoutes(), profiles) {
 		mux.HandleFunc(route.method+" "+route.path, func(writer http.ResponseWriter, request *http.Request) {
-			serveCall(writer, request, route.metrics, func(c *call) error { return s.serveAuditedRoute(c, &route) })
+			s.serveCall(writer, request, route.metrics, func(c *call) error { return s.serveAuditedRoute(c, &route) })
 		})
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}
@@ -95,7 +95,7 @@ func (s *Server) newMux() *http.ServeMux {
 func (s *Server) newErrorHandler(getError func(*call) error) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		s.admission.PaceRejection(request.Context())
-		serveCall(writer, request, adminMetrics, getError)
+		s.serveCall(writer, request, adminMetrics, getError)
 	}
 }
 

@@ -62,6 +62,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	// MaxRepositoryBytes limits the repositories that have no max_bytes.
 	MaxRepositoryBytes int64
+	// SlowRequestThreshold is the duration from which a successful request is logged.
+	SlowRequestThreshold time.Duration
 	// TLSCertificateFile and TLSKeyFile are PEM files that enable HTTPS.
 	TLSCertificateFile, TLSKeyFile string
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"crypto/rand"
 	"log/slog"
 	"net/http"
@@ -14,8 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/timeline"
 )
 
 var latencyBounds = []float64{.00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 15, 60}
@@ -58,6 +59,7 @@ var (
 var (
 	clientErrorLogLimiter = rate.NewLimiter(10, 100)
 	serverErrorLogLimiter = rate.NewLimiter(10, 100)
+	slowRequestLogLimiter = rate.NewLimiter(10, 100)
 )
 
 var requestIDPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
@@ -78,7 +80,10 @@ func getRemoteAddress(request *http.Request) netip.AddrPort {
 // requestRecord is what metrics and logs record of a request. Headers, query and body are
 // never logged.
 type requestRecord struct {
-	method, path  string
+	config       *Config
+	method, path string
+	// repository is the name in the path, which may be empty or invalid.
+	repository    string
 	remoteAddress netip.AddrPort
 	metrics       *operationMetrics
 	start         time.Time
@@ -87,8 +92,8 @@ type requestRecord struct {
 	statusCode    int
 }
 
-// recordOutcome records the request. A success is logged only at the debug level.
-func (r *requestRecord) recordOutcome(ctx context.Context, err error) {
+// recordOutcome records the request. A fast success is logged only at the debug level.
+func (r *requestRecord) recordOutcome(ctx *timeline.Timeline, err error) {
 	duration := time.Since(r.start)
 	r.metrics.latency.Observe(duration.Seconds())
 	level := slog.LevelDebug
@@ -100,6 +105,8 @@ func (r *requestRecord) recordOutcome(ctx context.Context, err error) {
 		} else if !isClientError && serverErrorLogLimiter.Allow() {
 			level = slog.LevelWarn
 		}
+	} else if duration >= r.config.SlowRequestThreshold && r.metrics != feedMetrics && slowRequestLogLimiter.Allow() {
+		level = slog.LevelInfo
 	}
 	if !slog.Default().Enabled(ctx, level) {
 		return
@@ -107,6 +114,12 @@ func (r *requestRecord) recordOutcome(ctx context.Context, err error) {
 	attributes := []any{
 		"request_id", chooseRequestID(r.id), "method", r.method, "path", auth.RedactTokens(r.path), "status", r.statusCode,
 		"duration", duration, "remote_address", r.remoteAddress,
+	}
+	if shardCount := r.config.Directory.GetShardCount(); shardCount > 0 && api.ValidateName(r.repository) == nil {
+		attributes = append(attributes, "repository", auth.RedactTokens(r.repository), "shard", model.FindShard(r.repository, shardCount))
+	}
+	if stages := ctx.ListStages(); len(stages) > 0 {
+		attributes = append(attributes, "stages", stages.String())
 	}
 	if r.tokenID != (model.TokenID{}) {
 		attributes = append(attributes, "token_id", r.tokenID.String())

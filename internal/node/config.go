@@ -34,6 +34,7 @@ type Config struct {
 	MaxRepositoryBytes                     int64
 	CacheBytes, CheckpointBytes            int64
 	MaxMoves                               int
+	SlowRequestThreshold                   time.Duration
 	GracePeriod, RestoreWindow             time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration
 }

@@ -236,7 +236,7 @@ func (n *node) startReplication() (err error) {
 func (n *node) startGateway() (err error) {
 	n.gateway, err = gateway.New(gateway.Config{
 		Backend: router.New(n.network, n.directory), Secret: n.secret, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
-		Network: n.network, Directory: n.directory, Cluster: n.placement, PublicURL: n.config.PublicURL,
+		Network: n.network, Directory: n.directory, Cluster: n.placement, SlowRequestThreshold: n.config.SlowRequestThreshold, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 		TrustedProxies: n.config.TrustedProxies, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"gitfleet/internal/cluster/multiraft/core"
 	"gitfleet/internal/cluster/wal"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 )
 
 // Group is this node's replica of one shard. It is safe for concurrent use, also after the
@@ -66,6 +68,7 @@ func (g *Group) ConfirmLeadership(ctx context.Context) (term uint64, err error) 
 
 // ConfirmWithTermReport is ConfirmLeadership for a read whose result is used only if termReport holds.
 func (g *Group) ConfirmWithTermReport(ctx context.Context, termReport model.TermReport) (term uint64, err error) {
+	defer timeline.RecordStage(ctx, "confirm", time.Now())
 	done := readFutures.Get().(future[uint64])
 	g.host.executor.submit(func() { g.replica.ConfirmWithTermReport(termReport, done) })
 	select {

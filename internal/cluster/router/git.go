@@ -18,7 +18,7 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 	var response *shardapi.AdvertiseResponse
 	var err error
 	if protocolVersion == 0 {
-		response, err = readWithTermReport(r, &target, callOwner)
+		response, err = readWithTermReport(ctx, r, &target, callOwner)
 	} else {
 		response, err = callOwner(model.TermReport{}) // The owner confirms its term only to refuse.
 	}
@@ -34,7 +34,7 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 
 // Fetch implements shardapi.Backend.
 func (r *Router) Fetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-	return readWithTermReport(r, &call.Target, func(termReport model.TermReport) (*actorapi.FetchResponse, error) {
+	return readWithTermReport(ctx, r, &call.Target, func(termReport model.TermReport) (*actorapi.FetchResponse, error) {
 		call.TermReport = termReport
 		return Call(ctx, r, shardapi.Fetch, &call)
 	})

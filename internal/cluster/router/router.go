@@ -17,6 +17,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/support/wait"
 )
 
@@ -99,6 +100,9 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 	for retryCount := 0; ; retryCount++ {
 		start := time.Now()
 		err := try(shard, node)
+		if duration := time.Since(start); duration >= timeline.MinDuration {
+			timeline.AddStage(ctx, timeline.Stage{Name: "call:" + r.directory.GetNodeName(node), Duration: duration})
+		}
 		failure := getRetryableFailure(err)
 		if failure == nil {
 			route.leader.Store(uint64(node))
@@ -152,6 +156,7 @@ func (r *Router) getNextReplica(shard model.ShardID, failed model.NodeID) model.
 }
 
 func waitBeforeRetry(ctx context.Context, retryCount int) bool {
+	defer timeline.RecordStage(ctx, "retry-delay", time.Now())
 	if retryCount >= immediateRetryCount {
 		wait.Sleep(ctx, min(time.Duration(retryCount)*retryDelayStep, maxRetryDelay))
 	}

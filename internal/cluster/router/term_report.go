@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 )
 
 // A read is current if a quorum of the voters was in the leader's term after the read began. The
@@ -28,7 +29,7 @@ const (
 )
 
 // readWithTermReport returns the result of a call of read whose term report is zero or was confirmed.
-func readWithTermReport[R any](r *Router, target *shardapi.Target, read func(model.TermReport) (*R, error)) (*R, error) {
+func readWithTermReport[R any](ctx context.Context, r *Router, target *shardapi.Target, read func(model.TermReport) (*R, error)) (*R, error) {
 	shardCount := r.directory.GetShardCount()
 	if shardCount == 0 {
 		return nil, errNoPlacementMap
@@ -43,7 +44,7 @@ func readWithTermReport[R any](r *Router, target *shardapi.Target, read func(mod
 	start := time.Now()
 	pending := shardapi.GetTermReport.Start(r.network.Peer(expected.Node), &shardapi.TermReportCall{Shard: shard})
 	response, err := read(*expected)
-	if isConfirmed(pending, *expected, termReportTimeout+min(time.Since(start), maxTermReportExtension)) {
+	if isConfirmed(ctx, pending, *expected, termReportTimeout+min(time.Since(start), maxTermReportExtension)) {
 		return response, err
 	}
 	route.termReport.CompareAndSwap(expected, nil)
@@ -54,7 +55,8 @@ func readWithTermReport[R any](r *Router, target *shardapi.Target, read func(mod
 	return read(model.TermReport{})
 }
 
-func isConfirmed(pending transport.Pending[model.TermReport], expected model.TermReport, timeout time.Duration) bool {
+func isConfirmed(ctx context.Context, pending transport.Pending[model.TermReport], expected model.TermReport, timeout time.Duration) bool {
+	defer timeline.RecordStage(ctx, "confirm", time.Now())
 	actual, err := pending.Wait(timeout)
 	return err == nil && *actual == expected
 }

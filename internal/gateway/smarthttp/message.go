@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+
+	"gitfleet/internal/model"
 )
 
 // Request is a parsed smart HTTP request.
@@ -25,6 +27,8 @@ type Request struct {
 	// ContentLength is negative for a chunked body.
 	ContentLength int64
 	Body          io.Reader
+	// TokenID is set by Service.Serve once it has verified the token.
+	TokenID model.TokenID
 }
 
 // Field is a header field. Its value is sent without validation.

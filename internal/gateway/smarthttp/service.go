@@ -127,6 +127,7 @@ func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
 	if err != nil {
 		return shardapi.Target{}, err
 	}
+	request.TokenID = claims.ID
 	if err := api.ValidateName(request.Name); err != nil {
 		return shardapi.Target{}, status.Errorf(status.Invalid, "%v", err)
 	}

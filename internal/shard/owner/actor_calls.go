@@ -2,11 +2,13 @@ package owner
 
 import (
 	"context"
+	"time"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker"
 )
 
@@ -17,6 +19,7 @@ func callActor[Q, R any](ctx context.Context, l leader, id model.RepoID, method 
 
 // runOnWorker calls use, which needs the repository's database and its inherited layers.
 func runOnWorker[R any](ctx context.Context, l leader, id model.RepoID, use func() (*R, error)) (*R, error) {
+	defer timeline.RecordStage(ctx, "worker", time.Now())
 	result, err := replica.RunWithRepair(ctx, l.replica, id, use)
 	if status.GetCode(err) == status.SnapshotLost {
 		return nil, l.shard.classifyLostSnapshot(ctx, id, err)

@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/support/pacing"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -53,6 +54,7 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, ca
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		write.mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
 	}
+	defer write.recordStages(ctx, time.Now())
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)
 	}
@@ -69,6 +71,14 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, ca
 	return l.shard.writes.submit(repository.State.ID, write, l.shard.runBatch)
 }
 
+// recordStages reports a finished write. The stage "write" also covers its wait for earlier batches.
+func (w *queuedWrite) recordStages(ctx context.Context, start time.Time) {
+	for _, stage := range w.stages {
+		timeline.AddStage(ctx, stage)
+	}
+	timeline.RecordStage(ctx, "write", start)
+}
+
 func (l leader) checkPushAllowed(repository *model.Repository, minFreeBytes int64) error {
 	if err := catalog.CheckWritable(repository); err != nil {
 		return err
@@ -80,7 +90,13 @@ func (l leader) checkPushAllowed(repository *model.Repository, minFreeBytes int6
 func (s *shard) runBatch(id model.RepoID, batch []*queuedWrite) {
 	l, err := s.getLeader()
 	if err == nil {
+		batchTimeline := &timeline.Timeline{Context: l.ctx}
+		l.ctx = batchTimeline
 		err = l.commitBatch(id, batch)
+		stages := batchTimeline.ListStages()
+		for _, write := range batch {
+			write.stages = stages
+		}
 	}
 	if err != nil {
 		for _, write := range batch {
@@ -191,7 +207,9 @@ func (l leader) commitEffect(command *catalog.Command, batch []*queuedWrite, pre
 			}
 		}
 	}
+	start := time.Now()
 	outcome, err := l.propose(command)
+	timeline.RecordStage(l.ctx, "replicate", start)
 	l.shard.observer.outboxSignal.Notify()
 	if err != nil {
 		return 0, err

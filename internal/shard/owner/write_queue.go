@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -28,6 +29,8 @@ type queuedWrite struct {
 	mergedRows []byte
 	// finished is closed once response or err is final. It is nil if the write did not wait.
 	finished chan struct{}
+	// stages are those of the batch that decided the write.
+	stages   timeline.Stages
 	response *shardapi.WriteResponse
 	err      error
 }

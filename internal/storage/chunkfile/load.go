@@ -6,12 +6,14 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 )
 
 const (
@@ -50,8 +52,10 @@ func (f *File) Load(ctx context.Context, first, end int) error {
 		if pending == nil {
 			return nil
 		}
+		start := time.Now()
 		select {
 		case <-pending.done:
+			timeline.RecordStage(ctx, "load-chunks", start)
 		case <-ctx.Done():
 			return status.Errorf(status.Unavailable, "load chunk %d: %v", index, ctx.Err())
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/timeline"
 )
 
 // Unlimited is the Config.MaxWaiting of a queue whose callers are bounded elsewhere.
@@ -156,6 +157,7 @@ func (q *Queue) Acquire(ctx context.Context, request Request) (Permit, error) {
 		q.refuse(q.tree.findExcess(added))
 	}
 	q.mutex.Unlock()
+	defer timeline.RecordStage(ctx, "queue:"+q.config.Name, time.Now())
 	if !q.waitForResult(ctx, added, result, timeout) {
 		q.metrics.refusals.Inc()
 		return Permit{}, q.refusal
