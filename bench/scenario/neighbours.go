@@ -117,19 +117,19 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 		result.progress, stopErr = tenant.Stop()
 		result.deathCount, err = run.countWorkerDeaths()-deathCount, errors.Join(err, stopErr)
 	}()
-	if err := tenant.StartClients(); err != nil {
-		return result, err
-	}
-	load.Warmup = 0 // The onset of the tenant counts.
-	if result.contended, err = measure(ctx, "beside "+name, load); err != nil {
-		return result, err
+	// The clients start with the measured window, so that their first requests count.
+	var startErr error
+	background := run.Background
+	defer func() { run.Background = background }()
+	run.Background = []func(context.Context){func(context.Context) { startErr = tenant.StartClients() }}
+	result.contended, err = measure(ctx, "beside "+name, load)
+	if err != nil || startErr != nil {
+		return result, errors.Join(err, startErr)
 	}
 	// The probes have a window of their own, so that they do not raise the p99 that is compared.
 	probing, endProbing := context.WithCancel(ctx)
 	defer endProbing()
 	var probes errgroup.Group
-	background := run.Background
-	defer func() { run.Background = background }()
 	run.Background = []func(context.Context){func(context.Context) {
 		defer endProbing()
 		for index, shape := range probeShapes {
@@ -139,7 +139,7 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 		_ = probes.Wait() // The report has the failures.
 		result.slowestProbe = time.Since(start)
 	}}
-	load.Duration = unboundedDuration
+	load.Warmup, load.Duration = 0, unboundedDuration
 	result.probed, _ = measure(probing, "with probes beside "+name, load) // It ends by cancellation.
 	return result, ctx.Err()
 }

@@ -15,14 +15,21 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/auth"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
 )
 
-const jsonType = "application/json"
+const (
+	jsonType = "application/json"
+	// creationEntryCount is the number of log entries of a fork, and listedRecordBytes the size of a repository in a listing.
+	creationEntryCount = 3
+	listedRecordBytes  = 400
+)
 
 // call is one REST request.
 type call struct {
@@ -93,8 +100,8 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	if err := s.config.Network.GetFault(); err != nil && route.class != nil {
 		return err
 	}
-	key := c.subject
-	if key == "" || route.metrics == forkMetrics {
+	key, hasOwner := c.subject, c.subject != "" && route.metrics != forkMetrics
+	if !hasOwner {
 		// Listings must not delay the creations of the same token, nor forks the pushes to their parent.
 		key = cmp.Or(key, c.claims.Subject) + "/" + c.request.Pattern
 	}
@@ -105,12 +112,31 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	}
 	c.reservation = s.admission.NewReservation(c.ctx, key)
 	defer c.reservation.Release()
-	if route.class != nil {
-		if err := c.reservation.Enter(c.ctx, route.class); err != nil {
-			return err
-		}
+	if route.class == nil {
+		return route.handler(c)
+	}
+	var err error
+	if hasOwner {
+		err = c.reservation.ChargeRepository(c.ctx)
+	} else {
+		err = limiter.Get().AdmitRequest(c.ctx, scheduler.NewKey(key), c.estimateCost())
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.reservation.Enter(c.ctx, route.class); err != nil {
+		return err
 	}
 	return route.handler(c)
+}
+
+// estimateCost returns the CPU time of a call that no owner charges, because it has no repository yet or has many.
+func (c *call) estimateCost() time.Duration {
+	if c.request.Method != http.MethodGet {
+		return creationEntryCount * limiter.RequestCost
+	}
+	limit, _ := api.ParseLimit(c.query.Get("limit")) // The handler reports an invalid one.
+	return limiter.RequestCost + limiter.EstimateMessageCost(limit*listedRecordBytes)
 }
 
 // authenticateCall accepts Basic credentials only for reads. A browser attaches cached Basic

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"gitfleet/api"
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
@@ -27,7 +27,7 @@ var gitMetrics = [...]*operationMetrics{
 // One of these responses answers the first request of nearly every Git command, so they are built once.
 var (
 	challengeHeader, challengeBody = newGitError(status.Unauthenticated, smarthttp.ErrNoCredentials.Error())
-	refusalHeader, refusalBody     = newGitError(status.Overloaded, admission.ErrOverloaded.Error())
+	refusalHeader, refusalBody     = newGitError(status.Overloaded, limiter.ErrOverloaded.Error())
 )
 
 // serveGit serves a Git request, and reports its error.
@@ -53,7 +53,7 @@ func (s *Server) serveGit(ctx *timeline.Timeline, request *smarthttp.Request, re
 	case errors.Is(err, smarthttp.ErrNoCredentials):
 		challengeCounter.Inc()
 		sendGitResponse(response, challengeHeader, challengeBody)
-	case errors.Is(err, admission.ErrOverloaded):
+	case errors.Is(err, limiter.ErrOverloaded):
 		header := refusalHeader
 		header.CloseConnection = true // This saves the packets and the wake-up of the client's close.
 		sendGitResponse(response, header, refusalBody)

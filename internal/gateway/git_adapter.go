@@ -9,7 +9,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/smarthttp"
-	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/timeline"
 )
@@ -32,7 +32,7 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		IsAdmitted:      httpserver.WasAdmitted(writer),
 		ContentLength:   request.ContentLength,
 		Body:            openBody(ctx, writer, request),
-	}, &gitResponse{ResponseWriter: writer, slot: pacing.FindSlot(writer)})
+	}, &gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)})
 }
 
 // isForwarded reports whether a proxy has added a field to header.
@@ -45,10 +45,10 @@ func isForwarded(header http.Header) bool {
 	return false
 }
 
-// gitResponse implements smarthttp.ResponseWriter, pacing.Writer and socket.FileSender.
+// gitResponse implements smarthttp.ResponseWriter, limiter.Writer and socket.FileSender.
 type gitResponse struct {
 	http.ResponseWriter
-	slot     *pacing.Slot
+	slot     *limiter.Slot
 	hasBegun bool
 }
 
@@ -76,4 +76,4 @@ func (r *gitResponse) SendFile(file *os.File, offset int64, length int) error {
 	return r.ResponseWriter.(socket.FileSender).SendFile(file, offset, length)
 }
 
-func (r *gitResponse) GetPacingSlot() *pacing.Slot { return r.slot }
+func (r *gitResponse) GetPacingSlot() *limiter.Slot { return r.slot }

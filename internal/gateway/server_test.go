@@ -10,16 +10,20 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
 	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
 
@@ -110,14 +114,25 @@ func TestOpenAPI_listsEveryRouteAndQueryParameter(t *testing.T) {
 // overloadedBackend fails a started command with NotFound, which shows that it was not refused.
 type overloadedBackend struct{ shardapi.Backend }
 
-func (overloadedBackend) IsOwnerOverloaded(string) bool { return true }
-
 func (overloadedBackend) Advertise(context.Context, shardapi.Target, bool, int) (*shardapi.Advertisement, error) {
 	return nil, status.Errorf(status.NotFound, "reason")
 }
 
+// newOverloadedController returns a controller that refuses new operations on a/b, but has a slot for a started one.
+func newOverloadedController(t *testing.T) *admission.Controller {
+	load, request := limiter.New(1, func() time.Duration { return 0 }), scheduler.Request{Key: scheduler.NewKey("a/b")}
+	for range 2 * load.GetMaxSlots() {
+		go func() { _, _ = load.Slots.Acquire(t.Context(), request) }()
+	}
+	require.Eventually(t, func() bool { return !load.AdmitOperation(request.Key) }, time.Minute, time.Millisecond)
+	controller := admission.NewControllerWithLimiter("", load)
+	controller.Initial = scheduler.NewQueue(scheduler.Config{Capacity: 1})
+	return controller
+}
+
 func TestServer_refusesOnlyFirstRequestOfGitCommand(t *testing.T) {
 	server := newTestServer(t, overloadedBackend{})
+	server.git.Admission = newOverloadedController(t)
 	for authorization, expectedStatus := range map[string]int{
 		"":                     http.StatusTooManyRequests,
 		"Bearer " + adminToken: http.StatusTooManyRequests,

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/bits"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -144,3 +145,6 @@ type Directory interface {
 	// blocks, once per version, until the record is durable.
 	RaiseClusterVersion(version ClusterVersion) error
 }
+
+// MaxTokenLifetime is the longest time for which a token is valid.
+const MaxTokenLifetime = 365 * 24 * time.Hour

@@ -39,6 +39,18 @@ func TestImports_keepObjectWorkInWorkers(t *testing.T) {
 	}
 }
 
+func TestImports_pointOneWay(t *testing.T) {
+	for pattern, forbidden := range map[string]string{
+		"./shard/...": "gateway", "./cluster/...": "gateway", "./worker/...": "gateway", "./limiter": "gateway", "./support/...": "limiter",
+	} {
+		for name, dependencies := range listImports(t, "Deps", pattern) {
+			for _, dependency := range dependencies {
+				require.False(t, strings.HasPrefix(dependency, forbidden), "%s depends on %s", name, dependency)
+			}
+		}
+	}
+}
+
 func TestImports_separateThePartsOfAShard(t *testing.T) {
 	dependencies := listImports(t, "Deps", "./shard/...", "./snapshot")
 	for name, forbidden := range map[string][]string{

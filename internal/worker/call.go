@@ -41,7 +41,6 @@ type route struct {
 type lease struct {
 	process            *process
 	call, requestBytes scheduler.Permit
-	throttle           scheduler.ThrottlePermit
 	// preempted ends when a short call needs the exclusive worker. It is nil for other workers.
 	preempted context.Context
 	// release may be nil. isFinished is false if the call may still be running.
@@ -54,7 +53,6 @@ func (l *lease) end(isFinished bool) {
 	}
 	l.requestBytes.Release()
 	l.call.Release()
-	l.throttle.Release()
 }
 
 // runAttempt stops the worker if the lease is preempted before attempt returns.

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"time"
+
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkcache"
@@ -42,6 +44,15 @@ type actorStatistics struct {
 	ActivationCount int64
 	EvictionCount   int64
 }
+
+// costReport is the scheduler.Key and the CPU time of a call.
+type costReport struct {
+	Namespace, Family, Repository uint64
+	Cost                          time.Duration
+}
+
+// chargeMethod is the one method that a worker calls on the pool.
+var chargeMethod = transport.NewMethod[costReport, actorapi.Empty](213)
 
 // Methods that only the pool calls.
 var (

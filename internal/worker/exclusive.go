@@ -6,9 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/scheduler"
-	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -19,8 +18,6 @@ const (
 	trimDelay = time.Second
 	// A reserved worker stops after reservationTimeout without a call.
 	reservationTimeout = time.Minute
-	// maxCallPause bounds how long a queue with a backlog leaves a worker idle after a call.
-	maxCallPause = 2 * time.Second
 )
 
 // exclusiveWorkers lends processes to one call at a time. A worker keeps the actors of its last
@@ -61,6 +58,13 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	if err != nil {
 		return lease{}, err
 	}
+	// Other repositories wait for the calls on databases, and small pushes for maintenance.
+	if chosen.usesActor && !chosen.isMaintenance {
+		if err := limiter.Get().AdmitLongCall(ctx, chosen.key); err != nil {
+			permit.Release()
+			return lease{}, err
+		}
+	}
 	acquiredProcess, err := e.acquireProcess(ctx, chosen.affinity)
 	if err != nil {
 		e.returnProcess(nil, affinity{})
@@ -68,33 +72,22 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 		return lease{}, err
 	}
 	exclusiveJobs.Inc()
-	start, delay, preempted := time.Now(), lowPriorityDelay, acquired.preempted
-	isPaced := !chosen.isMaintenance && hasBacklog(chosen.queue)
-	if isPaced {
-		pacing.Writes.BeginLongCall()
-	}
-	if hasBacklog(chosen.queue) || pacing.Writes.IsBusy() {
+	initialCPUTime, delay := readCPUTime(acquiredProcess.getPID()), lowPriorityDelay
+	if hasBacklog(chosen.queue) || limiter.Get().HasInteractiveWork() {
 		delay = 0 // A stream of short calls takes as much CPU time as a long one.
 	}
 	keepPriority := time.AfterFunc(delay, acquiredProcess.lowerPriority).Stop
 	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
+		limiter.Get().ChargeWork(chosen.key, readCPUTime(acquiredProcess.getPID())-initialCPUTime)
 		if !keepPriority() {
 			acquiredProcess.lowerPriority() // The timer's call may not have begun.
 		}
 		// An abandoned call would share the memory with the next one.
-		if !isFinished || acquiredProcess.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !pacing.Writes.IsBusy() && !chosen.affinity.isMoved {
+		if !isFinished || acquiredProcess.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !limiter.Get().HasInteractiveWork() && !chosen.affinity.isMoved {
 			acquiredProcess.stop()
 		}
 		e.returnProcess(acquiredProcess, chosen.affinity)
-		if !isPaced {
-			permit.Release()
-			return
-		}
-		// The results of a call cost the node CPU time too, which no priority limits.
-		go func() {
-			defer permit.Release()
-			wait.Sleep(preempted, pacing.Writes.ComputePause(start, maxCallPause))
-		}()
+		permit.Release()
 	}
 	return acquired, nil
 }
@@ -197,7 +190,7 @@ func (e *exclusiveWorkers) trimIdle(w *idleWorker) {
 			defer e.mutex.Unlock()
 			e.stopIdle(w)
 		})
-	} else if e.countUnreserved() > maxUnreservedCount || w.process.hasLowPriority.Load() && !pacing.Writes.IsBusy() {
+	} else if e.countUnreserved() > maxUnreservedCount || w.process.hasLowPriority.Load() && !limiter.Get().HasInteractiveWork() {
 		e.stopIdle(w)
 		return
 	}

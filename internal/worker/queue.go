@@ -44,7 +44,8 @@ func newExclusiveQueues(heavyCallCount int) exclusiveQueues {
 func newExclusiveQueue(name string, longCallCount int) *scheduler.Queue {
 	return newCallQueue(scheduler.Config{
 		Name: "exclusive-" + name, Capacity: int64(longCallCount) + 1,
-		LongCapacity: int64(longCallCount), Share: int64(longCallCount), Reclaim: scheduler.PreemptLong, Quantum: exclusiveQuantum,
+		LongCapacity: int64(longCallCount), Share: int64(longCallCount), FamilyShare: int64(longCallCount),
+		Reclaim: scheduler.PreemptLong, Quantum: exclusiveQuantum,
 	})
 }
 

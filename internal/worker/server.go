@@ -68,9 +68,13 @@ func Run() error {
 		MaxResidentBytes:  getBudget(config.Exclusive).residentBytes,
 		MaxActors:         config.MaxActors,
 	})
-	registerActorMethods(mux, host, threads)
+	runCall := host.RunCall
+	if !config.Exclusive {
+		runCall = newMeteredRunner(host, node)
+	}
+	registerActorMethods(mux, host, runCall, threads)
 	registerControlMethods(mux, host)
-	go serveHTTP(socketListener{acceptSocket}, host)
+	go serveHTTP(socketListener{acceptSocket}, host, runCall)
 	// This byte tells the node that the handlers are registered.
 	if _, err := acceptSocket.Write([]byte{0}); err != nil {
 		return err
@@ -79,18 +83,18 @@ func Run() error {
 	return nil
 }
 
-func registerActorMethods(mux *transport.Mux, host *actor.Host, threads *extraThreads) {
-	registerMethod(mux, host, actorapi.ListRefs, host.ListRefs)
-	registerMethod(mux, host, actorapi.Fetch, host.Fetch)
-	registerMethod(mux, host, actorapi.Prepare, host.Prepare)
-	registerMethod(mux, host, actorapi.Ingest, host.Ingest)
-	registerMethod(mux, host, actorapi.Compact, useExtraThread(threads, host.Compact))
-	registerMethod(mux, host, actorapi.ResolveForkPoint, host.ResolveForkPoint)
-	registerMethod(mux, host, actorapi.ExportLayer, host.ExportLayer)
-	registerMethod(mux, host, actorapi.Checkpoint, useExtraThread(threads, host.Checkpoint))
-	registerMethod(mux, host, actorapi.ReadEvents, host.ReadEvents)
-	registerMethod(mux, host, actorapi.BuildDerived, useExtraThread(threads, host.BuildDerived))
-	registerMethod(mux, host, actorapi.VerifyDatabase, host.VerifyDatabase)
+func registerActorMethods(mux *transport.Mux, host *actor.Host, runCall callRunner, threads *extraThreads) {
+	registerMethod(mux, runCall, actorapi.ListRefs, host.ListRefs)
+	registerMethod(mux, runCall, actorapi.Fetch, host.Fetch)
+	registerMethod(mux, runCall, actorapi.Prepare, host.Prepare)
+	registerMethod(mux, runCall, actorapi.Ingest, host.Ingest)
+	registerMethod(mux, runCall, actorapi.Compact, useExtraThread(threads, host.Compact))
+	registerMethod(mux, runCall, actorapi.ResolveForkPoint, host.ResolveForkPoint)
+	registerMethod(mux, runCall, actorapi.ExportLayer, host.ExportLayer)
+	registerMethod(mux, runCall, actorapi.Checkpoint, useExtraThread(threads, host.Checkpoint))
+	registerMethod(mux, runCall, actorapi.ReadEvents, host.ReadEvents)
+	registerMethod(mux, runCall, actorapi.BuildDerived, useExtraThread(threads, host.BuildDerived))
+	registerMethod(mux, runCall, actorapi.VerifyDatabase, host.VerifyDatabase)
 }
 
 func registerControlMethods(mux *transport.Mux, host *actor.Host) {
@@ -111,11 +115,11 @@ func registerControlMethods(mux *transport.Mux, host *actor.Host) {
 	})
 }
 
-func registerMethod[Request, Response any](mux *transport.Mux, host *actor.Host, method transport.Method[Request, Response],
+func registerMethod[Request, Response any](mux *transport.Mux, runCall callRunner, method transport.Method[Request, Response],
 	handle func(context.Context, *Request) (*Response, error),
 ) {
 	method.Handle(mux, func(ctx context.Context, request *Request) (response *Response, err error) {
-		err = host.RunCall(ctx, func(ctx context.Context) (err error) {
+		err = runCall(ctx, func(ctx context.Context) (err error) {
 			response, err = handle(ctx, request)
 			return err
 		})

@@ -19,14 +19,14 @@ import (
 
 // serveHTTP answers the requests of Pool.RequestContent and Pool.ServeProfile. It ends the
 // process if listener fails, so that the node replaces the worker.
-func serveHTTP(listener net.Listener, host *actor.Host) {
+func serveHTTP(listener net.Listener, host *actor.Host, runCall callRunner) {
 	err := http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get(stateHeader) == "" {
 			http.DefaultServeMux.ServeHTTP(w, r)
 			return
 		}
 		output := &trackingWriter{ResponseWriter: w, host: host}
-		err := host.RunCall(r.Context(), func(ctx context.Context) error { return serveContent(output, r.WithContext(ctx), host) })
+		err := runCall(r.Context(), func(ctx context.Context) error { return serveContent(output, r.WithContext(ctx), host) })
 		if err != nil && output.hasOutput {
 			panic(http.ErrAbortHandler)
 		} else if err != nil {

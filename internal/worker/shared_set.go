@@ -11,7 +11,6 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/quota"
-	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -39,9 +38,8 @@ func startSharedSet(processes *supervisor, config settings, counts Counts) (*sha
 	s := &sharedSet{minCount: counts.minShared}
 	s.activeCount.Store(int32(s.minCount))
 	var starts errgroup.Group
-	usage := scheduler.NewUsageMeter()
 	for index := range counts.Shared {
-		shared := newSharedWorker(processes, config, index < s.minCount, usage)
+		shared := newSharedWorker(processes, config, index < s.minCount)
 		if s.workers = append(s.workers, shared); index < s.minCount {
 			starts.Go(func() error {
 				_, err := shared.getProcess()

@@ -2,8 +2,10 @@ package router
 
 import (
 	"context"
+	"time"
 
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -17,15 +19,16 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 	}
 	var response *shardapi.AdvertiseResponse
 	var err error
+	start := time.Now()
 	if protocolVersion == 0 {
 		response, err = readWithTermReport(ctx, r, &target, callOwner)
 	} else {
 		response, err = callOwner(model.TermReport{}) // The owner confirms its term only to refuse.
 	}
 	if err != nil {
-		r.overloaded.recordFailure(target.Name, err)
 		return nil, err
 	}
+	limiter.Get().RecordAdvertisement(target.Name, time.Since(start), response.Family, response.IsElastic)
 	if forPush {
 		r.getRoute(target.FindShard(r.directory.GetShardCount())).base.setIndex(response.Index)
 	}

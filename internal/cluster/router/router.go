@@ -40,10 +40,9 @@ var retryCounter = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // Router implements shardapi.Backend.
 type Router struct {
-	network    *transport.Network
-	directory  model.Directory
-	routes     sync.Map // model.ShardID -> *route
-	overloaded overloadedNodes
+	network   *transport.Network
+	directory model.Directory
+	routes    sync.Map // model.ShardID -> *route
 }
 
 // route is what this node last learned about a shard.

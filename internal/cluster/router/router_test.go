@@ -131,17 +131,3 @@ func TestTryLeader_retriesAfterBoundedNumberOfLongUploads(t *testing.T) {
 		}
 	}
 }
-
-func TestIsOwnerOverloaded_lastsForBackoffAfterOwnersRefusal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		router := New(nil, &transporttest.Cluster{Replicas: []model.NodeID{1, 2}})
-		router.overloaded.recordFailure("a/c", status.Errorf(status.Overloaded, "the disk is full"))
-		router.overloaded.recordFailure("a/c", &status.Error{Code: status.Overloaded, Leader: 2})
-		require.False(t, router.IsOwnerOverloaded("a/b"))
-		router.overloaded.recordFailure("a/c", &status.Error{Code: status.Overloaded, Leader: 1})
-		require.True(t, router.IsOwnerOverloaded("a/b"))
-		require.False(t, router.IsOwnerOverloaded("other/b"))
-		time.Sleep(2 * overloadBackoff) // In virtual time.
-		require.False(t, router.IsOwnerOverloaded("a/b"))
-	})
-}

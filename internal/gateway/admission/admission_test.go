@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/storage/filetest"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/propertytest"
@@ -34,41 +35,60 @@ func enqueueWaiter(ctx context.Context, class *scheduler.Queue, name string, adm
 	synctest.Wait()
 }
 
-func newControllerWithSlots(slots int) *Controller {
-	controller := NewController("")
-	controller.Initial = scheduler.NewQueue(scheduler.Config{Capacity: int64(slots), MaxWaiting: 100, Timeout: time.Second})
-	controller.load = newLoadController(controller.Initial, controller.Content, controller.load.throttle, int64(slots), int64(slots))
-	controller.load.isOverloaded.Store(true)
-	return controller
+func newIdleController(directory string) *Controller {
+	return NewControllerWithLimiter(directory, limiter.New(4, func() time.Duration { return 0 }))
+}
+
+// newSaturatedController returns the controller of a saturated node with one CPU, and its number of slots.
+func newSaturatedController(t *testing.T) (*Controller, int64) {
+	controller := NewControllerWithLimiter("", limiter.New(1, func() time.Duration { return time.Second }))
+	for range 2 {
+		require.NoError(t, controller.CheckCapacity("a"))
+		time.Sleep(100 * time.Millisecond)
+	}
+	return controller, 16
+}
+
+// overloadController fills the queue with the requests of name until one is refused.
+func overloadController(ctx context.Context, controller *Controller, name string) {
+	for controller.CheckCapacity(name) == nil {
+		controller.limiter.RecordArrival(scheduler.NewKey(name))
+		enqueueWaiter(ctx, controller.Initial, name, make(chan string, 1))
+	}
 }
 
 func TestController_startedOperationsDisplaceNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := newControllerWithSlots(1)
+		controller, slots := newSaturatedController(t)
+		controller.Initial.ForceAcquire(scheduler.Request{Size: slots - 1})
 		first, second := controller.NewReservation(t.Context(), "a"), controller.NewReservation(t.Context(), "b")
 		require.NoError(t, first.Enter(t.Context(), controller.Initial))
-		admitted := make(chan string)
+		admitted := make(chan string, 1)
 		enqueueWaiter(t.Context(), controller.Initial, "c", admitted)
 		require.NoError(t, second.Enter(t.Context(), controller.Continuation))
 		first.Release()
-		require.Equal(t, status.Overloaded, status.GetCode(controller.CheckCapacity("d")))
+		synctest.Wait()
+		require.Empty(t, admitted)
 		second.Release()
-		require.Equal(t, "c", <-admitted)
-		require.NoError(t, controller.CheckCapacity("d"))
+		synctest.Wait()
+		require.Len(t, admitted, 1)
 	})
 }
 
 func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const slots = 8
-		controller := newControllerWithSlots(slots)
+		controller, slots := newSaturatedController(t)
 		class := controller.Initial
 		class.ForceAcquire(scheduler.Request{Size: slots})
+		flood, endFlood := context.WithCancel(t.Context())
+		overloadController(flood, controller, "flood")
+		endFlood()
+		for range 2 {
+			time.Sleep(60 * time.Millisecond)
+			controller.AdmitHandshake()
+		}
 		for _, key := range []string{"hot1", "hot2", "hot3"} {
-			for controller.CheckCapacity(key) == nil {
-				controller.load.addArriving(scheduler.NewKey(key), -1)
-				enqueueWaiter(t.Context(), class, key, nil)
-			}
+			overloadController(t.Context(), controller, key)
 		}
 		// The later requests of started operations are queued although a new operation is refused.
 		_, initialCount := class.GetUsage()
@@ -78,17 +98,17 @@ func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 		_, waitingCount := class.GetUsage()
 		require.Equal(t, initialCount+30, waitingCount)
 
-		for _, key := range []string{"a", "b", "c", "d", "e"} {
-			require.NoError(t, controller.CheckCapacity(key))
-			enqueueWaiter(t.Context(), class, key, nil)
+		for index := range slots - 3 {
+			require.NoError(t, controller.CheckCapacity(fmt.Sprint(index)))
+			enqueueWaiter(t.Context(), class, fmt.Sprint(index), nil)
 		}
-		require.Equal(t, ErrOverloaded, controller.CheckCapacity("f"))
+		require.Equal(t, limiter.ErrOverloaded, controller.CheckCapacity("last"))
 	})
 }
 
 func TestReservation_largeBodiesDoNotDelaySmallOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller := NewController("")
+		controller := newIdleController("")
 		first, second := controller.NewReservation(t.Context(), "a"), controller.NewReservation(t.Context(), "b")
 		require.NoError(t, first.reserveBytes(t.Context(), int64(quota.RequestBodies/3*2)))
 		require.Equal(t, status.Overloaded, status.GetCode(second.reserveBytes(t.Context(), smallBodyBytes+1)))
@@ -116,7 +136,7 @@ func TestReservation_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
 		body := source[:rapid.IntRange(0, len(source)).Draw(t, "size")]
 		limit := rapid.IntRange(0, len(source)).Draw(t, "limit")
 		sizeHint := rapid.SampledFrom([]int{-1, 0, len(body), len(source)}).Draw(t, "size hint")
-		controller := NewController(directory)
+		controller := newIdleController(directory)
 		reservation := controller.NewReservation(t.Context(), "a")
 		buffered, err := reservation.ReadBody(t.Context(), iotest.HalfReader(bytes.NewReader(body)), int64(sizeHint), int64(limit))
 		require.NoError(t, err)
@@ -130,7 +150,7 @@ func TestReservation_ReadBody_returnsPrefixAndReleasesBudget(t *testing.T) {
 func TestReservation_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, size, memoryBytes = 20, 250 << 10, 16 * blockBytes
-		controller := NewController("")
+		controller := newIdleController("")
 		controller.buffers = newBufferPool(t.TempDir(), memoryBytes, maxBufferFileBytes)
 		expected := filetest.GenerateContent(size)
 		var clients []*io.PipeWriter
@@ -164,7 +184,7 @@ func TestReservation_ReadBody_slowClientsHoldNoSlotAndBoundedMemory(t *testing.T
 func TestReservation_BeginTransfer_closesAConnectionOfTheRepositoryWithMostTransfers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxTransferUnits = int(quota.Transfers / transferUnitBytes)
-		controller, limiter := NewController(""), connlimit.NewLimiter("test", 2*maxTransferUnits)
+		controller, limiter := newIdleController(""), connlimit.NewLimiter("test", 2*maxTransferUnits)
 		var closedCount atomic.Int32
 		capacity := min(connlimit.GetClientLimit()/2, maxTransferUnits)
 		for range capacity {

@@ -1,5 +1,5 @@
-// Package admission bounds the concurrency and the buffered bytes of a gateway, and the
-// backlog of an owner.
+// Package admission bounds the concurrency and the buffered bytes of a gateway. Package limiter
+// sizes its slots and decides which operations to refuse.
 //
 // A request holds a slot and memory only while the cluster works on it. While it waits for its
 // client, it holds at most a transfer permit and a Buffer, for which no small request waits.
@@ -8,15 +8,14 @@ package admission
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
-	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
 
@@ -26,6 +25,8 @@ const (
 
 	// A transfer takes one unit for the buffer of a pack, and another for each transferUnitBytes that it keeps in memory.
 	transferUnitBytes = 256 << 10
+
+	maxContentSlots = 128
 
 	// Beyond maxRejectionRate a second, a request that fails before admission is answered after rejectionDelay.
 	maxRejectionRate = 200
@@ -42,7 +43,7 @@ type Controller struct {
 	// Content admits REST calls that read or write Git objects.
 	Content *scheduler.Queue
 
-	load *loadController
+	limiter *limiter.Limiter
 	// rejections counts the requests that fail before admission.
 	rejections *rate.Limiter
 	// uploads admits large pushes to their owners.
@@ -58,21 +59,19 @@ type Controller struct {
 
 // NewController returns a controller sized for this process. Its temporary files are in directory.
 func NewController(directory string) *Controller {
-	return newController(directory, int64(runtime.GOMAXPROCS(0)))
+	return NewControllerWithLimiter(directory, limiter.Get())
 }
 
-func newController(directory string, processorCount int64) *Controller {
-	slots := min(maxSlotsPerProcessor*processorCount, maxSlots)
-	initial := newSlotQueue(scheduler.Config{Name: "initial", Capacity: slots, Share: 128, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
+// NewControllerWithLimiter is NewController for a simulated node.
+func NewControllerWithLimiter(directory string, load *limiter.Limiter) *Controller {
 	bodyBytes := quota.RequestBodies.GetBytes()
-	content := newSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: 30 * time.Second})
 	return &Controller{
-		Initial:      initial,
-		Continuation: newSlotQueue(scheduler.Config{Name: "continuation", Capacity: slots, Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
-		Content:      content,
+		Initial:      load.Slots,
+		Continuation: limiter.NewSlotQueue(scheduler.Config{Name: "continuation", Capacity: load.GetMaxSlots(), Share: 256, MaxWaiting: 1024, Timeout: 30 * time.Second}),
+		Content:      limiter.NewSlotQueue(scheduler.Config{Name: "content", Capacity: maxContentSlots, Share: 32, MaxWaiting: 1024, Timeout: 30 * time.Second}),
 		uploads:      scheduler.NewQueue(scheduler.Config{Name: "upload", Capacity: 64, Share: 32, MaxWaiting: 1024, Timeout: time.Minute}),
 		loggedBytes:  scheduler.NewQueue(scheduler.Config{Name: "logged-upload", Capacity: maxLoggedBytes, Share: maxLoggedBytes / 2, MaxWaiting: 1024, Timeout: time.Minute}),
-		load:         newLoadController(initial, content, newThrottle(initial, new(contentionMeter).isContended), min(minSlotsPerProcessor*processorCount, slots), slots),
+		limiter:      load,
 		rejections:   rate.NewLimiter(maxRejectionRate, maxRejectionRate),
 		bodyBytes: scheduler.NewQueue(scheduler.Config{
 			Name: "bytes", Capacity: bodyBytes, LongCapacity: bodyBytes / 3 * 2, Share: bodyBytes / 3,
@@ -86,20 +85,12 @@ func newController(directory string, processorCount int64) *Controller {
 	}
 }
 
-func newSlotQueue(config scheduler.Config) *scheduler.Queue {
-	config.Reclaim, config.Quantum = scheduler.ExemptLong, minQuantum
-	return scheduler.NewQueue(config)
-}
-
-// ErrOverloaded refuses an operation at its first request.
-var ErrOverloaded = status.Errorf(status.Overloaded, "the server is overloaded; nothing was applied, retry the command")
-
-// CheckCapacity returns ErrOverloaded if a new operation on name should not start. It reserves
+// CheckCapacity returns limiter.ErrOverloaded if a new operation on name should not start. It reserves
 // nothing, so it can run before authentication. The queue of Initial is much longer than this
 // check allows, so the later requests of the operations that passed it find room.
 func (c *Controller) CheckCapacity(name string) error {
-	if !c.load.admitOperation(scheduler.NewKey(name)) {
-		return ErrOverloaded
+	if !c.limiter.AdmitOperation(scheduler.NewKey(name)) {
+		return limiter.ErrOverloaded
 	}
 	return nil
 }
@@ -113,8 +104,7 @@ func (c *Controller) PaceRejection(ctx context.Context) {
 }
 
 // IsOverloaded reports whether new operations are refused at a short backlog.
-func (c *Controller) IsOverloaded() bool { return c.load.isOverloaded.Load() }
+func (c *Controller) IsOverloaded() bool { return c.limiter.IsOverloaded() }
 
-// AdmitHandshake reports whether to start TLS on a new connection. It refuses at random, and only
-// while the refusals of CheckCapacity would take too much of a saturated node's time.
-func (c *Controller) AdmitHandshake() bool { return c.load.admitHandshake() }
+// AdmitHandshake reports whether to start TLS on a new connection.
+func (c *Controller) AdmitHandshake() bool { return c.limiter.AdmitHandshake() }

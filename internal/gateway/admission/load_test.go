@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/limiter"
 )
 
 // simulatedNode runs operations through a Controller in virtual time. It has one processor, which
@@ -32,9 +34,8 @@ type loadResult struct {
 }
 
 func newSimulatedNode() *simulatedNode {
-	n := &simulatedNode{Controller: newController("", 1), serviceTime: time.Millisecond, getBackendLatency: func(int) time.Duration { return 0 }}
-	n.load.readDelay = func() time.Duration { return n.useProcessor(0) }
-	n.load.throttle = newThrottle(n.Initial, func() bool { return n.useProcessor(0) > maxSchedulingDelay })
+	n := &simulatedNode{serviceTime: time.Millisecond, getBackendLatency: func(int) time.Duration { return 0 }}
+	n.Controller = NewControllerWithLimiter("", limiter.New(1, func() time.Duration { return n.useProcessor(0) }))
 	return n
 }
 
@@ -44,6 +45,19 @@ func (n *simulatedNode) useProcessor(work time.Duration) time.Duration {
 	defer n.mutex.Unlock()
 	n.busyUntil = time.Now().Add(max(time.Until(n.busyUntil), 0) + work)
 	return time.Until(n.busyUntil)
+}
+
+// serveRequest reports whether the request was admitted.
+func (n *simulatedNode) serveRequest(t *testing.T, name string, backendLatency time.Duration) bool {
+	reservation := n.NewReservation(t.Context(), name)
+	defer reservation.Release()
+	if reservation.ChargeRepository(t.Context()) != nil || reservation.Enter(t.Context(), n.Initial) != nil {
+		return false
+	}
+	latency := n.useProcessor(n.serviceTime) + backendLatency
+	time.Sleep(latency)
+	n.limiter.RecordAdvertisement(name, latency, 0, false)
+	return true
 }
 
 // offerLoad starts operations on distinct repositories at a constant interval, and returns the
@@ -63,11 +77,7 @@ func (n *simulatedNode) offerLoad(t *testing.T, namespace string, interval, warm
 			isAdmitted := !isShed && n.CheckCapacity(name) == nil
 			if isAdmitted {
 				time.Sleep(challengeRoundTrip)
-				reservation := n.NewReservation(t.Context(), name)
-				if isAdmitted = reservation.Enter(t.Context(), n.Initial) == nil; isAdmitted {
-					time.Sleep(n.useProcessor(n.serviceTime) + n.getBackendLatency(index))
-				}
-				reservation.Release()
+				isAdmitted = n.serveRequest(t, name, n.getBackendLatency(index))
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -95,9 +105,9 @@ func TestController_overloadKeepsGoodputAndLatency(t *testing.T) {
 				node.serviceTime /= 2
 			}
 			result := node.offerLoad(t, "a", time.Millisecond/3, 5*time.Second, 4*time.Second)
-			require.Greater(t, len(result.latencies), 3600)
+			require.Greater(t, len(result.latencies), 3600, "%d refused, %d reset", result.refusedCount, result.shedCount)
 			require.Less(t, slices.Max(result.latencies), 150*time.Millisecond)
-			result = node.offerLoad(t, "a", 2*time.Millisecond, 2*recoveryDuration, time.Second)
+			result = node.offerLoad(t, "a", 2*time.Millisecond, 2*time.Second, time.Second)
 			require.Zero(t, result.refusedCount+result.shedCount)
 		})
 	}
@@ -123,13 +133,10 @@ func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T)
 		for index := range 200 {
 			busyClients.Go(func() {
 				for name := fmt.Sprint("a/busy-", index); time.Now().Before(end); {
-					reservation := node.NewReservation(t.Context(), name)
-					if node.CheckCapacity(name) != nil || reservation.Enter(t.Context(), node.Initial) != nil {
+					if node.CheckCapacity(name) != nil || !node.serveRequest(t, name, 0) {
 						time.Sleep(time.Second)
 						continue
 					}
-					time.Sleep(node.useProcessor(node.serviceTime))
-					reservation.Release()
 					busyRequestCount.Add(1)
 				}
 			})
@@ -145,7 +152,7 @@ func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T)
 
 func TestController_PaceRejection_delaysOnlyFloods(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller, start := NewController(""), time.Now()
+		controller, start := newIdleController(""), time.Now()
 		for range maxRejectionRate {
 			controller.PaceRejection(t.Context())
 		}

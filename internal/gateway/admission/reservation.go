@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/scheduler"
 )
@@ -22,12 +24,12 @@ type Reservation struct {
 	controller *Controller
 	key        scheduler.Key
 	conn       *connlimit.Entry
+	// request lasts from ChargeRepository until the request ends or becomes a transfer.
+	request limiter.ClientRequest
 
 	// class is the queue of slot, or nil. initialSlot accompanies a slot of Continuation.
 	class             *scheduler.Queue
 	slot, initialSlot scheduler.Permit
-	throttle          scheduler.ThrottlePermit
-	enteredAt         time.Time
 	bodyBytes         scheduler.Permit
 	transfer          scheduler.Permit
 }
@@ -40,12 +42,19 @@ func (c *Controller) NewReservation(ctx context.Context, name string) Reservatio
 	return Reservation{controller: c, key: scheduler.NewKey(name), conn: conn}
 }
 
+// ChargeRepository precedes the first Enter of a request for a repository. It waits if the
+// repository's clients send requests without a pause.
+func (t *Reservation) ChargeRepository(ctx context.Context) (err error) {
+	t.request, err = t.controller.limiter.BeginClientRequest(ctx, t.key)
+	return err
+}
+
 // Enter gives up the current slot, if any, and takes one of class.
 func (t *Reservation) Enter(ctx context.Context, class *scheduler.Queue) error {
 	t.releaseSlot()
 	t.conn.SetBusy(true)
 	if class == t.controller.Initial {
-		t.controller.load.addArriving(t.key, -1)
+		t.controller.limiter.RecordArrival(t.key)
 	}
 	if err := t.acquireSlot(ctx, class, false); err != nil {
 		return err
@@ -53,7 +62,7 @@ func (t *Reservation) Enter(ctx context.Context, class *scheduler.Queue) error {
 	if class == t.controller.Continuation {
 		t.initialSlot = t.controller.Initial.ForceAcquire(scheduler.Request{Key: t.key})
 	}
-	t.class, t.enteredAt = class, time.Now()
+	t.class = class
 	return nil
 }
 
@@ -63,12 +72,8 @@ func (t *Reservation) EnterUpload(ctx context.Context, isLong bool) error {
 	return t.acquireSlot(ctx, t.controller.uploads, isLong)
 }
 
-// acquireSlot passes the throttle first, so that busy repositories cause no backlog in queue.
 func (t *Reservation) acquireSlot(ctx context.Context, queue *scheduler.Queue, isLong bool) (err error) {
-	isCostly := queue == t.controller.uploads || queue == t.controller.Content
-	if t.throttle, err = t.controller.load.throttle.Acquire(ctx, t.key, isCostly); err == nil {
-		t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: t.key, IsLong: isLong})
-	}
+	t.slot, err = queue.Acquire(ctx, scheduler.Request{Key: cmp.Or(t.request.SlotKey, t.key), IsLong: isLong})
 	return err
 }
 
@@ -97,6 +102,7 @@ func (t *Reservation) BeginTransfer(ctx context.Context, retainedBytes int64) (e
 	if !t.transfer.IsHeld() {
 		t.conn.SetBusy(true)
 		t.releaseSlot()
+		t.request.End()
 		t.transfer, err = t.controller.transfers.Acquire(ctx, scheduler.Request{
 			Key: t.key, Size: 1 + retainedBytes/transferUnitBytes, Preempt: t.conn.Abort,
 		})
@@ -115,6 +121,7 @@ func (t *Reservation) WaitForBackend() {
 // Release returns everything.
 func (t *Reservation) Release() {
 	t.transfer.Release()
+	t.request.End()
 	t.Leave()
 }
 
@@ -129,9 +136,5 @@ func (t *Reservation) reserveBytes(ctx context.Context, size int64) (err error) 
 func (t *Reservation) releaseSlot() {
 	t.slot.Release()
 	t.initialSlot.Release()
-	t.throttle.Release()
-	if t.class != nil && (t.class == t.controller.Initial || t.class == t.controller.Continuation) {
-		t.controller.load.recordRequest(time.Since(t.enteredAt))
-	}
 	t.class = nil
 }

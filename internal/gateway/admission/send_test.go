@@ -37,7 +37,7 @@ func (r *workerResponse) Close() error {
 
 // relayResponse runs a request on a gateway with the given buffers.
 func relayResponse(t require.TestingT, buffers *bufferPool, output io.Writer, body io.ReadCloser) error {
-	controller := NewController("")
+	controller := newIdleController("")
 	controller.buffers = buffers
 	reservation := controller.NewReservation(context.Background(), "a")
 	defer requireIdle(t, controller)
@@ -93,7 +93,7 @@ func TestReservation_RelayResponse_stopsWorkerWhenClientDisconnects(t *testing.T
 }
 
 func TestReservation_SendBytes_refusesOnlyReadsForLackOfABuffer(t *testing.T) {
-	controller := NewController("")
+	controller := newIdleController("")
 	controller.buffers = newBufferPool("/dev/null/missing", blockBytes, blockBytes)
 	expected := filetest.GenerateContent(2 * SmallResponseBytes)
 	reservation := controller.NewReservation(t.Context(), "a")

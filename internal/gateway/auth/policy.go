@@ -14,7 +14,7 @@ import (
 // Token lifetimes. MaxLifetime also bounds how long a revocation is stored.
 const (
 	DefaultLifetime = 30 * 24 * time.Hour
-	MaxLifetime     = 365 * 24 * time.Hour
+	MaxLifetime     = model.MaxTokenLifetime
 )
 
 // Scope is the set of repositories that a token covers. The values are part of the token format.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/socket"
@@ -55,6 +56,7 @@ type connection struct {
 	socket *socket.Conn
 	stream stream
 	entry  *connlimit.Entry
+	slot   limiter.Slot
 	// ctx is the parent of the contexts of requests.
 	ctx context.Context
 	// tlsState is nil for plain HTTP.
@@ -71,8 +73,10 @@ type connection struct {
 }
 
 func newConnection(server *Server, accepted net.Conn) *connection {
-	wrapped := socket.WrapClient(accepted, server.config.StallTimeout)
-	return &connection{server: server, socket: wrapped, stream: wrapped}
+	c := &connection{server: server}
+	c.socket = socket.WrapClient(accepted, server.config.StallTimeout, &c.slot)
+	c.stream = c.socket
+	return c
 }
 
 func (c *connection) serve() {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/limiter"
 )
 
 // maxBufferedBytes is the largest body that gets its Content-Length from the server, and that
@@ -192,8 +192,8 @@ func (r *response) SetReadDeadline(deadline time.Time) error {
 	return r.state.conn.setReadDeadline(deadline)
 }
 
-// GetPacingSlot implements pacing.Writer.
-func (r *response) GetPacingSlot() *pacing.Slot { return r.state.conn.socket.GetPacingSlot() }
+// GetPacingSlot implements limiter.Writer.
+func (r *response) GetPacingSlot() *limiter.Slot { return &r.state.conn.slot }
 
 // finish sends the rest of the response and reports whether the connection can carry another
 // one. Unless isComplete, the client can tell that the response was aborted.

@@ -101,7 +101,7 @@ func (p *hotPack) send(files *chunkcache.Cache, out *output) error {
 	for index := 0; index < len(p.digests) && writer.err == nil; index++ {
 		writer.sent = p.digests[index]
 		offset, length := writer.sent.size, int(min(bufferBytes, p.extent.Size-writer.sent.size))
-		out.slot.Acquire()
+		out.slot.Acquire(length)
 		verified, err := file.VerifyIfDue(out.buffer[:length], offset)
 		switch {
 		case err != nil:
@@ -125,7 +125,7 @@ func (s *Streamer) startHotPack(key hotPackKey, plan *model.Plan) {
 		}
 		defer stream.Close()
 		recorder.output = file
-		out := newOutput(&recorder, 0) // It holds no pacing.Slot, because it waits for the disk.
+		out := newOutput(&recorder, 0) // It holds no limiter.Slot, because it waits for the disk.
 		defer out.release()
 		return stream.sendPack(out, key.sideBand)
 	}, func(extent model.Extent, err error) {

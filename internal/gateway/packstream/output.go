@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/storage/chunkfile"
-	"gitfleet/internal/support/pacing"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 type output struct {
 	writer resumingWriter
 	// slot is nil for a pack that fits in buffer.
-	slot   *pacing.Slot
+	slot   *limiter.Slot
 	buffer []byte
 	// frameRemaining pack bytes complete the current frame; unframedBytes follow it.
 	frameRemaining, unframedBytes int64
@@ -36,7 +36,7 @@ func newOutput(writer io.Writer, packSize int64) *output {
 	o := outputPool.Get().(*output)
 	o.writer.client = writer
 	if packSize > bufferBytes {
-		o.slot = pacing.FindSlot(writer)
+		o.slot = limiter.FindSlot(writer)
 	}
 	return o
 }
@@ -44,7 +44,7 @@ func newOutput(writer io.Writer, packSize int64) *output {
 // newLocalOutput returns the output of a large pack to a writer that never blocks.
 func newLocalOutput(writer io.Writer) *output {
 	o := newOutput(writer, 0)
-	o.slot = new(pacing.Slot)
+	o.slot = new(limiter.Slot)
 	return o
 }
 
@@ -112,8 +112,8 @@ func (o *output) writeRange(file *chunkfile.File, offset int64, length int, chec
 		if err != nil {
 			return err
 		}
-		o.slot.Acquire()
 		data := o.extendBuffer(count)
+		o.slot.Acquire(len(data))
 		if err := file.ReadLoaded(data, offset, o.slot); err != nil {
 			return fmt.Errorf("read %d bytes of an extent at offset %d: %w", len(data), offset, err)
 		}

@@ -3,8 +3,8 @@ package packstream
 import (
 	"context"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/storage/chunkfile"
-	"gitfleet/internal/support/pacing"
 )
 
 type chunkLocation struct {
@@ -52,7 +52,7 @@ func (s *loadSchedule) start(ctx context.Context) error {
 }
 
 // waitForChunk must be called in the order of the added ranges. It releases slot if it blocks.
-func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation, slot *pacing.Slot) error {
+func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation, slot *limiter.Slot) error {
 	if chunk == s.current {
 		return nil
 	}

@@ -15,6 +15,7 @@ import (
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/filestore"
@@ -93,8 +94,8 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	isInitial := request.Operation != Fetch && request.Operation != Push
 	// Git sends Basic credentials only after a challenge, which has passed this check.
 	if isInitial && !strings.HasPrefix(request.Authorization, "Basic ") {
-		if s.Backend.IsOwnerOverloaded(request.Name) || !request.IsAdmitted && s.Admission.CheckCapacity(request.Name) != nil {
-			return admission.ErrOverloaded
+		if !request.IsAdmitted && s.Admission.CheckCapacity(request.Name) != nil {
+			return limiter.ErrOverloaded
 		}
 	}
 	if request.Authorization == "" {
@@ -107,6 +108,9 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	}
 	e := exchange{Service: s, request: request, response: response, target: target, reservation: s.Admission.NewReservation(ctx, target.Name)}
 	defer e.reservation.Release()
+	if err := e.reservation.ChargeRepository(ctx); err != nil {
+		return err
+	}
 	switch request.Operation {
 	case AdvertiseFetch:
 		return e.advertiseFetch(ctx)

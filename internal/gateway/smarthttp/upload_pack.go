@@ -9,9 +9,8 @@ import (
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/pacing"
-	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
@@ -44,7 +43,7 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 	if stream != nil {
 		defer stream.Close()
 		if header.ContentLength = measureFetchResult(result, stream); header.ContentLength > maxPooledBytes {
-			pacing.FindSlot(e.response).BeginTransfer(scheduler.NewKey(e.target.Name))
+			limiter.FindSlot(e.response).BeginTransfer(e.target.Name)
 			err = e.reservation.BeginTransfer(ctx, int64(len(call.Body)+result.Msgsize()))
 		}
 	}

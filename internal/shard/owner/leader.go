@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
@@ -78,8 +79,17 @@ func (l leader) proposeAttempt(command *catalog.Command, attempt model.Attempt, 
 	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index}, nil
 }
 
-// readRepository returns the current record of target.
-func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (repository *model.Repository, err error) {
+// readRepository is getRepository for a request that the limiter charges to the repository.
+func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (*model.Repository, error) {
+	repository, err := l.getRepository(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	return repository, limiter.Get().AdmitRequest(ctx, getAccountKey(repository), limiter.RequestCost)
+}
+
+// getRepository returns the current record of target. Each fork reads that of its parent, so it never waits.
+func (l leader) getRepository(ctx context.Context, target *shardapi.Target) (repository *model.Repository, err error) {
 	if err := l.checkTokenHome(ctx, target); err != nil {
 		return nil, err
 	}
@@ -87,10 +97,11 @@ func (l leader) readRepository(ctx context.Context, target *shardapi.Target) (re
 		repository, err = findTarget(c, target)
 		return err
 	})
-	if err == nil {
-		l.service.requests.recordRequest(repository.Name)
+	if err != nil {
+		return nil, err
 	}
-	return repository, err
+	l.service.requests.recordRequest(repository.Name)
+	return repository, nil
 }
 
 // findTarget returns the live repository that target names, if its token may use it.

@@ -3,29 +3,48 @@ package owner
 import (
 	"context"
 
-	"gitfleet/internal/gateway/admission"
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/worker/actorapi"
 )
 
-// serveAdvertise is the first call of a Git command, and so the only one that load refuses.
-// The refusal names this node, which makes the gateway refuse further commands itself.
-func (l leader) serveAdvertise(ctx context.Context, call *shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
-	if !l.service.load.AdmitOperation(call.Target.Name) {
-		return nil, &status.Error{Code: status.Overloaded, Message: admission.ErrOverloaded.Error(), Leader: uint64(l.service.config.Network.Self())}
+// getAccountKey returns the key under which the limiter charges the work on repository.
+func getAccountKey(repository *model.Repository) scheduler.Key {
+	state := repository.GetActorState()
+	return state.GetFamilyKey()
+}
+
+// admitCommand decides on the first call of a Git command, which is the only one that load refuses.
+// It returns an advertisement without refs.
+func admitCommand(repository *model.Repository) (*shardapi.AdvertiseResponse, error) {
+	key := getAccountKey(repository)
+	if !limiter.Get().AdmitAtOwner(key) {
+		return nil, limiter.ErrOverloaded
 	}
-	defer l.service.load.EndRequest(call.Target.Name, admission.FirstStep, l.service.load.BeginRequest(call.Target.Name))
-	return l.advertiseRefs(ctx, call)
+	return &shardapi.AdvertiseResponse{
+		Advertisement: shardapi.Advertisement{Format: repository.State.Format}, Family: key.Family, IsElastic: !limiter.Get().IsInteractive(key),
+	}, nil
 }
 
-func (l leader) serveFetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
-	defer l.service.load.EndRequest(call.Target.Name, admission.LaterStep, l.service.load.BeginRequest(call.Target.Name))
-	return l.planFetch(ctx, call)
-}
-
-func (l leader) servePush(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
-	name := call.Request.Target.Name
-	defer l.service.load.EndRequest(name, admission.LaterStep, l.service.load.BeginRequest(name))
-	return l.commitPush(ctx, call)
+// fetchFromActor charges the bytes of a fetch, and returns when the gateway may begin to send the pack.
+func (l leader) fetchFromActor(ctx context.Context, request *actorapi.FetchRequest) (*actorapi.FetchResponse, error) {
+	response, err := callActor(ctx, l, request.Repo.ID, actorapi.Fetch, request)
+	if err != nil {
+		return nil, err
+	}
+	key := request.Repo.GetFamilyKey()
+	limiter.Get().ChargeWork(key, limiter.EstimateMessageCost(len(request.Body)+response.Msgsize()))
+	if response.Plan == nil {
+		return response, nil
+	}
+	var packBytes int64
+	for index := range response.Plan.Segments {
+		packBytes += response.Plan.Segments[index].Length
+	}
+	if cost := limiter.EstimatePrepaidCost(packBytes); !limiter.IsCheap(cost) {
+		err = limiter.Get().AdmitRequest(ctx, key, cost)
+	}
+	return response, err
 }

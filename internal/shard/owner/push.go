@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
-	"gitfleet/internal/support/pacing"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
@@ -58,16 +58,19 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, ca
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)
 	}
+	key := getAccountKey(repository)
+	if err := limiter.Get().AdmitRequest(ctx, key, limiter.RequestCost+limiter.EstimateMessageCost(request.Msgsize())); err != nil {
+		return nil, err
+	}
 	if len(request.Pack) <= model.MaxInlinePackBytes {
-		defer pacing.Writes.RecordLatency(time.Now())
+		defer limiter.Get().BeginPush(key).End()
 		return l.shard.writes.submit(repository.State.ID, write, l.shard.runBatch)
 	}
 	permit, err := l.service.rowBytes.Acquire(ctx, scheduler.Request{Key: new(repository.GetActorState()).GetKey(), Size: int64(len(request.Pack))})
 	if err != nil {
 		return nil, err
 	}
-	start, release := time.Now(), permit.ReleaseWithin(rowBytesQuantum)
-	defer func() { time.AfterFunc(pacing.Writes.RecordWrite(start), release) }()
+	defer permit.ReleaseWithin(rowBytesQuantum)()
 	return l.shard.writes.submit(repository.State.ID, write, l.shard.runBatch)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
@@ -40,7 +41,11 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 		return nil, err
 	}
 	state := new(repository.GetActorState())
-	response := &shardapi.AdvertiseResponse{Advertisement: shardapi.Advertisement{Format: state.Format, DefaultBranch: state.DefaultBranch}}
+	response, err := admitCommand(repository)
+	if err != nil {
+		return nil, err
+	}
+	response.Advertisement.DefaultBranch = state.DefaultBranch
 	if call.ForPush {
 		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return nil, err
@@ -50,6 +55,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	if err != nil {
 		return nil, err
 	}
+	limiter.Get().ChargeWork(state.GetFamilyKey(), limiter.EstimateMessageCost(refs.Msgsize()))
 	response.Advertisement.Refs = *refs
 	if call.ForPush {
 		l.service.clonedTips.extendHaves(termRepository{l.term, state.ID}, &response.Advertisement.Refs)
@@ -64,18 +70,17 @@ func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Targ
 	if err := l.checkTokenHome(ctx, target); err != nil {
 		return nil, err
 	}
-	response := &shardapi.AdvertiseResponse{}
-	readFormat := func(c *catalog.Catalog) error {
-		repository, err := findTarget(c, target)
-		if err == nil {
-			response.Advertisement.Format = repository.State.Format
-		}
+	var repository *model.Repository
+	findRepository := func(c *catalog.Catalog) (err error) {
+		repository, err = findTarget(c, target)
 		return err
 	}
-	if l.replica.ViewCatalog(readFormat) == nil {
-		return response, nil
+	if l.replica.ViewCatalog(findRepository) != nil {
+		if err := l.viewConfirmedCatalog(ctx, findRepository); err != nil {
+			return nil, err
+		}
 	}
-	return response, l.viewConfirmedCatalog(ctx, readFormat)
+	return admitCommand(repository)
 }
 
 // listRefs takes a limit of actorapi.MaxCachedRefs, or 0 for none.
@@ -104,7 +109,7 @@ func (l leader) serveListRefs(ctx context.Context, request *actorapi.FetchReques
 			return &actorapi.FetchResponse{Prefix: response}, nil
 		}
 	}
-	return callActor(ctx, l, state.ID, actorapi.Fetch, request)
+	return l.fetchFromActor(ctx, request)
 }
 
 func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actorapi.FetchResponse, error) {
@@ -122,7 +127,7 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 			return response, nil
 		}
 	}
-	response, err := callActor(ctx, l, repository.State.ID, actorapi.Fetch, request)
+	response, err := l.fetchFromActor(ctx, request)
 	if err == nil {
 		l.service.clonedTips.addTips(termRepository{l.term, repository.State.ID}, response.ClonedTips)
 	}

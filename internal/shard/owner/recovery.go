@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/internal/cluster/router"
-	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
@@ -24,7 +23,7 @@ const (
 	revocationPageSize   = 256
 	recoveryPollInterval = 100 * time.Millisecond
 	// restoredRevocationLifetime exceeds that of any token, also on a node whose clock is behind.
-	restoredRevocationLifetime = auth.MaxLifetime + 24*time.Hour
+	restoredRevocationLifetime = model.MaxTokenLifetime + 24*time.Hour
 )
 
 // errRevocationsComplete ends the copy from the other shards.

@@ -20,7 +20,6 @@ import (
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
@@ -68,7 +67,6 @@ type Service struct {
 	clonedTips   clonedTipCache
 	resends      resendCaches
 	requests     requestSampler
-	load         *admission.OwnerLoad
 
 	compactionSlots *scheduler.Queue
 	maintenanceRate *rate.Limiter
@@ -84,7 +82,6 @@ func NewService(config Config) *Service {
 		recentPushes:    newRecentPushCache(),
 		clonedTips:      newClonedTipCache(),
 		resends:         newResendCaches(),
-		load:            admission.NewOwnerLoad(),
 		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		maintenanceRate: rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),
 		rowBytes: scheduler.NewQueue(scheduler.Config{
@@ -96,7 +93,7 @@ func NewService(config Config) *Service {
 // RegisterMethods serves the calls of gateways and other owners to the groups of host.
 func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.Create, leader.createRepository)
-	handleOnLeader(s, shardapi.Get, leader.readRepository)
+	handleOnLeader(s, shardapi.Get, leader.getRepository)
 	handleOnLeader(s, shardapi.GetPlacement, leader.getPlacement)
 	handleOnLeader(s, shardapi.Update, leader.updateRepository)
 	handleOnLeader(s, shardapi.Delete, leader.deleteRepository)
@@ -104,10 +101,10 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, reclaimSpaceMethod, leader.reclaimSpace)
 	handleOnLeader(s, recordDerivationMethod, leader.recordDerivation)
 	handleOnLeader(s, shardapi.ListDerivedTokens, leader.listDerivedTokens)
-	handleOnLeader(s, shardapi.Advertise, leader.serveAdvertise)
-	handleOnLeader(s, shardapi.Fetch, leader.serveFetch)
+	handleOnLeader(s, shardapi.Advertise, leader.advertiseRefs)
+	handleOnLeader(s, shardapi.Fetch, leader.planFetch)
 	handleOnLeader(s, shardapi.Upload, leader.uploadSpool)
-	handleOnLeader(s, shardapi.Push, leader.servePush)
+	handleOnLeader(s, shardapi.Push, leader.commitPush)
 	handleOnLeader(s, shardapi.GetBaseIndex, leader.getBaseIndex)
 	handleOnLeader(s, shardapi.Resolve, leader.resolveAttempt)
 	handleOnLeader(s, shardapi.ReadEvents, leader.readEvents)

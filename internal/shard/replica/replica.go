@@ -15,7 +15,6 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/catalogdb"
 	"gitfleet/internal/storage/diskspace"
-	"gitfleet/internal/support/pacing"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/repodb"
 )
@@ -148,9 +147,6 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 			if err := r.config.Directory.RaiseClusterVersion(command.Version); err != nil {
 				slog.Error("cannot raise the cluster version", "error", err)
 			}
-		}
-		if command.Commit != nil && len(command.Commit.Stages)+len(command.Commit.Effect.Rows) == 0 {
-			pacing.Writes.RecordSmallPush()
 		}
 	}
 	r.mutex.Lock()

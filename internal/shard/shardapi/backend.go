@@ -23,9 +23,6 @@ type Backend interface {
 	List(ctx context.Context, request ListRequest) (*ListPage, error)
 	GetUsage(ctx context.Context, namespace string, token model.TokenID) (Usage, error)
 
-	// IsOwnerOverloaded reports whether the owner of name has just refused an Advertise for
-	// overload. It does not block.
-	IsOwnerOverloaded(name string) bool
 	// Advertise lists the refs, unless protocolVersion is 2. With forPush it refuses a
 	// read-only repository and a full disk.
 	Advertise(ctx context.Context, target Target, forPush bool, protocolVersion int) (*Advertisement, error)

@@ -73,6 +73,9 @@ type TermReportCall struct {
 type AdvertiseResponse struct {
 	Advertisement Advertisement
 	Index         uint64
+	// Family and IsElastic describe the repository to the gateway's limiter. An owner of release 679e562 omits them.
+	Family    uint64 `msg:"F"`
+	IsElastic bool   `msg:"E"`
 }
 
 // FetchCall holds the arguments of Backend.Fetch.

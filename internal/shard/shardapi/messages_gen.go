@@ -99,9 +99,9 @@ func (z *AdvertiseCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AdvertiseResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "Advertisement"
-	o = append(o, 0x82, 0xad, 0x41, 0x64, 0x76, 0x65, 0x72, 0x74, 0x69, 0x73, 0x65, 0x6d, 0x65, 0x6e, 0x74)
+	o = append(o, 0x84, 0xad, 0x41, 0x64, 0x76, 0x65, 0x72, 0x74, 0x69, 0x73, 0x65, 0x6d, 0x65, 0x6e, 0x74)
 	// map header, size 3
 	// string "Format"
 	o = append(o, 0x83, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
@@ -123,6 +123,12 @@ func (z *AdvertiseResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Index"
 	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.Index)
+	// string "F"
+	o = append(o, 0xa1, 0x46)
+	o = msgp.AppendUint64(o, z.Family)
+	// string "E"
+	o = append(o, 0xa1, 0x45)
+	o = msgp.AppendBool(o, z.IsElastic)
 	return
 }
 
@@ -191,6 +197,18 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Index")
 				return
 			}
+		case "F":
+			z.Family, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Family")
+				return
+			}
+		case "E":
+			z.IsElastic, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsElastic")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -205,7 +223,7 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseResponse) Msgsize() (s int) {
-	s = 1 + 14 + 1 + 7 + z.Advertisement.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.Advertisement.DefaultBranch) + 5 + z.Advertisement.Refs.Msgsize() + 6 + msgp.Uint64Size
+	s = 1 + 14 + 1 + 7 + z.Advertisement.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.Advertisement.DefaultBranch) + 5 + z.Advertisement.Refs.Msgsize() + 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize
 	return
 }
 

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/limiter"
 )
 
 var lastGeneration atomic.Uint64
@@ -105,7 +105,7 @@ func GetInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino
 
 // ReadLoaded fills output from loaded chunks, and repairs those that are damaged.
 // It releases slot before it waits for a repair.
-func (f *File) ReadLoaded(output []byte, offset int64, slot *pacing.Slot) error {
+func (f *File) ReadLoaded(output []byte, offset int64, slot *limiter.Slot) error {
 	if ReadVerified(f.file, f.size, output, offset) == nil {
 		return nil
 	}

@@ -4,7 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"gitfleet/internal/support/pacing"
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
 
@@ -37,13 +38,19 @@ func (g *Growing) Path() string { return g.writer.Path() }
 // Inode returns the file's inode number.
 func (g *Growing) Inode() uint64 { return g.writer.inode }
 
-// Write is paced by pacing.Writes.
+// writeLock lets one Growing of this process write at a time, which keeps the queue of the device
+// short. See journal/large-push-pacing.md.
+var writeLock sync.Mutex
+
+// Write is elastic work. Backpressure makes its wait slow the sender and the indexer too.
 func (g *Growing) Write(data []byte) (written int, err error) {
 	previousCount := len(g.writer.checksums)
-	pacing.Writes.RunWrite(g.writer.size, func(isContended bool) {
-		g.writer.isContended = isContended
-		written, err = g.writer.Write(data)
-	})
+	// A file has at most one waiting write, which is never refused.
+	_ = limiter.Get().WaitForDisk(context.Background(), scheduler.Key{Repository: g.Inode()}, int64(len(data)))
+	g.writer.isContended = limiter.Get().HasInteractiveWork()
+	writeLock.Lock()
+	written, err = g.writer.Write(data)
+	writeLock.Unlock()
 	if err != nil {
 		g.Fail(err)
 	} else if count := len(g.writer.checksums); count > previousCount {

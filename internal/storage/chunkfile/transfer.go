@@ -45,7 +45,7 @@ type bufferQuota chan struct{}
 type transferBuffers struct{ send, receive bufferQuota }
 
 var (
-	// Whole files have their own quotas, because their buffers wait for pacing.Writes.
+	// Whole files have their own quotas, because their buffers wait for the limiter.
 	fileBuffers   = transferBuffers{send: make(bufferQuota, 10), receive: make(bufferQuota, 4)}
 	chunkBuffers  = transferBuffers{send: make(bufferQuota, 12), receive: make(bufferQuota, 10)}
 	verifyBuffers = make(bufferQuota, 4)

@@ -16,6 +16,9 @@ import (
 	"gitfleet/internal/support/status"
 )
 
+// maxByteCost is several times the usual CPU time for a byte of work or of memory.
+const maxByteCost = 10 * time.Nanosecond
+
 var (
 	// ErrOverLimit refuses a call that no shared worker can run.
 	ErrOverLimit = status.Errorf(status.NeedsExclusive, "the call exceeds the limits of a shared worker")
@@ -45,9 +48,9 @@ type Account struct {
 	pool *Pool
 
 	// pool.mutex guards these fields.
-	memoryBytes, workBytes int64
-	isLong, isClosed       bool
-	refusal                error
+	memoryBytes, peakBytes, workBytes int64
+	isLong, isClosed                  bool
+	refusal                           error
 }
 
 type contextKey struct{}
@@ -118,7 +121,7 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 	default:
 		return errExhausted
 	}
-	a.memoryBytes, a.workBytes = memoryBytes, workBytes
+	a.memoryBytes, a.peakBytes, a.workBytes = memoryBytes, max(a.peakBytes, memoryBytes), workBytes
 	return nil
 }
 
@@ -126,6 +129,13 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 func (a *Account) allowsWork(workBytes int64) bool {
 	growth := workBytes - max(a.workBytes, freeWorkBytes)
 	return growth <= 0 || a.pool.heavyWork.AllowN(time.Now(), int(growth))
+}
+
+// EstimateMaxCost returns an upper bound on the CPU time of the call so far. It requires IsLimited.
+func (a *Account) EstimateMaxCost() time.Duration {
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	return time.Duration(a.workBytes+a.peakBytes) * maxByteCost
 }
 
 // GetRefusal returns the error of the first refused charge, or nil. It overrides the result of

@@ -129,9 +129,10 @@ func findNextSize(n *node, l lane) (size int64, isFound bool) {
 func TestQueue_keepsLimitsAndOrder(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		capacity := rapid.Int64Range(1, 12).Draw(t, "capacity")
+		share := rapid.Int64Range(0, capacity).Draw(t, "share")
 		m := &model{queue: NewQueue(Config{
 			Capacity: capacity, LongCapacity: rapid.Int64Range(0, capacity).Draw(t, "long capacity"),
-			Share: rapid.Int64Range(0, capacity).Draw(t, "share"), MaxWaiting: rapid.IntRange(0, 20).Draw(t, "max waiting"),
+			Share: share, FamilyShare: share, MaxWaiting: rapid.IntRange(0, 20).Draw(t, "max waiting"),
 			Reclaim: Reclaim(rapid.IntRange(0, int(ExemptLong)).Draw(t, "reclaim")),
 		})}
 		t.Repeat(map[string]func(*rapid.T){

@@ -37,8 +37,8 @@ type Config struct {
 	Capacity int64
 	// LongCapacity bounds the units of long requests. The default is three quarters of Capacity.
 	LongCapacity int64
-	// Share bounds the units of one repository, and of one family. With 0 only Capacity does.
-	Share int64
+	// Share bounds the units of one repository, and FamilyShare those of one family. With 0 only Capacity does.
+	Share, FamilyShare int64
 	// MaxWaiting bounds the waiting requests. With 0 none waits.
 	MaxWaiting int
 	// Timeout bounds each wait, unless it is 0.
@@ -206,11 +206,11 @@ func (q *Queue) ForceAcquire(request Request) Permit {
 	return Permit{q, added}
 }
 
-// SetLimits changes Config.Capacity and Config.Quantum. Running requests keep their units.
-func (q *Queue) SetLimits(capacity int64, quantum time.Duration) {
+// SetCapacity changes Config.Capacity. Running requests keep their units.
+func (q *Queue) SetCapacity(capacity int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.config.Capacity, q.config.Quantum = capacity, quantum
+	q.config.Capacity = capacity
 	q.dispatch()
 }
 
@@ -229,13 +229,6 @@ func (q *Queue) CountPreceding(key Key) int {
 	}
 }
 
-// GetCapacity returns Config.Capacity.
-func (q *Queue) GetCapacity() int64 {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.config.Capacity
-}
-
 // GetUsage returns the held units and the number of waiting requests.
 func (q *Queue) GetUsage() (heldUnits int64, waitingCount int) {
 	q.mutex.Lock()
@@ -251,7 +244,7 @@ func (q *Queue) addRequest(request Request) *node {
 		limit = min(limit, q.config.LongCapacity)
 	}
 	request.Size = max(min(request.Size, limit), 1)
-	return q.tree.addRequest(request, q.config.Share)
+	return q.tree.addRequest(request, q.config.Share, q.config.FamilyShare)
 }
 
 // submit grants request or leaves it waiting.

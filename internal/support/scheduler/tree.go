@@ -81,10 +81,10 @@ type tree struct {
 }
 
 // addRequest returns the node of a request that neither waits nor holds units yet.
-func (t *tree) addRequest(request Request, share int64) *node {
+func (t *tree) addRequest(request Request, share, familyShare int64) *node {
 	account := t.getAccount(&t.root, request.Key.Namespace, 0)
 	if request.Key.Family != 0 {
-		account = t.getAccount(account, request.Key.Family, share)
+		account = t.getAccount(account, request.Key.Family, familyShare)
 	}
 	added := t.newNode(t.getAccount(account, request.Key.Repository, share))
 	added.request = request

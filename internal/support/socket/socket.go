@@ -14,8 +14,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"gitfleet/internal/support/pacing"
 )
 
 const readBufferBytes = 128 << 10
@@ -33,7 +31,8 @@ type Conn struct {
 	// hasUnansweredInput is set between a read and the next write.
 	hasUnansweredInput atomic.Bool
 	raw                syscall.RawConn
-	pacingSlot         pacing.Slot
+	// stallLock, if set, is released before each wait for the peer to read.
+	stallLock Releaser
 
 	input        *[readBufferBytes]byte
 	unread       []byte
@@ -54,10 +53,13 @@ func Wrap(conn net.Conn) *Conn {
 	return s
 }
 
+// Releaser is a lock that its holder may keep during a Write that does not block.
+type Releaser interface{ Release() }
+
 // WrapClient takes over a connection that was accepted without TCP_QUICKACK.
-func WrapClient(conn net.Conn, stallTimeout time.Duration) *Conn {
+func WrapClient(conn net.Conn, stallTimeout time.Duration, stallLock Releaser) *Conn {
 	s := Wrap(conn)
-	s.stallTimeout, s.delaysAcknowledgments = stallTimeout, true
+	s.stallTimeout, s.stallLock, s.delaysAcknowledgments = stallTimeout, stallLock, true
 	return s
 }
 
@@ -161,7 +163,9 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 
 // beginStall precedes a wait for the peer to read.
 func (s *Conn) beginStall() {
-	s.pacingSlot.Release()
+	if s.stallLock != nil {
+		s.stallLock.Release()
+	}
 	if s.stallTimeout > 0 {
 		s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil
 	}
@@ -186,9 +190,6 @@ func transferBytes(trap, descriptor uintptr, data []byte, flags int) (int, sysca
 		}
 	}
 }
-
-// GetPacingSlot implements pacing.Writer.
-func (s *Conn) GetPacingSlot() *pacing.Slot { return &s.pacingSlot }
 
 // Control calls use with the descriptor, unless the connection is closed.
 func (s *Conn) Control(use func(descriptor uintptr)) error { return s.raw.Control(use) }

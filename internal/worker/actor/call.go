@@ -46,6 +46,9 @@ func getRequester(ctx context.Context) *scheduler.Key {
 	return new(scheduler.Key)
 }
 
+// GetRequester returns the key of the repository that the call in ctx has worked for, or the zero value.
+func GetRequester(ctx context.Context) scheduler.Key { return *getRequester(ctx) }
+
 // RunCall runs one entry point of the host, and charges what that uses to an account of its own.
 // It reports a panic as Internal, because a worker commits nothing. The state that actors share
 // is immutable, so the other repositories of the worker are unaffected.

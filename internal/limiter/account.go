@@ -1,0 +1,178 @@
+package limiter
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"gitfleet/internal/support/scheduler"
+)
+
+// account is the recent cost of a repository or of a fork family. Each cheap request earns credit
+// and costly work uses it up, so the occasional clone or cold start among many small operations is
+// interactive, however many operations there are.
+type account struct {
+	// balance is negative for a debt. claimed is the part of that for which requests wait in the bucket.
+	balance, claimed time.Duration
+	// solventAt is when the repository's cheap requests so far fit in maxRepositoryShare.
+	solventAt time.Duration
+	// elasticAt is when the account last had elastic work.
+	elasticAt time.Duration
+	// pushCount counts the repository's running interactive pushes.
+	pushCount int
+}
+
+func (a *account) addBalance(amount time.Duration) {
+	a.balance = min(max(a.balance+amount, -maxBalance-a.claimed), maxBalance)
+}
+
+// claimDebt returns up to limit of the debt for which no request waits yet.
+func (a *account) claimDebt(limit time.Duration) time.Duration {
+	amount := min(max(-a.balance-a.claimed, 0), limit)
+	a.claimed += amount
+	return amount
+}
+
+func (a *account) endClaim(amount time.Duration, isPaid bool) {
+	a.claimed -= amount
+	if isPaid {
+		a.addBalance(amount)
+	}
+}
+
+// accountTable forgets an account after one to two times maxWait without use.
+type accountTable struct {
+	current, previous map[uint64]*account
+	rotatedAt         time.Duration
+}
+
+func (t *accountTable) rotate(now time.Duration) {
+	if now-t.rotatedAt >= maxWait {
+		t.current, t.previous, t.rotatedAt = map[uint64]*account{}, t.current, now
+	}
+}
+
+func (t *accountTable) getAccount(id uint64) *account {
+	found := t.current[id]
+	if found == nil {
+		found = t.previous[id]
+		if found == nil {
+			found = new(account)
+		}
+		t.current[id] = found
+	}
+	return found
+}
+
+func getFamilyID(key scheduler.Key) uint64 { return cmp.Or(key.Family, key.Repository) }
+
+func (t *accountTable) getAccounts(key scheduler.Key) (repository, family *account) {
+	// The id of a family is that of its oldest repository.
+	return t.getAccount(key.Repository), t.getAccount(^getFamilyID(key))
+}
+
+// AdmitRequest charges work whose cost is known in advance. It waits if that makes the work
+// elastic, or if earlier work has left both the repository and its family in debt.
+func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time.Duration) error {
+	now := l.lock()
+	defer l.mutex.Unlock()
+	repository, family := l.accounts.getAccounts(key)
+	solventAt := max(repository.solventAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
+	switch {
+	case !IsCheap(cost):
+		repository.addBalance(-cost)
+		family.addBalance(-cost)
+		if repository.balance >= 0 {
+			return nil
+		}
+		return l.payFamilyDebt(ctx, key, now)
+	case repository.balance < 0 && family.balance < 0:
+		family.elasticAt = now
+		repositoryClaim := repository.claimDebt(maxBalance)
+		familyClaim := family.claimDebt(repositoryClaim)
+		err := l.cpu.waitForTokens(ctx, getOwnFlowKey(key), repositoryClaim, now)
+		repository.endClaim(repositoryClaim, err == nil)
+		family.endClaim(familyClaim, err == nil)
+		return err
+	case solventAt > now+2*window:
+		repository.elasticAt = now
+		return l.cpu.waitForTokens(ctx, getOwnFlowKey(key), cost, now)
+	}
+	repository.solventAt = solventAt
+	repository.addBalance(RequestCost)
+	family.addBalance(RequestCost)
+	return nil
+}
+
+// getOwnFlowKey keeps the cheap requests of a repository from waiting behind the heavy work of its family.
+func getOwnFlowKey(key scheduler.Key) scheduler.Key {
+	return scheduler.Key{Namespace: key.Namespace, Repository: ^key.Repository}
+}
+
+// AdmitLongCall precedes work of unknown and high cost. It waits while the family of key is in debt.
+func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
+	now := l.lock()
+	defer l.mutex.Unlock()
+	return l.payFamilyDebt(ctx, key, now)
+}
+
+func (l *Limiter) payFamilyDebt(ctx context.Context, key scheduler.Key, now time.Duration) error {
+	repository, family := l.accounts.getAccounts(key)
+	if family.balance >= 0 {
+		return nil
+	}
+	family.elasticAt = now
+	repositoryClaim, familyClaim := repository.claimDebt(maxBalance), family.claimDebt(maxBalance)
+	err := l.cpu.waitForTokens(ctx, key, familyClaim, now)
+	repository.endClaim(repositoryClaim, err == nil)
+	family.endClaim(familyClaim, err == nil)
+	return err
+}
+
+// ChargeWork charges work that has been done. It does not wait, but later requests of key may.
+func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
+	if IsCheap(cost) {
+		return
+	}
+	now := l.lock()
+	defer l.mutex.Unlock()
+	repository, family := l.accounts.getAccounts(key)
+	repository.addBalance(-cost)
+	family.addBalance(-cost)
+	if debt := -family.balance - family.claimed; debt > 0 {
+		family.elasticAt = now
+		paid := l.cpu.takeSpareTokens(debt, now)
+		repository.addBalance(min(paid, max(-repository.balance, 0)))
+		family.addBalance(paid)
+	}
+}
+
+// IsCheap reports whether ChargeWork ignores cost.
+func IsCheap(cost time.Duration) bool { return cost <= quantum }
+
+// IsInteractive is false if the repository or the family of key has lately had elastic work. The
+// latency of its requests is then no reason to slow that work down.
+func (l *Limiter) IsInteractive(key scheduler.Key) bool {
+	now := l.lock()
+	defer l.mutex.Unlock()
+	repository, family := l.accounts.getAccounts(key)
+	return isInteractive(repository, family, now)
+}
+
+func isInteractive(repository, family *account, now time.Duration) bool {
+	return now-max(repository.elasticAt, family.elasticAt) > horizon && family.claimed == 0
+}
+
+// WaitForCPU precedes a step of work that is always elastic, such as that of a background task.
+func (l *Limiter) WaitForCPU(ctx context.Context, key scheduler.Key, cost time.Duration) error {
+	now := l.lock()
+	defer l.mutex.Unlock()
+	return l.cpu.waitForTokens(ctx, key, cost, now)
+}
+
+// WaitForDisk precedes a write of byteCount bytes of a large file.
+func (l *Limiter) WaitForDisk(ctx context.Context, key scheduler.Key, byteCount int64) error {
+	now := l.lock()
+	defer l.mutex.Unlock()
+	return l.disk.waitForTokens(ctx, key, EstimateStreamCost(byteCount), now)
+}

@@ -1,0 +1,207 @@
+package limiter
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"math"
+	"time"
+
+	"gitfleet/internal/support/scheduler"
+)
+
+// unlimitedRate is the rate of a bucket that delays nothing.
+var unlimitedRate = math.Inf(1)
+
+// bucket is a token bucket whose waiters are served by self-clocked fair queueing. Each namespace gets an
+// equal part of the rate, and each family an equal part of that, so small work passes large work.
+// Limiter.mutex guards it.
+type bucket struct {
+	limiter *Limiter
+	metrics bucketMetrics
+	// rate is in seconds of cost per second. used counts the tokens taken in the controller's window.
+	rate                     float64
+	tokens, used, refilledAt time.Duration
+
+	waiters waiterHeap
+	// flows holds the families that have a waiter, and flowCounts their number in each namespace.
+	flows      map[uint64]*flow
+	flowCounts keyCounts
+	// virtualTime is the finishTag of the last waiter that was served.
+	virtualTime  time.Duration
+	lastSequence uint64
+	timer        *time.Timer
+}
+
+type flow struct {
+	waiterCount int
+	finishTag   time.Duration
+}
+
+type waiter struct {
+	key                  scheduler.Key
+	remaining, finishTag time.Duration
+	sequence             uint64
+	// heapIndex is -1 once the waiter has been served.
+	heapIndex int
+	served    chan struct{}
+}
+
+func newBucket(l *Limiter, resource string) bucket {
+	return bucket{limiter: l, metrics: newBucketMetrics(resource), rate: unlimitedRate, flows: map[uint64]*flow{}, flowCounts: keyCounts{}}
+}
+
+func (b *bucket) refill(now time.Duration) {
+	if b.rate == unlimitedRate {
+		b.tokens = math.MaxInt64
+	} else {
+		capacity := scaleDuration(window, b.rate)
+		b.tokens = min(min(b.tokens, capacity)+scaleDuration(now-b.refilledAt, b.rate), capacity)
+	}
+	b.refilledAt = now
+}
+
+// takeTokens returns the part of cost that was available.
+func (b *bucket) takeTokens(cost time.Duration) time.Duration {
+	taken := min(cost, b.tokens)
+	b.tokens -= taken
+	b.used += taken
+	return taken
+}
+
+// takeSpareTokens takes up to cost tokens that no waiter needs, and returns their amount.
+func (b *bucket) takeSpareTokens(cost, now time.Duration) time.Duration {
+	b.serveWaiters(now)
+	return b.takeTokens(cost)
+}
+
+// waitForTokens releases Limiter.mutex while it waits. It refuses at once if it expects to wait for
+// more than maxWait. Otherwise it fails only when ctx ends.
+func (b *bucket) waitForTokens(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
+	cost -= b.takeSpareTokens(cost, now)
+	if cost == 0 && len(b.waiters) == 0 {
+		return nil
+	}
+	if own := b.flows[getFlowID(key)]; own != nil && (own.finishTag-b.virtualTime).Seconds() > b.rate*maxWait.Seconds() {
+		b.metrics.refusals.Inc()
+		return ErrOverloaded
+	}
+	added := b.addWaiter(key, cost)
+	b.serveWaiters(now)
+	b.limiter.mutex.Unlock()
+	select {
+	case <-added.served:
+	case <-ctx.Done():
+	}
+	b.metrics.waitSeconds.Add((b.limiter.lock() - now).Seconds())
+	if added.heapIndex < 0 {
+		return nil
+	}
+	b.removeWaiter(added)
+	return ErrOverloaded
+}
+
+func getFlowID(key scheduler.Key) uint64 { return key.Namespace + getFamilyID(key) }
+
+func (b *bucket) addWaiter(key scheduler.Key, cost time.Duration) *waiter {
+	own := b.flows[getFlowID(key)]
+	if own == nil {
+		own = new(flow)
+		b.flows[getFlowID(key)] = own
+		b.flowCounts.addCount(key.Namespace, 1)
+	}
+	own.waiterCount++
+	own.finishTag = max(own.finishTag, b.virtualTime) + cost*time.Duration(b.flowCounts[key.Namespace])
+	b.lastSequence++
+	added := &waiter{key: key, remaining: cost, finishTag: own.finishTag, sequence: b.lastSequence, served: make(chan struct{})}
+	heap.Push(&b.waiters, added)
+	b.metrics.waiting.Inc()
+	return added
+}
+
+func (b *bucket) removeWaiter(removed *waiter) {
+	heap.Remove(&b.waiters, removed.heapIndex)
+	b.metrics.waiting.Dec()
+	own := b.flows[getFlowID(removed.key)]
+	own.waiterCount--
+	if own.waiterCount == 0 {
+		delete(b.flows, getFlowID(removed.key))
+		b.flowCounts.addCount(removed.key.Namespace, -1)
+	}
+}
+
+// serveWaiters gives the tokens to one waiter after another, so that their work starts evenly spaced.
+func (b *bucket) serveWaiters(now time.Duration) {
+	b.refill(now)
+	for len(b.waiters) > 0 {
+		next := b.waiters[0]
+		next.remaining -= b.takeTokens(next.remaining)
+		if next.remaining > 0 {
+			b.startTimer(min(scaleDuration(next.remaining, 1/b.rate)+time.Microsecond, window/2))
+			return
+		}
+		b.virtualTime = next.finishTag
+		b.removeWaiter(next)
+		close(next.served)
+	}
+}
+
+func (b *bucket) startTimer(delay time.Duration) {
+	if b.timer != nil {
+		b.timer.Reset(delay)
+		return
+	}
+	b.timer = time.AfterFunc(delay, func() {
+		now := b.limiter.lock()
+		defer b.limiter.mutex.Unlock()
+		b.serveWaiters(now)
+	})
+}
+
+func (b *bucket) setRate(rate float64, now time.Duration) {
+	b.refill(now)
+	b.rate = rate
+	b.serveWaiters(now)
+}
+
+// endWindow returns the tokens that were taken since its last call.
+func (b *bucket) endWindow() (used time.Duration) {
+	used, b.used = b.used, 0
+	b.metrics.costSeconds.Add(used.Seconds())
+	return used
+}
+
+// waiterHeap has the lowest finishTag first.
+type waiterHeap []*waiter
+
+func (h waiterHeap) Len() int { return len(h) }
+
+func (h waiterHeap) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].finishTag, h[j].finishTag), cmp.Compare(h[i].sequence, h[j].sequence)) < 0
+}
+
+func (h waiterHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *waiterHeap) Push(element any) {
+	element.(*waiter).heapIndex = len(*h)
+	*h = append(*h, element.(*waiter))
+}
+
+func (h *waiterHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h, last.heapIndex = (*h)[:len(*h)-1], -1
+	return last
+}
+
+// keyCounts holds positive counts.
+type keyCounts map[uint64]int
+
+func (k keyCounts) addCount(key uint64, delta int) {
+	k[key] += delta
+	if k[key] == 0 {
+		delete(k, key)
+	}
+}

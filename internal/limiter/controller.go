@@ -1,0 +1,89 @@
+package limiter
+
+import "time"
+
+// controller is the state of the one feedback loop, which endWindow runs.
+type controller struct {
+	windowStart time.Duration
+	// reads sees the processors of all nodes from this gateway, and pushes the workers and disks of this owner's shards.
+	reads, pushes latencyMeter
+	// usage is the average rate at which elastic work takes the tokens of the busier bucket.
+	usage float64
+	slots int64
+}
+
+func newController(slots int64) controller {
+	return controller{reads: newLatencyMeter(), pushes: newLatencyMeter(), slots: slots}
+}
+
+func (l *Limiter) endWindow(now time.Duration) {
+	c := &l.controller
+	elapsed := now - c.windowStart
+	c.windowStart = now
+	l.accounts.rotate(now)
+
+	used := max(l.cpu.endWindow(), l.disk.endWindow())
+	c.usage += (used.Seconds()/elapsed.Seconds() - c.usage) * min(gain*elapsed.Seconds()/window.Seconds(), 1)
+	isSaturated := l.readSchedulingDelay() > quantum
+	_, waitingCount := l.Slots.GetUsage()
+	rate := l.computeRate(now, isSaturated && waitingCount > 0)
+	l.cpu.setRate(rate, now)
+	l.disk.setRate(rate+maxRepositoryShare, now) // Large writes run one at a time, which already bounds their delay.
+	rateGauge.Set(rate)
+
+	l.pushes.endWindow(now, l.getMaxPushes())
+	c.slots = l.computeSlots(isSaturated || l.pushes.isStanding, elapsed)
+	l.Slots.SetCapacity(c.slots)
+	l.operations.endWindow(now, elapsed)
+}
+
+// computeRate lowers the rate of elastic work while interactive work is slower than its target or has a
+// backlog, and otherwise raises it.
+func (l *Limiter) computeRate(now time.Duration, hasBacklog bool) float64 {
+	c, rate, minRate := &l.controller, l.cpu.rate, minElasticShare*float64(l.cpuCount)
+	isDisturbed := hasBacklog || c.usage > minRate/2
+	isFrequent := c.reads.isFrequent || c.pushes.isFrequent
+	for _, meter := range []*latencyMeter{&c.reads, &c.pushes} {
+		if meter.endWindow(now, isDisturbed) && meter.pressure > 1 {
+			rate = min(rate, c.usage*(1+gain)) / min(meter.pressure, 1+2*gain)
+		}
+	}
+	switch pressure := max(c.reads.pressure, c.pushes.pressure); {
+	case pressure == 0:
+		return unlimitedRate
+	case hasBacklog && isFrequent:
+		rate = min(rate, c.usage) * (1 - gain)
+	case pressure <= 1:
+		rate *= 1 + gain
+	}
+	// A rate that has not been used says nothing, and a flood would start at it.
+	if isFrequent {
+		rate = min(rate, 2*c.usage+minRate)
+	} else if rate > float64(l.cpuCount)+2*c.usage {
+		return unlimitedRate
+	}
+	return max(rate, minRate)
+}
+
+// computeSlots shrinks the gateway while the node is saturated. More requests at once would only
+// lengthen the runtime's run queue, which is not fair and which a request passes at each of its
+// steps. A slow or failed owner leaves the processors idle, so it does not look like overload.
+func (l *Limiter) computeSlots(isSaturated bool, elapsed time.Duration) int64 {
+	slots := l.controller.slots
+	heldSlots, _ := l.Slots.GetUsage()
+	switch {
+	case elapsed > horizon:
+		return l.GetMaxSlots()
+	case isSaturated:
+		return max(int64(float64(min(slots, heldSlots))*(1-gain)), l.getMinSlots())
+	}
+	return min(int64(float64(slots)*(1+gain))+1, l.GetMaxSlots())
+}
+
+// HasInteractiveWork reports whether this node has lately served or stored small requests, which
+// elastic work must then leave a short queue at the processors and the disk.
+func (l *Limiter) HasInteractiveWork() bool {
+	now := l.lock()
+	defer l.mutex.Unlock()
+	return now-max(l.controller.reads.lastSampleAt, l.controller.pushes.lastSampleAt) < horizon && max(l.controller.reads.pressure, l.controller.pushes.pressure) > 0
+}

@@ -1,0 +1,90 @@
+package limiter
+
+import (
+	"runtime/metrics"
+	"slices"
+	"time"
+)
+
+// minSampleCount puts two samples above the quantile that a latencyMeter reports.
+const minSampleCount = int(2 / gain)
+
+// latencyMeter compares the tail latency of one kind of interactive request with its baseline: the
+// latency without elastic work. The baseline holds the network, the disk and the interactive load
+// itself, so the excess is the queueing delay that elastic work causes.
+type latencyMeter struct {
+	// samples were recorded from firstSampleAt to lastSampleAt.
+	samples                     []time.Duration
+	firstSampleAt, lastSampleAt time.Duration
+	average, baseline           time.Duration
+	// pressure is the last tail latency divided by its target.
+	pressure float64
+	// isFrequent is set while minSampleCount requests take less than a quarter of horizon.
+	isFrequent bool
+}
+
+func newLatencyMeter() latencyMeter {
+	return latencyMeter{average: maxAddedDelay / 2, baseline: maxAddedDelay / 2}
+}
+
+func (m *latencyMeter) addSample(latency, now time.Duration) {
+	if len(m.samples) == 0 {
+		m.firstSampleAt = now
+	}
+	m.samples, m.lastSampleAt = append(m.samples, latency), now
+}
+
+// endWindow reports whether there were enough samples for a new pressure.
+func (m *latencyMeter) endWindow(now time.Duration, isDisturbed bool) bool {
+	if len(m.samples) < minSampleCount {
+		if now-m.firstSampleAt > horizon {
+			m.samples, m.pressure, m.isFrequent = m.samples[:0], 0, false
+		}
+		return false
+	}
+	slices.Sort(m.samples)
+	tail := m.samples[int(float64(len(m.samples))*(1-gain))]
+	m.samples, m.isFrequent = m.samples[:0], m.lastSampleAt-m.firstSampleAt < horizon/4
+
+	// One stall must not raise the average for seconds.
+	m.average += scaleDuration(min(tail, 2*m.average+quantum)-m.average, gain)
+	if !isDisturbed {
+		m.baseline += scaleDuration(m.average-m.baseline, gain)
+	} else {
+		m.driftBaseline(now - m.firstSampleAt)
+	}
+	allowedDelay := maxAddedDelay
+	if m.isFrequent {
+		allowedDelay = min(max(scaleDuration(m.baseline, maxSlowdown-1), quantum), maxAddedDelay)
+	}
+	m.pressure = tail.Seconds() / (m.baseline + allowedDelay).Seconds()
+	return true
+}
+
+// driftBaseline follows a change of the interactive load while elastic work never ends. That work
+// raises the average too, so the baseline rises slowly and only up to maxAddedDelay.
+func (m *latencyMeter) driftBaseline(elapsed time.Duration) {
+	if m.average < m.baseline {
+		m.baseline -= scaleDuration(m.baseline-m.average, min(elapsed.Seconds()/horizon.Seconds(), 1))
+	} else if m.baseline < maxAddedDelay {
+		m.baseline += scaleDuration(m.average-m.baseline, min(elapsed.Seconds()/maxWait.Seconds(), 1))
+	}
+}
+
+// schedulingDelayMeter reads how long goroutines were runnable before they ran.
+type schedulingDelayMeter struct {
+	sample         [1]metrics.Sample
+	count, seconds float64
+}
+
+func (m *schedulingDelayMeter) readMean() time.Duration {
+	m.sample[0].Name = "/sched/latencies:seconds"
+	metrics.Read(m.sample[:])
+	histogram, previous := m.sample[0].Value.Float64Histogram(), *m
+	m.count, m.seconds = 0, 0
+	for index, count := range histogram.Counts {
+		m.count += float64(count)
+		m.seconds += float64(count) * max(histogram.Buckets[index], 0)
+	}
+	return time.Duration((m.seconds - previous.seconds) / max(m.count-previous.count, 1) * float64(time.Second))
+}

@@ -1,0 +1,83 @@
+// Package limiter gives heavy and background work only the capacity that short requests leave.
+//
+// Work is charged its cost in CPU time, never the time that it waited, to the accounts of its
+// repository and its fork family (account.go, clients.go). It is interactive while those are not in debt, and
+// otherwise elastic. Elastic work waits for a bucket of CPU time, or for one of disk writes, which
+// serve namespaces and families fairly (bucket.go). One controller sets the rate of the buckets from
+// the latency of interactive work (controller.go, latency.go). Interactive work is refused only
+// while it has a standing queue of its own (operations.go, pushes.go).
+//
+// A limiter has no goroutine: its callers advance the controller. See docs/isolation.md.
+package limiter
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
+)
+
+// ErrOverloaded refuses an operation before anything of it is applied.
+var ErrOverloaded = status.Errorf(status.Overloaded, "the server is overloaded; nothing was applied, retry the command")
+
+// Limiter controls the load of one node. It is safe for concurrent use.
+type Limiter struct {
+	// Slots admits the requests of clients to a gateway.
+	Slots *scheduler.Queue
+
+	streamSlots *scheduler.Queue
+	cpuCount    int64
+	// readSchedulingDelay returns the mean time that goroutines have waited for a processor since its last call.
+	readSchedulingDelay func() time.Duration
+	// Every other time in this package is a duration since epoch.
+	epoch time.Time
+
+	mutex      sync.Mutex
+	accounts   accountTable
+	clients    clientTable
+	cpu, disk  bucket
+	controller controller
+	operations operationBacklog
+	pushes     pushBacklog
+}
+
+// Get returns the limiter of this process. It is first called after the node has set GOMAXPROCS.
+var Get = sync.OnceValue(func() *Limiter { return New(runtime.GOMAXPROCS(0), new(schedulingDelayMeter).readMean) })
+
+// New returns the limiter of an idle node. Only simulations need another than that of Get.
+func New(cpuCount int, readSchedulingDelay func() time.Duration) *Limiter {
+	// An epoch in the past makes the zero value of a time mean "long ago".
+	l := &Limiter{cpuCount: int64(cpuCount), readSchedulingDelay: readSchedulingDelay, epoch: time.Now().Add(-maxWait)}
+	l.Slots = NewSlotQueue(scheduler.Config{Name: "initial", Capacity: l.GetMaxSlots(), Share: 128, MaxWaiting: 4 * maxBacklog, Timeout: 10 * time.Second})
+	streamCount := l.countStreamSlots()
+	l.streamSlots = scheduler.NewQueue(scheduler.Config{Name: "bulk", Capacity: streamCount, LongCapacity: streamCount, MaxWaiting: scheduler.Unlimited})
+	l.cpu, l.disk = newBucket(l, "cpu"), newBucket(l, "disk")
+	l.controller = newController(l.GetMaxSlots())
+	l.pushes = pushBacklog{namespaceCounts: keyCounts{}, familyCounts: keyCounts{}}
+	l.clients.familyCounts = keyCounts{}
+	return l
+}
+
+// NewSlotQueue returns a queue of gateway slots. A request that holds one for two windows is waiting
+// at its owner, and stops counting.
+func NewSlotQueue(config scheduler.Config) *scheduler.Queue {
+	config.Reclaim, config.Quantum = scheduler.ExemptLong, 2*window
+	return scheduler.NewQueue(config)
+}
+
+// GetMaxSlots returns the capacity of Slots while the node is not saturated. It covers the requests that wait for a failover.
+func (l *Limiter) GetMaxSlots() int64 { return min(l.cpuCount, 4) * maxBacklog }
+
+func (l *Limiter) getMinSlots() int64 { return l.cpuCount * minSlotsPerCPU }
+
+// lock takes the mutex, advances the controller and returns the time.
+func (l *Limiter) lock() (now time.Duration) {
+	l.mutex.Lock()
+	now = time.Since(l.epoch)
+	if now-l.controller.windowStart >= window {
+		l.endWindow(now)
+	}
+	return now
+}

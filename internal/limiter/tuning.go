@@ -1,0 +1,56 @@
+package limiter
+
+import "time"
+
+// Every tuning constant of load control is in this file. See journal/limiter.md.
+const (
+	// window is the period of the controller, and the time for which a bucket saves unused capacity.
+	window = 50 * time.Millisecond
+	// horizon separates a lasting condition from a burst or a failover.
+	horizon = 2 * time.Second
+	// maxWait is the longest expected wait for a bucket. Accounts and baselines are remembered for as long.
+	maxWait = 2 * time.Minute
+	// gain is the fraction by which a limit or an average moves in one step.
+	gain = 1.0 / 8
+
+	// Elastic work may raise the latency of interactive work to maxSlowdown times its baseline,
+	// and by at most maxAddedDelay.
+	maxSlowdown   = 1.5
+	maxAddedDelay = 10 * time.Millisecond
+	// minElasticShare is the fraction of the node's CPUs that elastic work always gets.
+	minElasticShare = 0.025
+
+	// quantum is the most CPU time that cheap work takes. It is also the time slice of a stream, and
+	// so the longest that a goroutine waits for a processor while those are not saturated.
+	quantum = time.Millisecond
+	// maxBalance bounds the credit and the debt of an account.
+	maxBalance = 500 * time.Millisecond
+	// maxRepositoryShare is the fraction of one CPU up to which the cheap requests of a repository are interactive.
+	maxRepositoryShare = 0.1
+
+	// minSlotsPerCPU keeps enough requests in flight to fill the batches of a saturated node.
+	minSlotsPerCPU = 16
+	// maxBacklog operations of a burst may wait for a slot.
+	maxBacklog = 1024
+
+	// RequestCost is the CPU time that all nodes together spend on a small request, outside of workers.
+	RequestCost = 300 * time.Microsecond
+	// messageKiBCost is that for each KiB that is decoded, relayed or logged, and streamKiBCost for
+	// each KiB that one node only copies, checksums and encrypts.
+	messageKiBCost = 20 * time.Microsecond
+	streamKiBCost  = 1500 * time.Nanosecond
+)
+
+// EstimateMessageCost returns the CPU time that the nodes spend on byteCount bytes of a request or a response.
+func EstimateMessageCost(byteCount int) time.Duration {
+	return time.Duration(byteCount) * messageKiBCost >> 10
+}
+
+// EstimateStreamCost returns the CPU time that one node spends on copying byteCount bytes.
+func EstimateStreamCost(byteCount int64) time.Duration {
+	return time.Duration(byteCount) * streamKiBCost >> 10
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}
