@@ -1,0 +1,89 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/test/testcluster"
+)
+
+func TestUpgrade_sandboxLimitsWaitForVersion3AndThenCoverOldData(t *testing.T) {
+	t.Parallel()
+	cluster := startReleasedCluster(t)
+	d := newDataSet(t, cluster)
+	const path = "/v1/repos/team/base"
+	base := d.createRepository("team/base", "sha1")
+	d.pushCommit(base, largePushBytes)
+	var manager api.Token
+	d.node.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessWrite}, &manager)
+	d.recordResponse(http.StatusCreated, request{method: http.MethodPost, path: path + "/forks", token: manager.Token, idempotencyKey: "old", body: api.ForkRequest{Name: "team/old"}})
+
+	upgradeNode := func(node *testcluster.Node) {
+		installCurrentBinary(node, testcluster.GetExecutable(t))
+		node.Command = append(node.Command, "--restore-window=1h")
+		node.Restart()
+		cluster.WaitUntilHealthy()
+	}
+	upgradeNode(d.node)
+	for _, refused := range []request{
+		{method: http.MethodPost, path: path + "/forks", body: api.ForkRequest{Name: "team/new", Access: api.AccessPush}},
+		{method: http.MethodPost, path: path + "/forks", body: api.ForkRequest{Name: "team/new", ReadRepos: []string{"team/old"}}},
+		{method: http.MethodPatch, path: path, body: api.UpdateRequest{MaxBytes: new(int64(1))}},
+		{method: http.MethodGet, path: "/v1/repos?label=a=b"},
+		{method: http.MethodGet, path: "/v1/namespaces/team/events"},
+	} {
+		response := d.node.Send(refused.method, refused.path, refused.body)
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+		require.Contains(t, string(response.Body), "requires cluster version 3")
+	}
+	for _, node := range cluster.Nodes[1:] {
+		upgradeNode(node)
+	}
+	for _, node := range cluster.Nodes {
+		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/namespaces/team", nil, nil) })
+	}
+
+	var sandbox api.Repository
+	d.node.WithToken(manager.Token).Call(http.MethodPost, path+"/forks", api.ForkRequest{Name: "team/new", Access: api.AccessPush, ReadRepos: []string{"team/old"}, MaxBytes: 1000}, &sandbox)
+	for _, name := range []string{"team/new", "team/old"} {
+		d.recordResponse(http.StatusOK, request{method: http.MethodGet, path: "/v1/repos/" + name, token: sandbox.Token})
+	}
+	tip := d.pushCommit(base, smallPushBytes)
+	d.node.DeleteRepository(base.Name)
+	d.waitWithCheckpoints(func() error {
+		if len(d.listDatabaseSizes(base)) < 3 {
+			return errors.New("the deleted repository has no database yet")
+		}
+		return nil
+	})
+	emptyNode(cluster, cluster.Nodes[1])
+	cluster.KillAll()
+	cluster.StartAll()
+	d.node.Call(http.MethodPost, path+"/restore", nil, nil)
+	d.verify(cluster.Nodes...)
+
+	watcher, err := client.New(client.Config{URLs: []string{d.node.URL}, Token: manager.Token})
+	require.NoError(t, err)
+	defer watcher.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	for _, feed := range []iter.Seq2[api.RefEvent, error]{watcher.WatchNamespace(ctx, "team", api.FirstEventCursor), watcher.WatchRefs(ctx, base.Name, api.FirstEventCursor)} {
+		for event, err := range feed {
+			require.NoError(t, err)
+			if string(event.Updates[0].New) == tip {
+				require.Equal(t, api.AdminTokenID, event.Updates[0].TokenID)
+				break
+			}
+			require.Empty(t, event.Updates[0].TokenID)
+		}
+	}
+	d.node.Call(http.MethodDelete, "/v1/tokens/"+manager.ID, nil, nil)
+	require.Equal(t, http.StatusUnauthorized, d.node.WithToken(sandbox.Token).Send(http.MethodGet, "/v1/repos/team/new", nil).StatusCode)
+}
