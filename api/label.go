@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"strings"
@@ -14,6 +15,27 @@ const (
 )
 
 var labelKeyPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._/-]{0,62}$`)
+
+// Labels holds all labels of a repository in a request.
+type Labels map[string]string
+
+// UnmarshalJSON refuses a null value, which encoding/json would store as an empty string. Its sender
+// expects a merge patch, and would lose the other labels.
+func (l *Labels) UnmarshalJSON(data []byte) error {
+	var values map[string]any
+	if err := json.Unmarshal(data, &values); err != nil || values == nil {
+		return err
+	}
+	*l = make(Labels, len(values))
+	for key, value := range values {
+		text, isString := value.(string)
+		if !isString {
+			return fmt.Errorf("the value of label %.80q is not a string; the field labels replaces all labels, so omit a key to remove it", key)
+		}
+		(*l)[key] = text
+	}
+	return nil
+}
 
 // ValidateLabel returns an error unless key and value form a valid repository label.
 func ValidateLabel(key, value string) error {

@@ -50,13 +50,13 @@ type RepositoryList struct {
 
 // CreateRequest creates an empty repository.
 type CreateRequest struct {
-	Name          string            `json:"name"`
-	DefaultBranch string            `json:"default_branch,omitempty"`
-	TTLSeconds    int64             `json:"ttl_seconds,omitempty"`
-	ObjectFormat  string            `json:"object_format,omitempty"`
-	DenyForcePush bool              `json:"deny_force_push,omitempty"`
-	Labels        map[string]string `json:"labels,omitempty"`
-	MaxBytes      int64             `json:"max_bytes,omitempty"`
+	Name          string `json:"name"`
+	DefaultBranch string `json:"default_branch,omitempty"`
+	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`
+	ObjectFormat  string `json:"object_format,omitempty"`
+	DenyForcePush bool   `json:"deny_force_push,omitempty"`
+	Labels        Labels `json:"labels,omitempty"`
+	MaxBytes      int64  `json:"max_bytes,omitempty"`
 	// Access, ReadRepos and TokenLabel describe the returned token, like the fields of TokenRequest.
 	// Access defaults to AccessWrite.
 	Access     string   `json:"access,omitempty"`
@@ -67,15 +67,15 @@ type CreateRequest struct {
 // ForkRequest creates a fork. With Ref or Commit, the fork has one ref and only the
 // objects that are reachable from it. KeepTags then adds the parent's tags of commits in that history.
 type ForkRequest struct {
-	Name          string            `json:"name"`
-	TTLSeconds    int64             `json:"ttl_seconds,omitempty"`
-	Ref           string            `json:"ref,omitempty"`
-	Commit        string            `json:"commit,omitempty"`
-	KeepTags      bool              `json:"keep_tags,omitempty"`
-	ReadOnly      bool              `json:"read_only,omitempty"`
-	DenyForcePush bool              `json:"deny_force_push,omitempty"`
-	Labels        map[string]string `json:"labels,omitempty"`
-	MaxBytes      int64             `json:"max_bytes,omitempty"`
+	Name          string `json:"name"`
+	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`
+	Ref           string `json:"ref,omitempty"`
+	Commit        string `json:"commit,omitempty"`
+	KeepTags      bool   `json:"keep_tags,omitempty"`
+	ReadOnly      bool   `json:"read_only,omitempty"`
+	DenyForcePush bool   `json:"deny_force_push,omitempty"`
+	Labels        Labels `json:"labels,omitempty"`
+	MaxBytes      int64  `json:"max_bytes,omitempty"`
 	// Access, ReadRepos and TokenLabel are those of CreateRequest.
 	Access     string   `json:"access,omitempty"`
 	ReadRepos  []string `json:"read_repos,omitempty"`
@@ -92,7 +92,7 @@ type UpdateRequest struct {
 	// MaxBytes 0 selects the cluster's default.
 	MaxBytes *int64 `json:"max_bytes,omitempty"`
 	// Labels replaces all labels. An empty map removes them.
-	Labels map[string]string `json:"labels,omitzero"`
+	Labels Labels `json:"labels,omitzero"`
 }
 
 // RestoreRequest restores a deleted or expired repository.

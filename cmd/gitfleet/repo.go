@@ -149,7 +149,7 @@ func newRepoUpdateCommand() *cobra.Command {
 			ReadOnly:      selectIfChanged(command, "read-only", &readOnly),
 			DenyForcePush: selectIfChanged(command, "deny-force-push", &denyForcePush),
 			MaxBytes:      selectIfChanged(command, "max-bytes", &maxBytes),
-			Labels:        labels,
+			Labels:        api.Labels(labels),
 		}))
 	})
 	flags := command.Flags()

@@ -135,7 +135,7 @@ func TestListingFiltersByLabels(t *testing.T) {
 	require.Equal(t, []string{"team/00"}, listNames("seed=0"))
 	require.Len(t, runJSON[[]api.Repository](cli, "repo", "list", "--label=state=done"), 1)
 	f.requireStatus(400, f.AdminToken, "GET", "/v1/repos?label=state", nil)
-	for _, labels := range []any{map[string]string{"a=b": "c"}, map[string]string{"a": "b\x00"}, map[string]int{"seed": 1}, []string{"a=b"}} {
+	for _, labels := range []any{map[string]string{"a=b": "c"}, map[string]string{"a": "b\x00"}, map[string]int{"seed": 1}, map[string]any{"seed": nil}, []string{"a=b"}} {
 		f.requireStatus(400, f.AdminToken, "PATCH", "/v1/repos/team/00", map[string]any{"labels": labels})
 	}
 }

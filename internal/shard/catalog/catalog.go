@@ -21,6 +21,7 @@ var ErrStale = status.Errorf(status.Unavailable, "the repository changed while t
 type Catalog struct {
 	overlay
 	attempts *attemptLog
+	outbox   outboxTail
 	// effects locates, per repository, the committed effects after the last checkpoint.
 	effects map[model.RepoID]LoggedEffects
 	// needsCheckpoint is set while the uncapturedCost of a repository is at least maxReplayCost.
@@ -77,6 +78,7 @@ func New(store Store, applied uint64, observer Observer) *Catalog {
 		overlay:  newOverlay(store, applied),
 		effects:  map[model.RepoID]LoggedEffects{},
 		unpinned: map[model.RepoID]uint64{},
+		outbox:   outboxTail{startIndex: applied},
 		observer: observer,
 	}
 	if c.attempts = getRow[attemptLog](&c.overlay, attemptLogKey); c.attempts == nil {

@@ -44,6 +44,7 @@ func (c *Catalog) NeedsCheckpoint() bool { return c.needsCheckpoint }
 
 // BeginCheckpoint captures the state at the applied index. It supersedes an unfinished checkpoint.
 func (c *Catalog) BeginCheckpoint() *Checkpoint {
+	c.moveOutboxToRows()
 	checkpoint := &Checkpoint{Released: c.released, rows: c.captureRows(), attempts: *c.attempts}
 	c.needsCheckpoint = false
 	for id, logged := range c.effects {

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"sync"
@@ -20,41 +21,58 @@ const outboxPageSize = 1024
 // outbox is the progress of one leader, in one term, in forwarding its shard's events to their feeds.
 // The next leader starts again at the oldest event that was not trimmed; a feed ignores repetitions.
 type outbox struct {
-	leader      leader
-	queuedIndex uint64
-	trimmedAt   time.Time
+	leader    leader
+	trimmedAt time.Time
 
 	mutex            sync.Mutex
+	queuedIndex      uint64
 	deliveredIndexes []uint64
 }
 
+// runOutbox queues what earlier leaders have left, and trims the outbox.
 func (s *shard) runOutbox() {
-	var current *outbox
 	s.runLeaderLoop("outbox", s.observer.outboxSignal, func(l leader) (time.Duration, error) {
+		current := s.outbox.Load()
 		if current == nil || current.leader.term != l.term {
 			current = &outbox{leader: l, trimmedAt: time.Now()}
+			s.outbox.Store(current)
 		}
-		return current.runRound()
+		queuedCount, queueErr := current.queueEvents()
+		trimmedCount, trimErr := current.trimDelivered()
+		if max(queuedCount, trimmedCount) == outboxPageSize {
+			return 0, trimErr
+		}
+		return maintenanceInterval, errors.Join(queueErr, trimErr)
 	})
 }
 
-func (o *outbox) runRound() (time.Duration, error) {
+// forwardNewEvents follows the proposal of a push. It usually wakes no goroutine, which would cost more than the rest of the feed.
+func (l leader) forwardNewEvents() {
+	if current := l.shard.outbox.Load(); current != nil && current.leader.term == l.term {
+		queuedCount, err := current.queueEvents()
+		if err == nil && queuedCount < outboxPageSize {
+			return
+		}
+	}
+	l.shard.observer.outboxSignal.Notify()
+}
+
+// queueEvents gives the forwarder the next page of the outbox.
+func (o *outbox) queueEvents() (queuedCount int, err error) {
 	service := o.leader.service
 	shardCount := service.config.Directory.GetShardCount()
-	events, err := replica.QueryCatalog(o.leader.replica, func(c *catalog.Catalog) []*catalog.OutboxEvent { return c.ListOutbox(o.queuedIndex, outboxPageSize) })
-	if err != nil || shardCount == 0 {
-		return retryInterval, err
+	if shardCount == 0 {
+		return 0, errors.New("the node has no placement map yet")
 	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	events, err := replica.QueryCatalog(o.leader.replica, func(c *catalog.Catalog) []*catalog.OutboxEvent { return c.ListOutbox(o.queuedIndex, outboxPageSize) })
 	for _, event := range events {
 		namespace, _, _ := strings.Cut(event.Event.Name, "/")
 		o.queuedIndex = event.Origin.Index
 		service.forwarder.addEvent(model.FindFeedShard(namespace, shardCount), queuedEvent{outbox: o, index: o.queuedIndex})
 	}
-	trimmedCount, err := o.trimDelivered()
-	if max(len(events), trimmedCount) == outboxPageSize {
-		return 0, err
-	}
-	return maintenanceInterval, err
+	return len(events), err
 }
 
 // trimDelivered waits for a full page or for maintenanceInterval, so that its entry is shared by many pushes.
@@ -94,6 +112,9 @@ func (e queuedEvent) markDelivered() {
 	e.outbox.mutex.Lock()
 	defer e.outbox.mutex.Unlock()
 	e.outbox.deliveredIndexes = append(e.outbox.deliveredIndexes, e.index)
+	if len(e.outbox.deliveredIndexes) == outboxPageSize {
+		e.outbox.leader.shard.observer.outboxSignal.Notify()
+	}
 }
 
 // forwarder sends the events of all shards that a node leads, with one call at a time to each feed shard.

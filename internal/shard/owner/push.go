@@ -213,7 +213,7 @@ func (l leader) commitEffect(command *catalog.Command, batch []*queuedWrite, pre
 	start := time.Now()
 	outcome, err := l.propose(command)
 	timeline.RecordStage(l.ctx, "replicate", start)
-	l.shard.observer.outboxSignal.Notify()
+	l.forwardNewEvents()
 	if err != nil {
 		return 0, err
 	}

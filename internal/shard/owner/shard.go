@@ -27,6 +27,7 @@ type shard struct {
 	clock       quorumClock
 	writes      writeQueues
 	pins        pinBatcher
+	outbox      atomic.Pointer[outbox]
 	unpinSlots  *semaphore.Weighted
 	compactions singleflight.Group
 	// activeForks and activeStages hold what requests on this node are still working on.
