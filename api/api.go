@@ -44,6 +44,10 @@ type Error struct {
 	Message string `json:"message"`
 	// Retryable is set if the request was not applied and may succeed when repeated.
 	Retryable bool `json:"retryable"`
+	// CurrentTip is the value of the ref that a commit, merge or ref change could not update, if that exists.
+	CurrentTip string `json:"current_tip,omitempty"`
+	// Paths lists up to 100 conflicting paths of a merge_conflict.
+	Paths []string `json:"paths,omitempty"`
 }
 
 const nameRule = "1 to 100 letters, digits, '.', '_' or '-', starting with a letter or digit"

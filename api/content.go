@@ -1,6 +1,11 @@
 package api
 
-import "time"
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
 
 // Ref is a named object id. Peeled is the target of an annotated tag.
 type Ref struct {
@@ -26,6 +31,28 @@ type Signature struct {
 	Time  time.Time `json:"time,omitzero"`
 }
 
+// FormatHeader returns the signature as Git stores it. A zero Time is the current time.
+func (s Signature) FormatHeader() string {
+	timestamp := s.Time
+	if timestamp.IsZero() {
+		timestamp = time.Now().UTC()
+	}
+	return fmt.Sprintf("%s <%s> %d %s", strings.TrimSpace(s.Name), s.Email, timestamp.Unix(), timestamp.Format("-0700"))
+}
+
+// ValidateCommitMetadata returns an error unless a commit can have message and author.
+func ValidateCommitMetadata(message string, author Signature) error {
+	switch {
+	case strings.TrimSpace(message) == "" || strings.Contains(message, "\x00"):
+		return errors.New("message is required and must not contain NUL")
+	case strings.TrimSpace(author.Name) == "" || author.Email == "" || strings.ContainsAny(author.Name+author.Email, "<>\n\x00"):
+		return errors.New("author.name and author.email are required and must not contain '<', '>', a newline or NUL")
+	case !author.Time.IsZero() && author.Time.Unix() < 0:
+		return fmt.Errorf("author.time %s is before 1970", author.Time.Format(time.RFC3339))
+	}
+	return nil
+}
+
 // Commit is a parsed commit.
 type Commit struct {
 	ID        string    `json:"id"`
@@ -43,6 +70,7 @@ type CommitList struct {
 }
 
 // TreeEntry is an entry of a directory. Type is "blob", "tree" or "commit" (a submodule).
+// In a recursive listing, Name is the path from the listed directory.
 type TreeEntry struct {
 	Name string `json:"name"`
 	// NameBase64 encodes the exact name. It is set only if that is not UTF-8.
@@ -71,12 +99,20 @@ type ChangedFile struct {
 	OldID      string `json:"old_id,omitempty"`
 	NewMode    string `json:"new_mode,omitempty"`
 	NewID      string `json:"new_id,omitempty"`
+	// Additions and Deletions count lines. They are nil for a binary or very large file.
+	Additions *int `json:"additions,omitempty"`
+	Deletions *int `json:"deletions,omitempty"`
+	// A rename is a deleted file with RenamedTo and an added one with RenamedFrom, which has the line counts.
+	RenamedFrom string `json:"renamed_from,omitempty"`
+	RenamedTo   string `json:"renamed_to,omitempty"`
 }
 
 // Comparison is one page of the files that differ between the commits Base and Head, in path order.
 type Comparison struct {
-	Base       string        `json:"base"`
-	Head       string        `json:"head"`
+	Base string `json:"base"`
+	Head string `json:"head"`
+	// MergeBase is a best common ancestor of Base and Head, if they are commits and have one.
+	MergeBase  NullString    `json:"merge_base"`
 	Files      []ChangedFile `json:"files"`
 	NextCursor NullString    `json:"next_cursor"`
 }
@@ -104,8 +140,36 @@ type CommitRequest struct {
 	// CreateBranch starts Branch, which must not exist, from ExpectedParent.
 	CreateBranch bool `json:"create_branch,omitempty"`
 	// Orphan starts Branch, which must not exist, with a commit that has no parent.
-	Orphan  bool         `json:"orphan,omitempty"`
+	Orphan bool `json:"orphan,omitempty"`
+	// Land applies the changes to the current tip of Branch, unless one of their paths differs from
+	// ExpectedParent there. ExpectedParent then defaults to the tip.
+	Land    bool         `json:"land,omitempty"`
 	Message string       `json:"message"`
 	Author  Signature    `json:"author"`
 	Changes []FileChange `json:"changes"`
+}
+
+// RefRequest points a ref at Target, a revision, if the ref is at ExpectedID.
+type RefRequest struct {
+	Target string `json:"target"`
+	// ExpectedID is a full object id. If it is empty, the ref must not exist.
+	ExpectedID string `json:"expected_id,omitempty"`
+}
+
+// SearchMatch is a line that matches a search. Line counts from 1.
+type SearchMatch struct {
+	Path string `json:"path"`
+	// PathBase64 encodes the exact path. It is set only if that is not UTF-8.
+	PathBase64 string `json:"path_base64,omitempty"`
+	Line       int    `json:"line"`
+	// Text is the line without its end, or at most 500 bytes of it around the match.
+	Text string `json:"text"`
+}
+
+// SearchResult is one page of the matches in the commit ID, by path and line. A page may be short or
+// empty and still have a NextCursor.
+type SearchResult struct {
+	ID         string        `json:"id"`
+	Matches    []SearchMatch `json:"matches"`
+	NextCursor NullString    `json:"next_cursor"`
 }

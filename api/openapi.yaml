@@ -91,6 +91,17 @@ paths:
     parameters:
       - { $ref: "#/components/parameters/Namespace" }
       - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: listForks
+      summary: List the direct forks that the token may list
+      parameters:
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page, which may be short although another follows.
+          content: { application/json: { schema: { $ref: "#/components/schemas/RepositoryList" } } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: forkRepository
       summary: Fork a repository
@@ -131,6 +142,54 @@ paths:
         "200":
           description: One page.
           content: { application/json: { schema: { $ref: "#/components/schemas/RefList" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/refs/{ref}:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+      - { name: ref, in: path, required: true, description: "A ref name such as heads/main or refs/tags/v1.", schema: { type: string } }
+    put:
+      operationId: setRef
+      summary: Create or move a ref
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/RefRequest" } } }
+      responses:
+        "200":
+          description: The moved ref.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ref" } } }
+        "201":
+          description: The created ref.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ref" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteRef
+      summary: Delete a ref
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+        - { name: expected_id, in: query, required: true, description: "The full id that the ref must have.", schema: { type: string } }
+      responses:
+        "204":
+          description: The ref is deleted.
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/merges:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    post:
+      operationId: createMerge
+      summary: Bring a commit of this or another repository onto a branch
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/MergeRequest" } } }
+      responses:
+        "201":
+          description: The tip of the branch, which is durable.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Merge" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/commits:
     parameters:
@@ -183,6 +242,7 @@ paths:
       operationId: getTree
       summary: List a directory
       parameters:
+        - { name: recursive, in: query, description: "List the files at any depth, named by their paths from the directory.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/Revision" }
         - { $ref: "#/components/parameters/Path" }
         - { $ref: "#/components/parameters/Cursor" }
@@ -215,7 +275,7 @@ paths:
       operationId: compareCommits
       summary: List the files that differ between two commits
       parameters:
-        - { name: base, in: query, required: true, description: "The old revision.", schema: { type: string } }
+        - { name: base, in: query, description: "The old revision. By default, the fork point.", schema: { type: string } }
         - { name: head, in: query, description: "The new revision. By default, the default branch.", schema: { type: string } }
         - { $ref: "#/components/parameters/Cursor" }
         - { $ref: "#/components/parameters/Limit" }
@@ -223,6 +283,41 @@ paths:
         "200":
           description: One page.
           content: { application/json: { schema: { $ref: "#/components/schemas/Comparison" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/diff:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: getDiff
+      summary: Get the patch between two commits
+      parameters:
+        - { name: base, in: query, description: "The old revision. By default, the fork point.", schema: { type: string } }
+        - { name: head, in: query, description: "The new revision. By default, the default branch.", schema: { type: string } }
+      responses:
+        "200":
+          description: A streamed patch for git apply, with renames and binary files.
+          content: { text/plain: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/search:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    get:
+      operationId: searchText
+      summary: List the matching lines of the text files of a commit
+      parameters:
+        - { name: q, in: query, required: true, description: "The text to find.", schema: { type: string } }
+        - { name: regex, in: query, description: "Read q as an RE2 regular expression.", schema: { type: boolean } }
+        - { name: ignore_case, in: query, description: "Match letters of either case.", schema: { type: boolean } }
+        - { $ref: "#/components/parameters/Revision" }
+        - { $ref: "#/components/parameters/Path" }
+        - { $ref: "#/components/parameters/Cursor" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One page, which may be short although another follows.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SearchResult" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/archive:
     parameters:
@@ -465,9 +560,11 @@ components:
       additionalProperties: false
       required: [code, message, retryable]
       properties:
-        code: { type: string, enum: [invalid, unauthenticated, forbidden, not_found, method_not_allowed, name_exists, conflict, limit_exceeded, overloaded, internal, unavailable, outcome_unknown] }
+        code: { type: string, enum: [invalid, unauthenticated, forbidden, not_found, method_not_allowed, name_exists, conflict, merge_conflict, limit_exceeded, overloaded, internal, unavailable, outcome_unknown] }
         message: { type: string }
         retryable: { type: boolean }
+        current_tip: { $ref: "#/components/schemas/ObjectID" }
+        paths: { type: array, items: { type: string }, description: "Up to 100 paths of a merge_conflict." }
     Repository:
       type: object
       additionalProperties: false
@@ -677,6 +774,10 @@ components:
         old_id: { $ref: "#/components/schemas/ObjectID" }
         new_mode: { type: string }
         new_id: { $ref: "#/components/schemas/ObjectID" }
+        additions: { type: integer, description: "Absent for a binary or very large file, like deletions." }
+        deletions: { type: integer }
+        renamed_from: { type: string, description: "The old path of an added file, against which its lines are counted." }
+        renamed_to: { type: string, description: "The new path of a deleted file." }
     Comparison:
       type: object
       additionalProperties: false
@@ -684,6 +785,7 @@ components:
       properties:
         base: { $ref: "#/components/schemas/ObjectID" }
         head: { $ref: "#/components/schemas/ObjectID" }
+        merge_base: { type: string, nullable: true }
         files: { type: array, items: { $ref: "#/components/schemas/ChangedFile" } }
         next_cursor: { type: string, nullable: true }
     FileChange:
@@ -704,10 +806,54 @@ components:
         branch: { type: string, description: "By default, the default branch." }
         expected_parent: { type: string, description: "A full commit id. Without it, the branch must not exist, and the repository must have no ref unless orphan is set." }
         create_branch: { type: boolean, description: "Start a new branch from expected_parent." }
+        land: { type: boolean, description: "Apply the changes to the current tip, unless one of their paths has changed since expected_parent." }
         orphan: { type: boolean, description: "Start a new branch with a commit that has no parent." }
         message: { type: string }
         author: { $ref: "#/components/schemas/Signature" }
         changes: { type: array, items: { $ref: "#/components/schemas/FileChange" } }
+    MergeRequest:
+      type: object
+      additionalProperties: false
+      required: [source_ref, strategy]
+      properties:
+        source_repo: { type: string, description: "A repository that the token may read. By default, this one." }
+        source_ref: { type: string, description: "A branch, tag, full ref name or commit id of source_repo." }
+        branch: { type: string, description: "By default, the default branch." }
+        strategy: { type: string, enum: [fast_forward, merge, squash, rebase] }
+        expected_tip: { $ref: "#/components/schemas/ObjectID" }
+        message: { type: string, description: "For merge and squash, like author." }
+        author: { $ref: "#/components/schemas/Signature" }
+    Merge:
+      type: object
+      additionalProperties: false
+      required: [id, previous_id]
+      properties:
+        id: { $ref: "#/components/schemas/ObjectID" }
+        previous_id: { type: string, nullable: true, description: "Equal to id if there was nothing to merge." }
+    RefRequest:
+      type: object
+      additionalProperties: false
+      required: [target]
+      properties:
+        target: { type: string, description: "A branch, tag, full ref name or object id." }
+        expected_id: { type: string, description: "The full id that the ref must have. Without it, the ref must not exist." }
+    SearchMatch:
+      type: object
+      additionalProperties: false
+      required: [path, line, text]
+      properties:
+        path: { type: string }
+        path_base64: { type: string, format: byte, description: "The exact path, present only if it is not UTF-8." }
+        line: { type: integer, minimum: 1 }
+        text: { type: string, description: "The line, or 500 bytes of it around the match." }
+    SearchResult:
+      type: object
+      additionalProperties: false
+      required: [id, matches, next_cursor]
+      properties:
+        id: { $ref: "#/components/schemas/ObjectID" }
+        matches: { type: array, items: { $ref: "#/components/schemas/SearchMatch" } }
+        next_cursor: { type: string, nullable: true }
     RefUpdate:
       type: object
       additionalProperties: false

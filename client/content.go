@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"iter"
+	"net/url"
+	"strconv"
 
 	"gitfleet/api"
 )
@@ -30,18 +32,27 @@ func (c *Client) GetCommit(ctx context.Context, name, revision string) (*api.Com
 }
 
 // CreateCommit commits file changes to a branch. It fails with CodeConflict if the branch is
-// not at input.ExpectedParent.
+// not at input.ExpectedParent or, with input.Land, with CodeMergeConflict if one of the paths has changed.
 func (c *Client) CreateCommit(ctx context.Context, name string, input api.CommitRequest) (*api.Commit, error) {
 	return createJSON[api.Commit](ctx, c, buildRepositoryPath(name)+"/commits", input)
 }
 
 // ListTree yields the entries of the directory at path. The empty path is the root.
 func (c *Client) ListTree(ctx context.Context, name, revision, path string) iter.Seq2[api.TreeEntry, error] {
-	return iteratePages(ctx, c, buildRepositoryPath(name)+"/tree", buildQuery("ref", revision, "path", path),
+	return c.listEntries(ctx, name, buildQuery("ref", revision, "path", path))
+}
+
+// ListFiles yields the files at any depth below the directory at path. Their names are paths from that directory.
+func (c *Client) ListFiles(ctx context.Context, name, revision, path string) iter.Seq2[api.TreeEntry, error] {
+	return c.listEntries(ctx, name, buildQuery("ref", revision, "path", path, "recursive", "true"))
+}
+
+func (c *Client) listEntries(ctx context.Context, name string, query url.Values) iter.Seq2[api.TreeEntry, error] {
+	return iteratePages(ctx, c, buildRepositoryPath(name)+"/tree", query,
 		func(page *api.Tree) ([]api.TreeEntry, api.NullString) { return page.Entries, page.NextCursor })
 }
 
-// ListChangedFiles yields the files that differ between two revisions, in path order.
+// ListChangedFiles yields the files that differ between two revisions, in path order. The empty base is the fork point.
 func (c *Client) ListChangedFiles(ctx context.Context, name, base, head string) iter.Seq2[api.ChangedFile, error] {
 	return iteratePages(ctx, c, buildRepositoryPath(name)+"/compare", buildQuery("base", base, "head", head),
 		func(page *api.Comparison) ([]api.ChangedFile, api.NullString) { return page.Files, page.NextCursor })
@@ -59,4 +70,24 @@ func (c *Client) OpenArchive(ctx context.Context, name, revision, path string) (
 		return nil, err
 	}
 	return verifyArchive(body), nil
+}
+
+// OpenDiff streams the patch from base to head. The empty base is the fork point. The caller closes it.
+func (c *Client) OpenDiff(ctx context.Context, name, base, head string) (io.ReadCloser, error) {
+	return c.openStream(ctx, buildRepositoryPath(name)+"/diff", buildQuery("base", base, "head", head), "text/plain")
+}
+
+// SearchQuery selects the lines that contain Text, in the text files of Revision at or below Path.
+type SearchQuery struct {
+	Text, Revision, Path string
+	// IsRegexp reads Text as a regular expression in the syntax of package regexp.
+	IsRegexp, IgnoresCase bool
+}
+
+// SearchText yields the matches of search by path and line.
+func (c *Client) SearchText(ctx context.Context, name string, search SearchQuery) iter.Seq2[api.SearchMatch, error] {
+	query := buildQuery("q", search.Text, "ref", search.Revision, "path", search.Path,
+		"regex", strconv.FormatBool(search.IsRegexp), "ignore_case", strconv.FormatBool(search.IgnoresCase))
+	return iteratePages(ctx, c, buildRepositoryPath(name)+"/search", query,
+		func(page *api.SearchResult) ([]api.SearchMatch, api.NullString) { return page.Matches, page.NextCursor })
 }

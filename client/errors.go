@@ -20,6 +20,8 @@ const (
 	CodeNotFound   = "not_found"
 	CodeNameExists = "name_exists"
 	CodeConflict   = "conflict"
+	// CodeMergeConflict means that commits cannot be combined with a branch.
+	CodeMergeConflict = "merge_conflict"
 	// CodeOutcomeUnknown means that a mutation may or may not have been applied.
 	CodeOutcomeUnknown = "outcome_unknown"
 )
@@ -31,6 +33,9 @@ type Error struct {
 	Code, Message string
 	// Retryable is set if nothing was applied and the call may succeed later.
 	Retryable bool
+	// CurrentTip and Paths are those of api.Error.
+	CurrentTip string
+	Paths      []string
 	// StatusCode is 0 if no HTTP status carried the error.
 	StatusCode int
 	RequestID  string
@@ -56,7 +61,7 @@ func GetCode(err error) string {
 }
 
 func newError(body api.Error) *Error {
-	return &Error{Code: body.Code, Message: body.Message, Retryable: body.Retryable}
+	return &Error{Code: body.Code, Message: body.Message, Retryable: body.Retryable, CurrentTip: body.CurrentTip, Paths: body.Paths}
 }
 
 // checkResponse returns nil if response is a node's success, with one of r.mediaTypes or, if that

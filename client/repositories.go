@@ -97,3 +97,9 @@ func (c *Client) ListAvailableRepositories(ctx context.Context, namespace string
 		}
 	}
 }
+
+// ListForks yields the direct forks of a repository that the token may list, in no particular order.
+func (c *Client) ListForks(ctx context.Context, name string) iter.Seq2[api.Repository, error] {
+	return iteratePages(ctx, c, buildRepositoryPath(name)+"/forks", buildQuery(),
+		func(page *api.RepositoryList) ([]api.Repository, api.NullString) { return page.Repos, page.NextCursor })
+}

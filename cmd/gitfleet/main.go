@@ -28,7 +28,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newWorkerCommand())
 	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand())
-	root.AddCommand(newRepoCommand(), newTokenCommand(), newCredentialCommand())
+	root.AddCommand(newRepoCommand(), newRefCommand(), newTokenCommand(), newCredentialCommand())
 	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())
 	return root
 }

@@ -23,9 +23,10 @@ const (
 )
 
 func newRepoCommand() *cobra.Command {
-	return newGroupCommand("repo", "Create, fork, list, show, update, delete, restore and import repositories",
+	return newGroupCommand("repo", "Manage, import, merge and read repositories",
 		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
-		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoUsageCommand(), newRepoImportCommand())
+		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoUsageCommand(), newRepoImportCommand(),
+		newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoFilesCommand(), newRepoSearchCommand())
 }
 
 func newRepoCreateCommand() *cobra.Command {
@@ -90,12 +91,7 @@ func newRepoListCommand() *cobra.Command {
 				repositories = append(repositories, repository)
 			}
 		}
-		return errors.Join(incompleteError, s.printResult(repositories, func(table io.Writer) {
-			fmt.Fprintln(table, "NAME\tPARENT\tSIZE\tLAST PUSH\tEXPIRES")
-			for _, r := range repositories {
-				fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", r.Name, cmp.Or(r.Parent, "-"), humanize.IBytes(uint64(r.SizeBytes)), formatTime(r.LastPushAt), formatTime(r.ExpiresAt))
-			}
-		}))
+		return errors.Join(incompleteError, s.printRepositories(repositories))
 	})
 	command.Flags().StringArrayVar(&labels, "label", nil, "list only the repositories with this `KEY=VALUE`; can be repeated")
 	command.Flags().BoolVar(&allowsIncomplete, "allow-incomplete", false,
@@ -190,6 +186,15 @@ func (s *session) printRepository(r *api.Repository, err error) error {
 		if r.Token != "" {
 			fmt.Fprintf(table, "token\t%s\ntoken expires\t%s\n", r.Token, formatTime(r.TokenExpiresAt))
 			fmt.Fprintf(table, "\ngit clone %s\n", r.GetAuthenticatedRemote())
+		}
+	})
+}
+
+func (s *session) printRepositories(repositories []api.Repository) error {
+	return s.printResult(repositories, func(table io.Writer) {
+		fmt.Fprintln(table, "NAME\tPARENT\tSIZE\tLAST PUSH\tEXPIRES")
+		for _, r := range repositories {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", r.Name, cmp.Or(r.Parent, "-"), humanize.IBytes(uint64(r.SizeBytes)), formatTime(r.LastPushAt), formatTime(r.ExpiresAt))
 		}
 	})
 }

@@ -24,12 +24,12 @@ func (s *Server) createCommit(c *call) error {
 	if err := c.decodeBody(&input, MaxCommitBodyBytes); err != nil {
 		return err
 	}
-	record, err := s.backend.Get(c.ctx, c.getTarget())
 	var commit api.Commit
-	if err == nil {
-		commit, err = s.commitOnce(c, record, &input)
+	var err error
+	if input.Land {
+		commit, err = s.landCommit(c, &input)
 	} else {
-		commit, err = findResultAfterDeletion[api.Commit](s, c, c.subject, err)
+		commit, err = pushOnce(s, c, decodeIdempotencyRecord[api.Commit], func(record *model.Repository) (api.Commit, error) { return s.pushCommit(c, record, &input) })
 	}
 	if err != nil {
 		return err
@@ -37,82 +37,114 @@ func (s *Server) createCommit(c *call) error {
 	return c.sendJSON(http.StatusCreated, commit)
 }
 
-// commitOnce returns the commit that is recorded under the call's key, or pushes a new one.
-func (s *Server) commitOnce(c *call, record *model.Repository, input *api.CommitRequest) (api.Commit, error) {
-	first, found, err := findIdempotencyRecord[api.Commit](s, c, c.subject)
-	if found || err != nil {
-		return first, err
-	}
-	commit, pushErr := s.pushCommit(c, record, input)
-	// A concurrent request with the same key may have been applied instead of this one.
-	first, found, err = findIdempotencyRecord[api.Commit](s, c, c.subject)
-	switch {
-	case found:
-		return first, nil
-	case err != nil:
-		return commit, status.Errorf(status.OutcomeUnknown, "read the result of the commit: %v", err)
-	}
-	return commit, pushErr
-}
-
-func (s *Server) pushCommit(c *call, record *model.Repository, input *api.CommitRequest) (commit api.Commit, err error) {
-	update, err := newBranchUpdate(&record.State, input)
-	if err != nil {
-		return commit, err
-	}
+// newPushRequest starts a push that only the repository of record may apply.
+func (c *call) newPushRequest(record *model.Repository) *shardapi.PushRequest {
 	request := &shardapi.PushRequest{Target: c.getTarget(), Idempotency: c.getIdempotency()}
 	request.Target.ID = record.State.ID
-	// The usual cause of a second root commit is a mistyped branch.
-	request.RequiresNoRefs = input.ExpectedParent == "" && !input.Orphan
-	if commit, request.Pack, err = s.buildCommit(c, request.Target, input); err != nil {
-		return commit, err
-	}
-	if update.New, err = record.State.Format.ParseID([]byte(commit.ID)); err != nil {
-		return commit, err
-	}
-	if request.IdempotencyRecord, err = encodeIdempotencyRecord(commit); err != nil {
-		return commit, err
-	}
-	request.Updates = []model.RefUpdate{update}
-	result, err := s.git.PushBuffer(c.ctx, request)
+	return request
+}
+
+func (s *Server) pushCommit(c *call, record *model.Repository, input *api.CommitRequest) (api.Commit, error) {
+	update, err := newBranchUpdate(&record.State, input)
 	if err != nil {
-		return commit, err
+		return api.Commit{}, err
 	}
-	return commit, convertPushResult(update, result)
+	request := c.newPushRequest(record)
+	// The usual cause of a second root commit is a mistyped branch.
+	request.Updates, request.RequiresNoRefs = []model.RefUpdate{update}, input.ExpectedParent == "" && !input.Orphan
+	commit, result, err := s.buildAndPush(c, record, request, input)
+	switch {
+	case err != nil:
+		return commit, err
+	case cmp.Or(result.Rejections...) != protocol.StaleReason:
+		return commit, convertPushResult(update, result)
+	case update.Old.IsZero():
+		return commit, s.newLostRaceError(c, request.Target, update.Name, "already exists: set expected_parent to its commit id, without create_branch or orphan")
+	}
+	return commit, s.newLostRaceError(c, request.Target, update.Name, fmt.Sprintf("is not at expected_parent %s; a new branch needs create_branch", update.Old))
+}
+
+// landCommit returns the commit as it has landed.
+func (s *Server) landCommit(c *call, input *api.CommitRequest) (api.Commit, error) {
+	if input.CreateBranch || input.Orphan {
+		return api.Commit{}, status.Errorf(status.Invalid, "land needs an existing branch, so it excludes create_branch and orphan")
+	}
+	landing, err := pushOnce(s, c, decodeLandingRecord, func(record *model.Repository) (model.Landing, error) { return s.pushLandingCommit(c, record, *input) })
+	if err != nil {
+		return api.Commit{}, err
+	}
+	if landing.New == landing.Old {
+		return api.Commit{}, &refError{error: status.Errorf(status.Conflict, "an identical commit has already landed"), currentTip: landing.Old.String()}
+	}
+	commit, err := readContent[api.Commit](s, c, c.getTarget(), "/commit?ref="+landing.New.String(), nil)
+	if err != nil {
+		return commit, status.Errorf(status.OutcomeUnknown, "the commit has landed as %s, but cannot be read: %v", landing.New, err)
+	}
+	return commit, nil
+}
+
+func (s *Server) pushLandingCommit(c *call, record *model.Repository, input api.CommitRequest) (model.Landing, error) {
+	update, err := newBranchUpdate(&record.State, &input)
+	if err := cmp.Or(err, s.checkClusterVersion3("land")); err != nil {
+		return model.Landing{}, err
+	}
+	request := c.newPushRequest(record)
+	request.Updates = []model.RefUpdate{{Name: protocol.LandingPrefix + update.Name}}
+	request.Landing = &model.LandingOptions{RequiresBranch: true, RequiresUnchangedPaths: true}
+	input.ExpectedParent = cmp.Or(input.ExpectedParent, update.Name)
+	_, result, err := s.buildAndPush(c, record, request, &input)
+	if err != nil {
+		return model.Landing{}, err
+	}
+	return convertLandingResult(strings.TrimPrefix(update.Name, protocol.BranchPrefix), result)
+}
+
+// buildAndPush completes the only update of request with the commit that input describes.
+func (s *Server) buildAndPush(c *call, record *model.Repository, request *shardapi.PushRequest, input *api.CommitRequest) (api.Commit, *model.PushResult, error) {
+	commit, pack, err := s.buildCommit(c, request.Target, input)
+	if err == nil {
+		request.Updates[0].New, err = record.State.Format.ParseID([]byte(commit.ID))
+	}
+	if err == nil {
+		request.IdempotencyRecord, err = encodeIdempotencyRecord(commit)
+	}
+	if err != nil {
+		return commit, nil, err
+	}
+	result, err := s.git.PushStream(c.ctx, request, int64(len(pack)), func(output io.Writer) error {
+		_, err := output.Write(pack)
+		return err
+	})
+	return commit, result, err
 }
 
 // newBranchUpdate returns the compare-and-swap that input asks for, without its new id.
 func newBranchUpdate(state *model.RepoState, input *api.CommitRequest) (model.RefUpdate, error) {
-	branch, err := parseBranch("branch", cmp.Or(input.Branch, state.DefaultBranch))
-	update := model.RefUpdate{Name: protocol.BranchPrefix + branch}
-	if err != nil || input.ExpectedParent == "" {
-		return update, err
-	}
-	if update.Old, err = state.Format.ParseID([]byte(input.ExpectedParent)); err != nil {
-		return update, status.Errorf(status.Invalid, "expected_parent: %v", err)
-	}
+	branch, branchErr := parseBranch("branch", cmp.Or(input.Branch, state.DefaultBranch))
+	parent, parentErr := parseOptionalID(state, "expected_parent", input.ExpectedParent)
 	if input.CreateBranch {
-		update.Old = object.ID{}
+		parent = object.ID{}
 	}
-	return update, nil
+	return model.RefUpdate{Name: protocol.BranchPrefix + branch, Old: parent}, cmp.Or(branchErr, parentErr)
+}
+
+// parseOptionalID returns the zero id if the text of field is empty.
+func parseOptionalID(state *model.RepoState, field, text string) (object.ID, error) {
+	if text == "" {
+		return object.ID{}, nil
+	}
+	id, err := state.Format.ParseID([]byte(text))
+	if err != nil {
+		return id, status.Errorf(status.Invalid, "%s: %v", field, err)
+	}
+	return id, nil
 }
 
 // buildCommit returns the commit that input describes and a pack of its new objects.
 func (s *Server) buildCommit(c *call, target shardapi.Target, input *api.CommitRequest) (commit api.Commit, pack []byte, err error) {
-	var body bytes.Buffer
-	encoder := json.NewEncoder(&body)
-	encoder.SetEscapeHTML(false) // Escaping would make a body up to six times as large.
-	if err := encoder.Encode(input); err != nil {
-		return commit, nil, markInvalid(err)
-	}
-	response, err := s.backend.RequestContent(c.ctx, target, "/build-commit", body.Bytes())
+	output, err := s.exchangeContent(c, target, "/build-commit", input)
 	if err != nil {
 		return commit, nil, err
-	}
-	defer response.Body.Close()
-	output, err := io.ReadAll(response.Body)
-	if err != nil {
-		return commit, nil, newInterruptedError(err)
 	}
 	description, pack, _ := bytes.Cut(output, []byte("\n"))
 	if err := json.Unmarshal(description, &commit); err != nil {
@@ -132,10 +164,7 @@ func convertPushResult(update model.RefUpdate, result *model.PushResult) error {
 	case reason == protocol.HasRefsReason:
 		return status.Errorf(status.Invalid, "branch %q does not exist: set expected_parent and create_branch to start it from a commit, or orphan to start an unrelated history",
 			strings.TrimPrefix(update.Name, protocol.BranchPrefix))
-	case reason != protocol.StaleReason:
+	default:
 		return status.Errorf(status.Conflict, "%s was not updated: %s", update.Name, reason)
-	case update.Old.IsZero():
-		return status.Errorf(status.Conflict, "%s already exists: set expected_parent to its commit id, without create_branch or orphan", update.Name)
 	}
-	return status.Errorf(status.Conflict, "%s is not at expected_parent %s; a new branch needs create_branch", update.Name, update.Old)
 }

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"mime"
 	"net/http"
 	"path"
 	"strconv"
 
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
@@ -72,4 +74,61 @@ func (s *Server) getArchive(c *call) error {
 		c.writer.Header().Set("Content-Disposition", disposition)
 		return "application/gzip"
 	})
+}
+
+// exchangeContent returns the whole response of a content handler. input is its JSON body, or nil.
+func (s *Server) exchangeContent(c *call, target shardapi.Target, requestURI string, input any) ([]byte, error) {
+	var body bytes.Buffer
+	if input != nil {
+		encoder := json.NewEncoder(&body)
+		encoder.SetEscapeHTML(false) // Escaping would make a body up to six times as large.
+		if err := encoder.Encode(input); err != nil {
+			return nil, markInvalid(err)
+		}
+	}
+	response, err := s.backend.RequestContent(c.ctx, target, requestURI, body.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	output, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, newInterruptedError(err)
+	}
+	return output, nil
+}
+
+// readContent is exchangeContent for a JSON response.
+func readContent[T any](s *Server, c *call, target shardapi.Target, requestURI string, input any) (result T, err error) {
+	output, err := s.exchangeContent(c, target, requestURI, input)
+	if err == nil {
+		err = json.Unmarshal(output, &result)
+	}
+	return result, err
+}
+
+// getTree refuses a parameter that an owner of cluster version 2 would ignore.
+func (s *Server) getTree(c *call) error {
+	if err := s.checkClusterVersion3("recursive"); err != nil && c.query.Has("recursive") {
+		return err
+	}
+	return s.relayJSON("/tree")(c)
+}
+
+func (s *Server) searchText(c *call) error {
+	if err := s.checkClusterVersion3("a search"); err != nil {
+		return err
+	}
+	return s.relayJSON("/search")(c)
+}
+
+func (s *Server) getDiff(c *call) error {
+	if err := s.checkClusterVersion3("a diff"); err != nil {
+		return err
+	}
+	response, err := s.openContent(c, "/diff")
+	if err != nil {
+		return err
+	}
+	return c.relayResponse(response.Body, func([]byte) string { return plainTextType })
 }

@@ -1,14 +1,18 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 
 	"gitfleet/api"
 	"gitfleet/internal/support/status"
 )
 
-// methodNotAllowed is a public code that only the gateway produces.
-const methodNotAllowed status.Code = "method_not_allowed"
+// The public codes that only the gateway produces.
+const (
+	methodNotAllowed status.Code = "method_not_allowed"
+	mergeConflict    status.Code = "merge_conflict"
+)
 
 const retryAfterSeconds = "1"
 
@@ -21,6 +25,7 @@ var statusCodes = map[status.Code]int{
 	methodNotAllowed:       http.StatusMethodNotAllowed,
 	status.NameExists:      http.StatusConflict,
 	status.Conflict:        http.StatusConflict,
+	mergeConflict:          http.StatusConflict,
 	status.LimitExceeded:   http.StatusRequestEntityTooLarge,
 	status.Overloaded:      http.StatusTooManyRequests,
 	status.Internal:        http.StatusInternalServerError,
@@ -60,7 +65,11 @@ func writeErrorHeader(writer http.ResponseWriter, code status.Code) (statusCode 
 
 func newErrorResponse(err error) api.ErrorResponse {
 	code := getPublicCode(status.GetCode(err))
-	return api.ErrorResponse{Error: api.Error{Code: string(code), Message: err.Error(), Retryable: isRetryable(code)}}
+	body := api.Error{Code: string(code), Message: err.Error(), Retryable: isRetryable(code)}
+	if details, found := errors.AsType[*refError](err); found {
+		body.CurrentTip, body.Paths = details.currentTip, details.paths
+	}
+	return api.ErrorResponse{Error: body}
 }
 
 // markInvalid gives a non-nil validation error the code status.Invalid.

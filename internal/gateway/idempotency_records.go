@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
 
@@ -29,7 +30,7 @@ func decodeIdempotencyRecord[T any](data []byte) (T, error) {
 }
 
 // findIdempotencyRecord returns the result that an earlier request with the call's key recorded in the shard of name.
-func findIdempotencyRecord[T any](s *Server, c *call, name string) (result T, found bool, err error) {
+func findIdempotencyRecord[T any](s *Server, c *call, name string, decode func([]byte) (T, error)) (result T, found bool, err error) {
 	idempotency := c.getIdempotency()
 	if idempotency == nil {
 		return result, false, nil
@@ -38,28 +39,41 @@ func findIdempotencyRecord[T any](s *Server, c *call, name string) (result T, fo
 	if err != nil || len(data) == 0 {
 		return result, false, err
 	}
-	result, err = decodeIdempotencyRecord[T](data)
+	result, err = decode(data)
 	return result, err == nil, err
 }
 
-// findResultAfterDeletion returns the recorded result of a call whose repository has been deleted
-// or replaced since. If there is none, it returns lookupErr, the error of the repository's lookup.
-func findResultAfterDeletion[T any](s *Server, c *call, name string, lookupErr error) (result T, err error) {
-	if code := status.GetCode(lookupErr); code != status.NotFound && code != status.Forbidden {
+// pushOnce returns the result that is recorded under the call's key, also if the repository has been
+// deleted or replaced since. Otherwise it runs push, which has the owner record its result.
+func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push func(*model.Repository) (T, error)) (result T, err error) {
+	record, lookupErr := s.backend.Get(c.ctx, c.getTarget())
+	if code := status.GetCode(lookupErr); lookupErr != nil && code != status.NotFound && code != status.Forbidden {
 		return result, lookupErr
 	}
-	result, found, err := findIdempotencyRecord[T](s, c, name)
-	if !found && err == nil {
-		err = lookupErr
+	first, found, err := findIdempotencyRecord(s, c, c.subject, decode)
+	if found || err != nil {
+		return first, err
 	}
-	return result, err
+	if lookupErr != nil {
+		return result, lookupErr
+	}
+	result, pushErr := push(record)
+	// A concurrent request with the same key may have been applied instead of this one.
+	first, found, err = findIdempotencyRecord(s, c, c.subject, decode)
+	switch {
+	case found:
+		return first, nil
+	case err != nil:
+		return result, status.Errorf(status.OutcomeUnknown, "read the result of the request: %v", err)
+	}
+	return result, pushErr
 }
 
 // recordOnce returns the result recorded under the call's key, or records that of compute.
 // Concurrent requests may each run compute, but all return one result. If only the recording
 // fails, the result of compute accompanies the error.
 func recordOnce[T any](s *Server, c *call, name string, compute func() (T, error)) (T, error) {
-	result, found, err := findIdempotencyRecord[T](s, c, name)
+	result, found, err := findIdempotencyRecord(s, c, name, decodeIdempotencyRecord[T])
 	if found || err != nil {
 		return result, err
 	}

@@ -21,18 +21,28 @@ type LandingOptions struct {
 	ExpectedTip object.ID
 	// Signature and Message describe the commit of StrategyMerge and StrategySquash.
 	Signature, Message string
-	// RequiresUnchangedPaths makes every file a conflict that both sides have changed.
+	// RequiresBranch rejects the landing if it would create the branch. StrategyMerge and StrategySquash need it.
+	RequiresBranch bool
+	// RequiresUnchangedPaths lands only one commit, and makes every file a conflict that the branch has changed too.
 	RequiresUnchangedPaths bool
+	// ParentRef is set if the push has no pack because the commit is behind this ref of the repository's
+	// parent, whose layers are then shared.
+	ParentRef string
 }
+
+// SharesParent reports whether o, which may be nil, has a ParentRef.
+func (o *LandingOptions) SharesParent() bool { return o != nil && o.ParentRef != "" }
 
 // Landing is the outcome of the landing at UpdateIndex.
 type Landing struct {
 	UpdateIndex int `msg:"i,omitempty"`
 	// Old is the tip that the landing found, and New the one that it left. They are equal if it
 	// was rejected or had nothing to add.
-	Old       object.ID  `msg:"o"`
-	New       object.ID  `msg:"n"`
-	Conflicts []Conflict `msg:"c,omitempty"`
+	Old object.ID `msg:"o"`
+	New object.ID `msg:"n"`
+	// IsUnmergeable is set if the commits, and not the rules for refs, caused a rejection.
+	IsUnmergeable bool       `msg:"u,omitempty"`
+	Conflicts     []Conflict `msg:"c,omitempty"`
 }
 
 // Conflict is a path that cannot be merged.

@@ -183,8 +183,8 @@ func (z Attributions) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -201,6 +201,14 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Lineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.InheritedBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.ForkPoint == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -244,6 +252,24 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Lineage.MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Lineage")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "y"
+			o = append(o, 0xa1, 0x79)
+			o = msgp.AppendInt64(o, z.InheritedBytes)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "F"
+			o = append(o, 0xa1, 0x46)
+			if z.ForkPoint == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ForkPoint.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkPoint")
 					return
 				}
 			}
@@ -337,6 +363,29 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "y":
+			z.InheritedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InheritedBytes")
+				return
+			}
+		case "F":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ForkPoint = nil
+			} else {
+				if z.ForkPoint == nil {
+					z.ForkPoint = new(object.ID)
+				}
+				bts, err = z.ForkPoint.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkPoint")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -360,6 +409,12 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Lineage.Msgsize()
+	}
+	s += 2 + msgp.Int64Size + 2
+	if z.ForkPoint == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForkPoint.Msgsize()
 	}
 	return
 }
@@ -979,16 +1034,20 @@ func (z Labels) Msgsize() (s int) {
 func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.UpdateIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1
 	}
-	if z.Conflicts == nil {
+	if z.IsUnmergeable == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Conflicts == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1015,6 +1074,11 @@ func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendBool(o, z.IsUnmergeable)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Conflicts)))
@@ -1066,6 +1130,12 @@ func (z *Landing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.New.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "New")
+				return
+			}
+		case "u":
+			z.IsUnmergeable, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUnmergeable")
 				return
 			}
 		case "c":
@@ -1130,7 +1200,7 @@ func (z *Landing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Landing) Msgsize() (s int) {
-	s = 1 + 2 + msgp.IntSize + 2 + z.Old.Msgsize() + 2 + z.New.Msgsize() + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + msgp.IntSize + 2 + z.Old.Msgsize() + 2 + z.New.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Conflicts {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Conflicts[za0001].Path) + 2 + msgp.StringPrefixSize + len(z.Conflicts[za0001].Reason)
 	}
@@ -1140,9 +1210,9 @@ func (z *Landing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 7
 	// string "Strategy"
-	o = append(o, 0x85, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
+	o = append(o, 0x87, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
 	o = msgp.AppendUint8(o, uint8(z.Strategy))
 	// string "ExpectedTip"
 	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x65, 0x63, 0x74, 0x65, 0x64, 0x54, 0x69, 0x70)
@@ -1157,9 +1227,15 @@ func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Message"
 	o = append(o, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
 	o = msgp.AppendString(o, z.Message)
+	// string "RequiresBranch"
+	o = append(o, 0xae, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
+	o = msgp.AppendBool(o, z.RequiresBranch)
 	// string "RequiresUnchangedPaths"
 	o = append(o, 0xb6, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x55, 0x6e, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x50, 0x61, 0x74, 0x68, 0x73)
 	o = msgp.AppendBool(o, z.RequiresUnchangedPaths)
+	// string "ParentRef"
+	o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74, 0x52, 0x65, 0x66)
+	o = msgp.AppendString(o, z.ParentRef)
 	return
 }
 
@@ -1209,10 +1285,22 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Message")
 				return
 			}
+		case "RequiresBranch":
+			z.RequiresBranch, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RequiresBranch")
+				return
+			}
 		case "RequiresUnchangedPaths":
 			z.RequiresUnchangedPaths, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RequiresUnchangedPaths")
+				return
+			}
+		case "ParentRef":
+			z.ParentRef, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ParentRef")
 				return
 			}
 		default:
@@ -1229,7 +1317,7 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LandingOptions) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint8Size + 12 + z.ExpectedTip.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Signature) + 8 + msgp.StringPrefixSize + len(z.Message) + 23 + msgp.BoolSize
+	s = 1 + 9 + msgp.Uint8Size + 12 + z.ExpectedTip.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Signature) + 8 + msgp.StringPrefixSize + len(z.Message) + 15 + msgp.BoolSize + 23 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.ParentRef)
 	return
 }
 
@@ -2594,8 +2682,8 @@ func (z *RepoSettings) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -2617,9 +2705,13 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Namespace == 0 {
+	if z.ForkPoint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Namespace == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2687,6 +2779,19 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Collected.End)
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "F"
+			o = append(o, 0xa1, 0x46)
+			if z.ForkPoint == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ForkPoint.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkPoint")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Namespace)
@@ -2842,6 +2947,23 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "F":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ForkPoint = nil
+			} else {
+				if z.ForkPoint == nil {
+					z.ForkPoint = new(object.ID)
+				}
+				bts, err = z.ForkPoint.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkPoint")
+					return
+				}
+			}
 		case "w":
 			z.Namespace, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2862,7 +2984,13 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RepoState) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.BoolSize + 2 + z.Lineage.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Epochs) * (5 + msgp.Uint64Size + msgp.Uint64Size)) + 2 + 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2
+	if z.ForkPoint == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForkPoint.Msgsize()
+	}
+	s += 2 + msgp.Uint64Size
 	return
 }
 

@@ -60,6 +60,8 @@ type RepoState struct {
 	// Collected holds the versions that have objects which a garbage collection has removed. Its End is
 	// the Seq of the last such collection, or 0.
 	Collected SeqRange `msg:"P,omitzero"`
+	// ForkPoint is the commit at which a fork's default branch started. The first effect sets it, from cluster version 3.
+	ForkPoint *object.ID `msg:"F,omitempty"`
 	// Namespace is scheduler.Key.Namespace. It is set only by Repository.GetActorState, and never stored.
 	Namespace uint64 `msg:"w,omitempty"`
 }
@@ -124,4 +126,8 @@ type Change struct {
 	RetiredExtents []ExtentID `msg:"r,omitempty"`
 	// Lineage replaces RepoState.Lineage if it is not nil.
 	Lineage *Lineage `msg:"l,omitempty"`
+	// InheritedBytes raises Repository.InheritedBytes.
+	InheritedBytes int64 `msg:"y,omitempty"`
+	// ForkPoint sets RepoState.ForkPoint if it is not nil.
+	ForkPoint *object.ID `msg:"F,omitempty"`
 }

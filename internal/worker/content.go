@@ -37,7 +37,7 @@ func (p *Pool) RequestContent(ctx context.Context, state model.RepoState, reques
 	}
 	var response *http.Response
 	// A response that has begun cannot be preempted, and only these have no bounded length.
-	isLong := strings.HasPrefix(requestURI, "/archive") || strings.HasPrefix(requestURI, "/raw")
+	isLong := strings.HasPrefix(requestURI, "/archive") || strings.HasPrefix(requestURI, "/raw") || strings.HasPrefix(requestURI, "/diff")
 	chosen := route{repo: state.ID, key: state.GetFamilyKey(), usesActor: true, queue: p.queues.content, isLong: isLong, requestBytes: estimateContentBytes(requestURI, body)}
 	used, err := p.runAttempts(ctx, chosen, func(worker *process) error {
 		request, err := http.NewRequestWithContext(ctx, method, workerURL.String()+requestURI, bytes.NewReader(body))

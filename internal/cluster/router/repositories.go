@@ -118,3 +118,8 @@ func decodeResult[T any, P interface {
 	}
 	return value, nil
 }
+
+// ListForks implements shardapi.Backend.
+func (r *Router) ListForks(ctx context.Context, call shardapi.ListForksCall) (*shardapi.ForkPage, error) {
+	return Call(ctx, r, shardapi.ListForks, &call)
+}

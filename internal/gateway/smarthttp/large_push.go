@@ -2,6 +2,7 @@ package smarthttp
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -226,9 +227,14 @@ func (e *exchange) sendFatalError(message string) error {
 	return err
 }
 
-// PushBuffer is Backend.Push for a request whose Pack is in memory and may be too large for the log.
-func (s *Service) PushBuffer(ctx context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
-	if len(request.Pack) <= model.MaxRowPackBytes {
+// PushStream is Backend.Push for a pack of size bytes, which writePack produces on this node.
+func (s *Service) PushStream(ctx context.Context, request *shardapi.PushRequest, size int64, writePack func(io.Writer) error) (*model.PushResult, error) {
+	if size <= model.MaxRowPackBytes {
+		buffer := bytes.NewBuffer(make([]byte, 0, size))
+		if err := writePack(buffer); err != nil {
+			return nil, newSpoolError(err)
+		}
+		request.Pack = buffer.Bytes()
 		return s.Backend.Push(ctx, request)
 	}
 	spool, err := s.Extents.CreateSpool()
@@ -236,11 +242,11 @@ func (s *Service) PushBuffer(ctx context.Context, request *shardapi.PushRequest)
 		return nil, newSpoolError(err)
 	}
 	defer spool.Remove()
-	_, err = spool.Write(request.Pack)
+	err = writePack(spool)
 	spool.Finish(err)
 	if err != nil {
 		return nil, newSpoolError(err)
 	}
-	request.Pack, request.Spool = nil, new(spool.Extent())
+	request.Spool = new(spool.Extent())
 	return s.Backend.Push(ctx, request)
 }

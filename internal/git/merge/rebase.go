@@ -27,6 +27,9 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	if err != nil {
 		return object.ID{}, err
 	}
+	if len(commits) > 1 && !w.MergesContent {
+		return object.ID{}, newRefusal("the parent of the commit is not on the branch")
+	}
 	tipID, tipTree, parentTree := w.store.GetID(tip), w.getTreeID(tip), w.getTreeID(parent)
 	for _, commit := range slices.Backward(commits) {
 		commitTree := w.getTreeID(commit)

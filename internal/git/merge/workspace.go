@@ -41,7 +41,7 @@ func newRefusal(format string, arguments ...any) error {
 
 // Workspace is a store together with the objects that merges have created. It stores nothing.
 type Workspace struct {
-	// MergesContent allows a file to be changed on both sides.
+	// MergesContent allows a file to be changed on both sides, and a rebase of several commits.
 	MergesContent bool
 
 	ctx                     context.Context

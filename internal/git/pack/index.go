@@ -193,6 +193,9 @@ func (x *Index) MarkConnected() { x.flags |= connectedFlag }
 // GetPackSize returns the size of the pack, header and checksum included.
 func (x *Index) GetPackSize() int64 { return x.endOffset + int64(x.format.Size()) }
 
+// CountExternals returns the number of links from Len upwards.
+func (x *Index) CountExternals() uint32 { return uint32(len(x.externals) / x.format.Size()) }
+
 // IsExternal reports whether link names an object in an older pack.
 func (x *Index) IsExternal(link uint32) bool { return link >= x.count }
 

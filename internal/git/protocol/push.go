@@ -33,7 +33,10 @@ const HasRefsReason = "the repository has refs"
 // NonFastForwardReason rejects an update whose new commit does not descend from the branch.
 const NonFastForwardReason = "non-fast-forward"
 
-// MissingBranchReason rejects a landing whose strategy cannot create its branch.
+// CannotShareReason rejects a landing with a model.LandingOptions.ParentRef that needs a pack instead.
+const CannotShareReason = "the layers of the parent cannot be shared"
+
+// MissingBranchReason rejects a landing that may not create its branch.
 const MissingBranchReason = "the branch does not exist"
 
 const maxMessageBytes = 1000

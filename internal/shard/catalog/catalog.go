@@ -155,7 +155,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.Recovery != nil:
 		c.advanceRecovery(command.Recovery)
 	case command.RestorePins != nil:
-		c.restorePins(command.RestorePins)
+		c.restorePins(command.RestorePins, command.Version)
 	case command.RecordPins != nil:
 		c.recordPinnedAncestors(command.RecordPins)
 	case command.MarkLost != nil:

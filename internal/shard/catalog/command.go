@@ -79,6 +79,8 @@ type PinKey struct {
 type AddPins struct {
 	Parent model.RepoID   `msg:"p"`
 	Forks  []model.RepoID `msg:"f"`
+	// IsUpdate extends the existing pins of Forks to the current version.
+	IsUpdate bool `msg:"u,omitempty"`
 }
 
 // Pin is what a fork inherits from its parent at Seq.
@@ -88,6 +90,8 @@ type Pin struct {
 	Format         object.Format `msg:"f"`
 	DefaultBranch  string        `msg:"b"`
 	InheritedBytes int64         `msg:"z"`
+	// UpdateSeqs lists the later versions that the fork has pinned.
+	UpdateSeqs []uint64 `msg:"u,omitempty"`
 }
 
 // FinishFork makes a pending fork live. With Effect, that is its first effect.

@@ -11,22 +11,40 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AddPins) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "p"
-	o = append(o, 0x82, 0xa1, 0x70)
-	o, err = z.Parent.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Parent")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.IsUpdate == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "f"
-	o = append(o, 0xa1, 0x66)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
-	for za0001 := range z.Forks {
-		o, err = z.Forks[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "p"
+		o = append(o, 0xa1, 0x70)
+		o, err = z.Parent.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Forks", za0001)
+			err = msgp.WrapError(err, "Parent")
 			return
+		}
+		// string "f"
+		o = append(o, 0xa1, 0x66)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
+		for za0001 := range z.Forks {
+			o, err = z.Forks[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Forks", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendBool(o, z.IsUpdate)
 		}
 	}
 	return
@@ -75,6 +93,12 @@ func (z *AddPins) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "u":
+			z.IsUpdate, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsUpdate")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -93,6 +117,7 @@ func (z *AddPins) Msgsize() (s int) {
 	for za0001 := range z.Forks {
 		s += z.Forks[za0001].Msgsize()
 	}
+	s += 2 + msgp.BoolSize
 	return
 }
 
@@ -291,23 +316,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Pin == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "p"
-				o = append(o, 0x82, 0xa1, 0x70)
-				o, err = z.Pin.Parent.MarshalMsg(o)
+				o, err = z.Pin.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Pin", "Parent")
+					err = msgp.WrapError(err, "Pin")
 					return
-				}
-				// string "f"
-				o = append(o, 0xa1, 0x66)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.Pin.Forks)))
-				for za0002 := range z.Pin.Forks {
-					o, err = z.Pin.Forks[za0002].MarshalMsg(o)
-					if err != nil {
-						err = msgp.WrapError(err, "Pin", "Forks", za0002)
-						return
-					}
 				}
 			}
 		}
@@ -403,22 +415,22 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0005Len := uint32(2)
-				var zb0005Mask uint8 /* 2 bits */
-				_ = zb0005Mask
+				zb0004Len := uint32(2)
+				var zb0004Mask uint8 /* 2 bits */
+				_ = zb0004Mask
 				if z.Restore.TTLSeconds == 0 {
-					zb0005Len--
-					zb0005Mask |= 0x2
+					zb0004Len--
+					zb0004Mask |= 0x2
 				}
-				// variable map header, size zb0005Len
-				o = append(o, 0x80|uint8(zb0005Len))
+				// variable map header, size zb0004Len
+				o = append(o, 0x80|uint8(zb0004Len))
 
 				// skip if no fields are to be emitted
-				if zb0005Len != 0 {
+				if zb0004Len != 0 {
 					// string "n"
 					o = append(o, 0xa1, 0x6e)
 					o = msgp.AppendString(o, z.Restore.Name)
-					if (zb0005Mask & 0x2) == 0 { // if not omitted
+					if (zb0004Mask & 0x2) == 0 { // if not omitted
 						// string "t"
 						o = append(o, 0xa1, 0x74)
 						o = msgp.AppendInt64(o, z.Restore.TTLSeconds)
@@ -537,13 +549,13 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
-			for za0003 := range z.AppendEvents {
-				if z.AppendEvents[za0003] == nil {
+			for za0002 := range z.AppendEvents {
+				if z.AppendEvents[za0002] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.AppendEvents[za0003].MarshalMsg(o)
+					o, err = z.AppendEvents[za0002].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0003)
+						err = msgp.WrapError(err, "AppendEvents", za0002)
 						return
 					}
 				}
@@ -553,8 +565,8 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
-			for za0004 := range z.TrimOutbox {
-				o = msgp.AppendUint64(o, z.TrimOutbox[za0004])
+			for za0003 := range z.TrimOutbox {
+				o = msgp.AppendUint64(o, z.TrimOutbox[za0003])
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
@@ -580,10 +592,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
-			for za0005 := range z.RestorePins {
-				o, err = z.RestorePins[za0005].MarshalMsg(o)
+			for za0004 := range z.RestorePins {
+				o, err = z.RestorePins[za0004].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0005)
+					err = msgp.WrapError(err, "RestorePins", za0004)
 					return
 				}
 			}
@@ -592,10 +604,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
-			for za0006 := range z.RecordPins {
-				o, err = z.RecordPins[za0006].MarshalMsg(o)
+			for za0005 := range z.RecordPins {
+				o, err = z.RecordPins[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0006)
+					err = msgp.WrapError(err, "RecordPins", za0005)
 					return
 				}
 			}
@@ -604,20 +616,20 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
-			for za0007 := range z.MarkLost {
+			for za0006 := range z.MarkLost {
 				// map header, size 2
 				// string "r"
 				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.MarkLost[za0007].Repo.MarshalMsg(o)
+				o, err = z.MarkLost[za0006].Repo.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
+					err = msgp.WrapError(err, "MarkLost", za0006, "Repo")
 					return
 				}
 				// string "b"
 				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0007].Extent.MarshalMsg(o)
+				o, err = z.MarkLost[za0006].Extent.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
+					err = msgp.WrapError(err, "MarkLost", za0006, "Extent")
 					return
 				}
 			}
@@ -626,20 +638,20 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ul"
 			o = append(o, 0xa2, 0x75, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
-			for za0008 := range z.ClearLost {
+			for za0007 := range z.ClearLost {
 				// map header, size 2
 				// string "r"
 				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.ClearLost[za0008].Repo.MarshalMsg(o)
+				o, err = z.ClearLost[za0007].Repo.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
+					err = msgp.WrapError(err, "ClearLost", za0007, "Repo")
 					return
 				}
 				// string "b"
 				o = append(o, 0xa1, 0x62)
-				o, err = z.ClearLost[za0008].Extent.MarshalMsg(o)
+				o, err = z.ClearLost[za0007].Extent.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
+					err = msgp.WrapError(err, "ClearLost", za0007, "Extent")
 					return
 				}
 			}
@@ -763,52 +775,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Pin == nil {
 					z.Pin = new(AddPins)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Pin.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Pin")
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Pin")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "p":
-						bts, err = z.Pin.Parent.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pin", "Parent")
-							return
-						}
-					case "f":
-						var zb0004 uint32
-						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pin", "Forks")
-							return
-						}
-						if cap(z.Pin.Forks) >= int(zb0004) {
-							z.Pin.Forks = (z.Pin.Forks)[:zb0004]
-						} else {
-							z.Pin.Forks = make([]model.RepoID, zb0004)
-						}
-						for za0002 := range z.Pin.Forks {
-							bts, err = z.Pin.Forks[za0002].UnmarshalMsg(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Pin", "Forks", za0002)
-								return
-							}
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Pin")
-							return
-						}
-					}
 				}
 			}
 		case "ff":
@@ -856,14 +826,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Update == nil {
 					z.Update = new(Update)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Update")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0003 > 0 {
+					zb0003--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Update")
@@ -919,14 +889,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Unpin == nil {
 					z.Unpin = new(PinKey)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unpin")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Unpin")
@@ -965,14 +935,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Restore == nil {
 					z.Restore = new(Restore)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Restore")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Restore")
@@ -1091,14 +1061,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Revoke == nil {
 					z.Revoke = new(Revocation)
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Revoke")
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Revoke")
@@ -1137,14 +1107,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Derive == nil {
 					z.Derive = new(Derivation)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Derive")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Derive")
@@ -1179,51 +1149,51 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fa":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AppendEvents")
 				return
 			}
-			if cap(z.AppendEvents) >= int(zb0010) {
-				z.AppendEvents = (z.AppendEvents)[:zb0010]
+			if cap(z.AppendEvents) >= int(zb0008) {
+				z.AppendEvents = (z.AppendEvents)[:zb0008]
 			} else {
-				z.AppendEvents = make([]*OutboxEvent, zb0010)
+				z.AppendEvents = make([]*OutboxEvent, zb0008)
 			}
-			for za0003 := range z.AppendEvents {
+			for za0002 := range z.AppendEvents {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.AppendEvents[za0003] = nil
+					z.AppendEvents[za0002] = nil
 				} else {
-					if z.AppendEvents[za0003] == nil {
-						z.AppendEvents[za0003] = new(OutboxEvent)
+					if z.AppendEvents[za0002] == nil {
+						z.AppendEvents[za0002] = new(OutboxEvent)
 					}
-					bts, err = z.AppendEvents[za0003].UnmarshalMsg(bts)
+					bts, err = z.AppendEvents[za0002].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0003)
+						err = msgp.WrapError(err, "AppendEvents", za0002)
 						return
 					}
 				}
 			}
 		case "fk":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrimOutbox")
 				return
 			}
-			if cap(z.TrimOutbox) >= int(zb0011) {
-				z.TrimOutbox = (z.TrimOutbox)[:zb0011]
+			if cap(z.TrimOutbox) >= int(zb0009) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0009]
 			} else {
-				z.TrimOutbox = make([]uint64, zb0011)
+				z.TrimOutbox = make([]uint64, zb0009)
 			}
-			for za0004 := range z.TrimOutbox {
-				z.TrimOutbox[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0003 := range z.TrimOutbox {
+				z.TrimOutbox[za0003], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrimOutbox", za0004)
+					err = msgp.WrapError(err, "TrimOutbox", za0003)
 					return
 				}
 			}
@@ -1238,14 +1208,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -1260,13 +1230,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0013 uint8
-							zb0013, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0011 uint8
+							zb0011, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0013)
+							z.Recovery.Phase = RecoveryPhase(zb0011)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1278,134 +1248,134 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0014) {
-				z.RestorePins = (z.RestorePins)[:zb0014]
+			if cap(z.RestorePins) >= int(zb0012) {
+				z.RestorePins = (z.RestorePins)[:zb0012]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0014)
+				z.RestorePins = make([]PinClaim, zb0012)
 			}
-			for za0005 := range z.RestorePins {
-				bts, err = z.RestorePins[za0005].UnmarshalMsg(bts)
+			for za0004 := range z.RestorePins {
+				bts, err = z.RestorePins[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0005)
+					err = msgp.WrapError(err, "RestorePins", za0004)
 					return
 				}
 			}
 		case "ra":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0015) {
-				z.RecordPins = (z.RecordPins)[:zb0015]
+			if cap(z.RecordPins) >= int(zb0013) {
+				z.RecordPins = (z.RecordPins)[:zb0013]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0015)
+				z.RecordPins = make([]PinClaim, zb0013)
 			}
-			for za0006 := range z.RecordPins {
-				bts, err = z.RecordPins[za0006].UnmarshalMsg(bts)
+			for za0005 := range z.RecordPins {
+				bts, err = z.RecordPins[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0006)
+					err = msgp.WrapError(err, "RecordPins", za0005)
 					return
 				}
 			}
 		case "ml":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0016) {
-				z.MarkLost = (z.MarkLost)[:zb0016]
+			if cap(z.MarkLost) >= int(zb0014) {
+				z.MarkLost = (z.MarkLost)[:zb0014]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0016)
+				z.MarkLost = make([]ExtentKey, zb0014)
 			}
-			for za0007 := range z.MarkLost {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0006 := range z.MarkLost {
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0007)
+					err = msgp.WrapError(err, "MarkLost", za0006)
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "MarkLost", za0007)
+						err = msgp.WrapError(err, "MarkLost", za0006)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.MarkLost[za0007].Repo.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0006].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
+							err = msgp.WrapError(err, "MarkLost", za0006, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.MarkLost[za0007].Extent.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0006].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
+							err = msgp.WrapError(err, "MarkLost", za0006, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0007)
+							err = msgp.WrapError(err, "MarkLost", za0006)
 							return
 						}
 					}
 				}
 			}
 		case "ul":
-			var zb0018 uint32
-			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClearLost")
 				return
 			}
-			if cap(z.ClearLost) >= int(zb0018) {
-				z.ClearLost = (z.ClearLost)[:zb0018]
+			if cap(z.ClearLost) >= int(zb0016) {
+				z.ClearLost = (z.ClearLost)[:zb0016]
 			} else {
-				z.ClearLost = make([]ExtentKey, zb0018)
+				z.ClearLost = make([]ExtentKey, zb0016)
 			}
-			for za0008 := range z.ClearLost {
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.ClearLost {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0008)
+					err = msgp.WrapError(err, "ClearLost", za0007)
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ClearLost", za0008)
+						err = msgp.WrapError(err, "ClearLost", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.ClearLost[za0008].Repo.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0007].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
+							err = msgp.WrapError(err, "ClearLost", za0007, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.ClearLost[za0008].Extent.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0007].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
+							err = msgp.WrapError(err, "ClearLost", za0007, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0008)
+							err = msgp.WrapError(err, "ClearLost", za0007)
 							return
 						}
 					}
@@ -1463,10 +1433,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Pin == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + z.Pin.Parent.Msgsize() + 2 + msgp.ArrayHeaderSize
-		for za0002 := range z.Pin.Forks {
-			s += z.Pin.Forks[za0002].Msgsize()
-		}
+		s += z.Pin.Msgsize()
 	}
 	s += 3
 	if z.FinishFork == nil {
@@ -1541,11 +1508,11 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Derive.Issuer.Msgsize() + 2 + z.Derive.Derived.Msgsize() + 2 + msgp.Int64Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0003 := range z.AppendEvents {
-		if z.AppendEvents[za0003] == nil {
+	for za0002 := range z.AppendEvents {
+		if z.AppendEvents[za0002] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.AppendEvents[za0003].Msgsize()
+			s += z.AppendEvents[za0002].Msgsize()
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3
@@ -1555,20 +1522,20 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0005 := range z.RestorePins {
-		s += z.RestorePins[za0005].Msgsize()
+	for za0004 := range z.RestorePins {
+		s += z.RestorePins[za0004].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0006 := range z.RecordPins {
-		s += z.RecordPins[za0006].Msgsize()
+	for za0005 := range z.RecordPins {
+		s += z.RecordPins[za0005].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0007 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0007].Repo.Msgsize() + 2 + z.MarkLost[za0007].Extent.Msgsize()
+	for za0006 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0006].Repo.Msgsize() + 2 + z.MarkLost[za0006].Extent.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0008 := range z.ClearLost {
-		s += 1 + 2 + z.ClearLost[za0008].Repo.Msgsize() + 2 + z.ClearLost[za0008].Extent.Msgsize()
+	for za0007 := range z.ClearLost {
+		s += 1 + 2 + z.ClearLost[za0007].Repo.Msgsize() + 2 + z.ClearLost[za0007].Extent.Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
@@ -2171,30 +2138,51 @@ func (z *FinishFork) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "s"
-	o = append(o, 0x85, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.Seq)
-	// string "l"
-	o = append(o, 0xa1, 0x6c)
-	o, err = z.Lineage.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lineage")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.UpdateSeqs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "f"
-	o = append(o, 0xa1, 0x66)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "s"
+		o = append(o, 0xa1, 0x73)
+		o = msgp.AppendUint64(o, z.Seq)
+		// string "l"
+		o = append(o, 0xa1, 0x6c)
+		o, err = z.Lineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lineage")
+			return
+		}
+		// string "f"
+		o = append(o, 0xa1, 0x66)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		// string "b"
+		o = append(o, 0xa1, 0x62)
+		o = msgp.AppendString(o, z.DefaultBranch)
+		// string "z"
+		o = append(o, 0xa1, 0x7a)
+		o = msgp.AppendInt64(o, z.InheritedBytes)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.UpdateSeqs)))
+			for za0001 := range z.UpdateSeqs {
+				o = msgp.AppendUint64(o, z.UpdateSeqs[za0001])
+			}
+		}
 	}
-	// string "b"
-	o = append(o, 0xa1, 0x62)
-	o = msgp.AppendString(o, z.DefaultBranch)
-	// string "z"
-	o = append(o, 0xa1, 0x7a)
-	o = msgp.AppendInt64(o, z.InheritedBytes)
 	return
 }
 
@@ -2246,6 +2234,25 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InheritedBytes")
 				return
 			}
+		case "u":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpdateSeqs")
+				return
+			}
+			if cap(z.UpdateSeqs) >= int(zb0002) {
+				z.UpdateSeqs = (z.UpdateSeqs)[:zb0002]
+			} else {
+				z.UpdateSeqs = make([]uint64, zb0002)
+			}
+			for za0001 := range z.UpdateSeqs {
+				z.UpdateSeqs[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "UpdateSeqs", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2260,7 +2267,7 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pin) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size
+	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size))
 	return
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"gitfleet/internal/model"
@@ -102,6 +103,8 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	state.EffectID = change.EffectID
 	repository.SizeBytes = change.SizeBytes
 	assignIfSet(&state.Lineage, change.Lineage)
+	repository.InheritedBytes = max(repository.InheritedBytes, change.InheritedBytes)
+	state.ForkPoint = cmp.Or(change.ForkPoint, state.ForkPoint)
 	c.publishExtents(repository, change)
 }
 

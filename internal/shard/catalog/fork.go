@@ -14,6 +14,9 @@ import (
 // addPins returns the existing pin of a fork that has one. The others share a new pin.
 // If there are others and the parent is not live, it changes nothing and fails for all.
 func (c *Catalog) addPins(command *AddPins) Outcome {
+	if command.IsUpdate {
+		return c.addUpdatePins(command)
+	}
 	current, err := c.GetLiveRepository(command.Parent)
 	var shared *Pin
 	if err == nil {
@@ -55,12 +58,20 @@ func (c *Catalog) removePin(key PinKey) {
 	if pin == nil {
 		return
 	}
-	parent := *c.GetRepository(key.Parent)
+	for _, seq := range pin.UpdateSeqs {
+		c.removeRow(makeUpdatePinKey(key, seq))
+		c.unpinVersion(key.Parent, seq)
+	}
 	c.removeRow(makePinKey(key))
-	if remaining := c.addPinCount(&parent, pin.Seq, -1); remaining == 0 {
-		c.collectUnpinned(key.Parent, pin.Seq)
-		if pin.Seq < parent.State.Seq {
-			c.unpinned[key.Parent] = c.applied
+	c.unpinVersion(key.Parent, pin.Seq)
+}
+
+func (c *Catalog) unpinVersion(id model.RepoID, seq uint64) {
+	parent := *c.GetRepository(id)
+	if remaining := c.addPinCount(&parent, seq, -1); remaining == 0 {
+		c.collectUnpinned(id, seq)
+		if seq < parent.State.Seq {
+			c.unpinned[id] = c.applied
 		}
 		c.releaseIfUnused(&parent)
 		c.observer.OnRepositoryChange(&parent)
@@ -126,6 +137,9 @@ func (c *Catalog) ListPinnedSeqs(id model.RepoID, firstSeq uint64, limit int) (s
 func (c *Catalog) ListPins(after PinKey, limit int) []PinKey {
 	var keys []PinKey
 	for suffix := range scanRows[Pin](&c.overlay, pinTable, makePinKey(after)[len(pinTable):]+"\x00") {
+		if len(suffix) > 2*len(after.Fork) {
+			continue // An update pin.
+		}
 		keys = append(keys, PinKey{Parent: parseRepoID(suffix), Fork: parseRepoID(suffix[len(after.Parent):])})
 		if len(keys) == limit {
 			break

@@ -56,9 +56,13 @@ func (c *Catalog) recordEpoch(state *model.RepoState) {
 
 func (c *Catalog) hasPin(key PinKey) bool { return getRow[Pin](&c.overlay, makePinKey(key)) != nil }
 
-// CanRestorePin reports whether the pin is missing although its parent still exists.
-func (c *Catalog) CanRestorePin(key PinKey) bool {
-	return !IsReleased(c.GetRepository(key.Parent)) && !c.hasPin(key)
+// CanRestorePin reports whether the parent of claim still exists, and has no pin of the fork, or one that
+// lacks the claimed version although that is retained. Only cluster version 3 has pins of several versions.
+func (c *Catalog) CanRestorePin(claim PinClaim, version model.ClusterVersion) bool {
+	if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
+		return version >= model.ClusterVersion3 && claim.Seq > 0 && !first.holdsSeq(claim.Seq) && c.RetainsVersion(claim.Key.Parent, claim.Seq)
+	}
+	return !IsReleased(c.GetRepository(claim.Key.Parent))
 }
 
 // RetainsVersion reports whether the version of a repository at seq is current or pinned.
@@ -69,9 +73,13 @@ func (c *Catalog) RetainsVersion(id model.RepoID, seq uint64) bool {
 }
 
 // restorePins pins a lost version as seq 0, because a fork that has flattened it needs only the parent's pins.
-func (c *Catalog) restorePins(claims []PinClaim) {
+func (c *Catalog) restorePins(claims []PinClaim, version model.ClusterVersion) {
 	for _, claim := range claims {
-		if !c.CanRestorePin(claim.Key) {
+		if !c.CanRestorePin(claim, version) {
+			continue
+		}
+		if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
+			c.addUpdatePin(claim.Key, *first, &Pin{Seq: claim.Seq})
 			continue
 		}
 		pin := new(Pin)
@@ -114,14 +122,17 @@ func (c *Catalog) listInheritedClaims(fork *model.Repository) iter.Seq[PinClaim]
 	}
 }
 
-// FindParentClaim returns the claim of fork on its parent.
-func (c *Catalog) FindParentClaim(fork *model.Repository) PinClaim {
+// ListParentClaims returns the claims of fork on its parent, of which there is at least one.
+func (c *Catalog) ListParentClaims(fork *model.Repository) (claims []PinClaim) {
 	for claim := range c.listInheritedClaims(fork) {
-		if claim.Key.Parent == fork.ParentID {
-			return claim
+		if claim.Key.Parent == fork.ParentID && !slices.Contains(claims, claim) {
+			claims = append(claims, claim)
 		}
 	}
-	return PinClaim{Key: PinKey{Parent: fork.ParentID, Fork: fork.State.ID}}
+	if claims == nil {
+		return []PinClaim{{Key: PinKey{Parent: fork.ParentID, Fork: fork.State.ID}}}
+	}
+	return claims
 }
 
 // ListAncestorClaims returns the claims of fork on the ancestors before its parent.

@@ -61,7 +61,7 @@ func TestRecovery_survivesCheckpointAndNeverGoesBack(t *testing.T) {
 	require.Equal(t, expected, New(store, c.GetAppliedIndex(), nullObserver{}).GetRecovery())
 }
 
-func TestFindParentClaim_findsLayerThatOnlyDescendantsInherit(t *testing.T) {
+func TestListParentClaims_findsLayerThatOnlyDescendantsInherit(t *testing.T) {
 	c, id := New(MemoryStore{}, 0, nullObserver{}), model.RepoID{3}
 	root, parent := model.Snapshot{Repo: model.RepoID{1}, Seq: 5}, model.Snapshot{Repo: model.RepoID{2}, Seq: 9}
 	creation := newCreateCommand(3, "a/fork", model.Live)
@@ -71,7 +71,7 @@ func TestFindParentClaim_findsLayerThatOnlyDescendantsInherit(t *testing.T) {
 	flattening := Effect{Change: model.Change{Lineage: new(model.Lineage)}}
 	require.NoError(t, applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: flattening}}).Err)
 
-	require.Equal(t, PinClaim{PinKey{parent.Repo, id}, parent.Seq}, c.FindParentClaim(c.GetRepository(id)))
+	require.Equal(t, []PinClaim{{PinKey{parent.Repo, id}, parent.Seq}}, c.ListParentClaims(c.GetRepository(id)))
 	require.Equal(t, []PinClaim{{PinKey{root.Repo, id}, root.Seq}}, c.ListAncestorClaims(c.GetRepository(id)))
 }
 

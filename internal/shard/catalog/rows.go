@@ -26,7 +26,7 @@ const (
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
 	nameTable              = "n" // name -> model.RepoID
 	restorableTable        = "o" // name, NUL, ^DeletedIndex -> model.RepoID
-	pinTable               = "p" // parent id, fork id -> Pin
+	pinTable               = "p" // parent id, fork id, and the seq of an update pin -> Pin
 	pinnedSeqTable         = "q" // repository id, seq -> numberRow (pin count)
 	repositoryTable        = "r" // repository id -> model.Repository
 	stageTable             = "s" // log index -> numberRow (nonce)

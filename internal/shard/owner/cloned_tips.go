@@ -17,17 +17,27 @@ const maxClonedTips = 256
 // out of a push only what is behind an advertised commit that it has, and a shallow clone has no other.
 // Losing an entry costs a larger upload. See journal/landing.md.
 type clonedTipCache struct {
-	entries *otter.Cache[termRepository, []object.ID]
+	entries *otter.Cache[tipKey, []object.ID]
+}
+
+// tipKey changes whenever a repository may have lost a commit: with a recovery, and with a garbage collection.
+type tipKey struct {
+	termRepository
+	collectedSeq uint64
+}
+
+func (l leader) newTipKey(state *model.RepoState) tipKey {
+	return tipKey{termRepository{l.term, state.ID}, state.Collected.End}
 }
 
 func newClonedTipCache() clonedTipCache {
-	return clonedTipCache{otter.Must(&otter.Options[termRepository, []object.ID]{
+	return clonedTipCache{otter.Must(&otter.Options[tipKey, []object.ID]{
 		MaximumWeight: uint64(quota.ClonedTipCache.GetBytes()),
-		Weigher:       func(_ termRepository, tips []object.ID) uint32 { return uint32(128 + cap(tips)*len(object.ID{})) },
+		Weigher:       func(_ tipKey, tips []object.ID) uint32 { return uint32(128 + cap(tips)*len(object.ID{})) },
 	})}
 }
 
-func (c clonedTipCache) addTips(key termRepository, added []object.ID) {
+func (c clonedTipCache) addTips(key tipKey, added []object.ID) {
 	if len(added) == 0 {
 		return
 	}
@@ -43,7 +53,7 @@ func (c clonedTipCache) addTips(key termRepository, added []object.ID) {
 }
 
 // extendHaves adds to list the cloned tips that it does not yet have as `.have` lines. It does not modify the old slice.
-func (c clonedTipCache) extendHaves(key termRepository, list *model.RefList) {
+func (c clonedTipCache) extendHaves(key tipKey, list *model.RefList) {
 	tips, _ := c.entries.GetIfPresent(key)
 	listed := slices.Clip(list.Haves)
 	list.Haves = listed

@@ -51,7 +51,9 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 	if request.Ref != "" || request.Commit != "" {
 		state := model.RepoState{ID: id, Format: finish.Pin.Format, DefaultBranch: finish.Pin.DefaultBranch, Lineage: finish.Pin.Lineage}
 		state.Namespace = repository.GetActorState().Namespace
-		point, err := callActor(ctx, l, id, actorapi.ResolveForkPoint, &actorapi.ForkPointRequest{Repo: state, Ref: request.Ref, Commit: request.Commit, KeepsTags: request.KeepsTags})
+		point, err := callActor(ctx, l, id, actorapi.ResolveForkPoint, &actorapi.ForkPointRequest{
+			Repo: state, Ref: request.Ref, Commit: request.Commit, KeepsTags: request.KeepsTags, ClusterVersion: l.service.config.Directory.GetClusterVersion(),
+		})
 		if err != nil {
 			return nil, err
 		}

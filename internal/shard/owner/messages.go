@@ -4,6 +4,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -14,6 +15,8 @@ var (
 	pinMethod       = transport.NewMethod[pinCall, pinResponse](110).WithTimeout(transport.WorkTimeout)
 	unpinMethod     = transport.NewMethod[pinCall, actorapi.Empty](111).WithTimeout(transport.ShortTimeout)
 	checkForkMethod = transport.NewMethod[checkForkCall, checkForkResponse](112).WithTimeout(transport.ShortTimeout)
+	pinUpdateMethod = transport.NewMethod[pinCall, pinResponse](192).WithTimeout(transport.WorkTimeout)
+	readForksMethod = transport.NewMethod[readForksCall, shardapi.Repositories](193).WithTimeout(transport.ShortTimeout)
 	clockMethod     = transport.NewMethod[actorapi.Empty, unixMilliseconds](114).WithTimeout(transport.ShortTimeout)
 
 	recordDerivationMethod = transport.NewMethod[derivationCall, actorapi.Empty](187).WithTimeout(transport.ShortTimeout)
@@ -47,5 +50,13 @@ type checkForkCall struct{ Fork model.RepoID }
 func (c *checkForkCall) FindShard(int) model.ShardID { return c.Fork.Shard() }
 
 type checkForkResponse struct{ Released bool }
+
+// readForksCall selects those of Forks, which are in one shard, that are live forks of Parent.
+type readForksCall struct {
+	Parent model.RepoID
+	Forks  []model.RepoID
+}
+
+func (c *readForksCall) FindShard(int) model.ShardID { return c.Forks[0].Shard() }
 
 type unixMilliseconds int64

@@ -425,6 +425,94 @@ func (z *pinResponse) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *readForksCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Parent"
+	o = append(o, 0x82, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	// string "Forks"
+	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x6b, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
+	for za0001 := range z.Forks {
+		o, err = z.Forks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forks", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *readForksCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Parent":
+			bts, err = z.Parent.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parent")
+				return
+			}
+		case "Forks":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forks")
+				return
+			}
+			if cap(z.Forks) >= int(zb0002) {
+				z.Forks = (z.Forks)[:zb0002]
+			} else {
+				z.Forks = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.Forks {
+				bts, err = z.Forks[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forks", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *readForksCall) Msgsize() (s int) {
+	s = 1 + 7 + z.Parent.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Forks {
+		s += z.Forks[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z unixMilliseconds) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendInt64(o, int64(z))

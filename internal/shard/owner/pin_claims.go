@@ -22,7 +22,7 @@ func (l leader) claimPins(ctx context.Context, call *claimPinsCall) (*claimPinsR
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		forks, response = listAffectedForks(c, call)
 		for _, fork := range forks {
-			claims = append(claims, c.FindParentClaim(fork))
+			claims = append(claims, c.ListParentClaims(fork)...)
 		}
 		return nil
 	})
@@ -99,9 +99,10 @@ func (l leader) sendClaims(ctx context.Context, claims []catalog.PinClaim) (with
 }
 
 func (l leader) restorePins(ctx context.Context, call *restorePinsCall) (*restorePinsResponse, error) {
+	version := l.service.config.Directory.GetClusterVersion()
 	var missing []catalog.PinClaim
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		missing = slices.DeleteFunc(slices.Clone(call.Claims), func(claim catalog.PinClaim) bool { return !c.CanRestorePin(claim.Key) })
+		missing = slices.DeleteFunc(slices.Clone(call.Claims), func(claim catalog.PinClaim) bool { return !c.CanRestorePin(claim, version) })
 		return nil
 	})
 	if err == nil && len(missing) > 0 {

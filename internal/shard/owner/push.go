@@ -55,6 +55,13 @@ func (l leader) submitPush(ctx context.Context, repository *model.Repository, ca
 		write.mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
 	}
 	defer write.recordStages(ctx, time.Now())
+	if request.Landing.SharesParent() {
+		parent, err := l.pinParentVersion(ctx, repository)
+		if err != nil {
+			return nil, err
+		}
+		write.mutation.Parent = parent
+	}
 	if call.Upload != 0 {
 		return l.publishUpload(repository.State.ID, write)
 	}

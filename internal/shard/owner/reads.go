@@ -58,7 +58,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	limiter.Get().ChargeWork(state.GetFamilyKey(), limiter.EstimateMessageCost(refs.Msgsize()))
 	response.Advertisement.Refs = *refs
 	if call.ForPush {
-		l.service.clonedTips.extendHaves(termRepository{l.term, state.ID}, &response.Advertisement.Refs)
+		l.service.clonedTips.extendHaves(l.newTipKey(state), &response.Advertisement.Refs)
 		response.Index, err = l.recordPushAdvertisement(state.ID, call.Target.TokenID)
 	}
 	return response, err
@@ -129,7 +129,7 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	}
 	response, err := l.fetchFromActor(ctx, request)
 	if err == nil {
-		l.service.clonedTips.addTips(termRepository{l.term, repository.State.ID}, response.ClonedTips)
+		l.service.clonedTips.addTips(l.newTipKey(&repository.State), response.ClonedTips)
 	}
 	return response, err
 }

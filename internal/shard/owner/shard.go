@@ -28,6 +28,7 @@ type shard struct {
 	writes      writeQueues
 	pins        pinBatcher
 	outbox      atomic.Pointer[outbox]
+	updatePins  pinBatcher
 	unpinSlots  *semaphore.Weighted
 	compactions singleflight.Group
 	// activeForks and activeStages hold what requests on this node are still working on.

@@ -43,6 +43,10 @@ func (w *queuedWrite) getPack() []byte {
 	return w.mutation.Pack
 }
 
+func (w *queuedWrite) needsOwnBatch() bool {
+	return len(w.mergedRows) > 0 || w.mutation.Landing.SharesParent()
+}
+
 // writeQueues runs one batch at a time for each repository.
 type writeQueues struct {
 	mutex sync.Mutex
@@ -108,13 +112,13 @@ func (q *writeQueues) takeBatch(id model.RepoID) []*queuedWrite {
 }
 
 // countBatchWrites returns how many of waiting form the next batch. An effect holds only one
-// compaction, so a second one starts another batch. One with mergedRows is alone.
+// compaction, so a second one starts another batch.
 func countBatchWrites(waiting []*queuedWrite) (count int) {
 	hasCompaction := false
 	for byteCount := 0; count < min(len(waiting), maxBatchWrites); count++ {
 		write := waiting[count]
 		byteCount += write.mutation.Msgsize()
-		if count > 0 && (byteCount > maxBatchBytes || len(write.mergedRows)+len(waiting[0].mergedRows) > 0) {
+		if count > 0 && (byteCount > maxBatchBytes || write.needsOwnBatch() || waiting[0].needsOwnBatch()) {
 			break
 		}
 		if write.call == nil && write.stage != nil {

@@ -21,6 +21,7 @@ type Backend interface {
 	// Restore makes the newest restorable repository with the name of target live again.
 	Restore(ctx context.Context, target Target, ttlSeconds int64, idempotency *model.Idempotency) (*model.Repository, error)
 	List(ctx context.Context, request ListRequest) (*ListPage, error)
+	ListForks(ctx context.Context, call ListForksCall) (*ForkPage, error)
 	GetUsage(ctx context.Context, namespace string, token model.TokenID) (Usage, error)
 
 	// Advertise lists the refs, unless protocolVersion is 2. With forPush it refuses a

@@ -58,11 +58,26 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 	}
 	ancestors := request.Repo.Lineage.Ancestors
 	lineage := &model.Lineage{Ancestors: ancestors, RestrictedCount: len(ancestors), Root: &start.ID, TagList: tags.list}
+	change := model.Change{EffectID: d.effect.ID, SizeBytes: d.change.SizeBytes, Lineage: lineage}
+	if hasCommit && request.ClusterVersion >= model.ClusterVersion3 {
+		change.ForkPoint = new(parent.store.GetID(commit))
+	}
 	return &actorapi.ForkPointResponse{
 		Effect:        layer.Encode(&d.effect),
-		Change:        model.Change{EffectID: d.effect.ID, SizeBytes: d.change.SizeBytes, Lineage: lineage},
+		Change:        change,
 		DefaultBranch: defaultBranch,
 	}, nil
+}
+
+// FindForkPoint returns the commit at which the default branch of a fork started, or nil. refs belongs to state.
+func FindForkPoint(state *model.RepoState, refs layer.Refs) *object.ID {
+	if state.Seq > 0 {
+		return state.ForkPoint
+	}
+	if inherited, found := refs.Find(protocol.BranchPrefix + state.DefaultBranch); found {
+		return &inherited.ID
+	}
+	return nil
 }
 
 // findStartRef returns the one ref from which everything in the fork is reachable.

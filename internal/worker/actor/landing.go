@@ -66,9 +66,17 @@ func (p *push) computeLandings(ctx context.Context) error {
 		if !p.isRemaining(landing.UpdateIndex) {
 			continue
 		}
-		err := p.computeLanding(ctx, &p.mutation.Updates[landing.UpdateIndex])
+		update := &p.mutation.Updates[landing.UpdateIndex]
+		reason, err := p.checkTarget(ctx, &model.Ref{Name: update.Name, ID: update.New}, object.ID{})
+		if update.Old.IsZero() && p.mutation.Landing.RequiresBranch {
+			reason = protocol.MissingBranchReason
+		}
+		p.rejectUpdate(landing.UpdateIndex, reason)
+		if err == nil && reason == "" && !update.Old.IsZero() {
+			err = p.computeLanding(ctx, update)
+		}
 		if refusal, isRefusal := errors.AsType[*merge.Refusal](err); isRefusal {
-			landing.Conflicts = refusal.Conflicts
+			landing.IsUnmergeable, landing.Conflicts = true, refusal.Conflicts
 			p.rejectUpdate(landing.UpdateIndex, protocol.DescribeConflicts(refusal.Reason, refusal.Conflicts))
 		} else if err != nil {
 			return err
@@ -88,19 +96,7 @@ func (p *push) listLandings() []model.Landing {
 }
 
 // computeLanding replaces update.New, the source commit, by the new tip, and adds its objects to p.store.
-func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate) error {
-	options := p.mutation.Landing
-	reason, err := p.checkTarget(ctx, &model.Ref{Name: update.Name, ID: update.New}, object.ID{})
-	switch {
-	case err != nil:
-		return err
-	case reason != "":
-		return &merge.Refusal{Reason: reason}
-	case update.Old.IsZero() && (options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash):
-		return &merge.Refusal{Reason: protocol.MissingBranchReason}
-	case update.Old.IsZero():
-		return nil
-	}
+func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate) (err error) {
 	tip, tipErr := p.store.Locate(update.Old)
 	source, sourceErr := p.store.Locate(update.New)
 	if err := cmp.Or(tipErr, sourceErr); err != nil {
@@ -108,7 +104,7 @@ func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate) erro
 	}
 	workspace := merge.NewWorkspace(ctx, p.store)
 	defer workspace.Release()
-	workspace.MergesContent = !options.RequiresUnchangedPaths
+	workspace.MergesContent = !p.mutation.Landing.RequiresUnchangedPaths
 	update.New, err = p.applyStrategy(ctx, workspace, update.Name, tip, source)
 	if err != nil {
 		return err
@@ -122,7 +118,9 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	if options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash {
 		return workspace.CommitMerge(tip, source, options.Strategy == model.StrategySquash, options.Signature, options.Message)
 	}
-	if isFastForward, err := walker.HasAncestor(source, tip); isFastForward || err != nil {
+	isFastForward, err := walker.HasAncestor(source, tip)
+	isOneAhead := p.store.GetCommit(source).Generation == p.store.GetCommit(tip).Generation+1
+	if err != nil || isFastForward && (isOneAhead || !options.RequiresUnchangedPaths) {
 		return p.store.GetID(source), err
 	}
 	if options.Strategy == model.StrategyFastForward {

@@ -70,7 +70,12 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	response := &actorapi.PrepareResponse{Results: make([]model.PushResult, len(request.Mutations))}
 	for index := range request.Mutations {
 		changeCount := len(d.effect.Changes)
-		if response.Results[index], err = d.addPush(ctx, index, &request.Mutations[index], pendingPacks[index]); err != nil {
+		if mutation := &request.Mutations[index]; mutation.Landing.SharesParent() {
+			response.Results[index], err = d.addParentUpdate(ctx, mutation)
+		} else {
+			response.Results[index], err = d.addPush(ctx, index, mutation, pendingPacks[index])
+		}
+		if err != nil {
 			return nil, err
 		}
 		if err := d.attributeChanges(ctx, changeCount, request.Mutations[index].Pusher); err != nil {
@@ -155,6 +160,9 @@ func (d *effectBuilder) buildVersion(ctx context.Context) (*version, error) {
 		return nil, err
 	}
 	d.change.EffectID = d.effect.ID
+	if d.state.Seq == 0 && d.clusterVersion >= model.ClusterVersion3 {
+		d.change.ForkPoint = FindForkPoint(d.state, d.histories.committedRefs)
+	}
 	for _, stored := range own.Packs {
 		d.change.SizeBytes += stored.GetSize()
 	}

@@ -65,9 +65,17 @@ type Mutation struct {
 	Pusher *model.Pusher `msg:",omitempty"`
 	// Landing is nil for the push of a Git client.
 	Landing *model.LandingOptions `msg:",omitempty"`
+	// Parent is set if Landing.SharesParent, unless the parent has refused the pin.
+	Parent *ParentVersion `msg:",omitempty"`
 	// At most one of Pack (a complete pack that travels in the log) and PendingPack (StageResponse.PendingPack) is set.
 	Pack        []byte
 	PendingPack []byte `msg:"Staged"`
+}
+
+// ParentVersion is what a new fork of a repository's parent would inherit. The repository has pinned it.
+type ParentVersion struct {
+	Lineage   model.Lineage
+	SizeBytes int64
 }
 
 // PrepareRequest asks the actor to validate and decide Mutations, in order, on the
@@ -145,6 +153,8 @@ type ForkPointRequest struct {
 	Commit string
 	// KeepsTags adds the tags of the commits in that history.
 	KeepsTags bool
+	// ClusterVersion selects the formats of the result.
+	ClusterVersion model.ClusterVersion
 }
 
 // ForkPointResponse is the fork's first effect. Change.Lineage holds the restriction.

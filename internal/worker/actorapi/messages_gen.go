@@ -1190,9 +1190,9 @@ func (z *FetchResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ForkPointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "Repo"
-	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x85, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -1207,6 +1207,13 @@ func (z *ForkPointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "KeepsTags"
 	o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x54, 0x61, 0x67, 0x73)
 	o = msgp.AppendBool(o, z.KeepsTags)
+	// string "ClusterVersion"
+	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o, err = z.ClusterVersion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ClusterVersion")
+		return
+	}
 	return
 }
 
@@ -1252,6 +1259,12 @@ func (z *ForkPointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "KeepsTags")
 				return
 			}
+		case "ClusterVersion":
+			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1266,7 +1279,7 @@ func (z *ForkPointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ForkPointRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 10 + msgp.BoolSize
+	s = 1 + 5 + z.Repo.Msgsize() + 4 + msgp.StringPrefixSize + len(z.Ref) + 7 + msgp.StringPrefixSize + len(z.Commit) + 10 + msgp.BoolSize + 15 + z.ClusterVersion.Msgsize()
 	return
 }
 
@@ -1678,8 +1691,8 @@ func (z *LoggedRowsRequest) Msgsize() (s int) {
 func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -1696,6 +1709,10 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Landing == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Parent == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1759,6 +1776,25 @@ func (z *Mutation) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Landing")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "Parent"
+			o = append(o, 0xa6, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74)
+			if z.Parent == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "Lineage"
+				o = append(o, 0x82, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+				o, err = z.Parent.Lineage.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Parent", "Lineage")
+					return
+				}
+				// string "SizeBytes"
+				o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+				o = msgp.AppendInt64(o, z.Parent.SizeBytes)
 			}
 		}
 		// string "Pack"
@@ -1879,6 +1915,52 @@ func (z *Mutation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Parent":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Parent = nil
+			} else {
+				if z.Parent == nil {
+					z.Parent = new(ParentVersion)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parent")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Parent")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Lineage":
+						bts, err = z.Parent.Lineage.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parent", "Lineage")
+							return
+						}
+					case "SizeBytes":
+						z.Parent.SizeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parent", "SizeBytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Parent")
+							return
+						}
+					}
+				}
+			}
 		case "Pack":
 			z.Pack, bts, err = msgp.ReadBytesBytes(bts, z.Pack)
 			if err != nil {
@@ -1925,7 +2007,78 @@ func (z *Mutation) Msgsize() (s int) {
 	} else {
 		s += z.Landing.Msgsize()
 	}
+	s += 7
+	if z.Parent == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + z.Parent.Lineage.Msgsize() + 10 + msgp.Int64Size
+	}
 	s += 5 + msgp.BytesPrefixSize + len(z.Pack) + 7 + msgp.BytesPrefixSize + len(z.PendingPack)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ParentVersion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Lineage"
+	o = append(o, 0x82, 0xa7, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.Lineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lineage")
+		return
+	}
+	// string "SizeBytes"
+	o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.SizeBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ParentVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Lineage":
+			bts, err = z.Lineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lineage")
+				return
+			}
+		case "SizeBytes":
+			z.SizeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SizeBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ParentVersion) Msgsize() (s int) {
+	s = 1 + 8 + z.Lineage.Msgsize() + 10 + msgp.Int64Size
 	return
 }
 

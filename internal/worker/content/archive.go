@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/support/quota"
@@ -71,9 +72,9 @@ func (r *request) getModificationTime(source odb.Location) time.Time {
 
 // measureArchive adds up sizes from the pack indexes and stops at the shared worker's limit.
 func (r *request) measureArchive(root object.ID) (size int64, err error) {
-	err = r.walkTree("", root, func(path string, child node) error {
+	err = r.walkTree("", root, func(path string, child diff.Node) error {
 		size += tarBlockBytes + int64(len(path))
-		if location, found := r.store.Find(child.id); found {
+		if location, found := r.store.Find(child.ID); found {
 			size += r.store.GetEntry(location).Size
 		}
 		if size > maxSharedArchiveBytes {
@@ -87,9 +88,9 @@ func (r *request) measureArchive(root object.ID) (size int64, err error) {
 // walkTree visits every node beneath the tree id, a directory before its content. It omits empty directories.
 // It also omits the entries of an admitted tree with which an extraction could write outside its directory
 // or into .git: invalid names, and repeated ones, such as a symbolic link followed by a directory.
-func (r *request) walkTree(directory string, id object.ID, visit func(path string, child node) error) error {
+func (r *request) walkTree(directory string, id object.ID, visit func(path string, child diff.Node) error) error {
 	entries, err := r.openChargedTree(id, indexedTreeFactor)
-	if err = cmp.Or(err, checkPathLength(directory)); err != nil {
+	if err = cmp.Or(err, diff.CheckPathLength(directory)); err != nil {
 		return err
 	}
 	visitedNames := map[string]bool{}
@@ -99,11 +100,11 @@ func (r *request) walkTree(directory string, id object.ID, visit func(path strin
 			continue
 		}
 		visitedNames[name] = true
-		path, child := directory+name, newNode(&entries.Entry)
+		path, child := directory+name, diff.NewNode(&entries.Entry)
 		isEmpty, err := r.isEmptyDirectory(child)
 		if err == nil && !isEmpty {
-			if err = visit(path, child); err == nil && child.isTree() {
-				err = r.walkTree(path+"/", child.id, visit)
+			if err = visit(path, child); err == nil && child.IsTree() {
+				err = r.walkTree(path+"/", child.ID, visit)
 			}
 		}
 		if err != nil {
@@ -121,20 +122,20 @@ type archiveWriter struct {
 }
 
 // writeNode writes a submodule as an empty directory, as `git archive` does.
-func (a *archiveWriter) writeNode(path string, child node) error {
+func (a *archiveWriter) writeNode(path string, child diff.Node) error {
 	header := &tar.Header{Name: path, Typeflag: tar.TypeReg, Mode: 0o755, ModTime: a.modifiedAt}
-	if child.mode.GetType() != object.TypeBlob {
+	if child.Mode.GetType() != object.TypeBlob {
 		header.Name, header.Typeflag = path+"/", tar.TypeDir
 		return a.tar.WriteHeader(header)
 	}
-	location, err := a.store.Locate(child.id)
+	location, err := a.store.Locate(child.ID)
 	if err != nil {
 		return err
 	}
 	size := a.store.GetEntry(location).Size
-	if child.mode == object.ModeSymlink {
-		if size > MaxPathBytes {
-			return status.Errorf(status.LimitExceeded, "the target of symbolic link %q exceeds the limit of %d bytes", path, MaxPathBytes)
+	if child.Mode == object.ModeSymlink {
+		if size > diff.MaxPathBytes {
+			return status.Errorf(status.LimitExceeded, "the target of symbolic link %q exceeds the limit of %d bytes", path, diff.MaxPathBytes)
 		}
 		target, err := a.store.Read(location)
 		if err != nil {
@@ -145,7 +146,7 @@ func (a *archiveWriter) writeNode(path string, child node) error {
 		return a.tar.WriteHeader(header)
 	}
 	header.Size = size
-	if child.mode == object.ModeFile {
+	if child.Mode == object.ModeFile {
 		header.Mode = 0o644
 	}
 	if err := a.tar.WriteHeader(header); err != nil {

@@ -2,12 +2,9 @@ package content
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
-	"strings"
-	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/merge"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/revision"
@@ -33,12 +30,9 @@ type commitBuilder struct {
 
 // sendBuiltCommit answers an api.CommitRequest with one line of JSON, the api.Commit, followed by a pack.
 func (r *request) sendBuiltCommit() error {
-	if err := r.account.Spend(r.http.ContentLength); err != nil { // The node has reserved the memory.
-		return err
-	}
 	var input api.CommitRequest
-	if err := json.NewDecoder(r.http.Body).Decode(&input); err != nil {
-		return fmt.Errorf("decode commit request: %w", err)
+	if err := r.decodeBody(&input); err != nil {
+		return err
 	}
 	if err := validateCommitRequest(&input); err != nil {
 		return err
@@ -57,14 +51,10 @@ func (r *request) sendBuiltCommit() error {
 }
 
 func validateCommitRequest(input *api.CommitRequest) error {
-	author := &input.Author
+	if err := api.ValidateCommitMetadata(input.Message, input.Author); err != nil {
+		return status.Errorf(status.Invalid, "%v", err)
+	}
 	switch {
-	case strings.TrimSpace(input.Message) == "" || strings.Contains(input.Message, "\x00"):
-		return status.Errorf(status.Invalid, "message is required and must not contain NUL")
-	case strings.TrimSpace(author.Name) == "" || author.Email == "" || strings.ContainsAny(author.Name+author.Email, "<>\n\x00"):
-		return status.Errorf(status.Invalid, "author.name and author.email are required and must not contain '<', '>', a newline or NUL")
-	case !author.Time.IsZero() && author.Time.Unix() < 0:
-		return status.Errorf(status.Invalid, "author.time %s is before 1970", author.Time.Format(time.RFC3339))
 	case input.Orphan && input.ExpectedParent != "":
 		return status.Errorf(status.Invalid, "orphan and expected_parent exclude each other: an orphan commit has no parent")
 	case len(input.Changes) == 0:
@@ -78,13 +68,14 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 	if err != nil {
 		return api.Commit{}, err
 	}
-	var parentID, treeID object.ID
+	var parents []object.ID
+	var treeID object.ID
 	if input.ExpectedParent != "" {
 		parent, err := b.resolveCommit(input.ExpectedParent)
 		if err != nil {
 			return api.Commit{}, revision.DescribeInvalid("expected_parent", err)
 		}
-		parentID, treeID = b.store.GetID(parent), b.getRootNode(parent).id
+		parents, treeID = []object.ID{b.store.GetID(parent)}, b.getRootNode(parent).ID
 	}
 	if treeID, err = b.editTree(treeID, "", edits); err == nil && treeID.IsZero() {
 		treeID, err = b.addObject(object.TypeTree, nil)
@@ -92,26 +83,13 @@ func (b *commitBuilder) buildCommit(input *api.CommitRequest) (api.Commit, error
 	if err != nil {
 		return api.Commit{}, err
 	}
-	content := encodeCommit(treeID, parentID, input)
+	// The author is also the committer, so a request with author.time has a reproducible id.
+	content := merge.EncodeCommit(treeID, parents, input.Author.FormatHeader(), input.Message)
 	id, err := b.addObject(object.TypeCommit, content)
 	if err != nil {
 		return api.Commit{}, err
 	}
 	return b.describeCommit(id, content)
-}
-
-// encodeCommit uses the author as the committer, so a request with author.time has a reproducible id.
-func encodeCommit(treeID, parentID object.ID, input *api.CommitRequest) []byte {
-	timestamp := input.Author.Time
-	if timestamp.IsZero() {
-		timestamp = time.Now().UTC()
-	}
-	signature := fmt.Sprintf("%s <%s> %d %s", strings.TrimSpace(input.Author.Name), input.Author.Email, timestamp.Unix(), timestamp.Format("-0700"))
-	content := fmt.Appendf(nil, "tree %s\n", treeID)
-	if !parentID.IsZero() {
-		content = fmt.Appendf(content, "parent %s\n", parentID)
-	}
-	return fmt.Appendf(content, "author %s\ncommitter %s\n\n%s\n", signature, signature, strings.TrimSuffix(input.Message, "\n"))
 }
 
 func (b *commitBuilder) addObject(objectType object.Type, content []byte) (object.ID, error) {

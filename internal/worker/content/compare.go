@@ -3,22 +3,61 @@ package content
 import (
 	"cmp"
 	"errors"
-	"strings"
+	"fmt"
+	"slices"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actor"
 )
 
-// errPageFull ends a comparison at the first change that does not fit in the page.
+// maxPageReadBytes ends a page early once it has read that much file content.
+const maxPageReadBytes = 64 << 20
+
+// errPageFull ends a traversal at the first item that does not fit in the page.
 var errPageFull = errors.New("page is full")
 
-// comparison collects changed files. Git's tree order is the byte order of full paths, so a
-// page resumes after a path without reading the directories before it.
+// visitChanges visits, in path order, the files after afterPath that differ between two trees.
+func (r *request) visitChanges(oldTree, newTree object.ID, afterPath string, visit func(diff.Change) error) error {
+	comparison := diff.TreeComparison{OpenTree: r.openTree, AfterPath: afterPath, Visit: visit}
+	return comparison.CompareTrees("", oldTree, newTree)
+}
+
+// comparison is a request for the differences between two commits or trees.
 type comparison struct {
 	*request
-	afterPath string
-	files     []api.ChangedFile
+	base, head       odb.Location
+	oldTree, newTree object.ID
+	// renames has the other half of each renamed file, under its old and its new path. It is nil until it is needed.
+	renames   map[string]rename
+	readBytes int
+}
+
+// startComparison resolves the revisions of position, or else those of the query.
+func (r *request) startComparison(position cursor) (*comparison, error) {
+	c := &comparison{request: r}
+	var baseErr, headErr error
+	c.base, baseErr = r.resolveBase(cmp.Or(position.Base, r.query.Get("base")))
+	c.head, headErr = r.resolveTreeish(cmp.Or(position.Commit, r.query.Get("head")))
+	if err := cmp.Or(baseErr, headErr); err != nil {
+		return nil, err
+	}
+	c.oldTree, c.newTree = r.getRootNode(c.base).ID, r.getRootNode(c.head).ID
+	return c, nil
+}
+
+func (r *request) resolveBase(name string) (odb.Location, error) {
+	if name != "" {
+		return r.resolveTreeish(name)
+	}
+	forkPoint := actor.FindForkPoint(r.view.State, r.view.Refs)
+	if forkPoint == nil {
+		return odb.Location{}, status.Errorf(status.Invalid, "the query parameter base is required, because the repository has no fork point")
+	}
+	return r.resolveTreeish(forkPoint.String())
 }
 
 func (r *request) sendComparison() error {
@@ -26,84 +65,111 @@ func (r *request) sendComparison() error {
 	if err != nil {
 		return err
 	}
-	baseRevision := cmp.Or(position.Base, r.query.Get("base"))
-	if baseRevision == "" {
-		return status.Errorf(status.Invalid, "the query parameter base is required")
+	c, err := r.startComparison(position)
+	if err == nil && position.Commit == "" {
+		position.MergeBase, err = c.findMergeBase()
 	}
-	base, baseErr := r.resolveTreeish(baseRevision)
-	head, headErr := r.resolveTreeish(cmp.Or(position.Commit, r.query.Get("head")))
-	if err := cmp.Or(baseErr, headErr); err != nil {
+	if err != nil {
 		return err
 	}
-	c := comparison{request: r, afterPath: string(position.After), files: []api.ChangedFile{}}
-	err = c.compareTrees("", r.getRootNode(base).id, r.getRootNode(head).id)
-	page := api.Comparison{Base: r.store.GetID(base).String(), Head: r.store.GetID(head).String(), Files: c.files}
+	position.Base, position.Commit = r.store.GetID(c.base).String(), r.store.GetID(c.head).String()
+	page := api.Comparison{Base: position.Base, Head: position.Commit, MergeBase: api.NullString(position.MergeBase), Files: []api.ChangedFile{}}
+	err = r.visitChanges(c.oldTree, c.newTree, string(position.After), func(change diff.Change) error {
+		if len(page.Files) == r.limit || c.readBytes >= maxPageReadBytes {
+			return errPageFull
+		}
+		file, err := c.describeChange(change)
+		page.Files, position.After = append(page.Files, file), []byte(change.Path)
+		return err
+	})
 	if errors.Is(err, errPageFull) {
-		page.NextCursor = cursor{Base: page.Base, Commit: page.Head, After: []byte(c.files[r.limit-1].Path)}.encode()
+		page.NextCursor = position.encode()
 	} else if err != nil {
 		return err
 	}
 	return r.sendJSON(page)
 }
 
-// compareTrees merges two sorted trees. directory is empty or ends with a slash.
-func (c *comparison) compareTrees(directory string, oldID, newID object.ID) error {
-	oldEntries, oldErr := c.openTree(oldID)
-	newEntries, newErr := c.openTree(newID)
-	if err := cmp.Or(oldErr, newErr, checkPathLength(directory)); err != nil {
-		return err
+func (c *comparison) findMergeBase() (string, error) {
+	if c.store.GetType(c.base) != object.TypeCommit || c.store.GetType(c.head) != object.TypeCommit {
+		return "", nil
 	}
-	for hasOld, hasNew := oldEntries.Next(), newEntries.Next(); hasOld || hasNew; {
-		order := 0
-		if hasOld && hasNew {
-			order = oldEntries.Entry.Compare(&newEntries.Entry)
-		}
-		var name []byte
-		var oldChild, newChild node
-		if hasOld && order <= 0 {
-			name, oldChild = oldEntries.Entry.Name, newNode(&oldEntries.Entry)
-			hasOld = oldEntries.Next()
-		}
-		if hasNew && order >= 0 {
-			name, newChild = newEntries.Entry.Name, newNode(&newEntries.Entry)
-			hasNew = newEntries.Next()
-		}
-		if oldChild != newChild {
-			if err := c.compareNodes(directory+string(name), oldChild, newChild); err != nil {
-				return err
-			}
-		}
+	bases, err := c.walker.FindMergeBases(c.base, c.head)
+	if len(bases) == 0 {
+		return "", err
 	}
-	return cmp.Or(oldEntries.Err(), newEntries.Err())
+	// Of several, `git merge-base` prints the newest.
+	newest := slices.MaxFunc(bases, func(a, b odb.Location) int { return cmp.Compare(c.store.GetCommit(a).Time, c.store.GetCommit(b).Time) })
+	return c.store.GetID(newest).String(), nil
 }
 
-// compareNodes handles different nodes at path. A file and a directory sort differently, so
-// they are never paired.
-func (c *comparison) compareNodes(path string, oldNode, newNode node) error {
-	if oldNode.isTree() || newNode.isTree() {
-		if path += "/"; path < c.afterPath && !strings.HasPrefix(c.afterPath, path) {
-			return nil
-		}
-		return c.compareTrees(path, oldNode.id, newNode.id)
-	}
-	if path <= c.afterPath {
-		return nil
-	}
-	if len(c.files) == c.limit {
-		return errPageFull
-	}
-	if err := c.chargeItem(len(path)); err != nil {
-		return err
-	}
+func (c *comparison) describeChange(change diff.Change) (api.ChangedFile, error) {
 	file := api.ChangedFile{
-		Path: path, PathBase64: encodeUnlessUTF8(path), Status: "modified",
-		OldMode: oldNode.formatMode(), OldID: oldNode.id.String(), NewMode: newNode.formatMode(), NewID: newNode.id.String(),
+		Path: change.Path, PathBase64: encodeUnlessUTF8(change.Path), Status: "modified",
+		OldMode: formatMode(change.Old), OldID: change.Old.ID.String(), NewMode: formatMode(change.New), NewID: change.New.ID.String(),
 	}
-	if !oldNode.exists() {
-		file.Status = "added"
-	} else if !newNode.exists() {
-		file.Status = "deleted"
+	other, err := c.findRename(change)
+	if err := cmp.Or(err, c.chargeItem(len(change.Path)+len(other.Path))); err != nil {
+		return file, err
 	}
-	c.files = append(c.files, file)
-	return nil
+	if !change.Old.Exists() {
+		file.Status, file.RenamedFrom, change.Old = "added", other.Path, other.Old
+	} else if !change.New.Exists() {
+		file.Status, file.RenamedTo = "deleted", other.Path
+	}
+	if file.RenamedTo != "" || change.Old.ID == change.New.ID {
+		file.Additions, file.Deletions = new(0), new(0)
+		return file, nil
+	}
+	_, err = c.compareLines(change, func(_ []*diff.Text, hunks []diff.Hunk) {
+		file.Additions, file.Deletions = new(0), new(0)
+		for _, hunk := range hunks {
+			*file.Additions += hunk.NewEnd - hunk.NewStart
+			*file.Deletions += hunk.OldEnd - hunk.OldStart
+		}
+	})
+	return file, err
+}
+
+// compareLines passes the old and new text of change and their hunks to use, unless one of the files is binary or too large.
+func (c *comparison) compareLines(change diff.Change, use func(texts []*diff.Text, hunks []diff.Hunk)) (isText bool, err error) {
+	var contents [2][]byte
+	for index, node := range [...]diff.Node{change.Old, change.New} {
+		content, isRead, err := c.readSmallFile(node)
+		defer c.account.Uncharge(int64(len(content)))
+		c.readBytes += len(content)
+		if !isRead || !diff.IsComparable(content) {
+			return false, err
+		}
+		contents[index] = content
+	}
+	chargedBytes, err := diff.ChargeTexts(c.account, contents[:]...)
+	if err != nil {
+		return false, err
+	}
+	defer c.account.Uncharge(chargedBytes)
+	texts := diff.SplitTexts(contents[:]...)
+	hunks, err := diff.CompareLines(c.account, texts[0], texts[1])
+	if err == nil {
+		use(texts, hunks)
+	}
+	return true, err
+}
+
+// readSmallFile returns the content of node as a patch shows it, unless that exceeds diff.MaxTextBytes. The caller uncharges it.
+func (r *request) readSmallFile(node diff.Node) (content []byte, isRead bool, err error) {
+	switch node.Mode {
+	case 0:
+		return nil, true, nil
+	case object.ModeSubmodule:
+		content = fmt.Appendf(nil, "Subproject commit %s\n", node.ID)
+		err = r.account.Charge(int64(len(content)))
+		return content, err == nil, err
+	}
+	location, err := r.store.Locate(node.ID)
+	if err != nil || r.store.GetEntry(location).Size > diff.MaxTextBytes {
+		return nil, false, err
+	}
+	content, err = r.readMetadata(location)
+	return content, err == nil, err
 }

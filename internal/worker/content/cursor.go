@@ -12,8 +12,9 @@ import (
 // cursor is the position of the next page. It fixes the commits that the first page resolved,
 // so the pages stay consistent while refs move.
 type cursor struct {
-	Commit string `json:"c,omitempty"`
-	Base   string `json:"b,omitempty"`
+	Commit    string `json:"c,omitempty"`
+	Base      string `json:"b,omitempty"`
+	MergeBase string `json:"m,omitempty"`
 	// Skip counts the items of earlier pages. After is the name of the last one, which may not be UTF-8.
 	Skip  int    `json:"s,omitempty"`
 	After []byte `json:"a,omitempty"`

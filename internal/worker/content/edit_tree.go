@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/support/status"
 )
@@ -50,7 +51,7 @@ func validateChange(change *api.FileChange) error {
 	if change.Mode != "" && fileModes[change.Mode] == 0 {
 		return status.Errorf(status.Invalid, "mode %.20q of %.300q is not 100644, 100755 or 120000", change.Mode, change.Path)
 	}
-	return checkPathLength(change.Path)
+	return diff.CheckPathLength(change.Path)
 }
 
 // editTree applies sorted changes, whose paths start with directory, to the tree id.
@@ -69,8 +70,8 @@ func (b *commitBuilder) editTree(id object.ID, directory string, changes []api.F
 		for count < len(changes) && strings.HasPrefix(changes[count].Path[len(directory):], key) {
 			count++
 		}
-		subtree := node{mode: object.ModeTree}
-		subtree.id, err = b.editTree(children[key].id, directory+key, changes[:count])
+		subtree := diff.Node{Mode: object.ModeTree}
+		subtree.ID, err = b.editTree(children[key].ID, directory+key, changes[:count])
 		children[key], changes = subtree, changes[count:]
 	}
 	if err != nil {
@@ -82,15 +83,15 @@ func (b *commitBuilder) editTree(id object.ID, directory string, changes []api.F
 // readChildren returns the entries of a tree by name, with a slash after the name of a directory.
 // One commit can therefore replace a file by a directory, and the keys sort in Git's order.
 // As in Git's index, modes are canonical and there are no empty directories.
-func (b *commitBuilder) readChildren(id object.ID) (map[string]node, error) {
+func (b *commitBuilder) readChildren(id object.ID) (map[string]diff.Node, error) {
 	entries, err := b.openChargedTree(id, indexedTreeFactor)
 	if err != nil {
 		return nil, err
 	}
-	children := map[string]node{}
+	children := map[string]diff.Node{}
 	for entries.Next() {
-		key, child := string(entries.Entry.Name), newNode(&entries.Entry)
-		if child.isTree() {
+		key, child := string(entries.Entry.Name), diff.NewNode(&entries.Entry)
+		if child.IsTree() {
 			key += "/"
 		}
 		if _, isDuplicate := children[key]; isDuplicate {
@@ -99,43 +100,43 @@ func (b *commitBuilder) readChildren(id object.ID) (map[string]node, error) {
 		if isEmpty, err := b.isEmptyDirectory(child); err != nil {
 			return nil, err
 		} else if isEmpty {
-			child = node{}
+			child = diff.Node{}
 		}
 		children[key] = child
 	}
 	return children, entries.Err()
 }
 
-func (b *commitBuilder) editFile(current node, change *api.FileChange) (edited node, err error) {
+func (b *commitBuilder) editFile(current diff.Node, change *api.FileChange) (edited diff.Node, err error) {
 	if change.Delete {
-		if !current.exists() {
+		if !current.Exists() {
 			err = status.Errorf(status.Invalid, "path %.300q cannot be deleted: it is not a file in the parent commit", change.Path)
 		}
-		return node{}, err
+		return diff.Node{}, err
 	}
-	if change.Mode == "" && (current.mode == object.ModeSymlink || current.mode == object.ModeSubmodule) {
-		return node{}, status.Errorf(status.Invalid, "path %.300q is a %s: set mode to the type that replaces it (100644, 100755 or 120000)", change.Path, current.describeKind())
+	if change.Mode == "" && (current.Mode == object.ModeSymlink || current.Mode == object.ModeSubmodule) {
+		return diff.Node{}, status.Errorf(status.Invalid, "path %.300q is a %s: set mode to the type that replaces it (100644, 100755 or 120000)", change.Path, describeKind(current))
 	}
-	edited.mode = cmp.Or(fileModes[change.Mode], current.mode, object.ModeFile)
+	edited.Mode = cmp.Or(fileModes[change.Mode], current.Mode, object.ModeFile)
 	content := change.ContentBase64
 	if change.Content != nil {
 		content = []byte(*change.Content)
 	}
-	edited.id, err = b.addObject(object.TypeBlob, content)
+	edited.ID, err = b.addObject(object.TypeBlob, content)
 	return edited, err
 }
 
-func (b *commitBuilder) addTree(directory string, children map[string]node) (object.ID, error) {
-	maps.DeleteFunc(children, func(_ string, child node) bool { return child.id.IsZero() })
+func (b *commitBuilder) addTree(directory string, children map[string]diff.Node) (object.ID, error) {
+	maps.DeleteFunc(children, func(_ string, child diff.Node) bool { return child.ID.IsZero() })
 	if len(children) == 0 {
 		return object.ID{}, nil
 	}
 	var content []byte
 	for _, key := range slices.Sorted(maps.Keys(children)) {
-		if children[key+"/"].exists() {
+		if children[key+"/"].Exists() {
 			return object.ID{}, status.Errorf(status.Invalid, "path %.300q would be both a file and a directory", directory+key)
 		}
-		content = object.AppendTreeEntry(content, children[key].mode, []byte(strings.TrimSuffix(key, "/")), children[key].id)
+		content = object.AppendTreeEntry(content, children[key].Mode, []byte(strings.TrimSuffix(key, "/")), children[key].ID)
 	}
 	return b.addObject(object.TypeTree, content)
 }

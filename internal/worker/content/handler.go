@@ -6,11 +6,14 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"unicode/utf8"
 
 	"gitfleet/api"
@@ -39,14 +42,19 @@ type request struct {
 }
 
 var handlers = map[string]func(*request) error{
-	"/refs":         (*request).sendRefs,
-	"/log":          (*request).sendLog,
-	"/commit":       (*request).sendCommit,
-	"/tree":         (*request).sendTree,
-	"/raw":          (*request).sendRawFile,
-	"/compare":      (*request).sendComparison,
-	"/archive":      (*request).sendArchive,
-	"/build-commit": (*request).sendBuiltCommit,
+	"/refs":          (*request).sendRefs,
+	"/log":           (*request).sendLog,
+	"/commit":        (*request).sendCommit,
+	"/tree":          (*request).sendTree,
+	"/raw":           (*request).sendRawFile,
+	"/compare":       (*request).sendComparison,
+	"/diff":          (*request).sendPatch,
+	"/search":        (*request).sendMatches,
+	"/resolve":       (*request).sendResolvedRef,
+	"/ancestors":     (*request).sendAncestors,
+	"/known-commits": (*request).sendKnownCommits,
+	"/archive":       (*request).sendArchive,
+	"/build-commit":  (*request).sendBuiltCommit,
 }
 
 // Serve answers httpRequest from view, unless it returns an error. That may follow part of the response.
@@ -84,6 +92,26 @@ func (r *request) Write(data []byte) (int, error) {
 func (r *request) chargeItem(textBytes int) error {
 	const itemBytes, textFactor = 512, 16
 	return r.account.Charge(itemBytes + textFactor*int64(textBytes))
+}
+
+// parseFlag returns the value of a boolean query parameter, which defaults to false.
+func (r *request) parseFlag(name string) (bool, error) {
+	value, err := strconv.ParseBool(cmp.Or(r.query.Get(name), "false"))
+	if err != nil {
+		return false, status.Errorf(status.Invalid, "%s is %.40q: expected true or false", name, r.query.Get(name))
+	}
+	return value, nil
+}
+
+// decodeBody reads the JSON body that the gateway has encoded.
+func (r *request) decodeBody(input any) error {
+	if err := r.account.Spend(r.http.ContentLength); err != nil { // The node has reserved the memory.
+		return err
+	}
+	if err := json.NewDecoder(r.http.Body).Decode(input); err != nil {
+		return fmt.Errorf("decode the body of %s: %w", r.http.URL.Path, err)
+	}
+	return nil
 }
 
 // sendJSON writes body as one line.

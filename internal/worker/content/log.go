@@ -1,13 +1,10 @@
 package content
 
 import (
-	"cmp"
 	"math"
-	"strconv"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/support/status"
 )
 
 const (
@@ -60,9 +57,9 @@ func (r *request) sendLog() error {
 
 // startWalk returns the walk whose next commit is the first of the requested page.
 func (r *request) startWalk() (*logWalk, error) {
-	firstParent, err := strconv.ParseBool(cmp.Or(r.query.Get("first_parent"), "false"))
+	firstParent, err := r.parseFlag("first_parent")
 	if err != nil {
-		return nil, status.Errorf(status.Invalid, "first_parent is %.40q: expected true or false", r.query.Get("first_parent"))
+		return nil, err
 	}
 	position, err := r.parseCursor()
 	if err == nil {

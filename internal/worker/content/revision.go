@@ -1,6 +1,8 @@
 package content
 
 import (
+	"gitfleet/api"
+	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revision"
@@ -8,10 +10,30 @@ import (
 	"gitfleet/internal/support/status"
 )
 
+func (r *request) newResolver() revision.Resolver {
+	return revision.Resolver{Store: r.store, Visibility: r.view.Visibility, Refs: r.view.Refs, DefaultBranch: r.view.State.DefaultBranch}
+}
+
+// sendResolvedRef answers with the api.Ref of a revision whose id will be stored, and so must not be ambiguous.
+func (r *request) sendResolvedRef() error {
+	ref, err := r.newResolver().ResolveUnambiguous(r.query.Get("ref"))
+	if err != nil {
+		return revision.DescribeInvalid(r.query.Get("field"), err)
+	}
+	location, err := r.store.Locate(ref.ID)
+	if err == nil && r.store.GetType(location) == object.TypeTag {
+		location, err = r.walker.Peel(location, new(revwalk.Set))
+		ref.Peeled = r.store.GetID(location)
+	}
+	if err != nil {
+		return err
+	}
+	return r.sendJSON(api.Ref{Name: ref.Name, ID: ref.ID.String(), Peeled: ref.Peeled.String()})
+}
+
 // resolveObject returns the commit, tree or blob that name resolves to, through any annotated tags.
 func (r *request) resolveObject(name string) (odb.Location, error) {
-	resolver := revision.Resolver{Store: r.store, Visibility: r.view.Visibility, Refs: r.view.Refs, DefaultBranch: r.view.State.DefaultBranch}
-	ref, err := resolver.Resolve(name)
+	ref, err := r.newResolver().Resolve(name)
 	if err != nil {
 		return odb.Location{}, err
 	}
@@ -41,12 +63,12 @@ func (r *request) resolveTreeish(name string) (odb.Location, error) {
 }
 
 // getRootNode returns the node at the empty path of a commit, tree or blob.
-func (r *request) getRootNode(location odb.Location) node {
+func (r *request) getRootNode(location odb.Location) diff.Node {
 	switch r.store.GetType(location) {
 	case object.TypeCommit:
-		return node{mode: object.ModeTree, id: r.store.ListPacks()[location.Pack].Index.GetID(r.store.GetCommit(location).Tree)}
+		return diff.Node{Mode: object.ModeTree, ID: r.store.ListPacks()[location.Pack].Index.GetID(r.store.GetCommit(location).Tree)}
 	case object.TypeTree:
-		return node{mode: object.ModeTree, id: r.store.GetID(location)}
+		return diff.Node{Mode: object.ModeTree, ID: r.store.GetID(location)}
 	}
-	return node{mode: object.ModeFile, id: r.store.GetID(location)}
+	return diff.Node{Mode: object.ModeFile, ID: r.store.GetID(location)}
 }

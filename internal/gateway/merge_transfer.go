@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"gitfleet/internal/gateway/packstream"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// negotiationSizes has the number of source commits that each round of a negotiation offers to the target.
+var negotiationSizes = []int{64, 512, 4096, 4096, 16384, 16384, 16384, 16384}
+
+// pushFromRepository pushes request to the repository of record, with the objects of source that it lacks.
+func (s *Server) pushFromRepository(c *call, record *model.Repository, source mergeSource, request *shardapi.PushRequest) (*model.PushResult, error) {
+	if source.target.ID == record.State.ID {
+		return s.backend.Push(c.ctx, request)
+	}
+	common, err := s.findCommonCommits(c, source, request.Target)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(common, source.commit) {
+		return s.backend.Push(c.ctx, request)
+	}
+	stream, err := s.openMissingObjects(c, source, record.State.Format, common)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	// A small pack costs a fork less than a longer lineage and a further pin.
+	if source.target.ID == record.ParentID && stream.Size(false) > model.MaxInlinePackBytes {
+		request.Landing.ParentRef = source.ref
+		result, err := s.backend.Push(c.ctx, request)
+		if err != nil || cmp.Or(result.Rejections...) != protocol.CannotShareReason {
+			return result, err
+		}
+		request.Landing.ParentRef = ""
+	}
+	if stream.Size(false) > model.MaxSmallPushBytes {
+		if err := c.reservation.EnterUpload(c.ctx, false); err != nil {
+			return nil, err
+		}
+	}
+	return s.git.PushStream(c.ctx, request, stream.Size(false), func(output io.Writer) error { return stream.Send(output, false, nil) })
+}
+
+// findCommonCommits returns commits of both repositories, behind which lies the history of source that target has.
+func (s *Server) findCommonCommits(c *call, source mergeSource, target shardapi.Target) ([]string, error) {
+	query := actorapi.AncestorsQuery{Tip: source.commit}
+	for _, query.Limit = range negotiationSizes {
+		offered, err := readContent[[]string](s, c, source.target, "/ancestors", query)
+		if len(offered) == 0 {
+			return query.Excluded, err
+		}
+		known, err := readContent[[]string](s, c, target, "/known-commits", offered)
+		query.Excluded, query.Skip = append(query.Excluded, known...), query.Skip+len(offered)-len(known)
+		if err != nil || len(offered) < query.Limit {
+			return query.Excluded, err
+		}
+	}
+	return query.Excluded, nil
+}
+
+// openMissingObjects fetches source like a Git client that has the commits haves.
+func (s *Server) openMissingObjects(c *call, source mergeSource, format object.Format, haves []string) (*packstream.Stream, error) {
+	body := pktline.AppendLine(pktline.AppendLine(nil, "command=fetch"), "object-format=", format.String())
+	body = append(body, pktline.DelimiterPacket...)
+	for _, line := range [...]string{"thin-pack", "ofs-delta", "no-progress", "want " + source.commit} {
+		body = pktline.AppendLine(body, line)
+	}
+	for _, id := range haves {
+		body = pktline.AppendLine(body, "have ", id)
+	}
+	body = pktline.AppendFlush(pktline.AppendLine(body, "done"))
+	response, err := s.backend.Fetch(c.ctx, shardapi.FetchCall{Target: source.target, ProtocolV2: true, Body: body})
+	if err != nil {
+		return nil, err
+	}
+	if response.Plan == nil {
+		return nil, status.Errorf(status.Unavailable, "the source repository answered %.300q; nothing was applied", response.Prefix)
+	}
+	stream, err := s.config.Streamer.Open(c.ctx, response.Plan)
+	if err != nil {
+		return nil, newInterruptedError(err)
+	}
+	return stream, nil
+}

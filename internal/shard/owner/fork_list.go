@@ -1,0 +1,73 @@
+package owner
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+)
+
+const maxConcurrentForkReads = 32
+
+// listForks takes the ids from the parent's pins, and the records from the shards of the forks.
+func (l leader) listForks(ctx context.Context, call *shardapi.ListForksCall) (*shardapi.ForkPage, error) {
+	parent, err := l.readRepository(ctx, &call.Parent)
+	if err != nil {
+		return nil, err
+	}
+	pins, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []catalog.PinKey {
+		return c.ListPins(catalog.PinKey{Parent: parent.State.ID, Fork: call.After}, call.Limit+1)
+	})
+	if err != nil {
+		return nil, err
+	}
+	page := new(shardapi.ForkPage)
+	pins = slices.DeleteFunc(pins, func(key catalog.PinKey) bool { return key.Parent != parent.State.ID })
+	if len(pins) > call.Limit {
+		pins, page.Last = pins[:call.Limit], pins[call.Limit-1].Fork
+	}
+	var calls []readForksCall
+	for _, key := range slices.DeleteFunc(pins, catalog.PinKey.IsRecoveryPin) {
+		if len(calls) == 0 || calls[len(calls)-1].Forks[0].Shard() != key.Fork.Shard() {
+			calls = append(calls, readForksCall{Parent: key.Parent})
+		}
+		last := &calls[len(calls)-1]
+		last.Forks = append(last.Forks, key.Fork)
+	}
+	parts := make([]shardapi.Repositories, len(calls))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentForkReads)
+	for index := range calls {
+		group.Go(func() error {
+			forks, err := router.Call(ctx, l.service.router, readForksMethod, &calls[index])
+			if err == nil {
+				parts[index] = *forks
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	page.Forks = slices.Concat(parts...)
+	return page, err
+}
+
+func (l leader) readForks(ctx context.Context, call *readForksCall) (*shardapi.Repositories, error) {
+	forks := new(shardapi.Repositories)
+	return forks, l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		for _, id := range call.Forks {
+			fork := c.GetRepository(id)
+			if fork == nil || fork.ParentID != call.Parent {
+				continue
+			}
+			if _, err := findTarget(c, &shardapi.Target{Name: fork.Name, ID: id}); err == nil {
+				*forks = append(*forks, fork)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,32 @@
+package owner
+
+import (
+	"context"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// pinParentVersion returns the current version of the parent of fork, which stays readable until the
+// fork is released. It returns nil if the parent has refused a further pin.
+func (l leader) pinParentVersion(ctx context.Context, fork *model.Repository) (*actorapi.ParentVersion, error) {
+	pinned, err := router.Call(ctx, l.service.router, pinUpdateMethod, &pinCall{Key: catalog.PinKey{Parent: fork.ParentID, Fork: fork.State.ID}})
+	if err != nil {
+		return nil, status.Errorf(status.Unavailable, "pin the current version of the parent: %v", err)
+	}
+	if pinned.Pin.Seq == 0 {
+		return nil, nil
+	}
+	l.service.config.Chunks.Prefetch(pinned.Prefetch)
+	return &actorapi.ParentVersion{Lineage: pinned.Pin.Lineage, SizeBytes: pinned.Pin.InheritedBytes}, nil
+}
+
+func (l leader) addUpdatePin(ctx context.Context, call *pinCall) (*pinResponse, error) {
+	return l.shard.updatePins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) {
+		pins.IsUpdate = true
+		return l.commitPins(ctx, pins)
+	})
+}

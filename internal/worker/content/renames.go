@@ -1,0 +1,196 @@
+package content
+
+import (
+	"cmp"
+	"errors"
+	"path"
+	"slices"
+
+	"gitfleet/internal/git/diff"
+	"gitfleet/internal/git/object"
+)
+
+// Rename detection is skipped beyond maxRenameChanges changed files. Its search for edited files is skipped
+// beyond maxRenamePairs pairs of a deleted and an added file, or maxRenameBytes of their content.
+const (
+	maxRenameChanges = 50_000
+	maxRenamePairs   = 100_000
+	maxRenameBytes   = 16 << 20
+	// candidateBytes is the memory of a candidate without its path, and pairBytes that of a pair.
+	candidateBytes = 256
+	pairBytes      = 32
+)
+
+// rename is the deletion or addition with which another one forms a rename.
+type rename struct {
+	diff.Change
+	similarity int
+}
+
+// renameCandidate is a deleted or added file that is not empty.
+type renameCandidate struct {
+	diff.Change
+	node      diff.Node
+	size      int64
+	signature diff.Signature
+}
+
+// findRename returns the other half of change, which has an empty Path if change is not part of a rename.
+func (c *comparison) findRename(change diff.Change) (rename, error) {
+	if change.Old.Exists() && change.New.Exists() {
+		return rename{}, nil
+	}
+	if c.renames == nil {
+		c.renames = map[string]rename{}
+		if err := c.detectRenames(); err != nil && !errors.Is(err, errPageFull) {
+			return rename{}, err
+		}
+	}
+	return c.renames[change.Path], nil
+}
+
+// detectRenames pairs files in the order of Git: equal ones, similar ones with one base name, and then other similar ones.
+func (c *comparison) detectRenames() error {
+	deleted, added, err := c.listRenameCandidates()
+	if err != nil {
+		return err
+	}
+	type groupKey struct {
+		id        object.ID
+		name      string
+		isRegular bool
+	}
+	for _, step := range [...]struct{ needsEqualID, needsEqualName bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		groups := map[groupKey]*[2][]*renameCandidate{}
+		var pairedGroups []*[2][]*renameCandidate
+		for side, candidates := range [...][]*renameCandidate{deleted, added} {
+			for _, candidate := range candidates {
+				key := groupKey{isRegular: candidate.node.IsRegular()}
+				if c.isRenamed(candidate) || !key.isRegular && !step.needsEqualID {
+					continue
+				}
+				if step.needsEqualID {
+					key.id = candidate.node.ID
+				}
+				if step.needsEqualName {
+					key.name = path.Base(candidate.Path)
+				}
+				group := cmp.Or(groups[key], new([2][]*renameCandidate))
+				groups[key], group[side] = group, append(group[side], candidate)
+				if side == 1 && len(group[0]) > 0 && len(group[1]) == 1 {
+					pairedGroups = append(pairedGroups, group)
+				}
+			}
+		}
+		if step.needsEqualID {
+			c.pairEqualFiles(pairedGroups)
+		} else if err := c.pairSimilarFiles(pairedGroups); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *comparison) listRenameCandidates() (deleted, added []*renameCandidate, err error) {
+	changeCount, pathBytes := 0, 0
+	err = c.visitChanges(c.oldTree, c.newTree, "", func(change diff.Change) error {
+		changeCount, pathBytes = changeCount+1, pathBytes+len(change.Path)
+		if changeCount > maxRenameChanges || pathBytes > maxRenameBytes {
+			return errPageFull
+		}
+		node := cmp.Or(change.Old, change.New)
+		if change.Old.Exists() && change.New.Exists() || node.Mode == object.ModeSubmodule {
+			return nil
+		}
+		location, err := c.store.Locate(node.ID)
+		if err != nil || c.store.GetEntry(location).Size == 0 {
+			return err
+		}
+		candidate := &renameCandidate{Change: change, node: node, size: c.store.GetEntry(location).Size}
+		if change.Old.Exists() {
+			deleted = append(deleted, candidate)
+		} else {
+			added = append(added, candidate)
+		}
+		return c.account.Charge(candidateBytes + int64(len(change.Path)))
+	})
+	return deleted, added, err
+}
+
+func (c *comparison) isRenamed(candidate *renameCandidate) bool {
+	_, found := c.renames[candidate.Path]
+	return found
+}
+
+func (c *comparison) addRename(source, target *renameCandidate, similarity int) {
+	c.renames[source.Path], c.renames[target.Path] = rename{target.Change, similarity}, rename{source.Change, similarity}
+}
+
+// pairEqualFiles takes groups of deleted and added files.
+func (c *comparison) pairEqualFiles(groups []*[2][]*renameCandidate) {
+	for _, group := range groups {
+		for index := range min(len(group[0]), len(group[1])) {
+			c.addRename(group[0][index], group[1][index], 100)
+		}
+	}
+}
+
+// pairSimilarFiles pairs the most similar deleted and added files of each group.
+func (c *comparison) pairSimilarFiles(groups []*[2][]*renameCandidate) error {
+	var candidates []*renameCandidate
+	var pairCount, totalBytes int64
+	for _, group := range groups {
+		candidates = append(append(candidates, group[0]...), group[1]...)
+		pairCount += int64(len(group[0]) * len(group[1]))
+	}
+	for _, candidate := range candidates {
+		totalBytes += min(candidate.size, diff.MaxTextBytes)
+	}
+	if pairCount > maxRenamePairs || totalBytes > maxRenameBytes {
+		return nil
+	}
+	if err := cmp.Or(c.account.Charge(pairCount*pairBytes), c.computeSignatures(candidates)); err != nil {
+		return err
+	}
+	type scoredPair struct {
+		source, target *renameCandidate
+		similarity     int
+	}
+	var pairs []scoredPair
+	for _, group := range groups {
+		for _, source := range group[0] {
+			if err := cmp.Or(c.ctx.Err(), c.account.Spend(int64(len(group[1])*source.signature.GetSize()/8))); err != nil {
+				return err
+			}
+			for _, target := range group[1] {
+				if 100*min(source.size, target.size) < diff.RenamePercent*max(source.size, target.size) {
+					continue
+				}
+				if similarity := source.signature.MeasureSimilarity(target.signature); similarity >= diff.RenamePercent {
+					pairs = append(pairs, scoredPair{source, target, similarity})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(pairs, func(a, b scoredPair) int { return b.similarity - a.similarity })
+	for _, pair := range pairs {
+		if !c.isRenamed(pair.source) && !c.isRenamed(pair.target) {
+			c.addRename(pair.source, pair.target, pair.similarity)
+		}
+	}
+	return nil
+}
+
+func (c *comparison) computeSignatures(candidates []*renameCandidate) error {
+	for _, candidate := range candidates {
+		if candidate.signature.GetSize() > 0 {
+			continue
+		}
+		content, _, err := c.readSmallFile(candidate.node)
+		candidate.signature = diff.ComputeSignature(content)
+		if err := cmp.Or(err, c.account.Spend(int64(len(content))), c.account.Charge(int64(candidate.signature.GetSize()-len(content)))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package content
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"path"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"unicode/utf8"
+
+	"gitfleet/api"
+	"gitfleet/internal/git/diff"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	maxQueryBytes = 1000
+	// maxExcerptBytes bounds the text of a match.
+	maxExcerptBytes = 500
+	// searchWindowBytes is how much of a file is in memory. A longer line is searched in parts.
+	searchWindowBytes = 1 << 20
+	// searchedFileBytes is what opening a file counts as, and regexpSlowdown the work of matching a byte.
+	searchedFileBytes = 512
+	regexpSlowdown    = 4
+)
+
+// search collects one page of the lines that `git grep -I` prints.
+type search struct {
+	*request
+	pattern *regexp.Regexp
+	// literal occurs in every matching line, or in its lower-case form with ignoresCase. It may be empty.
+	literal     []byte
+	ignoresCase bool
+	directory   string
+	// position.After is the last file that was searched completely. position.Skip lines of the next one are done too.
+	position  cursor
+	window    []byte
+	workBytes int
+	matches   []api.SearchMatch
+}
+
+func (r *request) sendMatches() (err error) {
+	s := search{request: r, directory: path.Clean("/" + r.query.Get("path"))[1:], matches: []api.SearchMatch{}}
+	s.position, err = r.parseCursor()
+	if err := cmp.Or(err, s.parseQuery()); err != nil {
+		return err
+	}
+	root, start, err := r.resolvePath(cmp.Or(s.position.Commit, r.query.Get("ref")))
+	if err != nil {
+		return err
+	}
+	s.position.Commit = r.store.GetID(root).String()
+	files := diff.TreeComparison{OpenTree: r.openTree, AfterPath: string(s.position.After), Visit: s.visitFile}
+	if s.directory == "" && start.IsTree() {
+		err = files.CompareTrees("", object.ID{}, start.ID)
+	} else {
+		err = files.CompareNodes(cmp.Or(s.directory, s.position.Commit), diff.Node{}, start)
+	}
+	page := api.SearchResult{ID: s.position.Commit, Matches: s.matches}
+	if errors.Is(err, errPageFull) {
+		page.NextCursor = s.position.encode()
+	} else if err != nil {
+		return err
+	}
+	return r.sendJSON(page)
+}
+
+func (s *search) parseQuery() (err error) {
+	isRegexp, regexpErr := s.parseFlag("regex")
+	s.ignoresCase, err = s.parseFlag("ignore_case")
+	if err := cmp.Or(regexpErr, err); err != nil {
+		return err
+	}
+	expression := s.query.Get("q")
+	if expression == "" || len(expression) > maxQueryBytes || strings.Contains(expression, "\n") {
+		return status.Errorf(status.Invalid, "the query parameter q must be one line of 1 to %d bytes", maxQueryBytes)
+	}
+	if !isRegexp {
+		expression = regexp.QuoteMeta(expression)
+	}
+	programBytes, err := estimateProgramBytes(expression)
+	if err := cmp.Or(err, s.account.Charge(programBytes)); err != nil {
+		return err
+	}
+	s.pattern, err = regexp.Compile(expression)
+	if err != nil {
+		return err
+	}
+	literal, _ := s.pattern.LiteralPrefix()
+	if s.ignoresCase {
+		// Outside ASCII, letters that match may have different lower-case forms.
+		literal = strings.ToLower(literal[:strings.IndexFunc(literal+"é", func(character rune) bool { return character >= utf8.RuneSelf })])
+		s.pattern, err = regexp.Compile("(?i)" + expression)
+	}
+	s.literal = []byte(literal)
+	return err
+}
+
+// estimateProgramBytes returns the memory of a compiled expression, in which repetitions are expanded.
+func estimateProgramBytes(expression string) (int64, error) {
+	const instructionBytes, maxInstructionCount = 256, 10_000
+	parsed, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
+		return 0, status.Errorf(status.Invalid, "q: %v", err)
+	}
+	count := countInstructions(parsed)
+	if count > maxInstructionCount {
+		return 0, status.Errorf(status.Invalid, "q: the repetitions of the expression expand to more than %d elements", maxInstructionCount)
+	}
+	return int64(count) * instructionBytes, nil
+}
+
+func countInstructions(expression *syntax.Regexp) int {
+	count := 1
+	if expression.Op == syntax.OpLiteral {
+		count = len(expression.Rune)
+	}
+	for _, part := range expression.Sub {
+		count += countInstructions(part)
+	}
+	return count * max(1, expression.Min, expression.Max)
+}
+
+func (s *search) visitFile(file diff.Change) error {
+	if s.workBytes >= maxPageReadBytes {
+		return errPageFull
+	}
+	s.workBytes += searchedFileBytes
+	if file.New.IsRegular() {
+		if err := s.searchFile(file); err != nil {
+			return err
+		}
+	}
+	s.position.After, s.position.Skip = []byte(file.Path), 0
+	return nil
+}
+
+func (s *search) searchFile(file diff.Change) error {
+	location, err := s.store.Locate(file.New.ID)
+	if err != nil {
+		return err
+	}
+	unreadBytes := s.store.GetEntry(location).Size
+	if size := min(unreadBytes, searchWindowBytes); size > int64(len(s.window)) {
+		// The second copy is the lower-case form.
+		if err := s.account.Charge(2 * (size - int64(len(s.window)))); err != nil {
+			return err
+		}
+		s.window = make([]byte, size)
+	}
+	content, err := s.store.Open(location)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	line, keptBytes := 1, 0
+	for isStart := true; unreadBytes > 0; isStart = false {
+		text := s.window[:min(int64(len(s.window)), int64(keptBytes)+unreadBytes)]
+		count, err := io.ReadFull(content, text[keptBytes:])
+		if err := cmp.Or(err, s.ctx.Err()); err != nil {
+			return err
+		}
+		unreadBytes, s.workBytes = unreadBytes-int64(count), s.workBytes+count
+		if isStart && diff.IsBinary(text) {
+			return nil
+		}
+		end := len(text)
+		if unreadBytes > 0 {
+			end = cmp.Or(bytes.LastIndexByte(text, '\n')+1, end)
+		}
+		if err := s.searchLines(file.Path, text[:end], line); err != nil {
+			return err
+		}
+		line += bytes.Count(text[:end], []byte("\n"))
+		keptBytes = copy(s.window, text[end:])
+	}
+	return nil
+}
+
+// searchLines searches text, which starts in the line with the given number.
+func (s *search) searchLines(filePath string, text []byte, number int) error {
+	if !s.containsLiteral(text) {
+		return nil
+	}
+	for line := range bytes.Lines(text) {
+		if number > s.position.Skip && s.containsLiteral(line) {
+			if err := s.searchLine(filePath, bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")), number); err != nil {
+				return err
+			}
+		}
+		number++
+	}
+	return nil
+}
+
+func (s *search) containsLiteral(text []byte) bool {
+	if s.ignoresCase && len(s.literal) > 0 {
+		text = bytes.ToLower(text)
+	}
+	return bytes.Contains(text, s.literal)
+}
+
+func (s *search) searchLine(filePath string, line []byte, number int) error {
+	if err := cmp.Or(s.ctx.Err(), s.account.Spend(regexpSlowdown*int64(len(line)))); err != nil {
+		return err
+	}
+	if !s.pattern.Match(line) {
+		return nil
+	}
+	if len(s.matches) == s.limit {
+		return errPageFull
+	}
+	if len(line) > maxExcerptBytes {
+		start := min(max(s.pattern.FindIndex(line)[0]-maxExcerptBytes/4, 0), len(line)-maxExcerptBytes)
+		line = bytes.ToValidUTF8(line[start:start+maxExcerptBytes], nil)
+	}
+	s.matches = append(s.matches, api.SearchMatch{Path: filePath, PathBase64: encodeUnlessUTF8(filePath), Line: number, Text: string(line)})
+	s.position.Skip = number
+	return s.chargeItem(len(filePath) + len(line))
+}

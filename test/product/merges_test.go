@@ -1,0 +1,341 @@
+package product
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/test/testcluster"
+)
+
+func TestMerges(t *testing.T) {
+	startFixture(t).runSubtests(map[string]func(*fixture, string){
+		"strategies":  testMergeStrategies,
+		"refusals":    testMergeRefusals,
+		"transfer":    testMergeTransfersOnlyMissingObjects,
+		"sharing":     testMergeFromParentSharesLayers,
+		"copying":     testMergeFromParentCopiesUnrelatedRoot,
+		"sha256":      testMergeWithSHA256,
+		"commits":     testCommitLandsOnCurrentTip,
+		"refs":        testRefChanges,
+		"forks":       testForkListing,
+		"permissions": testMergeNeedsReadableSource,
+	})
+}
+
+func (f *fixture) createMerge(name string, input api.MergeRequest) *api.Merge {
+	f.t.Helper()
+	return new(decodeJSON[api.Merge](f.t, f.requireStatus(201, f.AdminToken, "POST", "/v1/repos/"+name+"/merges", input)))
+}
+
+// requireError returns the error of a request by the admin token.
+func (f *fixture) requireError(expectedStatus int, method, path string, body any) api.Error {
+	f.t.Helper()
+	return decodeJSON[api.ErrorResponse](f.t, f.requireStatus(expectedStatus, f.AdminToken, method, "/v1/repos/"+path, body)).Error
+}
+
+// appendFile commits one file on top of main.
+func (f *fixture) appendFile(name, path string, content []byte) string {
+	f.t.Helper()
+	input := newCommitRequest("main", "", path, "")
+	input.Land, input.Changes[0].Content, input.Changes[0].ContentBase64 = true, nil, content
+	return f.createCommit(name, input)
+}
+
+func (f *fixture) getSizeBytes(name string) int64 {
+	f.t.Helper()
+	repository, err := f.admin.GetRepository(f.t.Context(), name)
+	require.NoError(f.t, err)
+	return repository.SizeBytes
+}
+
+// requireIntact clones a repository in several ways, and returns the complete clone.
+func (f *fixture) requireIntact(name string) *testcluster.WorkTree {
+	f.t.Helper()
+	f.cloneRepository(name, "--depth=1").RunGit("fsck", "--strict")
+	f.cloneRepository(name, "--filter=blob:none").RunGit("log", "--stat")
+	clone := f.cloneRepository(name)
+	require.Empty(f.t, clone.RunGit("fsck", "--strict", "--unreachable"))
+	return clone
+}
+
+// requireHidden checks that neither REST nor Git reads the objects ids.
+func (f *fixture) requireHidden(name string, ids ...string) {
+	f.t.Helper()
+	w := testcluster.NewWorkTree(f.t)
+	for _, id := range ids {
+		f.requireError(404, "GET", name+"/raw?ref="+id, nil)
+		_, err := w.TryGit("fetch", f.getNode(0).GetRemote(name), id)
+		require.ErrorContains(f.t, err, "not our ref")
+	}
+}
+
+func testMergeStrategies(f *fixture, namespace string) {
+	t, source := f.t, namespace+"/source"
+	base := f.createWithLines(source)
+	f.appendFile(source, "lines", []byte(formatNumberedLines(2)))
+	topic := f.appendFile(source, "new", []byte("new\n"))
+	for index, strategy := range strings.Fields("fast_forward merge squash rebase fast_forward merge squash rebase") {
+		name, input := fmt.Sprint(namespace, "/target-", index), api.MergeRequest{SourceRef: "main", Branch: "target", Strategy: strategy}
+		fork := api.ForkRequest{Name: name}
+		if index >= 4 {
+			fork.Commit, input.SourceRepo = base, source
+		}
+		f.getNode(0).Call(http.MethodPost, "/v1/repos/"+source+"/forks", fork, nil)
+		f.getNode(1).Call(http.MethodPut, "/v1/repos/"+name+"/refs/heads/target", api.RefRequest{Target: base}, nil)
+		tip, expectedLines := base, formatNumberedLines(2)
+		if strategy != api.StrategyFastForward {
+			tip, expectedLines = f.createCommit(name, newCommitRequest("target", base, "lines", formatNumberedLines(15))), formatNumberedLines(2, 15)
+		}
+		input.ExpectedTip = tip
+		merged := f.createMerge(name, input)
+		commit := f.readCommit(name, "target")
+		require.Equal(t, &api.Merge{ID: commit.ID, PreviousID: api.NullString(tip)}, merged)
+		switch strategy {
+		case api.StrategyFastForward:
+			require.Equal(t, topic, commit.ID)
+		case api.StrategyMerge:
+			require.Equal(t, []string{tip, topic}, commit.Parents)
+			require.Regexp(t, `^Merge main (of \S+ )?into target\n$`, commit.Message)
+		case api.StrategySquash:
+			require.Equal(t, []string{tip}, commit.Parents)
+		case api.StrategyRebase:
+			require.Equal(t, []string{tip}, f.readCommit(name, commit.Parents[0]).Parents)
+		}
+		require.Equal(t, expectedLines+"new", f.requireIntact(name).RunGit("show", "origin/target:lines", "origin/target:new"))
+		input.ExpectedTip = ""
+		require.Equal(t, &api.Merge{ID: commit.ID, PreviousID: api.NullString(commit.ID)}, f.createMerge(name, input))
+	}
+}
+
+func testMergeRefusals(f *fixture, namespace string) {
+	t, name, fork := f.t, namespace+"/app", namespace+"/fork"
+	base := f.createWithLines(name)
+	f.getNode(0).ForkRepository(name, fork)
+	clean := f.appendFile(fork, "clean", []byte("clean\n"))
+	var tip, conflicting string
+	for _, path := range []string{"lines", "a/b"} {
+		tip, conflicting = f.appendFile(name, path, []byte("ours\n")), f.appendFile(fork, path, []byte("theirs\n"))
+	}
+	failure := f.requireError(409, "POST", name+"/merges", api.MergeRequest{SourceRepo: fork, SourceRef: "main", Strategy: "squash"})
+	require.Equal(t, api.Error{Code: "merge_conflict", Message: failure.Message, CurrentTip: tip, Paths: []string{"a/b", "lines"}}, failure)
+	for expected, input := range map[string]api.MergeRequest{
+		"409 is not at expected_tip":   {SourceRepo: fork, SourceRef: clean, Strategy: "merge", ExpectedTip: base},
+		"409 that the source lacks":    {SourceRepo: fork, SourceRef: clean, Strategy: "fast_forward"},
+		"400 \"mian\" does not exist":  {SourceRepo: fork, SourceRef: clean, Strategy: "merge", Branch: "mian"},
+		"400 source_ref: ":             {SourceRef: clean, Strategy: "merge"},
+		"400 source_ref is required":   {Strategy: "merge"},
+		"400 expected fast_forward":    {SourceRef: "main", Strategy: "ours"},
+		"400 expected a commit":        {SourceRepo: fork, SourceRef: f.readCommit(fork, clean).Tree, Strategy: "rebase"},
+		"400 author.name":              {SourceRef: "main", Strategy: "merge", Author: api.Signature{Name: "a\nparent b", Email: "c"}},
+		"404 " + namespace + "/absent": {SourceRepo: namespace + "/absent", SourceRef: "main", Strategy: "merge"},
+	} {
+		response := f.sendRequest(f.AdminToken, "POST", "/v1/repos/"+name+"/merges", input)
+		require.Equal(t, expected[:3], fmt.Sprint(response.StatusCode), "%s", response.Body)
+		require.Contains(t, decodeJSON[api.ErrorResponse](t, response.Body).Error.Message, expected[4:])
+	}
+	require.Equal(t, tip, f.readCommit(name, "main").ID)
+	f.requireHidden(name, clean, conflicting)
+
+	// A repetition returns the first result, although the source is gone and the branch has moved.
+	ctx := client.WithIdempotencyKey(t.Context(), namespace)
+	input := api.MergeRequest{SourceRepo: fork, SourceRef: clean, Strategy: "squash", ExpectedTip: tip, Message: "Squash", Author: api.Signature{Name: "A", Email: "a@example.com"}}
+	first, err := f.admin.CreateMerge(ctx, name, input)
+	require.NoError(t, err)
+	f.getNode(0).DeleteRepository(fork)
+	f.appendFile(name, "clean", []byte("later\n"))
+	second, err := f.admin.CreateMerge(ctx, name, input)
+	require.NoError(t, err)
+	require.Equal(t, first, second)
+	require.Equal(t, "A Squash", f.requireIntact(name).RunGit("log", "-1", "--format=%an %s", first.ID))
+}
+
+func testMergeTransfersOnlyMissingObjects(f *fixture, namespace string) {
+	t, source, target := f.t, namespace+"/source", namespace+"/target"
+	history := gittest.NewRepository(t, object.SHA1)
+	const largeBytes = 3 << 20
+	history.AddCommits(1, 1, 400)
+	common := testcluster.CloneWorkTree(t, history.Directory)
+	common.CommitFile("common", testcluster.GenerateBytes(0, largeBytes))
+	common.RunGit("push", history.Directory, "main")
+	for _, name := range []string{target, source} {
+		f.getNode(0).CreateRepository(name)
+		history.AddCommits(150, 1, 400)
+		history.RunGit("push", f.getNode(0).GetRemote(name), "main")
+	}
+	merged := f.appendFile(source, "large", testcluster.GenerateBytes(1, largeBytes))
+	later := f.appendFile(source, "later", []byte("later\n"))
+	f.appendFile(target, "own", []byte("own\n"))
+	sizeBefore := f.getSizeBytes(target)
+	f.createMerge(target, api.MergeRequest{SourceRepo: source, SourceRef: merged, Strategy: "merge"})
+	require.InDelta(t, largeBytes, f.getSizeBytes(target)-sizeBefore, largeBytes/10)
+	f.getNode(0).DeleteRepository(source)
+	f.requireIntact(target)
+	f.requireHidden(target, later)
+}
+
+func testMergeFromParentSharesLayers(f *fixture, namespace string) {
+	t, parent := f.t, namespace+"/parent"
+	f.createWithLines(parent)
+	upstream := f.cloneRepository(parent)
+	forkPoint := upstream.CommitFile("baseline", testcluster.GenerateBytes(0, 2<<20))
+	upstream.RunGit("tag", "--annotate", "--message=Old", "old")
+	upstream.RunGit("push", "origin", "main", "old")
+	forks := []api.ForkRequest{{Name: "whole"}, {Name: "restricted", Ref: "main"}, {Name: "tags", Ref: "main", KeepTags: true}}
+	for index := range forks {
+		forks[index].Name = namespace + "/" + forks[index].Name
+		f.getNode(0).Call(http.MethodPost, "/v1/repos/"+parent+"/forks", forks[index], nil)
+	}
+	var names, hidden []string
+	for round, strategy := range []string{"fast_forward", "merge", "rebase", "squash"} {
+		upstream.CommitFile(fmt.Sprint("update/", round), testcluster.GenerateBytes(uint64(1+round), 200<<10<<round))
+		secret := upstream.CommitFile("secret", fmt.Append(nil, "secret ", round))
+		hidden = append(hidden, secret, upstream.RunGit("rev-parse", "HEAD:secret"))
+		upstream.RunGit("reset", "--hard", "HEAD~")
+		upstream.RunGit("push", "origin", "main", fmt.Sprintf("%s:refs/heads/secret-%d", secret, round))
+		for _, fork := range forks {
+			f.createMerge(fork.Name, api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: strategy})
+			f.appendFile(fork.Name, "own", fmt.Append(nil, round))
+			require.Less(t, f.getSizeBytes(fork.Name), int64(8<<10), "%s after %s", fork.Name, strategy)
+			if round == 1 {
+				names = append(names, fork.Name, f.getNode(0).ForkRepository(fork.Name, fork.Name+"-child").Name)
+			}
+		}
+	}
+	f.getNode(0).DeleteRepository(parent)
+	for _, name := range names {
+		clone := f.requireIntact(name)
+		require.NotContains(t, clone.RunGit("ls-remote"), "secret")
+		f.requireHidden(name, hidden...)
+		clone.RunGit("mv", "update/1", "moved")
+		clone.CommitFile("update/0", append(testcluster.GenerateBytes(1, 200<<10), "edit"...))
+		clone.RunGit("push")
+	}
+	for _, fork := range forks {
+		require.Equal(t, forkPoint, decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+fork.Name+"/compare", nil)).Base)
+		f.getNode(0).DeleteRepository(fork.Name)
+	}
+	f.requireIntact(names[1])
+}
+
+func testMergeFromParentCopiesUnrelatedRoot(f *fixture, namespace string) {
+	t, parent, fork := f.t, namespace+"/parent", namespace+"/fork"
+	side := newCommitRequest("side", f.createWithLines(parent), "side", "side\n")
+	side.CreateBranch = true
+	f.createCommit(parent, side)
+	f.getNode(0).Call(http.MethodPost, "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: fork, Ref: "side"}, nil)
+	f.appendFile(parent, "update", testcluster.GenerateBytes(1, 200<<10))
+	f.createMerge(fork, api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: "merge"})
+	require.Equal(t, "lines\nside\nupdate", f.requireIntact(fork).RunGit("ls-files"))
+}
+
+func testMergeWithSHA256(f *fixture, namespace string) {
+	t, name, fork := f.t, namespace+"/app", namespace+"/fork"
+	f.getNode(0).Call(http.MethodPost, "/v1/repos", api.CreateRequest{Name: name, ObjectFormat: "sha256"}, nil)
+	f.createCommit(name, newCommitRequest("main", "", "lines", formatNumberedLines()))
+	f.getNode(0).ForkRepository(name, fork)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(1)))
+	f.appendFile(fork, "lines", []byte(formatNumberedLines(9)))
+	f.createMerge(name, api.MergeRequest{SourceRepo: fork, SourceRef: "main", Strategy: "rebase"})
+	require.Equal(t, formatNumberedLines(1, 9), f.requireIntact(name).RunGit("show", "HEAD:lines")+"\n")
+	f.createWithLines(namespace + "/sha1")
+	failure := f.requireError(400, "POST", namespace+"/sha1/merges", api.MergeRequest{SourceRepo: fork, SourceRef: "main", Strategy: "merge"})
+	require.Contains(t, failure.Message, "object format")
+}
+
+func testCommitLandsOnCurrentTip(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	base := f.createWithLines(name)
+	tip := f.appendFile(name, "lines", []byte(formatNumberedLines(1)))
+	input := newCommitRequest("main", base, "other", "other\n")
+	require.Equal(t, tip, f.requireError(409, "POST", name+"/commits", input).CurrentTip)
+	input.Land = true
+	for range 2 {
+		landed, err := f.admin.CreateCommit(client.WithIdempotencyKey(t.Context(), namespace), name, input)
+		require.NoError(t, err)
+		require.Equal(t, []string{tip}, landed.Parents)
+		require.Equal(t, f.readCommit(name, "main"), landed)
+	}
+
+	input = newCommitRequest("main", base, "lines", formatNumberedLines(15))
+	input.Land = true
+	failure := f.requireError(409, "POST", name+"/commits", input)
+	require.Equal(t, api.Error{Code: "merge_conflict", Message: failure.Message, CurrentTip: f.readCommit(name, "main").ID, Paths: []string{"lines"}}, failure)
+
+	side := newCommitRequest("side", failure.CurrentTip, "side", "side\n")
+	side.CreateBranch = true
+	input.ExpectedParent = f.createCommit(name, side)
+	require.Contains(t, f.requireError(409, "POST", name+"/commits", input).Message, "not on the branch")
+}
+
+func testRefChanges(f *fixture, namespace string) {
+	t, ctx, name := f.t, f.t.Context(), namespace+"/app"
+	base := f.createWithLines(name)
+	tip := f.appendFile(name, "new", []byte("new\n"))
+	const ref = "refs/heads/agents/one"
+	path := name + "/refs/heads%2Fagents%2Fone"
+	created, err := f.admin.SetRef(ctx, name, ref, api.RefRequest{Target: base})
+	require.NoError(t, err)
+	require.Equal(t, &api.Ref{Name: ref, ID: base}, created)
+	require.Equal(t, base, f.requireError(409, "PUT", path, api.RefRequest{Target: "main"}).CurrentTip)
+	require.Equal(t, base, f.requireError(409, "PUT", path, api.RefRequest{Target: "main", ExpectedID: tip}).CurrentTip)
+	require.Equal(t, base, f.requireError(409, "DELETE", path+"?expected_id="+tip, nil).CurrentTip)
+	f.requireError(400, "DELETE", path, nil)
+	f.requireError(400, "PUT", path, api.RefRequest{Target: "absent", ExpectedID: base})
+	for _, invalid := range []string{"main", "land%2Fmain", "heads%2Fa..b"} {
+		f.requireError(400, "PUT", name+"/refs/"+invalid, api.RefRequest{Target: base})
+	}
+	f.requireStatus(200, f.AdminToken, "PUT", "/v1/repos/"+path, api.RefRequest{Target: "main", ExpectedID: base})
+	for range 2 {
+		require.NoError(t, f.admin.DeleteRef(client.WithIdempotencyKey(ctx, namespace), name, ref, tip))
+	}
+	require.Equal(t, tip+"\trefs/heads/main", f.cloneRepository(name).RunGit("ls-remote", "--refs"))
+	f.getNode(0).Call(http.MethodPatch, "/v1/repos/"+name, `{"deny_force_push": true}`, nil)
+	require.Contains(t, f.requireError(409, "PUT", name+"/refs/heads%2Fmain", api.RefRequest{Target: base, ExpectedID: tip}).Message, "non-fast-forward")
+}
+
+func testForkListing(f *fixture, namespace string) {
+	t, parent := f.t, namespace+"/parent"
+	f.createWithLines(parent)
+	var expected, listed []string
+	for index := range 20 {
+		expected = append(expected, f.getNode(index).ForkRepository(parent, fmt.Sprint(namespace, "/fork-", index)).Name)
+	}
+	f.getNode(0).ForkRepository(expected[0], namespace+"/grandchild")
+	f.getNode(0).DeleteRepository(expected[0])
+	f.getNode(0).ForkRepository(parent, namespace+"-other/fork")
+	f.appendFile(parent, "update", testcluster.GenerateBytes(1, 200<<10))
+	f.createMerge(expected[1], api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: "fast_forward"})
+	token := f.mintToken(api.TokenRequest{Namespace: namespace, Access: api.AccessRead}).Token
+	for cursor, isFirst := api.NullString(""), true; isFirst || cursor != ""; isFirst = false {
+		page := decodeJSON[api.RepositoryList](t, f.requireStatus(200, token, "GET", "/v1/repos/"+parent+"/forks?limit=3&cursor="+string(cursor), nil))
+		for _, fork := range page.Repos {
+			listed = append(listed, fork.Name)
+		}
+		cursor = page.NextCursor
+	}
+	require.ElementsMatch(t, expected[1:], listed)
+	all, err := client.Collect(f.admin.ListForks(t.Context(), parent))
+	require.NoError(t, err)
+	require.Len(t, all, len(listed)+1)
+}
+
+func testMergeNeedsReadableSource(f *fixture, namespace string) {
+	parent, fork := namespace+"/parent", namespace+"/fork"
+	f.createWithLines(parent)
+	created := f.getNode(0).ForkRepository(parent, fork)
+	tip := f.appendFile(parent, "update", testcluster.GenerateBytes(1, 200<<10))
+	input := api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: "fast_forward"}
+	f.requireStatus(403, created.Token, "POST", "/v1/repos/"+fork+"/merges", input)
+	f.requireHidden(fork, tip)
+	granted := f.mintToken(api.TokenRequest{Repo: fork, Access: api.AccessPush, ReadRepos: []string{parent}})
+	f.requireStatus(201, granted.Token, "POST", "/v1/repos/"+fork+"/merges", input)
+	require.Equal(f.t, tip, f.readCommit(fork, "main").ID)
+}
