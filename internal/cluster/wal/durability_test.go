@@ -70,3 +70,15 @@ func TestLog_Read_verifiesTheChecksum(t *testing.T) {
 	_, err := log.Read(location)
 	require.ErrorIs(t, errors.Join(err, log.Close()), ErrCorrupt)
 }
+
+func TestOpen_ignoresTheOldFramesOfARecycledSegment(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	log.writeBatch(t, strings.Repeat("x", testSegmentBytes))
+	kept := strings.Repeat("y", testSegmentBytes)
+	location := log.writeBatch(t, kept)[0]
+	log.Truncate(location.Offset)
+	require.NoError(t, log.ReleaseSegments())
+	_, err := log.startSegment(location.GetEnd()) // The process ends before the segment's first batch.
+	require.NoError(t, err)
+	log.requireReplay(t, kept, 0)
+}

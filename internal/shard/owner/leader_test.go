@@ -127,6 +127,7 @@ func TestOwner_checksIdentityAndRevocationInEveryRequest(t *testing.T) {
 		expected status.Code
 	}{
 		{shardapi.Target{Name: target.Name, TokenID: revoked}, status.Unauthenticated},
+		{shardapi.Target{Name: target.Name, TokenFamily: revoked}, status.Unauthenticated},
 		{shardapi.Target{Name: target.Name, TokenRepo: model.NewRepoID(1)}, status.Forbidden},
 		{shardapi.Target{Name: target.Name, ID: model.NewRepoID(1)}, status.NotFound},
 		{shardapi.Target{Name: "a/pending"}, status.NotFound},

@@ -155,3 +155,16 @@ func TestRecovery_beginsBeforeTheFirstRequestOfItsEpoch(t *testing.T) {
 	require.NotZero(t, model.GetRecoveryEpoch(l.term))
 	require.Equal(t, model.GetRecoveryEpoch(l.term), queryCatalog(t, l, (*catalog.Catalog).GetRecovery).Epoch)
 }
+
+func TestRecovery_repeatsAStepThatFailed(t *testing.T) {
+	t.Parallel()
+	callCount := 0
+	require.NoError(t, startSingleOwner(t).waitForLeader(1).repeatUntilComplete(t.Context(), func() (bool, error) {
+		callCount++
+		if callCount == 1 {
+			return true, status.Errorf(status.Unavailable, "the other shard is unavailable")
+		}
+		return true, nil
+	}))
+	require.Equal(t, 2, callCount)
+}

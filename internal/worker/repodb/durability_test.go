@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/durable/durabletest"
 )
@@ -48,4 +49,11 @@ func TestCheckpoint_appendedPagesAreDurable(t *testing.T) {
 		require.NoError(t, h.checkpoint(1, 40))
 		return func() error { return h.checkpoint(41, 41) }
 	})
+}
+
+func TestDecodeJournal_endsBeforeAFrameOfAnotherSeq(t *testing.T) {
+	repo := model.NewRepoID(1)
+	journal := appendFrames(encodeEmptyJournal(repo, 5), repo, trailer{seq: 5}, [][]byte{[]byte("sixth")})
+	journal = appendFrames(journal, repo, trailer{seq: 7}, [][]byte{[]byte("eighth")})
+	require.Equal(t, [][]byte{[]byte("sixth")}, decodeJournal(computeChecksumSeed(repo), journal, 5))
 }

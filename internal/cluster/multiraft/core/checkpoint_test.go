@@ -109,3 +109,28 @@ func TestUnreadableEntry_isNeverAppliedAndMakesTheDiskStale(t *testing.T) {
 	g.runTicks(longTicks, damaged)
 	require.True(t, damaged.isAwaitingReports())
 }
+
+func TestReplay_commitsOnlyEntriesThatWereCommitted(t *testing.T) {
+	g, deposed, second, third := startThreeVoters(t)
+	g.blockLinks(deposed, second, third)
+	for range 5 {
+		deposed.proposeValue("uncommitted")
+	}
+	g.electLeader(second, third)
+	second.proposeValue("a").requireSuccess()
+	g.unblockLinks()
+	g.runTicks(4 * HeartbeatTicks)
+	deposed.log.writeState()
+	records := deposed.disk.records
+	for start := range records {
+		for end := start; end <= len(records); end++ {
+			replay := NewReplay()
+			for _, record := range slices.Concat(records[:start], records[end:]) {
+				require.NoError(t, replay.AddRecord(record.location, record.data))
+			}
+			if log := replay.getLog(testShard); log.commit > log.base.index {
+				require.Equal(t, second.log.getTerm(log.commit), log.getTerm(log.commit), "without the records %d to %d", start, end)
+			}
+		}
+	}
+}

@@ -62,3 +62,13 @@ func TestDemotion_keepsTwoVoters(t *testing.T) {
 		require.Len(t, leader.GetStatus().Voters, 2)
 	}
 }
+
+func TestChangeMembership_toTwoVotersDoesNotCountADepartingLeader(t *testing.T) {
+	g, first, second, departing := startThreeVoters(t)
+	g.blockLinks(first, second)
+	first.isSyncPaused = true
+	first.changeRole(RemoveReplica, departing)
+	g.blockLinks(first, departing)
+	g.runUntil(func() bool { return departing.leadership != nil }, second, departing)
+	require.Len(t, departing.GetStatus().Voters, 3, "the first voter has not stored the change")
+}

@@ -1,0 +1,49 @@
+package owner
+
+import (
+	"context"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/support/status"
+)
+
+func TestMembership_changesOnlyIfEveryVoterIsACopy(t *testing.T) {
+	t.Parallel()
+	for name, report := range map[string]*replica.Status{
+		"a copy":         {AppliedIndex: math.MaxUint64, Complete: true},
+		"missing a pack": {AppliedIndex: math.MaxUint64},
+		"out of space":   {AppliedIndex: math.MaxUint64, IsDiskFull: true},
+		"behind the log": {AppliedIndex: 1, Complete: true},
+		"unreachable":    nil,
+	} {
+		t.Run("follower is "+name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, []model.NodeID{1, 2})
+			n, follower := c.startNode(1), c.startNodeWithoutMethods(2)
+			replica.GetStatus.Handle(follower.network.Mux(), func(context.Context, *model.ShardID) (*replica.Status, error) {
+				if report == nil {
+					return nil, status.Errorf(status.Unavailable, "the node is faulty")
+				}
+				return report, nil
+			})
+			n.takeLeadership(follower)
+			waitUntil(t, func() bool { return n.config.Replicas.IsComplete(1) })
+			for _, check := range []func() error{
+				func() error { return n.GuardMembership(t.Context(), 1, c.voters[0], func() error { return nil }) },
+				func() error { return n.CheckPromotion(t.Context(), 1, 2) },
+				func() error { return n.CheckRedundant(t.Context(), 1, 3) },
+			} {
+				if name == "a copy" {
+					waitUntil(t, func() bool { return check() == nil })
+				} else {
+					require.Error(t, check())
+				}
+			}
+		})
+	}
+}

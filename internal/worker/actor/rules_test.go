@@ -1,0 +1,72 @@
+package actor
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+func TestHost_Prepare_comparesTheOldValueOfEveryKindOfUpdate(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	values := []object.ID{{}, r.pushCommit(mainBranch), r.pushCommit(mainBranch), r.pushCommit(mainBranch)}
+	for _, name := range []string{"refs/heads/topic", "refs/tags/v1", "refs/locks/a"} {
+		for index, current := range values {
+			if index > 0 {
+				r.pushAccepted(newMutation(nil, model.RefUpdate{Name: name, Old: values[index-1], New: current}))
+			}
+			for _, repository := range []*testRepository{r, r.fork()} {
+				for pair := range len(values) * len(values) {
+					update := model.RefUpdate{Name: name, Old: values[pair/len(values)], New: values[pair%len(values)]}
+					if update.Old != update.New {
+						response := repository.prepare(newMutation(nil, update))
+						require.Equal(t, update.Old == current, response.Results[0].Rejections == nil, "%+v at %s", update, current)
+						require.Equal(t, update.Old == current, response.Effect != nil)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestHost_Prepare_refusesARefToAHiddenCommit(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	visible, hidden := parent.pushCommit(mainBranch), parent.pushCommit(mainBranch)
+	fork := parent.forkAt("", visible.String())
+	fork.pushAccepted(newMutation(nil, model.RefUpdate{Name: "refs/heads/visible", New: visible}))
+	require.NotEmpty(t, fork.push(newMutation(nil, model.RefUpdate{Name: "refs/heads/hidden", New: hidden})).Results[0].Rejections)
+}
+
+func TestHost_OpenView_refusesADatabaseOfAnotherHistory(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	r.pushCommit(mainBranch)
+	r.checkpoint()
+	r.state.EffectID++
+	_, err := tryCallHost(r.node, (*Host).OpenView, &r.state)
+	require.Equal(t, status.Corrupt, status.GetCode(err))
+}
+
+func TestDeriveSpec_computeKey_differsForEveryInput(t *testing.T) {
+	node, keys := newTestNode(t), map[[16]byte]bool{}
+	for range 2 {
+		r := node.createRepository()
+		first, second := r.pushCommit(mainBranch), r.pushCommit(mainBranch)
+		specs := []deriveSpec{{Root: first}, {Root: second}}
+		for _, derivation := range []uploadpack.Derivation{
+			{}, {PackCount: 1}, {Tips: []byte{1}}, {Excludes: []byte{1}}, {Grafts: []byte{1}}, {FilterKind: 1}, {BlobLimit: 1}, {AllowsOffsetDeltas: true}, {AllowsThin: true},
+		} {
+			derivation.PackCount++
+			specs = append(specs, deriveSpec{Clone: &derivation})
+		}
+		for index, spec := range specs {
+			key, err := spec.computeKey(r.openView().Store)
+			require.NoError(t, err)
+			require.False(t, keys[key], "spec %d", index)
+			keys[key] = true
+		}
+	}
+}

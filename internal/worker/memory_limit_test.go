@@ -1,0 +1,34 @@
+package worker
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/worker/cgroup"
+)
+
+func TestPool_limitsAWorkerTo128MB(t *testing.T) {
+	hierarchy, err := cgroup.Open()
+	if err != nil {
+		t.Skip("no writable memory cgroup:", err)
+	}
+	pool := startPool(t, Config{Counts: ComputeCounts(testMemoryBytes, 2, 1, 0), Cgroups: hierarchy}, nil)
+	directory := reflect.ValueOf(pool.shared.workers[0].current.Load().group).Elem().FieldByName("directory").String()
+	var limits []int
+	for _, name := range []string{"memory.max", "memory.limit_in_bytes", "memory.memsw.limit_in_bytes"} {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		if err == nil { // Each cgroup version has only some of the files.
+			limit, err := strconv.Atoi(strings.TrimSpace(string(content)))
+			require.NoError(t, err, name)
+			require.LessOrEqual(t, limit, 128<<20, name)
+			limits = append(limits, limit)
+		}
+	}
+	require.NotEmpty(t, limits)
+}
