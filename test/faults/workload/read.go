@@ -53,7 +53,7 @@ func (s *session) readTip(target *repository, endpoint *gitclient.Endpoint) *com
 
 func (s *session) listRefs() { s.readRefs(history.Read, s.pickRepository(), s.pickEndpoint()) }
 
-// fetchRef reads a branch through one node, fetches that commit through another, and checks the pack.
+// fetchRef reads a branch through one node, and fetches that commit through another.
 func (s *session) fetchRef() {
 	target, ref := s.pickRepository(), s.pickBranch()[0]
 	refs, _ := s.readRefs(history.Read, target, s.pickEndpoint())
@@ -61,14 +61,20 @@ func (s *session) fetchRef() {
 	if tip == nil {
 		return
 	}
-	var data bytes.Buffer
 	var have *commit
-	fetch := gitclient.FetchRequest{Ref: history.RefNames[ref], Wants: []object.ID{tip.id}, Depth: 1, Pack: &data}
 	if tip.parent != nil && s.random.IntN(4) > 0 {
 		have = tip.getAncestor(1 + s.random.IntN(12))
+	}
+	s.fetchCommit(target, s.pickEndpoint(), ref, tip, have)
+}
+
+// fetchCommit fetches tip, at depth 1 if have is nil, and checks the pack.
+func (s *session) fetchCommit(target *repository, endpoint *gitclient.Endpoint, ref int, tip, have *commit) *history.Operation {
+	var data bytes.Buffer
+	fetch := gitclient.FetchRequest{Ref: history.RefNames[ref], Wants: []object.ID{tip.id}, Depth: 1, Pack: &data}
+	if have != nil {
 		fetch.Haves, fetch.Depth = []object.ID{have.id}, 0
 	}
-	endpoint := s.pickEndpoint()
 	operation := s.beginOperation(history.Read, target, endpoint)
 	result, err := target.getRemote(endpoint).Fetch(fetch)
 	if err == nil {
@@ -79,7 +85,7 @@ func (s *session) fetchRef() {
 	} else if missingPattern.MatchString(err.Error()) {
 		operation.Commit, operation.Defect = tip.id.String(), history.MissingObjectsDefect
 	}
-	s.recordOperation(operation, err)
+	return s.recordOperation(operation, err)
 }
 
 // probeRelative asks a repository for a commit that was recently sent to itself, its parent, a
