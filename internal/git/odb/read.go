@@ -106,7 +106,7 @@ func (s *Store) loadChain(chain []Location, cached []byte, space *spill.Space, i
 	content = cached
 	for distance, link := range slices.Backward(chain) {
 		source, base := s.packs[link.Pack], buffer
-		content, buffer, err = pack.LoadEntry(space, source.Data, source.Index.GetEntry(link.Position), content)
+		content, buffer, err = s.loadEntry(space, link, content)
 		base.Release()
 		if errors.Is(err, pack.ErrInvalid) {
 			// Not wrapped: damage to a stored pack must not be reported as a client's error.
