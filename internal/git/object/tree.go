@@ -108,6 +108,28 @@ func (t *TreeIterator) Err() error {
 	return nil
 }
 
+// MeasureCommonEntries returns the size of the leading entries that two valid trees share.
+func (f Format) MeasureCommonEntries(first, second []byte) (size int) {
+	const blockBytes = 32
+	if bytes.Equal(first, second) {
+		return len(first)
+	}
+	prefixBytes, limit, idSize := 0, min(len(first), len(second)), f.Size()
+	for prefixBytes+blockBytes <= limit && [blockBytes]byte(first[prefixBytes:]) == [blockBytes]byte(second[prefixBytes:]) {
+		prefixBytes += blockBytes
+	}
+	for prefixBytes < limit && first[prefixBytes] == second[prefixBytes] {
+		prefixBytes++
+	}
+	for {
+		nameEnd := bytes.IndexByte(first[size:], 0)
+		if nameEnd < 0 || size+nameEnd+1+idSize > prefixBytes {
+			return size
+		}
+		size += nameEnd + 1 + idSize
+	}
+}
+
 // AppendTreeEntry encodes one entry. The caller orders entries by TreeEntry.Compare.
 func AppendTreeEntry(tree []byte, mode Mode, name []byte, id ID) []byte {
 	return append(fmt.Appendf(tree, "%o %s\x00", uint32(mode), name), id.Bytes()...)

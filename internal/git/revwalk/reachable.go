@@ -21,8 +21,10 @@ import (
 // It is a sequence of uvarints. For each commit: its position, the number of objects, and the pack
 // index and position of each object. It is valid in every store that starts with the same packs.
 const (
-	// minChangeTableCommits is the number of commits of a pack from which a table is cheaper than their trees.
+	// A table is cheaper than the trees of at least minChangeTableCommits commits, unless their pack has
+	// more than maxObjectsPerCommit objects for each of them.
 	minChangeTableCommits = 256
+	maxObjectsPerCommit   = 64
 	// A table has at most maxChangesPerObject entries for each object of its pack and the older ones.
 	// Only many unrelated commits of one large tree exceed that.
 	maxChangesPerObject      = 8
@@ -83,31 +85,37 @@ func (w *Walker) SelectReachable(root odb.Location, openChangeTable ChangeTableO
 		err = w.SelectObject(&selection, root, protocol.Filter{})
 		return selection.Objects, err
 	}
-	ancestors, err := w.visitAncestors(root, 0, func(odb.Location) bool { return true })
-	if err != nil {
-		return reachable, err
-	}
-	commits := ancestors.convertToSet()
-	collector := treeCollector{walker: w, objects: &reachable}
-	packIndex, err := collector.addLeadingPacks(&commits)
-	// Links never lead to a newer pack, so in this order every tree in reachable is complete.
-	for ; packIndex <= root.Pack && err == nil; packIndex++ {
-		err = collector.addChanges(&commits, packIndex, openChangeTable)
-	}
-	reachable.AddAll(&commits)
+	reachable, err = w.selectWholeHistory([]odb.Location{root}, protocol.Filter{}, openChangeTable)
 	reachable.AddAll(&tags)
 	return reachable, err
+}
+
+// selectWholeHistory returns what filter leaves of the objects that the commits tips reach.
+func (w *Walker) selectWholeHistory(tips []odb.Location, filter protocol.Filter, openChangeTable ChangeTableOpener) (objects Set, err error) {
+	ancestors, err := w.visitAncestors(tips, 0, func(odb.Location) bool { return true })
+	commits := ancestors.convertToSet()
+	if err != nil || filter.Kind == protocol.OmitTrees {
+		return commits, err
+	}
+	collector := treeCollector{walker: w, filter: filter, objects: &objects}
+	packIndex, err := collector.addLeadingPacks(&commits)
+	// Links never lead to a newer pack, so in this order every tree in objects is complete.
+	for ; packIndex < len(commits.packs) && err == nil; packIndex++ {
+		err = collector.addChanges(&commits, packIndex, openChangeTable)
+	}
+	objects.AddAll(&commits)
+	return objects, err
 }
 
 // addChanges collects the objects in which those of commits that are in one pack differ from their parents.
 func (c *treeCollector) addChanges(commits *Set, packIndex int, openChangeTable ChangeTableOpener) (err error) {
 	selected := slices.Collect(commits.IteratePack(packIndex))
-	if len(selected) >= minChangeTableCommits {
+	store := c.walker.store
+	if openChangeTable != nil && len(selected) >= max(minChangeTableCommits, int(store.ListPacks()[packIndex].Index.Len())/maxObjectsPerCommit) {
 		if isAdded, err := c.addChangeTable(commits, packIndex, openChangeTable); isAdded || err != nil {
 			return err
 		}
 	}
-	store := c.walker.store
 	slices.SortFunc(selected, func(first, second odb.Location) int {
 		return cmp.Compare(store.GetCommit(first).Generation, store.GetCommit(second).Generation)
 	})
@@ -133,7 +141,7 @@ func (c *treeCollector) addChangeTable(commits *Set, packIndex int, openChangeTa
 		return false, err
 	}
 	defer table.Close()
-	changes, err := readChangeTable(bufio.NewReaderSize(table, 128<<10), commits, packIndex)
+	changes, err := c.readChangeTable(bufio.NewReaderSize(table, 128<<10), commits, packIndex)
 	if err != nil {
 		slog.Warn("walking a pack without its change table", "error", err)
 		return false, nil
@@ -142,7 +150,7 @@ func (c *treeCollector) addChangeTable(commits *Set, packIndex int, openChangeTa
 	return true, nil
 }
 
-func readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes denseSet, err error) {
+func (c *treeCollector) readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes denseSet, err error) {
 	readNumber := func() (number uint64) {
 		if err == nil {
 			number, err = binary.ReadUvarint(table)
@@ -155,7 +163,8 @@ func readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes 
 		}
 		isSelected := commits.Contains(odb.Location{Pack: packIndex, Position: uint32(readNumber())})
 		for count := readNumber(); count > 0 && err == nil; count-- {
-			if changed := (odb.Location{Pack: int(readNumber()), Position: uint32(readNumber())}); isSelected {
+			changed := odb.Location{Pack: int(readNumber()), Position: uint32(readNumber())}
+			if isSelected && (c.filter.Kind == protocol.NoFilter || !c.isOmitted(changed, c.walker.store.GetType(changed))) {
 				changes.add(changed)
 			}
 		}

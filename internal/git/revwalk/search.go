@@ -9,10 +9,10 @@ import (
 	"gitfleet/internal/git/protocol"
 )
 
-// visitAncestors visits tip and its ancestors once each, depth first, until visit returns false. It does not
+// visitAncestors visits tips and their ancestors once each, depth first, until visit returns false. It does not
 // continue behind a commit whose generation is minGeneration or less.
-func (w *Walker) visitAncestors(tip odb.Location, minGeneration uint32, visit func(odb.Location) bool) (visited denseSet, err error) {
-	for stack := append(make([]odb.Location, 0, 4), tip); len(stack) > 0 && err == nil; {
+func (w *Walker) visitAncestors(tips []odb.Location, minGeneration uint32, visit func(odb.Location) bool) (visited denseSet, err error) {
+	for stack := append(make([]odb.Location, 0, 4), tips...); len(stack) > 0 && err == nil; {
 		commit := stack[len(stack)-1]
 		if stack = stack[:len(stack)-1]; !visited.add(commit) {
 			continue
@@ -45,7 +45,7 @@ func (w *Walker) RemoveAncestors(commits *Set, tip odb.Location) error {
 	for commit := range commits.All() {
 		minGeneration = min(minGeneration, w.store.GetCommit(commit).Generation)
 	}
-	_, err := w.visitAncestors(tip, minGeneration, func(commit odb.Location) bool {
+	_, err := w.visitAncestors([]odb.Location{tip}, minGeneration, func(commit odb.Location) bool {
 		if commits.Remove(commit) {
 			remainingCount--
 		}
@@ -82,6 +82,9 @@ func (w *Walker) RemoveTreeContents(objects *Set, trees []odb.Location, maxTreeC
 				continue
 			}
 			location, err := w.locateHash(entries.Entry.Hash)
+			if err == nil {
+				err = w.Spend(treeEntryCost)
+			}
 			if err != nil {
 				return err
 			}

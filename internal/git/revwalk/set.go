@@ -85,6 +85,17 @@ func (s *Set) Len() (count int) {
 	return count
 }
 
+func (s *Set) estimateSize() int {
+	const packBytes, bitmapBytes = 16, 256
+	size := cap(s.packs) * packBytes
+	for _, positions := range s.packs {
+		if positions.high != nil {
+			size += bitmapBytes + int(positions.high.GetSizeInBytes())
+		}
+	}
+	return size
+}
+
 // CountBefore returns the number of locations that precede location, which must be in s.
 func (s *Set) CountBefore(location odb.Location) int {
 	positions := &s.packs[location.Pack]

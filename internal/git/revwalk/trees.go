@@ -8,8 +8,8 @@ import (
 	"gitfleet/internal/git/protocol"
 )
 
-// maxBaseTrees covers both parents of an ordinary merge.
-const maxBaseTrees = 2
+// maxBaseTrees covers the parents of most merges, and several candidates for a commit without usable parents.
+const maxBaseTrees = 8
 
 // counterparts lists the objects that the base trees have at one path.
 type counterparts struct {
@@ -41,6 +41,8 @@ type treeCollector struct {
 	replaced *Set
 	// repeated, if not nil, receives the objects that were in objects already.
 	repeated *Set
+	// missing, if not nil, loses the added objects.
+	missing *Set
 	// recordCounterpart may be nil.
 	recordCounterpart func(selected, counterpart odb.Location)
 
@@ -49,6 +51,14 @@ type treeCollector struct {
 
 // addCommitTree collects the tree of commit, using the trees of the first baseCommits as bases.
 func (c *treeCollector) addCommitTree(commit odb.Location, baseCommits []odb.Location) error {
+	if err := c.queueCommitTree(commit, baseCommits); err != nil {
+		return err
+	}
+	return c.processPendingTrees()
+}
+
+// queueCommitTree is addCommitTree without reading a tree.
+func (c *treeCollector) queueCommitTree(commit odb.Location, baseCommits []odb.Location) error {
 	if c.filter.Kind == protocol.OmitTrees {
 		return nil
 	}
@@ -64,19 +74,26 @@ func (c *treeCollector) addCommitTree(commit odb.Location, baseCommits []odb.Loc
 		}
 		bases.add(base)
 	}
-	c.addObject(tree, object.TypeTree, bases)
-	return c.processPendingTrees()
+	c.addObject(tree, object.TypeTree, &bases)
+	return nil
 }
 
-func (c *treeCollector) processPendingTrees() error {
-	for len(c.pending) > 0 {
-		next := c.pending[len(c.pending)-1]
-		c.pending = c.pending[:len(c.pending)-1]
-		if err := c.compareTree(&next); err != nil {
-			return err
-		}
+func (c *treeCollector) processPendingTrees() (err error) {
+	for len(c.pending) > 0 && err == nil {
+		err = c.processNextTree()
 	}
-	return nil
+	return err
+}
+
+// processNextTree leaves the tree pending after an error.
+func (c *treeCollector) processNextTree() error {
+	next := c.pending[len(c.pending)-1]
+	c.pending = c.pending[:len(c.pending)-1]
+	err := c.compareTree(&next)
+	if err != nil {
+		c.pending = append(c.pending, next)
+	}
+	return err
 }
 
 func (c *treeCollector) isOmitted(location odb.Location, objectType object.Type) bool {
@@ -84,7 +101,7 @@ func (c *treeCollector) isOmitted(location odb.Location, objectType object.Type)
 		c.walker.store.GetEntry(location).Size >= c.filter.BlobLimit
 }
 
-func (c *treeCollector) addObject(location odb.Location, objectType object.Type, bases counterparts) {
+func (c *treeCollector) addObject(location odb.Location, objectType object.Type, bases *counterparts) {
 	if c.isOmitted(location, objectType) || c.replaced != nil && c.replaced.Contains(location) {
 		return
 	}
@@ -94,8 +111,11 @@ func (c *treeCollector) addObject(location odb.Location, objectType object.Type,
 		}
 		return
 	}
+	if c.missing != nil {
+		c.missing.Remove(location)
+	}
 	if c.recordCounterpart != nil && bases.count > 0 {
-		c.recordCounterpart(location, bases.locations[0])
+		c.recordCounterpart(location, c.chooseCounterpart(location, bases.list()))
 	}
 	for _, base := range bases.list() {
 		if c.replaced != nil && !c.isOmitted(base, objectType) {
@@ -103,8 +123,24 @@ func (c *treeCollector) addObject(location odb.Location, objectType object.Type,
 		}
 	}
 	if objectType == object.TypeTree && c.filter.Kind != protocol.OmitTrees {
-		c.pending = append(c.pending, pendingTree{location, bases})
+		c.pending = append(c.pending, pendingTree{location, *bases})
 	}
+}
+
+// chooseCounterpart returns the first candidate, unless the size of another is much closer to that of the object at location.
+func (c *treeCollector) chooseCounterpart(location odb.Location, candidates []odb.Location) odb.Location {
+	store := c.walker.store
+	measureDistance := func(candidate odb.Location) int64 {
+		difference := store.GetEntry(candidate).Size - store.GetEntry(location).Size
+		return max(difference, -difference)
+	}
+	chosen := candidates[0]
+	for _, candidate := range candidates[1:] {
+		if measureDistance(candidate) < measureDistance(chosen)/2 {
+			chosen = candidate
+		}
+	}
+	return chosen
 }
 
 func (c *treeCollector) compareTree(task *pendingTree) error {
@@ -119,25 +155,32 @@ func (c *treeCollector) compareTree(task *pendingTree) error {
 			return err
 		}
 	}
-	entries := format.IterateTree(remaining)
-	for entries.Next() {
-		entry := &entries.Entry
-		remaining = remaining[len(entry.Raw):]
-		var baseHashes [maxBaseTrees][]byte
+	var baseHashes [maxBaseTrees][]byte
+	for {
+		commonBytes := format.MeasureCommonEntries(remaining, cursors[0])
+		for index := range task.bases.count {
+			if index == 0 || bytes.HasPrefix(cursors[index], remaining[:commonBytes]) {
+				cursors[index] = cursors[index][commonBytes:]
+			}
+		}
+		entries := format.IterateTree(remaining[commonBytes:])
+		if !entries.Next() {
+			return entries.Err()
+		}
+		remaining = remaining[commonBytes+len(entries.Entry.Raw):]
 		isUnchanged := false
 		for index := range task.bases.count {
 			var isEqual bool
-			baseHashes[index], isEqual = cursors[index].advanceTo(format, entry)
+			baseHashes[index], isEqual = cursors[index].advanceTo(format, &entries.Entry)
 			isUnchanged = isUnchanged || isEqual
 		}
 		if isUnchanged {
 			continue
 		}
-		if err := c.addEntry(entry, baseHashes[:task.bases.count]); err != nil || bytes.Equal(remaining, cursors[0]) {
+		if err := c.addEntry(&entries.Entry, baseHashes[:task.bases.count]); err != nil {
 			return err
 		}
 	}
-	return entries.Err()
 }
 
 func (c *treeCollector) addEntry(entry *object.TreeEntry, baseHashes [][]byte) error {
@@ -161,8 +204,8 @@ func (c *treeCollector) addEntry(entry *object.TreeEntry, baseHashes [][]byte) e
 		}
 		bases.add(base)
 	}
-	c.addObject(location, objectType, bases)
-	return nil
+	c.addObject(location, objectType, &bases)
+	return c.walker.Spend(treeEntryCost)
 }
 
 // treeCursor is the unread entries of a base tree.

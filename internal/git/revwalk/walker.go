@@ -20,7 +20,8 @@ type Cost int64
 const (
 	commitCost      Cost = 200
 	treeCost        Cost = 4000
-	treeByteCost    Cost = 6
+	treeByteCost    Cost = 1
+	treeEntryCost   Cost = 200
 	monitorInterval Cost = 2_000_000
 	// costPerByte converts cost to a quota.Account's work. It also bounds the sets, queues and responses that a traversal builds by its cost.
 	costPerByte Cost = 3

@@ -3,28 +3,13 @@ package revwalk
 import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
-	"gitfleet/internal/git/protocol"
 )
 
 const indexEntryCost Cost = 50
 
-// addWholePacks selects the leading packs that a clone receives completely, without reading
-// a tree. The commits of a connected pack reach all of its trees and blobs, and leading
-// packs link only to each other, so the result is exact and complete.
-func (c *treeCollector) addWholePacks(commits *Range) error {
-	if commits.Grafts.Len() > 0 || len(commits.Include) == 0 || c.filter.Kind == protocol.OmitTrees {
-		return nil
-	}
-	var reachable Set
-	err := c.walker.WalkCommits(commits, func(commit odb.Location) (bool, error) { return reachable.Add(commit), nil })
-	if err != nil {
-		return err
-	}
-	_, err = c.addLeadingPacks(&reachable)
-	return err
-}
-
-// addLeadingPacks is addWholePacks for all commits of a history. It returns the number of selected packs.
+// addLeadingPacks selects the leading packs that belong completely to a history, given its commits, and
+// returns their number. It reads no tree. The commits of a connected pack reach all of its trees and
+// blobs, and leading packs link only to each other, so the result is exact and complete.
 func (c *treeCollector) addLeadingPacks(commits *Set) (packCount int, err error) {
 	var objects Set
 	for ; packCount < len(c.walker.store.ListPacks()); packCount++ {

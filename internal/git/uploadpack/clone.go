@@ -30,20 +30,14 @@ func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
 	if packCount == 0 {
 		return nil, nil
 	}
-	// Links never lead to a newer pack, so all history behind tips is in the stable packs.
-	var tips, excludes, grafts revwalk.Set
-	err := e.walker.WalkCommits(&e.commits, func(commit odb.Location) (bool, error) {
-		if commit.Pack < packCount {
-			tips.Add(commit)
-		}
-		return commit.Pack >= packCount, nil
-	})
+	tips, err := e.findStableTips(&e.commits, packCount)
 	if err != nil {
 		return nil, err
 	}
 	if tips.Len() == 0 {
 		return e.selectBoundaryByDifference(packCount)
 	}
+	var grafts revwalk.Set
 	for commit := range e.commits.Grafts.All() {
 		if commit.Pack < packCount {
 			grafts.Add(commit)
@@ -52,16 +46,27 @@ func (e *exchange) selectDerivedObjects() (*derivedEntries, error) {
 	if isUnshallow && grafts.Len() < e.commits.Grafts.Len() {
 		return nil, nil // The derivation would send the client's trees again.
 	}
-	for _, commit := range e.commits.Exclude {
-		if commit.Pack < packCount {
-			excludes.Add(commit)
-		}
+	excludes, err := e.findStableTips(&revwalk.Range{Include: e.commits.Exclude, Grafts: e.commits.Grafts}, packCount)
+	if err != nil {
+		return nil, err
 	}
 	derived, err := e.deriveEntries(&tips, &excludes, &grafts, true)
 	if derived != nil {
 		e.selection.Objects.AddAll(&derived.objects)
 	}
 	return derived, err
+}
+
+// findStableTips returns the commits at which commits enters the first packCount packs. Links never lead
+// to a newer pack, so all history behind them is in those packs.
+func (e *exchange) findStableTips(commits *revwalk.Range, packCount int) (tips revwalk.Set, err error) {
+	err = e.walker.WalkCommits(commits, func(commit odb.Location) (bool, error) {
+		if commit.Pack < packCount {
+			tips.Add(commit)
+		}
+		return commit.Pack >= packCount, nil
+	})
+	return tips, err
 }
 
 // countStablePacks returns the number of packs up to the last large one. Small pushes to

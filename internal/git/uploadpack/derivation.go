@@ -62,6 +62,9 @@ func (d *Derivation) FindSingleCommit() (commit odb.Location, found bool) {
 	return commit, false
 }
 
+// IsWholeHistory reports whether the derivation is of a clone that is not shallow.
+func (d *Derivation) IsWholeHistory() bool { return len(d.Excludes)+len(d.Grafts) == 0 }
+
 func (d *Derivation) decodeRange() (commits revwalk.Range, err error) {
 	var tips, excludes revwalk.Set
 	err = errors.Join(tips.UnmarshalBinary(d.Tips), excludes.UnmarshalBinary(d.Excludes), commits.Grafts.UnmarshalBinary(d.Grafts))
@@ -70,20 +73,18 @@ func (d *Derivation) decodeRange() (commits revwalk.Range, err error) {
 }
 
 // Build computes the derivation. It does not call environment.Derive. neighborPacks are results of
-// other derivations, which save time and space and do not change the entries.
-func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPacks []*DerivedPack) (*DerivedPack, error) {
+// other derivations, which save time and space and do not change the entries. It calls openChangeTable,
+// which may be nil, only if IsWholeHistory is true.
+func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPacks []*DerivedPack, openChangeTable revwalk.ChangeTableOpener) (*DerivedPack, error) {
 	commits, err := d.decodeRange()
 	if err != nil {
 		return nil, err
 	}
 	counterparts := &counterpartLog{store: store}
 	defer counterparts.release()
-	var selection revwalk.Selection
-	if commits.Grafts.Len() > 0 { // A whole history has nearly all of its stored bases.
-		selection.RecordCounterpart = counterparts.addPair
-	}
+	selection := revwalk.Selection{RecordCounterpart: counterparts.addPair}
 	walker, objects := revwalk.NewWalker(store, environment.CheckCost), &selection.Objects
-	repeated, err := walker.SelectHistory(&selection, &commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit})
+	repeated, err := walker.SelectHistory(&selection, &commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit}, openChangeTable)
 	if err != nil {
 		return nil, err
 	}

@@ -32,9 +32,10 @@ func TestServe_fullCloneStartsWithOneRange(t *testing.T) {
 	s.clearObjectCache()
 	segments := s.requireClone(previous, "ofs-delta", "want "+previous).Segments
 	require.Len(t, segments, 1)
+	require.Zero(t, s.readCount)
 	require.Equal(t, segments[0], s.requireClone("main", "ofs-delta", "want "+tip).Segments[0])
 	require.Len(t, s.derived, 1)
-	require.Zero(t, s.readCount)
+	require.LessOrEqual(t, s.readCount, 12, "only the trees that the last commit changed are read")
 }
 
 func TestServe_cloneOmitsTreeThatOnlyATagNames(t *testing.T) {
@@ -92,7 +93,7 @@ func TestServe_shallowCloneKeepsObjectThatAnotherPathNames(t *testing.T) {
 	s.requireClone("main -1", "ofs-delta", "deepen 1", "want "+s.pushMain())
 }
 
-func TestServe_incrementalFetchReadsNoPack(t *testing.T) {
+func TestServe_incrementalFetchReadsOnlyChangedTrees(t *testing.T) {
 	s := newServer(t)
 	s.source.AddCommits(5, 100, 100)
 	boundary := s.pushMain()
@@ -105,7 +106,7 @@ func TestServe_incrementalFetchReadsNoPack(t *testing.T) {
 	}
 	s.clearObjectCache()
 	s.fetchInto(client, "thin-pack", "ofs-delta", "want "+tip, "have "+boundary, "shallow "+boundary)
-	require.Zero(t, s.readCount)
+	require.LessOrEqual(t, s.readCount, 30, "each commit changes three trees and a blob")
 	require.Equal(t, s.listExpectedObjects("main -4"), listStoredObjects(client))
 }
 

@@ -32,11 +32,12 @@ type server struct {
 	refs           refList
 	rebuiltEntries *odb.Cache
 
-	extents   []*memoryExtent
-	derived   map[string][]byte
-	neighbors []*uploadpack.DerivedPack
-	readCount int
-	costErr   error
+	extents      []*memoryExtent
+	derived      map[string][]byte
+	changeTables map[pack.Key][]byte
+	neighbors    []*uploadpack.DerivedPack
+	readCount    int
+	costErr      error
 }
 
 func newServer(t testing.TB) *server {
@@ -45,6 +46,7 @@ func newServer(t testing.TB) *server {
 		source:         gittest.NewRepository(t, object.SHA1),
 		store:          odb.NewStore(object.SHA1, odb.NewCache(16<<20, t.TempDir()), nil),
 		rebuiltEntries: odb.NewCache(4<<20, ""),
+		changeTables:   map[pack.Key][]byte{},
 		derived:        map[string][]byte{},
 	}
 }
@@ -85,7 +87,7 @@ func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedP
 	key, err := derivation.MarshalMsg(nil)
 	require.NoError(s.t, err)
 	if s.derived[string(key)] == nil {
-		built, err := derivation.Build(s.store, s, s.neighbors)
+		built, err := derivation.Build(s.store, s, s.neighbors, s.openChangeTable)
 		if err != nil {
 			return nil, err
 		}
@@ -95,6 +97,16 @@ func (s *server) Derive(derivation *uploadpack.Derivation) (*uploadpack.DerivedP
 	var derived uploadpack.DerivedPack
 	_, err = derived.UnmarshalMsg(s.derived[string(key)])
 	return &derived, err
+}
+
+func (s *server) openChangeTable(packIndex int) (io.ReadCloser, error) {
+	key := s.store.ListPacks()[packIndex].Index.GetKey()
+	if s.changeTables[key] == nil {
+		var table bytes.Buffer
+		require.NoError(s.t, revwalk.NewWalker(s.store, s.CheckCost).WriteChangeTable(&table, packIndex))
+		s.changeTables[key] = table.Bytes()
+	}
+	return io.NopCloser(bytes.NewReader(s.changeTables[key])), nil
 }
 
 // storePack adds a pack as an extent, so that readCount counts the reads of it.
@@ -121,7 +133,7 @@ func (s *server) pushMain() string {
 }
 
 func (s *server) clearObjectCache() {
-	s.store = odb.NewStore(object.SHA1, odb.NewCache(16<<20, ""), s.store.ListPacks())
+	s.store = odb.NewStore(object.SHA1, odb.NewCache(16<<20, ""), s.store.ListPacks()).WithRestriction(s.store.GetRestriction())
 	s.readCount = 0
 }
 

@@ -2,8 +2,8 @@
 //
 // Every link of a visible object is visible, so a traversal needs no check: only its starting points
 // do. A commit is searched for in the commit graph, down to its generation. A tree or blob is
-// searched for first in the trees of the commits that the client works on, where nearly all are, and
-// only then in the set of all reachable objects. See journal/restricted-forks.md.
+// searched for first near the fork point, where nearly all are, and only then in the set of all
+// reachable objects. See journal/restricted-forks.md and journal/old-objects.md.
 package visibility
 
 import (
@@ -16,7 +16,7 @@ import (
 	"gitfleet/internal/git/revwalk"
 )
 
-// maxSearchedTrees bounds the time and memory of a search that precedes the load of the reachable set.
+// maxSearchedTrees bounds the time and memory of the search in the trees that a push replaces.
 const maxSearchedTrees = 20_000
 
 // Checker answers the questions of one request.
@@ -115,18 +115,17 @@ func (c Checker) newWalker(store *odb.Store) *revwalk.Walker {
 // which may be nil, must be visible.
 func (c Checker) removeReachableContents(contents *revwalk.Set, root odb.Location, pushed *odb.Pack) (err error) {
 	walker := c.newWalker(c.store)
-	var trees []odb.Location
 	if pushed != nil {
-		if trees, err = c.listReplacedTrees(pushed); err != nil {
+		trees, err := c.listReplacedTrees(pushed)
+		if err != nil {
+			return err
+		}
+		if err := walker.RemoveTreeContents(contents, trees, maxSearchedTrees); err != nil || contents.Len() == 0 {
 			return err
 		}
 	}
-	if c.store.GetType(root) != object.TypeCommit {
-		trees = append(trees, root)
-	} else if trees, err = walker.AppendReplacedTrees(trees, root); err != nil {
-		return err
-	}
-	if err := walker.RemoveTreeContents(contents, trees, maxSearchedTrees); err != nil || contents.Len() == 0 {
+	isComplete, err := c.searchHistory(walker, contents, root)
+	if err != nil || isComplete || contents.Len() == 0 {
 		return err
 	}
 	isReachable, err := c.store.GetRestriction().LoadReachable(c.ctx)

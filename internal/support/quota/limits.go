@@ -9,10 +9,12 @@ const (
 	// The object cache borrows the unused part.
 	ResidentBytes = 32 << 20
 	// ObjectCacheBytes is for inflated objects, and RebuiltEntryCacheBytes for pack entries (odb.Cache).
-	ObjectCacheBytes       = 12 << 20
+	ObjectCacheBytes       = 11 << 20
 	RebuiltEntryCacheBytes = 4 << 20
 	// ReachableSetCacheBytes is for the visible objects of restricted forks (actor.derivedCache).
 	ReachableSetCacheBytes = 1 << 20
+	// HistorySearchCacheBytes is for the parts of those that a search has found (visibility.searches).
+	HistorySearchCacheBytes = 1 << 20
 
 	// ShortCallsBytes and LongCallsBytes are for what running calls charge (Pool).
 	ShortCallsBytes = 6 << 20

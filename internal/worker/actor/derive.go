@@ -91,7 +91,8 @@ func (h *Host) requestDerived(ctx context.Context, spec *deriveSpec, key [16]byt
 	if err != nil {
 		return nil, err
 	}
-	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: spec.Clone != nil || spec.ChangeTablePack != nil, HistoryPosition: historyPosition}
+	isLeaf := spec.ChangeTablePack != nil || spec.Clone != nil && !spec.Clone.IsWholeHistory()
+	request := &actorapi.DeriveRequest{Key: key, Spec: encoded, IsLeaf: isLeaf, HistoryPosition: historyPosition}
 	requester := getRequester(ctx)
 	request.Namespace, request.Family, request.Repository = requester.Namespace, requester.Family, requester.Repository
 	return h.awaitDerived(ctx, request)
@@ -165,7 +166,7 @@ func (h *Host) BuildDerived(ctx context.Context, request *actorapi.DeriveRequest
 			return nil, err
 		}
 	}
-	derived, err := spec.Clone.Build(store, environment, neighbors)
+	derived, err := spec.Clone.Build(store, environment, neighbors, environment.newChangeTableOpener(store, &spec))
 	if err != nil {
 		return nil, err
 	}

@@ -63,13 +63,17 @@ func (e *fetchEnvironment) buildReachableSet(store *odb.Store, spec *deriveSpec)
 	if err != nil {
 		return nil, err
 	}
-	reachable, err := revwalk.NewWalker(store, e.CheckCost).SelectReachable(root, func(packIndex int) (io.ReadCloser, error) {
-		return e.openChangeTable(store, &deriveSpec{Format: spec.Format, Lineage: spec.Lineage, ChangeTablePack: &packIndex})
-	})
+	reachable, err := revwalk.NewWalker(store, e.CheckCost).SelectReachable(root, e.newChangeTableOpener(store, spec))
 	if err != nil {
 		return nil, err
 	}
 	return reachable.MarshalBinary()
+}
+
+func (e *fetchEnvironment) newChangeTableOpener(store *odb.Store, spec *deriveSpec) revwalk.ChangeTableOpener {
+	return func(packIndex int) (io.ReadCloser, error) {
+		return e.openChangeTable(store, &deriveSpec{Format: spec.Format, Lineage: spec.Lineage, ChangeTablePack: &packIndex})
+	}
 }
 
 // openChangeTable returns nil if the pack has no table, or if that is unavailable.

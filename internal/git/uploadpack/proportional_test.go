@@ -1,0 +1,99 @@
+package uploadpack_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+)
+
+// newBranchedServer returns a server with unrelated branches of three commits. Each commit of a
+// branch overwrites a few bytes of the file that getPath names.
+func newBranchedServer(t *testing.T, branchCount int, getPath func(branch string) string) (s *server, branches []string) {
+	s = newServer(t)
+	var stream []byte
+	for index := range branchCount {
+		branch, content := fmt.Sprint("branch", index), make([]byte, 30_000)
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(content)
+		for version := range 3 {
+			content[version*1000]++
+			stream = fmt.Appendf(stream, "commit refs/heads/%s\ncommitter Test <test@example.com> 1800000000 +0000\ndata 0\nM 100644 inline %s\ndata %d\n%s\n",
+				branch, getPath(branch), len(content), content)
+		}
+		branches = append(branches, branch)
+	}
+	s.source.RunGitWithInput(stream, "fast-import", "--quiet")
+	s.storePack(s.source.CreatePack(strings.Join(branches, " "), "--window=0"))
+	return s, branches
+}
+
+func TestServe_shallowFetchComparesEachBranchWithItself(t *testing.T) {
+	for name, getPath := range map[string]func(string) string{"own paths": strings.Clone, "one path": func(string) string { return "file" }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, branches := newBranchedServer(t, 20, getPath)
+			listLines := func(keyword, suffix string) (lines []string) {
+				for id := range strings.FieldsSeq(s.source.RunGit(strings.Fields("rev-parse " + strings.Join(branches, suffix+" ") + suffix)...)) {
+					lines = append(lines, keyword+" "+id)
+				}
+				return lines
+			}
+			for cloned, deepen := range map[string][]string{"~0": {"deepen 1", "deepen-relative"}, "~2": {"deepen 1"}} {
+				client := gittest.NewRepository(t, object.SHA1)
+				s.fetchInto(client, append(listLines("want", cloned), "deepen 1")...)
+				arguments := append(append(listLines("want", ""), listLines("have", cloned)...), listLines("shallow", cloned)...)
+				plan := s.fetchInto(client, append(append(arguments, deepen...), "thin-pack", "ofs-delta")...)
+				require.Less(t, len(s.encodePack(plan)), 300*len(branches), "after a clone of %s", cloned)
+			}
+		})
+	}
+}
+
+func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
+	s := newServer(t)
+	s.source.AddCommits(1, 3000, 6000)
+	s.source.AddCommits(300, 1, 6000)
+	s.storePack(s.source.CreatePack("main", "--window=0"))
+	s.restrictTo("main~50")
+	s.store.GetRestriction().LoadReachable = func(context.Context) (func(odb.Location) bool, error) {
+		return nil, errors.New("the reachable set was requested")
+	}
+	fetchChangedBlobs := func(older, newer int) (readCount int) {
+		var wants []string
+		for line := range strings.Lines(s.source.RunGit("diff-tree", "-r", fmt.Sprint("main~", older), fmt.Sprint("main~", newer))) {
+			for _, id := range strings.Fields(line)[2:4] {
+				if strings.Trim(id, "0") != "" {
+					wants = append(wants, "want "+id)
+				}
+			}
+		}
+		s.clearObjectCache()
+		require.EqualValues(t, len(wants), s.fetchInto(gittest.NewRepository(t, object.SHA1), wants...).ObjectCount)
+		return s.readCount
+	}
+	require.Less(t, fetchChangedBlobs(53, 50), 100, "the fork point has over 400 trees")
+	fetchChangedBlobs(250, 230)
+	require.Less(t, fetchChangedBlobs(255, 250), 100, "the search continues where it stopped")
+}
+
+func TestServe_clonesAtOldCommitsShareOneWalkOfTheTrees(t *testing.T) {
+	s := newServer(t)
+	s.source.AddCommits(400, 2, 100)
+	s.storePack(s.source.CreatePack("main", "--window=0"))
+	s.requireClone("main~10", "want "+s.resolveHex("main~10"))
+	s.requireClone("main~20 --filter=blob:limit=4600", "want "+s.resolveHex("main~20"), "filter blob:limit=4600")
+	require.Len(t, s.changeTables, 1)
+	s.clearObjectCache()
+	s.requireClone("main~30 --filter=blob:none", "want "+s.resolveHex("main~30"), "filter blob:none")
+	tree, _ := s.store.Find(s.source.ResolveID("main~30^{tree}"))
+	_, wasRead := s.store.GetCache().Get(s.store.ListPacks()[0].Index.GetKey(), tree.Position)
+	require.False(t, wasRead)
+}
