@@ -128,7 +128,7 @@ func CountKeptAncestors(ancestors []*layer.Layer) int {
 	keptCount, copiedBytes := len(ancestors), int64(0)
 	for ; keptCount > 1; keptCount-- {
 		older := ancestors[keptCount-1]
-		size := older.GetRefBytes()
+		size := older.GetDecodedRefBytes()
 		for _, stored := range older.Packs {
 			size += stored.GetSize()
 		}

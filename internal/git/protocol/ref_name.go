@@ -42,10 +42,9 @@ func findRefNameViolation(name string) string {
 			return fmt.Sprintf("contains the character %q", character)
 		}
 	}
-	for component := range strings.SplitSeq(name, "/") {
-		if component == "" || component[0] == '.' || strings.HasSuffix(component, ".lock") {
-			return `has a component that is empty, starts with "." or ends with ".lock"`
-		}
+	hasEmptyComponent := strings.Contains(name, "//") || strings.HasSuffix(name, "/")
+	if hasEmptyComponent || strings.Contains(name, "/.") || strings.Contains(name, ".lock/") || strings.HasSuffix(name, ".lock") {
+		return `has a component that is empty, starts with "." or ends with ".lock"`
 	}
 	return ""
 }

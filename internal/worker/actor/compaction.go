@@ -175,7 +175,7 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 // sumRefBytes returns the memory of the refs of all but the oldest skippedCount layers.
 func (i *inheritance) sumRefBytes(skippedCount int) (size int64) {
 	for _, ancestor := range i.layers[skippedCount:] {
-		size += ancestor.GetRefBytes()
+		size += ancestor.GetDecodedRefBytes()
 	}
 	return size
 }

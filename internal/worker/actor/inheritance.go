@@ -189,6 +189,9 @@ func (h *Host) ExportLayer(ctx context.Context, snapshot *model.Snapshot) (*acto
 		return nil, status.Errorf(status.NotFound, "repository %s has effect id %x at seq %d, expected %x: a forced recovery lost the snapshot",
 			snapshot.Repo, own.EffectID, snapshot.Seq, snapshot.EffectID)
 	}
+	if err := quota.FromContext(ctx).Charge(own.GetDecodedRefBytes()); err != nil {
+		return nil, err
+	}
 	delta := own.ComputeDelta(new(layer.Layer))
 	if err := quota.FromContext(ctx).Charge(2 * int64(delta.Msgsize())); err != nil { // The payload and its frame.
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 
 	"gitfleet/internal/git/ingest"
 	"gitfleet/internal/git/odb"
@@ -69,13 +68,14 @@ func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation
 // chargeChanges accounts for the search for conflicting names, and for merging the changes into
 // the refs, which happens in checkCreations, in acceptChanges and for the new version.
 func (p *push) chargeChanges() error {
-	const mergeCount, lookupWorkBytes = 3, 128
-	lookupCount := 0
+	const mergeCount, lookupWorkBytes = 3, 256
+	nameBytes := 0
 	for _, update := range p.iterateRemaining {
-		lookupCount += strings.Count(update.Name, "/")
+		nameBytes += len(update.Name)
 	}
+	updateCount := len(p.mutation.Updates)
 	account := p.store.GetAccount()
-	return cmp.Or(account.Spend(int64(lookupCount)*lookupWorkBytes), account.Charge(mergeCount*p.effectBuilder.refs.EstimateChangeBytes(len(p.mutation.Updates))))
+	return cmp.Or(account.Spend(int64(updateCount*lookupWorkBytes+mergeCount*nameBytes)), account.Charge(mergeCount*p.effectBuilder.refs.EstimateChangeBytes(updateCount, nameBytes)))
 }
 
 // addPackToStore adds the pack of work, or the mutation's small pack if work is nil, to p.store.

@@ -127,6 +127,9 @@ func (p *push) newWalker(ctx context.Context) *revwalk.Walker {
 // checkCreations rejects new refs that exceed a limit or cause a directory/file conflict.
 // As in Git, a deletion frees its name for the same push unless that is atomic.
 func (p *push) checkCreations(changes []layer.RefChange) {
+	if !slices.ContainsFunc(p.mutation.Updates, func(update model.RefUpdate) bool { return update.Old.IsZero() }) {
+		return
+	}
 	var deletions []layer.RefChange
 	for index, update := range p.iterateRemaining {
 		if update.New.IsZero() {
@@ -177,9 +180,11 @@ func (p *push) listSortedNames() (names []string) {
 
 // findConflict returns a ref that is above or below the new ref name, or "".
 func (n *refNamespace) findConflict(name string) string {
-	for end := strings.LastIndexByte(name, '/'); end > 0; end = strings.LastIndexByte(name[:end], '/') {
-		directory := name[:end]
-		if _, exists := n.existing.Find(directory); exists || n.isAdded[directory] {
+	if directory := n.existing.FindDirectoryRef(name); directory != "" {
+		return directory
+	}
+	for directory := range layer.IterateDirectories(name, len(n.created), func(index int) string { return n.created[index] }) {
+		if n.isAdded[directory] {
 			return directory
 		}
 	}

@@ -50,34 +50,24 @@ func (l *Layer) listChangedRefs(base *Layer) (changed []RefEntry) {
 		return MergeRefEntries(l)
 	}
 	sharedCount := l.countSharedRuns(base)
-	var candidates []RefEntry
+	candidates := emptyRun
 	for _, unshared := range slices.Concat(base.runs[sharedCount:], l.runs[sharedCount:]) {
-		candidates = mergeEntries(candidates, unshared.entries, false)
+		candidates = mergeRuns(candidates, unshared, false)
 	}
-	for index := range candidates {
-		name := candidates[index].Ref.Name
-		if entry := l.getRefEntry(name); entry != base.getRefEntry(name) {
+	for index := range candidates.getLength() {
+		name := candidates.getName(index)
+		entry, _ := findEntry(l.runs, name)
+		if baseEntry, _ := findEntry(base.runs, name); entry != baseEntry {
 			changed = append(changed, entry)
 		}
 	}
 	return changed
 }
 
-// getRefEntry returns an entry that is not stored if the layer has none for name.
-func (l *Layer) getRefEntry(name string) RefEntry {
-	if entry := findEntry(l.runs, name); entry != nil {
-		return *entry
-	}
-	return RefEntry{Ref: model.Ref{Name: name}}
-}
-
 // countSharedRuns returns the number of leading runs that l and other have in the same memory.
 func (l *Layer) countSharedRuns(other *Layer) (count int) {
-	for ; count < min(len(l.runs), len(other.runs)); count++ {
-		first, second := l.runs[count].entries, other.runs[count].entries
-		if len(first) != len(second) || len(first) > 0 && &first[0] != &second[0] {
-			break
-		}
+	for count < min(len(l.runs), len(other.runs)) && l.runs[count] == other.runs[count] {
+		count++
 	}
 	return count
 }
@@ -114,7 +104,7 @@ func (l *Layer) ApplyDelta(delta *Delta) (*Layer, error) {
 	next.applyPacks(&Effect{AddedPacks: delta.AddedPacks})
 	if slices.ContainsFunc(delta.Refs, func(entry RefEntry) bool { return !entry.IsStored() }) {
 		// In a newer run, the entry of a removed override would hide the inherited ref.
-		next.runs = []run{newRun(mergeEntries(MergeRefEntries(l), delta.Refs, true))}
+		next.runs = appendUnlessEmpty(nil, mergeRuns(flattenRuns(l.runs), newRun(delta.Refs), true))
 	} else {
 		next.runs = appendRun(l.runs, delta.Refs)
 	}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
@@ -43,14 +44,14 @@ type Layer struct {
 	Packs []*Pack
 	// InlineBytes and RowBytes are the sums of GetInlineBytes and GetRowBytes over Packs.
 	InlineBytes, RowBytes int64
-	runs                  []run
+	runs                  []*run
 }
 
 // New returns the layer with the given contents, which it takes over.
 func New(contents *Contents) *Layer {
 	layer := &Layer{Summary: contents.Summary, Packs: contents.Packs}
 	if len(contents.Refs) > 0 {
-		layer.runs = []run{newRun(contents.Refs)}
+		layer.runs = []*run{newRun(contents.Refs)}
 	}
 	for _, pack := range layer.Packs {
 		layer.addPackSizes(pack, 1)
@@ -64,29 +65,33 @@ func (l *Layer) GetContents() *Contents {
 }
 
 // MergeRefEntries returns, sorted by name, the newest stored entry of each ref in
-// layers, which are ordered oldest first. The caller must not modify the result.
+// layers, which are ordered oldest first. The names alias the layers.
 func MergeRefEntries(layers ...*Layer) []RefEntry {
-	var merged []RefEntry
+	merged := emptyRun
 	for _, layer := range layers {
-		var own []RefEntry
-		for index, older := range slices.Backward(layer.runs) {
-			own = mergeEntries(older.entries, own, index == 0)
-		}
-		merged = mergeEntries(merged, own, false)
+		merged = mergeRuns(merged, flattenRuns(layer.runs), false)
 	}
-	return merged
+	return merged.listEntries()
 }
 
 // HasRefEntry reports whether the layer overrides what older layers say about name.
 func (l *Layer) HasRefEntry(name string) bool {
-	entry := findEntry(l.runs, name)
-	return entry != nil && entry.IsStored()
+	entry, _ := findEntry(l.runs, name)
+	return entry.IsStored()
 }
 
 // GetRefBytes returns the memory that the layer's ref entries occupy.
 func (l *Layer) GetRefBytes() (size int64) {
 	for _, run := range l.runs {
-		size += int64(cap(run.entries))*EntryBytes + run.nameBytes
+		size += int64(unsafe.Sizeof(*run)) + int64(len(run.data))
+	}
+	return size
+}
+
+// GetDecodedRefBytes approximates the memory of the layer's entries as a list of RefEntry.
+func (l *Layer) GetDecodedRefBytes() (size int64) {
+	for _, run := range l.runs {
+		size += int64(len(run.data)) + int64(run.getLength())*(EntryBytes-int64(entryHeaderBytes+offsetBytes+object.SHA1.Size()))
 	}
 	return size
 }

@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/propertytest"
 	"gitfleet/internal/support/status"
 )
 
@@ -37,6 +39,8 @@ func requireRefs(t *testing.T, expected map[string]object.ID, refs Refs) {
 			}
 		}
 		require.Equal(t, expectedRefs, slices.Collect(refs.Iterate(prefix)))
+		imported := ImportRuns(refs.ExportRuns(func(model.RefRunHash) bool { return true }))
+		require.Equal(t, expectedRefs, slices.Collect(imported.Iterate(prefix)))
 	}
 }
 
@@ -68,6 +72,34 @@ func TestRefs_matchMapAcrossForks(t *testing.T) {
 			requireRefs(t, expectedBefore, before)
 		}
 	}
+}
+
+func TestRefs_FindDirectoryRef_matchesLookupOfEveryDirectory(t *testing.T) {
+	names := rapid.StringMatching(`refs(/(a|a-|a0|b)){1,4}`)
+	propertytest.Check(t, func(t *rapid.T) {
+		var refs Refs
+		for index, name := range rapid.SliceOfN(names, 0, 40).Draw(t, "toggledNames") {
+			value := model.Ref{Name: name}
+			current, exists := refs.Find(name)
+			if !exists {
+				value.ID, value.Peeled = newTestID(index), newTestID(-index)
+			}
+			refs = refs.WithChanges([]RefChange{refs.NewChange(value, current.ID)})
+			if stored, found := refs.Find(name); found {
+				require.Equal(t, value, stored)
+			}
+		}
+		name := names.Draw(t, "name")
+		var expected []string
+		for ref := range refs.Iterate("") {
+			if strings.HasPrefix(name, ref.Name+"/") {
+				expected = append(expected, ref.Name)
+			}
+		}
+		if found := refs.FindDirectoryRef(name); found != "" || len(expected) > 0 {
+			require.Contains(t, expected, found)
+		}
+	})
 }
 
 func TestLayer_Apply_deletedRefsTakeNoMemory(t *testing.T) {

@@ -3,6 +3,7 @@ package layer
 import (
 	"iter"
 	"slices"
+	"sort"
 	"strings"
 
 	"gitfleet/internal/git/object"
@@ -13,8 +14,8 @@ import (
 // newest to the oldest instead of copying them, so a fork pays nothing for the refs it
 // inherits. The zero value is empty.
 type Refs struct {
-	inherited []run
-	own       []run
+	inherited []*run
+	own       []*run
 	totals    Totals
 }
 
@@ -40,8 +41,8 @@ func (r Refs) WithLayer(own *Layer) Refs {
 func (r Refs) NewChange(value model.Ref, old object.ID) RefChange {
 	change := RefChange{Entry: RefEntry{Ref: value}, Old: old}
 	if value.ID.IsZero() {
-		entry := findEntry(r.inherited, value.Name)
-		change.Entry.HidesInherited = entry != nil && !entry.Ref.ID.IsZero()
+		entry, _ := findEntry(r.inherited, value.Name)
+		change.Entry.HidesInherited = !entry.Ref.ID.IsZero()
 	}
 	return change
 }
@@ -57,17 +58,19 @@ func (r Refs) WithChanges(changes []RefChange) Refs {
 	return r
 }
 
-// EstimateChangeBytes returns the memory that WithChanges allocates for changeCount changes.
-func (r Refs) EstimateChangeBytes(changeCount int) int64 {
-	copiedCount := changeCount
+// EstimateChangeBytes returns the memory that WithChanges allocates for changeCount changes whose names have nameBytes.
+func (r Refs) EstimateChangeBytes(changeCount, nameBytes int) int64 {
+	mergedBytes := int64(changeCount)*EntryBytes + int64(nameBytes)
+	size := mergedBytes
 	for _, older := range slices.Backward(r.own) {
-		if len(older.entries) > runGrowthFactor*changeCount {
+		if older.getLength() > runGrowthFactor*changeCount {
 			break
 		}
-		changeCount += len(older.entries)
-		copiedCount += changeCount
+		changeCount += older.getLength()
+		mergedBytes += int64(len(older.data))
+		size += mergedBytes
 	}
-	return int64(copiedCount) * EntryBytes
+	return size
 }
 
 // Add returns the totals after change.
@@ -90,11 +93,11 @@ func (r Refs) Len() int { return r.totals.RefCount }
 
 // Find returns the ref with the given full name.
 func (r Refs) Find(name string) (model.Ref, bool) {
-	entry := findEntry(r.own, name)
-	if entry == nil {
-		entry = findEntry(r.inherited, name)
+	entry, found := findEntry(r.own, name)
+	if !found {
+		entry, _ = findEntry(r.inherited, name)
 	}
-	if entry == nil || entry.Ref.ID.IsZero() {
+	if entry.Ref.ID.IsZero() {
 		return model.Ref{}, false
 	}
 	return entry.Ref, true
@@ -110,49 +113,98 @@ func (r Refs) IterateFrom(start string) iter.Seq[model.Ref] {
 	return func(yield func(model.Ref) bool) { r.scanRefs(start, "", yield) }
 }
 
+// cursor is a position in a run, and the name there.
+type cursor struct {
+	run   *run
+	index int
+	name  string
+}
+
+// advance reports whether there is a further entry.
+func (c *cursor) advance() bool {
+	c.index++
+	if c.index == c.run.getLength() {
+		return false
+	}
+	c.name = c.run.getName(c.index)
+	return true
+}
+
 func (r Refs) scanRefs(start, prefix string, yield func(model.Ref) bool) {
-	cursors := make([][]RefEntry, 0, 8)
-	for _, runs := range [...][]run{r.inherited, r.own} {
+	cursors := make([]cursor, 0, 8)
+	for _, runs := range [...][]*run{r.inherited, r.own} {
 		for _, run := range runs {
-			if index, _ := searchEntries(run.entries, start); index < len(run.entries) {
-				cursors = append(cursors, run.entries[index:])
+			if index, _ := run.searchName(start); index < run.getLength() {
+				cursors = append(cursors, cursor{run, index, run.getName(index)})
 			}
 		}
 	}
-	for {
-		entry := popFirstEntry(cursors)
-		if entry == nil || !strings.HasPrefix(entry.Ref.Name, prefix) {
-			return
-		}
-		if !entry.Ref.ID.IsZero() && !yield(entry.Ref) {
-			return
+	var entry RefEntry
+	previousName := ""
+	for len(cursors) > 0 {
+		firstIndex, nextName := findFirstCursor(cursors)
+		first := &cursors[firstIndex]
+		// The entries before nextName need no comparison with the other runs.
+		for isFirst := true; isFirst; isFirst = nextName == "" || first.name < nextName {
+			if !strings.HasPrefix(first.name, prefix) {
+				return
+			}
+			if encoded := first.run.getEncoded(first.index); first.name != previousName && encoded.exists() {
+				encoded.decode(&entry)
+				if !yield(entry.Ref) {
+					return
+				}
+			}
+			previousName = first.name
+			if !first.advance() {
+				cursors = slices.Delete(cursors, firstIndex, firstIndex+1)
+				break
+			}
 		}
 	}
 }
 
-// popFirstEntry advances cursors past the smallest name and returns its newest entry, or nil.
-func popFirstEntry(cursors [][]RefEntry) *RefEntry {
-	var first *RefEntry
-	firstIndex := 0
-	for index, cursor := range cursors {
-		if len(cursor) == 0 {
-			continue
+// findFirstCursor returns the newest cursor with the smallest name, and the smallest name of the others or "".
+func findFirstCursor(cursors []cursor) (firstIndex int, nextName string) {
+	for index := 1; index < len(cursors); index++ {
+		name := cursors[index].name
+		if name <= cursors[firstIndex].name {
+			firstIndex, nextName = index, cursors[firstIndex].name
+		} else if nextName == "" || name < nextName {
+			nextName = name
 		}
-		if first != nil {
-			order := strings.Compare(cursor[0].Ref.Name, first.Ref.Name)
-			if order > 0 {
-				continue
-			}
-			if order == 0 {
-				cursors[firstIndex] = cursors[firstIndex][1:] // The newer run overrides this entry.
+	}
+	return firstIndex, nextName
+}
+
+// FindDirectoryRef returns a ref whose name is a directory of name, or "".
+func (r Refs) FindDirectoryRef(name string) string {
+	for _, runs := range [...][]*run{r.inherited, r.own} {
+		for _, run := range runs {
+			for directory := range IterateDirectories(name, run.getLength(), run.getName) {
+				if _, exists := r.Find(directory); exists {
+					return directory
+				}
 			}
 		}
-		first, firstIndex = &cursor[0], index
 	}
-	if first != nil {
-		cursors[firstIndex] = cursors[firstIndex][1:]
+	return ""
+}
+
+// IterateDirectories yields the directories of name that are among count sorted names. Such a
+// directory is also a prefix of the predecessor of name, so most need no search of their own.
+func IterateDirectories(name string, count int, getName func(index int) string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := strings.LastIndexByte(name, '/'); end > 0; {
+			directory := name[:end]
+			index, found := sort.Find(count, func(index int) int { return strings.Compare(directory, getName(index)) })
+			if found && !yield(directory) || index == 0 {
+				return
+			}
+			sharedLength := countSharedBytes(getName(index-1), directory)
+			end = strings.LastIndexByte(directory[:sharedLength+1], '/')
+		}
 	}
-	return first
 }
 
 // IterateOverridden yields inherited refs that the repository has changed or deleted.
@@ -160,9 +212,9 @@ func popFirstEntry(cursors [][]RefEntry) *RefEntry {
 func (r Refs) IterateOverridden(limit int) iter.Seq[model.Ref] {
 	return func(yield func(model.Ref) bool) {
 		for _, run := range r.own {
-			for index := range min(limit, len(run.entries)) {
-				entry := findEntry(r.inherited, run.entries[index].Ref.Name)
-				if entry != nil && !entry.Ref.ID.IsZero() && !yield(entry.Ref) {
+			for index := range min(limit, run.getLength()) {
+				entry, _ := findEntry(r.inherited, run.getName(index))
+				if !entry.Ref.ID.IsZero() && !yield(entry.Ref) {
 					return
 				}
 			}

@@ -2,85 +2,100 @@ package layer
 
 import (
 	"slices"
-	"sort"
-	"strings"
 	"unsafe"
+
+	"gitfleet/internal/model"
 )
 
-// run is a list of entries with distinct names in byte order. A layer's refs are a list
-// of runs, oldest first, whose lengths decrease geometrically. So an update copies
-// O(log n) entries on average and leaves every earlier version intact. The oldest run
-// holds only stored entries.
-type run struct {
-	entries   []RefEntry
-	nameBytes int64
-}
+// A layer's refs are a list of runs, oldest first, whose lengths decrease geometrically. So an
+// update copies O(log n) entries on average and leaves every earlier version intact. No run is
+// empty, and the oldest holds only stored entries.
 
 const runGrowthFactor = 4
 
 // EntryBytes is the memory of a RefEntry without its name.
 const EntryBytes = int64(unsafe.Sizeof(RefEntry{}))
 
-func newRun(entries []RefEntry) run {
-	created := run{entries: entries}
-	for index := range entries {
-		created.nameBytes += int64(len(entries[index].Ref.Name))
-	}
-	return created
-}
+var emptyRun = newRun(nil)
 
-// appendRun returns runs overridden by entries, of which later ones win. It reorders entries.
-func appendRun(runs []run, entries []RefEntry) []run {
+// appendRun returns runs overridden by entries, of which later ones win.
+func appendRun(runs []*run, entries []RefEntry) []*run {
 	if len(entries) == 0 {
 		return runs
 	}
-	slices.Reverse(entries)
-	slices.SortStableFunc(entries, func(a, b RefEntry) int { return strings.Compare(a.Ref.Name, b.Ref.Name) })
-	entries = slices.CompactFunc(entries, func(a, b RefEntry) bool { return a.Ref.Name == b.Ref.Name })
-	if len(runs) == 0 {
-		entries = mergeEntries(nil, entries, true)
-	}
-	for len(runs) > 0 && len(runs[len(runs)-1].entries) <= runGrowthFactor*len(entries) {
-		entries = mergeEntries(runs[len(runs)-1].entries, entries, len(runs) == 1)
+	newest := sortEntries(entries, len(runs) == 0)
+	for len(runs) > 0 && runs[len(runs)-1].getLength() <= runGrowthFactor*newest.getLength() {
+		newest = mergeRuns(runs[len(runs)-1], newest, len(runs) == 1)
 		runs = runs[:len(runs)-1]
 	}
-	return append(slices.Clip(runs), newRun(entries))
+	return appendUnlessEmpty(runs, newest)
 }
 
-// mergeEntries merges two sorted lists and may return one of them. With storedOnly,
-// it drops the entries of newer that are not stored.
-func mergeEntries(older, newer []RefEntry, storedOnly bool) []RefEntry {
-	if len(newer) == 0 {
+// appendUnlessEmpty returns a new list, which keeps no merged run reachable.
+func appendUnlessEmpty(runs []*run, newest *run) []*run {
+	if newest.getLength() == 0 {
+		return slices.Concat(runs)
+	}
+	return append(slices.Clip(runs), newest)
+}
+
+// sortEntries returns the last entry of each name. With storedOnly, it drops those that are not stored.
+func sortEntries(entries []RefEntry, storedOnly bool) *run {
+	order := sortByName(entries)
+	builder := newRunBuilder(len(entries), measureEntries(entries))
+	for position, key := range order {
+		entry := &entries[key.getIndex()]
+		isOverridden := position+1 < len(order) && entries[order[position+1].getIndex()].Ref.Name == entry.Ref.Name
+		if !isOverridden && (!storedOnly || entry.IsStored()) {
+			builder.addEntry(entry)
+		}
+	}
+	return builder.finish()
+}
+
+// mergeRuns may return one of its arguments. With storedOnly, it drops the entries of newer that are not stored.
+func mergeRuns(older, newer *run, storedOnly bool) *run {
+	olderCount, newerCount := older.getLength(), newer.getLength()
+	if newerCount == 0 {
 		return older
 	}
-	if len(older) == 0 && !storedOnly {
+	if olderCount == 0 && !storedOnly {
 		return newer
 	}
-	merged := make([]RefEntry, 0, len(older)+len(newer))
-	for index := range newer {
-		entry := &newer[index]
-		count, found := searchEntries(older, entry.Ref.Name)
-		merged, older = append(merged, older[:count]...), older[count:]
+	builder := newRunBuilder(olderCount+newerCount, older.getOffset(olderCount)+newer.getOffset(newerCount))
+	start := 0
+	for index := range newerCount {
+		entry := newer.getEncoded(index)
+		end, found := older.searchFrom(entry.getName(), start)
+		builder.copyRange(older, start, end)
+		start = end
 		if found {
-			older = older[1:]
+			start++
 		}
-		if !storedOnly || entry.IsStored() {
-			merged = append(merged, *entry)
+		if !storedOnly || entry.isStored() {
+			builder.copyRange(newer, index, index+1)
 		}
 	}
-	return append(merged, older...)
+	builder.copyRange(older, start, olderCount)
+	return builder.finish()
 }
 
-func searchEntries(entries []RefEntry, name string) (index int, found bool) {
-	return sort.Find(len(entries), func(index int) int { return strings.Compare(name, entries[index].Ref.Name) })
+// flattenRuns returns the stored entries of a layer.
+func flattenRuns(runs []*run) *run {
+	merged := emptyRun
+	for index, older := range slices.Backward(runs) {
+		merged = mergeRuns(older, merged, index == 0)
+	}
+	return merged
 }
 
-// findEntry returns the newest entry of name, or nil.
-func findEntry(runs []run, name string) *RefEntry {
+// findEntry returns the newest entry of name. Without one, the result is not stored.
+func findEntry(runs []*run, name string) (entry RefEntry, found bool) {
 	for _, run := range slices.Backward(runs) {
-		if index, found := searchEntries(run.entries, name); found {
-			return &run.entries[index]
+		if index, found := run.searchName(name); found {
+			run.getEncoded(index).decode(&entry)
+			return entry, true
 		}
 	}
-	return nil
+	return RefEntry{Ref: model.Ref{Name: name}}, false
 }
