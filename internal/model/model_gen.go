@@ -2169,38 +2169,62 @@ func (z *RefEvent) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RefList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Refs"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x66, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Refs)))
-	for za0001 := range z.Refs {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Refs[za0001].Name)
-		o, err = z.Refs[za0001].ID.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Refs", za0001, "ID")
-			return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Runs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Refs"
+		o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Refs)))
+		for za0001 := range z.Refs {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendString(o, z.Refs[za0001].Name)
+			o, err = z.Refs[za0001].ID.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Refs", za0001, "ID")
+				return
+			}
+			o, err = z.Refs[za0001].Peeled.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Refs", za0001, "Peeled")
+				return
+			}
 		}
-		o, err = z.Refs[za0001].Peeled.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Refs", za0001, "Peeled")
-			return
+		// string "Haves"
+		o = append(o, 0xa5, 0x48, 0x61, 0x76, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Haves)))
+		for za0002 := range z.Haves {
+			o, err = z.Haves[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Haves", za0002)
+				return
+			}
+		}
+		// string "Omitted"
+		o = append(o, 0xa7, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Omitted)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Runs"
+			o = append(o, 0xa4, 0x52, 0x75, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+			for za0003 := range z.Runs {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendBytes(o, (z.Runs[za0003].Hash)[:])
+				o = msgp.AppendString(o, z.Runs[za0003].Data)
+			}
 		}
 	}
-	// string "Haves"
-	o = append(o, 0xa5, 0x48, 0x61, 0x76, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Haves)))
-	for za0002 := range z.Haves {
-		o, err = z.Haves[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Haves", za0002)
-			return
-		}
-	}
-	// string "Omitted"
-	o = append(o, 0xa7, 0x4f, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Omitted)
 	return
 }
 
@@ -2286,6 +2310,40 @@ func (z *RefList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Omitted")
 				return
 			}
+		case "Runs":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs")
+				return
+			}
+			if cap(z.Runs) >= int(zb0005) {
+				z.Runs = (z.Runs)[:zb0005]
+			} else {
+				z.Runs = make([]RefRun, zb0005)
+			}
+			for za0003 := range z.Runs {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0003)
+					return
+				}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+					return
+				}
+				bts, err = msgp.ReadExactBytes(bts, (z.Runs[za0003].Hash)[:])
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0003, "Hash")
+					return
+				}
+				z.Runs[za0003].Data, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Runs", za0003, "Data")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2308,7 +2366,10 @@ func (z *RefList) Msgsize() (s int) {
 	for za0002 := range z.Haves {
 		s += z.Haves[za0002].Msgsize()
 	}
-	s += 8 + msgp.BoolSize
+	s += 8 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Runs {
+		s += 1 + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + msgp.StringPrefixSize + len(z.Runs[za0003].Data)
+	}
 	return
 }
 

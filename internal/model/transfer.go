@@ -72,6 +72,8 @@ type RefList struct {
 	Haves []object.ID
 	// Omitted is set, and Refs is empty, if there are more refs than the requested limit.
 	Omitted bool
+	// Runs describes the omitted refs, oldest run first.
+	Runs []RefRun `msg:",omitempty"`
 }
 
 // RefUpdate is a compare-and-swap on one ref. A zero Old creates it and a zero New deletes it.

@@ -19,7 +19,7 @@ import (
 // and recordResponse or dataSet.checks cover anything else.
 var scenarios = []func(d *dataSet, namespace string){
 	writeSmallPacks, writeLargeAndCompactedPacks, writeForkChain, writeRestrictedForks, writeSHA256,
-	writeTokens, writeIdempotentRequests, writeCursors,
+	writeTokens, writeIdempotentRequests, writeCursors, writeLongRefList,
 }
 
 func writeSmallPacks(d *dataSet, namespace string) {

@@ -14,17 +14,11 @@ import (
 
 // Advertise implements shardapi.Backend.
 func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, protocolVersion int) (*shardapi.Advertisement, error) {
-	callOwner := func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
-		return Call(ctx, r, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: forPush, ProtocolVersion: protocolVersion, TermReport: termReport})
-	}
-	var response *shardapi.AdvertiseResponse
-	var err error
 	start := time.Now()
-	if protocolVersion == 0 {
-		response, err = readWithTermReport(ctx, r, &target, callOwner)
-	} else {
-		response, err = callOwner(model.TermReport{}) // The owner confirms its term only to refuse.
-	}
+	call := shardapi.AdvertiseCall{Target: target, ForPush: forPush, ProtocolVersion: protocolVersion}
+	response, err := advertiseWithRuns(call, func(call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
+		return r.callAdvertise(ctx, call)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -33,6 +27,16 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 		r.getRoute(target.FindShard(r.directory.GetShardCount())).base.setIndex(response.Index)
 	}
 	return &response.Advertisement, nil
+}
+
+func (r *Router) callAdvertise(ctx context.Context, call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
+	if call.ProtocolVersion != 0 {
+		return Call(ctx, r, shardapi.Advertise, &call) // The owner confirms its term only to refuse.
+	}
+	return readWithTermReport(ctx, r, &call.Target, func(termReport model.TermReport) (*shardapi.AdvertiseResponse, error) {
+		call.TermReport = termReport
+		return Call(ctx, r, shardapi.Advertise, &call)
+	})
 }
 
 // Fetch implements shardapi.Backend.

@@ -2,6 +2,7 @@ package smarthttp
 
 import (
 	"context"
+	"io"
 	"strings"
 
 	"gitfleet/internal/git/protocol"
@@ -14,13 +15,20 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	header := Header{ContentType: "application/x-git-upload-pack-advertisement"}
+	if advertisement.Refs.Omitted && protocolVersion != 2 {
+		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
+			head, _ := refs.Find(protocol.BranchPrefix + advertisement.DefaultBranch)
+			return protocol.WriteUploadPackAdvertisement(output, advertisement.Format, head, refs.Iterate(""))
+		})
+	}
 	buffer := getBuffer()
 	if protocolVersion == 2 {
 		buffer.data = protocol.AppendCapabilitiesV2(buffer.data, advertisement.Format)
 	} else {
 		buffer.data = protocol.AppendUploadPackAdvertisement(buffer.data, advertisement.Format, advertisement.DefaultBranch, &advertisement.Refs)
 	}
-	return e.sendBuffer(ctx, Header{ContentType: "application/x-git-upload-pack-advertisement"}, buffer)
+	return e.sendBuffer(ctx, header, buffer)
 }
 
 // advertisePush ends the connection, because libcurl silently resends a POST that gets no response on
@@ -31,9 +39,14 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true, IsCloseDelimited: usesLibcurl(e.request.UserAgent)}
+	if advertisement.Refs.Omitted {
+		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
+			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves)
+		})
+	}
 	buffer := getBuffer()
 	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs)
-	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true, IsCloseDelimited: usesLibcurl(e.request.UserAgent)}
 	return e.sendBuffer(ctx, header, buffer)
 }
 

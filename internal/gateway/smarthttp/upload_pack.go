@@ -26,7 +26,7 @@ const (
 func (e *exchange) serveFetch(ctx context.Context) error {
 	body, err := e.readFetchRequest(ctx)
 	if err == nil {
-		err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body})
+		err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true})
 	}
 	if status.GetCode(err) == status.LimitExceeded && !e.response.HasBegun() {
 		// Git displays an ERR packet but not the body of a failed POST.
@@ -53,6 +53,8 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 		return e.finishSlowFetch(sentPrefix, result, stream, replan, err)
 	case err != nil:
 		return err
+	case result.IsListDeferred:
+		return e.sendDeferredList(ctx, call.Body)
 	case stream == nil:
 		return e.sendBytes(ctx, header, result.Prefix)
 	case header.ContentLength > maxPooledBytes:

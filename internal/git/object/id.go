@@ -61,6 +61,12 @@ func NewID(hash []byte) ID {
 	return id
 }
 
+// SetBytes reverses Bytes, in place.
+func (id *ID) SetBytes(hash []byte) {
+	*id = ID{}
+	id[maxIDSize] = byte(copy(id[:maxIDSize], hash))
+}
+
 // ParseID converts a full hexadecimal id of format f.
 func (f Format) ParseID(text []byte) (ID, error) {
 	var hash [maxIDSize]byte

@@ -24,6 +24,9 @@ const (
 	receivePackCapabilities = "report-status " + ReportStatusV2 + " delete-refs side-band-64k quiet atomic ofs-delta push-options"
 )
 
+// These sizes only preallocate a buffer.
+const capabilityBytes, typicalLineBytes = 400, 72
+
 // advertisementEncoder writes v0 ref lines, the first of which carries the capabilities.
 type advertisementEncoder struct {
 	buffer []byte
@@ -31,9 +34,18 @@ type advertisementEncoder struct {
 	// capabilities is empty once the first line is written.
 	capabilities string
 	headTarget   string
+	// peelsTags adds the target of each annotated tag.
+	peelsTags bool
 }
 
-func (e *advertisementEncoder) appendRef(id object.ID, name, suffix string) {
+func (e *advertisementEncoder) appendRef(ref *model.Ref) {
+	e.appendLine(ref.ID, ref.Name, "")
+	if e.peelsTags && !ref.Peeled.IsZero() {
+		e.appendLine(ref.Peeled, ref.Name, "^{}")
+	}
+}
+
+func (e *advertisementEncoder) appendLine(id object.ID, name, suffix string) {
 	buffer, start := pktline.Begin(e.buffer)
 	buffer = append(e.format.AppendHex(buffer, id), ' ')
 	buffer = append(append(buffer, name...), suffix...)
@@ -49,15 +61,17 @@ func (e *advertisementEncoder) appendRef(id object.ID, name, suffix string) {
 	e.buffer = pktline.EndLine(buffer, start)
 }
 
-func (e *advertisementEncoder) finish() []byte {
+func (e *advertisementEncoder) finish(haves []object.ID) []byte {
+	for _, id := range haves {
+		e.appendLine(id, ".have", "")
+	}
 	if e.capabilities != "" {
-		e.appendRef(object.ID{}, "capabilities", "^{}")
+		e.appendLine(object.ID{}, "capabilities", "^{}")
 	}
 	return pktline.AppendFlush(e.buffer)
 }
 
 func appendServiceHeader(buffer []byte, service string, lineCount int) []byte {
-	const capabilityBytes, typicalLineBytes = 400, 72
 	buffer = slices.Grow(buffer, capabilityBytes+lineCount*typicalLineBytes)
 	return pktline.AppendFlush(pktline.AppendLine(buffer, "# service=", service))
 }
@@ -65,23 +79,26 @@ func appendServiceHeader(buffer []byte, service string, lineCount int) []byte {
 // AppendUploadPackAdvertisement appends the v0 response body of
 // GET info/refs?service=git-upload-pack. defaultBranch is a short name, such as "main".
 func AppendUploadPackAdvertisement(buffer []byte, format object.Format, defaultBranch string, list *model.RefList) []byte {
-	encoder := advertisementEncoder{
-		buffer:       appendServiceHeader(buffer, UploadPackService, len(list.Refs)),
-		format:       format,
-		capabilities: uploadPackCapabilities,
-	}
+	var head model.Ref
 	if index, found := SearchRefs(list.Refs, BranchPrefix+defaultBranch); found {
-		encoder.headTarget = list.Refs[index].Name
-		encoder.appendRef(list.Refs[index].ID, "HEAD", "")
+		head = list.Refs[index]
 	}
+	encoder := newUploadPackEncoder(buffer, format, head, len(list.Refs))
 	for index := range list.Refs {
-		ref := &list.Refs[index]
-		encoder.appendRef(ref.ID, ref.Name, "")
-		if !ref.Peeled.IsZero() {
-			encoder.appendRef(ref.Peeled, ref.Name, "^{}")
-		}
+		encoder.appendRef(&list.Refs[index])
 	}
-	return encoder.finish()
+	return encoder.finish(nil)
+}
+
+func newUploadPackEncoder(buffer []byte, format object.Format, head model.Ref, lineCount int) advertisementEncoder {
+	encoder := advertisementEncoder{
+		buffer: appendServiceHeader(buffer, UploadPackService, lineCount),
+		format: format, capabilities: uploadPackCapabilities, headTarget: head.Name, peelsTags: true,
+	}
+	if head.Name != "" {
+		encoder.appendLine(head.ID, "HEAD", "")
+	}
+	return encoder
 }
 
 // AppendCapabilitiesV2 appends the v2 response body of GET info/refs?service=git-upload-pack.
@@ -96,16 +113,13 @@ func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 // AppendReceivePackAdvertisement appends the response body of
 // GET info/refs?service=git-receive-pack.
 func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList) []byte {
-	encoder := advertisementEncoder{
-		buffer:       appendServiceHeader(buffer, ReceivePackService, len(list.Refs)+len(list.Haves)),
-		format:       format,
-		capabilities: receivePackCapabilities,
-	}
+	encoder := newReceivePackEncoder(buffer, format, len(list.Refs)+len(list.Haves))
 	for index := range list.Refs {
-		encoder.appendRef(list.Refs[index].ID, list.Refs[index].Name, "")
+		encoder.appendRef(&list.Refs[index])
 	}
-	for _, id := range list.Haves {
-		encoder.appendRef(id, ".have", "")
-	}
-	return encoder.finish()
+	return encoder.finish(list.Haves)
+}
+
+func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int) advertisementEncoder {
+	return advertisementEncoder{buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: receivePackCapabilities}
 }

@@ -16,13 +16,14 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/git/visibility"
 	"gitfleet/internal/model"
 )
 
-type refList = uploadpack.SortedRefs
+type refList = protocol.SortedRefs
 
 // server is a store filled from a real repository, and an Environment with extents in memory.
 type server struct {

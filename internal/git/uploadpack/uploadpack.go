@@ -25,7 +25,7 @@ type Repository struct {
 	Store *odb.Store
 	// Visibility belongs to Store.
 	Visibility visibility.Checker
-	Refs       Refs
+	Refs       protocol.Refs
 	// DefaultBranch is the short name of the branch that HEAD names.
 	DefaultBranch string
 	// RebuiltEntries caches new deltas, and whole entries that were built from deltas. The forks

@@ -5,6 +5,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
@@ -51,7 +52,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 			return nil, err
 		}
 	}
-	refs, err := l.listRefs(ctx, state, 0)
+	refs, err := l.listAdvertisedRefs(ctx, state, call)
 	if err != nil {
 		return nil, err
 	}
@@ -83,14 +84,26 @@ func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Targ
 	return admitCommand(repository)
 }
 
-// listRefs takes a limit of actorapi.MaxCachedRefs, or 0 for none.
-func (l leader) listRefs(ctx context.Context, state *model.RepoState, limit int) (*model.RefList, error) {
+func (l leader) listAdvertisedRefs(ctx context.Context, state *model.RepoState, call *shardapi.AdvertiseCall) (*model.RefList, error) {
+	if call.NeedsRunData {
+		request := &actorapi.ListRefsRequest{Repo: *state, Limit: actorapi.MaxCachedRefs, NeedsRunData: true, KnownRuns: call.KnownRuns}
+		return callActor(ctx, l, state.ID, actorapi.ListRefs, request)
+	}
+	refs, err := l.listRefs(ctx, state)
+	if err == nil && refs.Omitted && !call.AcceptsRuns {
+		return callActor(ctx, l, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state})
+	}
+	return refs, err
+}
+
+// listRefs omits a list of more than actorapi.MaxCachedRefs.
+func (l leader) listRefs(ctx context.Context, state *model.RepoState) (*model.RefList, error) {
 	cached, found := l.service.refs.GetIfPresent(state.ID)
-	if found && cached.seq >= state.Seq && (limit > 0 || !cached.list.Omitted) {
+	if found && cached.seq >= state.Seq {
 		return cached.list, nil
 	}
-	refs, err := callActor(ctx, l, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state, Limit: limit})
-	if err == nil && len(refs.Refs) <= actorapi.MaxCachedRefs {
+	refs, err := callActor(ctx, l, state.ID, actorapi.ListRefs, &actorapi.ListRefsRequest{Repo: *state, Limit: actorapi.MaxCachedRefs})
+	if err == nil {
 		l.service.refs.Set(state.ID, cachedRefs{seq: state.Seq, list: refs})
 	}
 	return refs, err
@@ -99,12 +112,12 @@ func (l leader) listRefs(ctx context.Context, state *model.RepoState, limit int)
 // serveListRefs answers ls-refs from the cached refs. The actor answers it if there are too many.
 func (l leader) serveListRefs(ctx context.Context, request *actorapi.FetchRequest) (*actorapi.FetchResponse, error) {
 	state := &request.Repo
-	refs, err := l.listRefs(ctx, state, actorapi.MaxCachedRefs)
+	refs, err := l.listRefs(ctx, state)
 	if err != nil {
 		return nil, err
 	}
 	if !refs.Omitted {
-		response, isServed := uploadpack.ServeListRefs(uploadpack.SortedRefs(refs.Refs), state.DefaultBranch, state.Format, request.Body)
+		response, isServed := uploadpack.ServeListRefs(protocol.SortedRefs(refs.Refs), state.DefaultBranch, state.Format, request.Body)
 		if isServed {
 			return &actorapi.FetchResponse{Prefix: response}, nil
 		}
@@ -120,6 +133,7 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 	}
 	request := &actorapi.FetchRequest{Repo: repository.GetActorState(), ProtocolV2: call.ProtocolV2, Body: call.Body, OmitsPack: call.OmitsPack}
 	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
+		request.DefersLongList = call.DefersLongList
 		return l.serveListRefs(ctx, request)
 	}
 	if !call.OmitsPack {

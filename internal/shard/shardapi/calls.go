@@ -54,6 +54,11 @@ type UploadResponse struct {
 
 // AdvertiseCall holds the arguments of Backend.Advertise.
 type AdvertiseCall struct {
+	// AcceptsRuns allows an omitted model.RefList. NeedsRunData and KnownRuns are those of actorapi.ListRefsRequest.
+	AcceptsRuns  bool               `msg:"ar,omitempty"`
+	NeedsRunData bool               `msg:"nr,omitempty"`
+	KnownRuns    []model.RefRunHash `msg:"kr,omitempty"`
+
 	Target  Target
 	ForPush bool
 	// ProtocolVersion is 0 for protocol v0. Release 679e562 reads its key as a limit on the number of
@@ -83,9 +88,10 @@ type FetchCall struct {
 	Target     Target
 	ProtocolV2 bool
 	Body       []byte
-	// OmitsPack is that of actorapi.FetchRequest.
-	OmitsPack  bool             `msg:",omitempty"`
-	TermReport model.TermReport `msg:"Witness"`
+	// DefersLongList and OmitsPack are those of actorapi.FetchRequest.
+	DefersLongList bool             `msg:"dl,omitempty"`
+	OmitsPack      bool             `msg:",omitempty"`
+	TermReport     model.TermReport `msg:"Witness"`
 }
 
 // ContentCall holds the arguments of Backend.RequestContent.

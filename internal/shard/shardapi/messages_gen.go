@@ -12,26 +12,69 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Target"
-	o = append(o, 0x84, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.AcceptsRuns == false {
+		zb0001Len--
+		zb0001Mask |= 0x1
 	}
-	// string "ForPush"
-	o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x50, 0x75, 0x73, 0x68)
-	o = msgp.AppendBool(o, z.ForPush)
-	// string "RefLimit"
-	o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.ProtocolVersion)
-	// string "Witness"
-	o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
-	o, err = z.TermReport.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "TermReport")
-		return
+	if z.NeedsRunData == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.KnownRuns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "ar"
+			o = append(o, 0xa2, 0x61, 0x72)
+			o = msgp.AppendBool(o, z.AcceptsRuns)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "nr"
+			o = append(o, 0xa2, 0x6e, 0x72)
+			o = msgp.AppendBool(o, z.NeedsRunData)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "kr"
+			o = append(o, 0xa2, 0x6b, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
+			for za0001 := range z.KnownRuns {
+				o, err = z.KnownRuns[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "KnownRuns", za0001)
+					return
+				}
+			}
+		}
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		// string "ForPush"
+		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x50, 0x75, 0x73, 0x68)
+		o = msgp.AppendBool(o, z.ForPush)
+		// string "RefLimit"
+		o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendInt(o, z.ProtocolVersion)
+		// string "Witness"
+		o = append(o, 0xa7, 0x57, 0x69, 0x74, 0x6e, 0x65, 0x73, 0x73)
+		o, err = z.TermReport.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TermReport")
+			return
+		}
 	}
 	return
 }
@@ -54,6 +97,37 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
+		case "ar":
+			z.AcceptsRuns, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AcceptsRuns")
+				return
+			}
+		case "nr":
+			z.NeedsRunData, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NeedsRunData")
+				return
+			}
+		case "kr":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownRuns")
+				return
+			}
+			if cap(z.KnownRuns) >= int(zb0002) {
+				z.KnownRuns = (z.KnownRuns)[:zb0002]
+			} else {
+				z.KnownRuns = make([]model.RefRunHash, zb0002)
+			}
+			for za0001 := range z.KnownRuns {
+				bts, err = z.KnownRuns[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KnownRuns", za0001)
+					return
+				}
+			}
 		case "Target":
 			bts, err = z.Target.UnmarshalMsg(bts)
 			if err != nil {
@@ -92,7 +166,11 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
+	s = 1 + 3 + msgp.BoolSize + 3 + msgp.BoolSize + 3 + msgp.ArrayHeaderSize
+	for za0001 := range z.KnownRuns {
+		s += z.KnownRuns[za0001].Msgsize()
+	}
+	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
 	return
 }
 
@@ -1339,12 +1417,16 @@ func (z FeedStart) Msgsize() (s int) {
 func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
-	if z.OmitsPack == false {
+	if z.DefersLongList == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.OmitsPack == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1365,6 +1447,11 @@ func (z *FetchCall) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa4, 0x42, 0x6f, 0x64, 0x79)
 		o = msgp.AppendBytes(o, z.Body)
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "dl"
+			o = append(o, 0xa2, 0x64, 0x6c)
+			o = msgp.AppendBool(o, z.DefersLongList)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "OmitsPack"
 			o = append(o, 0xa9, 0x4f, 0x6d, 0x69, 0x74, 0x73, 0x50, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.OmitsPack)
@@ -1416,6 +1503,12 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "dl":
+			z.DefersLongList, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DefersLongList")
+				return
+			}
 		case "OmitsPack":
 			z.OmitsPack, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1442,7 +1535,7 @@ func (z *FetchCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 8 + z.TermReport.Msgsize()
+	s = 1 + 7 + z.Target.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 3 + msgp.BoolSize + 10 + msgp.BoolSize + 8 + z.TermReport.Msgsize()
 	return
 }
 

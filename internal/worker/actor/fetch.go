@@ -26,6 +26,9 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 		return nil, err
 	}
 	defer view.Release()
+	if request.DefersLongList && uploadpack.IsLongListRequest(&view.Refs, request.Repo.Format, request.Body, actorapi.MaxCachedRefs) {
+		return &actorapi.FetchResponse{IsListDeferred: true}, nil
+	}
 	environment := &fetchEnvironment{ctx: ctx, host: h, view: view}
 	response, err := uploadpack.Serve(uploadpack.Repository{
 		Store:          view.Store,

@@ -24,7 +24,11 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 	}
 	totals := committed.refs.GetTotals()
 	if request.Limit > 0 && totals.RefCount > request.Limit {
-		return &model.RefList{Omitted: true}, nil
+		runs := committed.refs.ExportRuns(func(hash model.RefRunHash) bool {
+			return request.NeedsRunData && !slices.Contains(request.KnownRuns, hash)
+		})
+		list := &model.RefList{Omitted: true, Runs: runs, Haves: committed.listHaves()}
+		return list, quota.FromContext(ctx).Charge(int64(list.Msgsize()))
 	}
 	if err := quota.FromContext(ctx).Charge(int64(totals.RefCount*listedRefBytes + 2*totals.RefNameBytes)); err != nil {
 		return nil, err
@@ -33,17 +37,20 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 }
 
 func (v *version) listRefs() *model.RefList {
-	list := &model.RefList{Refs: slices.AppendSeq(make([]model.Ref, 0, v.refs.Len()), v.refs.Iterate(""))}
+	return &model.RefList{Refs: slices.AppendSeq(make([]model.Ref, 0, v.refs.Len()), v.refs.Iterate("")), Haves: v.listHaves()}
+}
+
+func (v *version) listHaves() []object.ID {
 	// A client omits from a push only what is behind an advertised id that it knows.
 	// These older ids spare it a full upload after another writer moved the branch.
-	list.Haves = make([]object.ID, 0, 1+len(v.own.FormerTips))
+	haves := make([]object.ID, 0, 1+len(v.own.FormerTips))
 	addHave := func(id object.ID) {
-		if !id.IsZero() && !slices.Contains(list.Haves, id) {
-			list.Haves = append(list.Haves, id)
+		if !id.IsZero() && !slices.Contains(haves, id) {
+			haves = append(haves, id)
 		}
 	}
 	for forkPoint := range v.refs.IterateOverridden(4 * maxForkPointHaves) {
-		if addHave(forkPoint.ID); len(list.Haves) == maxForkPointHaves {
+		if addHave(forkPoint.ID); len(haves) == maxForkPointHaves {
 			break
 		}
 	}
@@ -53,5 +60,5 @@ func (v *version) listRefs() *model.RefList {
 	for _, tip := range v.own.FormerTips {
 		addHave(tip)
 	}
-	return list
+	return haves
 }

@@ -29,6 +29,9 @@ type Payload struct{ Data []byte }
 type ListRefsRequest struct {
 	Repo  model.RepoState
 	Limit int
+	// NeedsRunData asks for the Data of every run that is not in KnownRuns. Otherwise only small runs have theirs.
+	NeedsRunData bool
+	KnownRuns    []model.RefRunHash
 }
 
 // FetchRequest is one inflated git-upload-pack request body.
@@ -39,6 +42,8 @@ type FetchRequest struct {
 	// OmitsPack ends the response before any object is selected. Its SideBand then says
 	// whether a pack in side-band frames would follow.
 	OmitsPack bool `msg:",omitempty"`
+	// DefersLongList allows FetchResponse.IsListDeferred.
+	DefersLongList bool `msg:",omitempty"`
 }
 
 // FetchResponse is the answer to a git-upload-pack request: Prefix verbatim, then the
@@ -47,6 +52,8 @@ type FetchResponse struct {
 	Prefix   []byte
 	Plan     *model.Plan
 	SideBand bool
+	// IsListDeferred replaces the answer to an ls-refs request that selects more than MaxCachedRefs.
+	IsListDeferred bool `msg:",omitempty"`
 	// ClonedTips lists commits at which the client starts a history. Only the owner reads it.
 	ClonedTips []object.ID `msg:",omitempty"`
 }

@@ -951,12 +951,16 @@ func (z *EventsResponse) Msgsize() (s int) {
 func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.OmitsPack == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.DefersLongList == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -980,6 +984,11 @@ func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "OmitsPack"
 			o = append(o, 0xa9, 0x4f, 0x6d, 0x69, 0x74, 0x73, 0x50, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.OmitsPack)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "DefersLongList"
+			o = append(o, 0xae, 0x44, 0x65, 0x66, 0x65, 0x72, 0x73, 0x4c, 0x6f, 0x6e, 0x67, 0x4c, 0x69, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.DefersLongList)
 		}
 	}
 	return
@@ -1027,6 +1036,12 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OmitsPack")
 				return
 			}
+		case "DefersLongList":
+			z.DefersLongList, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DefersLongList")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1041,7 +1056,7 @@ func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize
+	s = 1 + 5 + z.Repo.Msgsize() + 11 + msgp.BoolSize + 5 + msgp.BytesPrefixSize + len(z.Body) + 10 + msgp.BoolSize + 15 + msgp.BoolSize
 	return
 }
 
@@ -1049,12 +1064,16 @@ func (z *FetchRequest) Msgsize() (s int) {
 func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
-	if z.ClonedTips == nil {
+	if z.IsListDeferred == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.ClonedTips == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1079,6 +1098,11 @@ func (z *FetchResponse) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0xa8, 0x53, 0x69, 0x64, 0x65, 0x42, 0x61, 0x6e, 0x64)
 		o = msgp.AppendBool(o, z.SideBand)
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "IsListDeferred"
+			o = append(o, 0xae, 0x49, 0x73, 0x4c, 0x69, 0x73, 0x74, 0x44, 0x65, 0x66, 0x65, 0x72, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.IsListDeferred)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "ClonedTips"
 			o = append(o, 0xaa, 0x43, 0x6c, 0x6f, 0x6e, 0x65, 0x64, 0x54, 0x69, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClonedTips)))
@@ -1141,6 +1165,12 @@ func (z *FetchResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "SideBand")
 				return
 			}
+		case "IsListDeferred":
+			z.IsListDeferred, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsListDeferred")
+				return
+			}
 		case "ClonedTips":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1180,7 +1210,7 @@ func (z *FetchResponse) Msgsize() (s int) {
 	} else {
 		s += z.Plan.Msgsize()
 	}
-	s += 9 + msgp.BoolSize + 11 + msgp.ArrayHeaderSize
+	s += 9 + msgp.BoolSize + 15 + msgp.BoolSize + 11 + msgp.ArrayHeaderSize
 	for za0001 := range z.ClonedTips {
 		s += z.ClonedTips[za0001].Msgsize()
 	}
@@ -1560,9 +1590,9 @@ func (z *InheritResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRefsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "Repo"
-	o = append(o, 0x82, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -1571,6 +1601,19 @@ func (z *ListRefsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Limit"
 	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 	o = msgp.AppendInt(o, z.Limit)
+	// string "NeedsRunData"
+	o = append(o, 0xac, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x52, 0x75, 0x6e, 0x44, 0x61, 0x74, 0x61)
+	o = msgp.AppendBool(o, z.NeedsRunData)
+	// string "KnownRuns"
+	o = append(o, 0xa9, 0x4b, 0x6e, 0x6f, 0x77, 0x6e, 0x52, 0x75, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
+	for za0001 := range z.KnownRuns {
+		o, err = z.KnownRuns[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownRuns", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1604,6 +1647,31 @@ func (z *ListRefsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Limit")
 				return
 			}
+		case "NeedsRunData":
+			z.NeedsRunData, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NeedsRunData")
+				return
+			}
+		case "KnownRuns":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownRuns")
+				return
+			}
+			if cap(z.KnownRuns) >= int(zb0002) {
+				z.KnownRuns = (z.KnownRuns)[:zb0002]
+			} else {
+				z.KnownRuns = make([]model.RefRunHash, zb0002)
+			}
+			for za0001 := range z.KnownRuns {
+				bts, err = z.KnownRuns[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KnownRuns", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1618,7 +1686,10 @@ func (z *ListRefsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRefsRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + msgp.IntSize
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + msgp.IntSize + 13 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.KnownRuns {
+		s += z.KnownRuns[za0001].Msgsize()
+	}
 	return
 }
 

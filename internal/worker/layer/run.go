@@ -8,7 +8,6 @@ import (
 	"sync"
 	"unsafe"
 
-	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 )
 
@@ -116,8 +115,8 @@ func (e encodedEntry) isStored() bool { return e[0] != 0 || e[2] != 0 }
 func (e encodedEntry) decode(entry *RefEntry) {
 	ids := viewBytes(string(e[entryHeaderBytes:]))
 	entry.Ref.Name = e.getName()
-	entry.Ref.ID = object.NewID(ids[:e[0]])
-	entry.Ref.Peeled = object.NewID(ids[e[0] : e[0]+e[1]])
+	entry.Ref.ID.SetBytes(ids[:e[0]])
+	entry.Ref.Peeled.SetBytes(ids[e[0] : e[0]+e[1]])
 	entry.HidesInherited = e[2] != 0
 }
 

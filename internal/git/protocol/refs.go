@@ -1,10 +1,9 @@
-package uploadpack
+package protocol
 
 import (
 	"iter"
 	"strings"
 
-	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 )
 
@@ -20,7 +19,7 @@ type SortedRefs []model.Ref
 
 // Find implements Refs.
 func (r SortedRefs) Find(name string) (model.Ref, bool) {
-	index, found := protocol.SearchRefs(r, name)
+	index, found := SearchRefs(r, name)
 	if !found {
 		return model.Ref{}, false
 	}
@@ -30,7 +29,7 @@ func (r SortedRefs) Find(name string) (model.Ref, bool) {
 // Iterate implements Refs.
 func (r SortedRefs) Iterate(prefix string) iter.Seq[model.Ref] {
 	return func(yield func(model.Ref) bool) {
-		index, _ := protocol.SearchRefs(r, prefix)
+		index, _ := SearchRefs(r, prefix)
 		for index < len(r) && strings.HasPrefix(r[index].Name, prefix) && yield(r[index]) {
 			index++
 		}

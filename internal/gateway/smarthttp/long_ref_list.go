@@ -1,0 +1,59 @@
+package smarthttp
+
+import (
+	"context"
+	"io"
+
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/layer"
+)
+
+// A list of more than actorapi.MaxCachedRefs refs is encoded here while it is sent, from ref runs
+// that the router has mostly cached. See journal/ref-runs.md.
+
+// encodingCostFactor is the cost of encoding and sending a byte of a list, relative to streaming one of a pack.
+const encodingCostFactor = 2
+
+// sendRefList sends what write encodes from the refs of list.
+func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.RefList, write func(io.Writer, protocol.Refs) error) error {
+	if err := e.reservation.BeginTransfer(ctx, int64(list.Msgsize())); err != nil {
+		return err
+	}
+	output := pacedWriter{e.response, limiter.FindSlot(e.response)}
+	output.slot.BeginTransfer(e.target.Name)
+	defer output.slot.Release()
+	header.ContentLength = -1
+	e.response.Begin(header)
+	if list.Omitted {
+		return write(output, layer.ImportRuns(list.Runs))
+	}
+	return write(output, protocol.SortedRefs(list.Refs))
+}
+
+type pacedWriter struct {
+	output io.Writer
+	slot   *limiter.Slot
+}
+
+// Write returns with the slot held, for the encoding of the next chunk.
+func (w pacedWriter) Write(chunk []byte) (int, error) {
+	defer w.slot.Acquire(encodingCostFactor * len(chunk))
+	return w.output.Write(chunk)
+}
+
+// sendDeferredList answers an ls-refs request that the owner has left to this gateway.
+func (e *exchange) sendDeferredList(ctx context.Context, body []byte) error {
+	advertisement, err := e.Backend.Advertise(ctx, e.target, false, 0)
+	if err != nil {
+		return err
+	}
+	var request protocol.UploadRequest
+	if err := request.Parse(body, advertisement.Format, true); err != nil {
+		return err
+	}
+	return e.sendRefList(ctx, Header{ContentType: fetchResultType}, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
+		return protocol.NewRefListing(&request, refs, advertisement.DefaultBranch).WriteChunks(output)
+	})
+}
