@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
@@ -91,6 +92,8 @@ func NewNetwork(config Config) (*Network, error) {
 	n.streamLifetime, n.abortStreams = context.WithCancelCause(context.Background())
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.streams = newStreamService(n)
+	checkTargetMethod.Handle(n.mux, n.handleCheckTarget)
+	pingMethod.HandleInline(n.mux, func(*msgp.Raw) *msgp.Raw { return nil })
 	return n, nil
 }
 

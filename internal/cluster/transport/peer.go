@@ -215,8 +215,12 @@ func (p *peer) startConn(conn *Conn, stream *socket.SecureConn) {
 
 // hasTimedOutSince reports whether a timeout closed the connection after start.
 func (c *Conn) hasTimedOutSince(start time.Time) bool {
+	cause, ok := errors.AsType[net.Error](context.Cause(c.lifetime))
+	return ok && cause.Timeout() && c.hasClosedSince(start)
+}
+
+func (c *Conn) hasClosedSince(start time.Time) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cause, ok := errors.AsType[net.Error](context.Cause(c.lifetime))
-	return ok && cause.Timeout() && c.closeTime.After(start)
+	return c.closeTime.After(start)
 }

@@ -11,8 +11,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/socket"
+	"gitfleet/internal/support/status"
 )
 
 // A relay is a third node that joins two TCP connections. The caller authenticates itself to the
@@ -25,6 +28,12 @@ const (
 	// relayCandidateCount relays are dialed at once, because one may have failed too.
 	relayCandidateCount = 2
 	relayTimeout        = 2 * time.Second
+)
+
+var (
+	// The request of checkTargetMethod is the id of the node for which the caller needs a relay.
+	checkTargetMethod = NewMethod[msgp.Number, msgp.Raw](169)
+	pingMethod        = NewMethod[msgp.Raw, msgp.Raw](170)
 )
 
 var errNoRelay = errors.New("no other node is connected")
@@ -54,7 +63,7 @@ func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protoco
 	relays, results := n.ChooseConnectedPeers(relayCandidateCount, target), make(chan result)
 	for _, relay := range relays {
 		go func() {
-			stream, err := n.dial(ctx, destination{node: target, relay: relay}, protocol)
+			stream, err := n.dialThroughRelay(ctx, relay, target, protocol)
 			select {
 			case results <- result{stream, relay, err}:
 			case <-ctx.Done():
@@ -76,6 +85,37 @@ func (n *Network) dialAnyRelay(ctx context.Context, target model.NodeID, protoco
 		}
 	}
 	return last.stream, last.relay, last.err
+}
+
+// dialThroughRelay first asks relay about target, on the established connection. So a target that
+// is slow or dead for all nodes causes no handshake.
+func (n *Network) dialThroughRelay(ctx context.Context, relay, target model.NodeID, protocol string) (*socket.SecureConn, error) {
+	if n.config.GetClusterVersion == nil || n.config.GetClusterVersion() >= model.ClusterVersion3 {
+		var request msgp.Number
+		request.AsUint(uint64(target))
+		if _, err := checkTargetMethod.Call(ctx, n.Peer(relay), &request); err != nil {
+			return nil, fmt.Errorf("ask relay %d: %w", relay, err)
+		}
+	}
+	return n.dial(ctx, destination{node: target, relay: relay}, protocol)
+}
+
+// handleCheckTarget fails if this node has evidence that the target does not answer. It never dials,
+// because a failure would make it ask further relays.
+func (n *Network) handleCheckTarget(ctx context.Context, request *msgp.Number) (*msgp.Raw, error) {
+	id, _ := request.Uint() // Any other number is no node's id.
+	target := n.getPeer(model.NodeID(id))
+	conn, current := target.newest.Load(), target.current.Load()
+	if current.isUsable() || current != nil && conn == nil {
+		conn = current.conn
+	}
+	if target.isConnected() {
+		_, _ = pingMethod.Call(ctx, conn, &msgp.Raw{}) // A refusal is an answer too, and silence closes conn.
+	}
+	if conn != nil && conn.hasClosedSince(time.Now().Add(-suspicionPeriod)) {
+		return nil, status.Errorf(status.Unavailable, "its connection to node %d has failed too: %v", id, context.Cause(conn.lifetime))
+	}
+	return nil, nil
 }
 
 // openTunnel returns a TCP connection whose bytes relay exchanges with the peer port of target.
