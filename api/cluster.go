@@ -12,6 +12,8 @@ const (
 	NodeDown = "down"
 	// NodeDead is an unreachable node whose replicas are being replaced.
 	NodeDead = "dead"
+	// NodeUnknown is a node that did not answer, while nothing else shows that it has failed.
+	NodeUnknown = "unknown"
 )
 
 // Cluster is the response of GET /v1/cluster.
@@ -26,13 +28,16 @@ type Cluster struct {
 	Nodes      []Node `json:"nodes"`
 	// LeaderlessShards counts the shards that cannot commit a write.
 	LeaderlessShards int `json:"leaderless_shards"`
-	// UnderReplicatedShards counts the shards with fewer than ReplicationFactor full copies or an unreachable voter.
+	// UnknownShards counts the shards that may or may not have a leader, because their nodes are NodeUnknown.
+	UnknownShards int `json:"unknown_shards"`
+	// UnderReplicatedShards counts the shards with fewer than ReplicationFactor confirmed full copies or an
+	// unreachable voter, so it includes the leaderless and unknown ones.
 	// An unreachable, lagging, recovering or extent-incomplete replica is not a full copy.
 	UnderReplicatedShards int `json:"under_replicated_shards"`
 	// ReplicationFactor is 3, or the number of nodes in a smaller cluster.
 	ReplicationFactor int      `json:"replication_factor"`
 	Recovery          Recovery `json:"recovery"`
-	// UnhealthyShards lists up to 100 shards: leaderless ones, then under-replicated ones.
+	// UnhealthyShards lists up to 100 shards: leaderless ones, then unknown ones, then under-replicated ones.
 	UnhealthyShards []UnhealthyShard `json:"unhealthy_shards"`
 }
 
@@ -67,8 +72,9 @@ type Recovery struct {
 // UnhealthyShard describes a leaderless or under-replicated shard.
 type UnhealthyShard struct {
 	Shard uint32 `json:"shard"`
-	// Leader is empty if the shard is leaderless.
+	// Leader is empty if the shard is leaderless or Unknown is set.
 	Leader       string   `json:"leader"`
+	Unknown      bool     `json:"unknown,omitempty"`
 	Replicas     []string `json:"replicas"`
 	FullReplicas []string `json:"full_replicas"`
 	// Voters are the nodes whose reports a restarted replica needs. A leaderless shard lists none.

@@ -879,7 +879,7 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [id, map_version, cluster_version, placement_leader, shard_count, nodes, leaderless_shards, under_replicated_shards, replication_factor, recovery, unhealthy_shards]
+      required: [id, map_version, cluster_version, placement_leader, shard_count, nodes, leaderless_shards, unknown_shards, under_replicated_shards, replication_factor, recovery, unhealthy_shards]
       properties:
         id: { type: string }
         map_version: { type: integer, format: int64 }
@@ -888,7 +888,8 @@ components:
         shard_count: { type: integer }
         nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
         leaderless_shards: { type: integer }
-        under_replicated_shards: { type: integer }
+        unknown_shards: { type: integer, description: "Shards that may or may not have a leader, because the state of their nodes is unknown." }
+        under_replicated_shards: { type: integer, description: "Shards without three confirmed full copies, including the leaderless and unknown ones." }
         replication_factor: { type: integer }
         recovery: { $ref: "#/components/schemas/Recovery" }
         unhealthy_shards: { type: array, items: { $ref: "#/components/schemas/UnhealthyShard" } }
@@ -901,7 +902,7 @@ components:
         url: { type: string }
         address: { type: string }
         zone: { type: string }
-        state: { type: string, enum: [live, draining, drained, down, dead] }
+        state: { type: string, enum: [live, draining, drained, down, dead, unknown] }
         leader_count: { type: integer }
         replica_count: { type: integer }
         supported_version: { type: integer, description: "The highest cluster version of the node's release, or 0 if it is unknown." }
@@ -922,6 +923,7 @@ components:
       properties:
         shard: { type: integer }
         leader: { type: string }
+        unknown: { type: boolean, description: "Present if leader is empty only because nodes did not answer." }
         replicas: { type: array, items: { type: string } }
         full_replicas: { type: array, items: { type: string } }
         voters: { type: array, items: { type: string }, description: "The nodes whose reports a restarted replica needs. Absent if the shard is leaderless." }

@@ -24,8 +24,9 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --nodes HOST:PORT,...",
 		Short: "Create a cluster from running, empty nodes",
-		Long:  "Create a cluster from running, empty nodes. It is refused if any of them belongs to a cluster.\n" + environmentHelp,
-		Args:  cobra.NoArgs, PreRunE: applyEnvironment,
+		Long: "Create a cluster from running, empty nodes. Up to a tenth of them may be absent, and join when they start.\n" +
+			"Repeat the command to complete an interrupted one. It is refused if the nodes already serve a cluster.\n" + environmentHelp,
+		Args: cobra.NoArgs, PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
 			secret, err := node.ReadSecret(secretFile)
 			if err != nil {
@@ -38,13 +39,8 @@ func newInitCommand() *cobra.Command {
 			defer client.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			shardCount = cmp.Or(shardCount, placement.GetDefaultShardCount(len(addresses)))
-			clusterID, err := client.Initialize(ctx, shardCount)
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Created cluster %s with %d nodes and %d shards.\n", clusterID, len(addresses), shardCount)
-			return client.WaitUntilServing(ctx)
+			client.MaxOmittedCount = placement.GetMaxOmittedCount(len(addresses))
+			return initializeCluster(ctx, command, client, cmp.Or(shardCount, placement.GetDefaultShardCount(len(addresses))))
 		},
 	}
 	flags := command.Flags()
@@ -53,4 +49,24 @@ func newInitCommand() *cobra.Command {
 	flags.IntVar(&shardCount, "shards", 0, shardCountHelp)
 	flags.DurationVar(&timeout, "timeout", time.Minute, "how long to wait for the nodes")
 	return command
+}
+
+func initializeCluster(ctx context.Context, command *cobra.Command, client *placement.Client, shardCount int) error {
+	created, err := client.Initialize(ctx, shardCount)
+	if err != nil {
+		return err
+	}
+	action := "Created"
+	if created.IsResumed {
+		action = "Resumed the creation of"
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s cluster %s with %d nodes and %d shards.\n", action, created.ClusterID, created.NodeCount, created.ShardCount)
+	err = client.WaitUntilServing(ctx)
+	for _, failure := range client.Omitted {
+		fmt.Fprintf(command.ErrOrStderr(), "Continued without a node, which joins when it reaches a seed: %v\n", failure)
+	}
+	if err != nil {
+		return fmt.Errorf("the cluster exists but does not serve yet; start or remove any node that has stopped, and repeat this command:\n%w", err)
+	}
+	return nil
 }

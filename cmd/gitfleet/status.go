@@ -24,10 +24,10 @@ func newStatusCommand() *cobra.Command {
 
 func printCluster(table io.Writer, cluster *api.Cluster) {
 	recovery := cluster.Recovery
-	fmt.Fprintf(table, "shards\t%d data + 1 system, %d leaderless, %d under-replicated, %d moving\n",
-		cluster.ShardCount, cluster.LeaderlessShards, cluster.UnderReplicatedShards, recovery.MovingShards)
+	fmt.Fprintf(table, "shards\t%d data + 1 system, %d leaderless, %d unknown, %d under-replicated, %d moving\n",
+		cluster.ShardCount, cluster.LeaderlessShards, cluster.UnknownShards, cluster.UnderReplicatedShards, recovery.MovingShards)
 	fmt.Fprintf(table, "replicas\t%d of %d full\n", recovery.FullReplicas, recovery.ExpectedReplicas)
-	fmt.Fprintf(table, "placement leader\t%s\n", cmp.Or(cluster.PlacementLeader, "none"))
+	fmt.Fprintf(table, "placement leader\t%s\n", formatPlacementLeader(cluster))
 	fmt.Fprintf(table, "cluster version\t%s\n", formatVersion(cluster.ClusterVersion))
 	fmt.Fprintln(table, "\nNODE\tSTATE\tZONE\tLEADERS\tREPLICAS\tURL\tVERSION")
 	for _, node := range cluster.Nodes {
@@ -43,8 +43,23 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 		fmt.Fprintln(table, "\nUNHEALTHY SHARD\tLEADER\tREPLICAS\tFULL REPLICAS")
 	}
 	for _, shard := range cluster.UnhealthyShards {
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", shard.Shard, cmp.Or(shard.Leader, "none"), strings.Join(shard.Replicas, ","), strings.Join(shard.FullReplicas, ","))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", shard.Shard, formatLeader(shard), strings.Join(shard.Replicas, ","), strings.Join(shard.FullReplicas, ","))
 	}
+}
+
+func formatLeader(shard api.UnhealthyShard) string {
+	if shard.Unknown {
+		return "unknown"
+	}
+	return cmp.Or(shard.Leader, "none")
+}
+
+// formatPlacementLeader relies on a leaderless shard 0 being the first unhealthy shard.
+func formatPlacementLeader(cluster *api.Cluster) string {
+	if shards := cluster.UnhealthyShards; len(shards) > 0 && shards[0].Shard == 0 {
+		return formatLeader(shards[0])
+	}
+	return cmp.Or(cluster.PlacementLeader, "unknown")
 }
 
 func formatVersion(version int) string {

@@ -42,6 +42,7 @@ var faults = map[string]func(*harness){
 	"pause-owner":         (*harness).pauseOwner,
 	"replace-node":        (*harness).replaceNode,
 	"isolate-owner":       (*harness).isolateOwner,
+	"cut-off":             (*harness).cutOffNode,
 	"deposed-owner":       (*harness).resumeDeposedOwner,
 	"split":               (*harness).splitCluster,
 	"one-way":             (*harness).cutOneDirection,

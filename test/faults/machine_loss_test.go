@@ -67,7 +67,7 @@ func (h *harness) killAfterLoss() {
 
 func (h *harness) waitForDemotion(lost *testcluster.Node) {
 	h.waitForStatusWithout(lost, func(status *api.Cluster) bool {
-		return status.LeaderlessShards == 0 &&
+		return status.LeaderlessShards+status.UnknownShards == 0 &&
 			!slices.ContainsFunc(status.UnhealthyShards, func(shard api.UnhealthyShard) bool { return slices.Contains(shard.Voters, lost.ID) })
 	})
 }

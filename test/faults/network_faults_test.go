@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/test/testcluster"
 )
 
@@ -13,6 +14,20 @@ func (h *harness) isolateOwner() {
 	h.measureFailover("cut-off", func(owner *testcluster.Node) { h.network.setPartition(isolateNode(owner.Index)) })
 	h.holdFault()
 	h.network.setPartition(nil)
+}
+
+// cutOffNode requires a node that reaches no other to become unready, and to blame no other node.
+func (h *harness) cutOffNode() {
+	node := h.pickNode()
+	h.network.setPartition(isolateNode(node.Index))
+	defer h.network.setPartition(nil)
+	h.waitUntilUnready(node)
+	status := node.GetStatus()
+	require.Zero(h.t, status.LeaderlessShards)
+	require.Equal(h.t, status.ShardCount+1, status.UnknownShards)
+	for _, listed := range status.Nodes {
+		require.Equal(h.t, listed.ID != node.ID, listed.State == api.NodeUnknown, "node %+v", listed)
+	}
 }
 
 // resumeDeposedOwner resumes a paused owner that cannot learn of its successor, and that has

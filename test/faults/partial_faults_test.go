@@ -191,14 +191,7 @@ func (h *harness) freezeDisk() {
 func (h *harness) requireRemovalFromService(node *testcluster.Node, resource string, inject func()) {
 	h.requireNoFailures(func() {
 		inject()
-		start := time.Now()
-		testcluster.WaitUntil(h.t, func() error {
-			if isReady(node) {
-				return fmt.Errorf("node %s is ready", node.ID)
-			}
-			return nil
-		})
-		h.logf("  %s is unready after %.2f s", node.ID, time.Since(start).Seconds())
+		h.waitUntilUnready(node)
 		require.ErrorContains(h.t, node.TryCall(http.MethodGet, "/v1/repos", nil, nil), "no progress on its "+resource)
 		h.waitForStatusWithout(node, func(status *api.Cluster) bool {
 			return slices.ContainsFunc(status.Nodes, func(listed api.Node) bool {
@@ -208,4 +201,15 @@ func (h *harness) requireRemovalFromService(node *testcluster.Node, resource str
 		h.checkLiveness(node)
 		h.waitForThreeCopies(node)
 	}, node)
+}
+
+func (h *harness) waitUntilUnready(node *testcluster.Node) {
+	start := time.Now()
+	testcluster.WaitUntil(h.t, func() error {
+		if isReady(node) {
+			return fmt.Errorf("node %s is ready", node.ID)
+		}
+		return nil
+	})
+	h.logf("  %s is unready after %.2f s", node.ID, time.Since(start).Seconds())
 }

@@ -76,7 +76,7 @@ func (h *harness) selectNamesOn(replicas []*testcluster.Node) func(name string) 
 func (h *harness) recoverLeaderlessShards(node *testcluster.Node) {
 	testcluster.WaitUntil(h.t, func() error {
 		var status api.Cluster
-		if err := node.TryCall(http.MethodGet, "/v1/cluster", nil, &status); err != nil || status.LeaderlessShards == 0 {
+		if err := node.TryCall(http.MethodGet, "/v1/cluster", nil, &status); err != nil || status.LeaderlessShards+status.UnknownShards == 0 {
 			return err
 		}
 		var recoveries sync.WaitGroup

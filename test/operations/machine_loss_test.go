@@ -19,7 +19,7 @@ func getRecreationPath(shard model.ShardID) string {
 
 func waitUntilDemoted(c *testcluster.Cluster, node *testcluster.Node) {
 	c.WaitForStatus(func(status *api.Cluster) bool {
-		return status.LeaderlessShards == 0 &&
+		return status.LeaderlessShards+status.UnknownShards == 0 &&
 			!slices.ContainsFunc(status.UnhealthyShards, func(shard api.UnhealthyShard) bool { return slices.Contains(shard.Voters, node.ID) })
 	})
 }

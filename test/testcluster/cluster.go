@@ -66,7 +66,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		config.NodeFlags = append(config.NodeFlags, "--cgroup=off")
 	}
 	for range cmp.Or(options.NodeCount, 3) {
-		config.Ports = append(config.Ports, reserveNodePorts(t))
+		config.Ports = append(config.Ports, ReserveNodePorts(t))
 	}
 	local, err := localcluster.Open(config)
 	require.NoError(t, err)
@@ -123,7 +123,7 @@ func (c *Cluster) KillAll() {
 // AddNode appends a new node to Nodes, starts it with extra flags and waits until it is ready.
 func (c *Cluster) AddNode(flags ...string) *Node {
 	c.t.Helper()
-	node := c.registerNode(c.local.DefineNode(reserveNodePorts(c.t)))
+	node := c.registerNode(c.local.DefineNode(ReserveNodePorts(c.t)))
 	// Cleanups run in reverse order, and no node may outlive the reservation of these ports.
 	c.t.Cleanup(c.KillAll)
 	node.Command = append(node.Command, flags...)

@@ -36,7 +36,7 @@ func ReservePorts(t testing.TB) int {
 	return 0
 }
 
-func reserveNodePorts(t testing.TB) localcluster.Ports {
+func ReserveNodePorts(t testing.TB) localcluster.Ports {
 	port := ReservePorts(t)
 	return localcluster.Ports{HTTP: port, Peer: port + 1}
 }

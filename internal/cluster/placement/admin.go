@@ -32,7 +32,7 @@ func retryDuringElection(ctx context.Context, operation func(context.Context) er
 // retryTransientErrors repeats an idempotent operation while it gets no answer or no leader.
 // When ctx ends it returns status.OutcomeUnknown if any attempt may have been applied.
 func retryTransientErrors(ctx context.Context, operation func(context.Context) error) error {
-	code := status.Unavailable
+	code, backoff := status.Unavailable, wait.Backoff{Initial: minActiveInterval, Max: minIdleInterval / 2}
 	for {
 		err := operation(ctx)
 		switch status.GetCode(err) {
@@ -42,7 +42,7 @@ func retryTransientErrors(ctx context.Context, operation func(context.Context) e
 		default:
 			return err
 		}
-		if !wait.Sleep(ctx, minActiveInterval) {
+		if !backoff.Wait(ctx) {
 			return status.Errorf(code, "stopped retrying: %v", err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,11 +13,21 @@ import (
 	"gitfleet/internal/support/status"
 )
 
+const bootstrapConcurrency = 64
+
 // preparedMap is an initial map that has not been activated.
 type preparedMap struct {
 	// mutex is held while the groups are bootstrapped.
 	mutex   sync.Mutex
-	initial *plan.Map
+	initial atomic.Pointer[plan.Map]
+}
+
+// getClusterID returns the empty string if no map is prepared.
+func (m *preparedMap) getClusterID() string {
+	if initial := m.initial.Load(); initial != nil {
+		return initial.ClusterID
+	}
+	return ""
 }
 
 // waitForActivation returns when no activation is running, so that a group that is about to
@@ -32,16 +43,18 @@ func (s *Service) handlePrepareMap(_ context.Context, initial *plan.Map) (*empty
 	if err := s.describeNode().checkEmpty(); err != nil {
 		return nil, status.Errorf(status.Conflict, "%v", err)
 	}
-	s.prepared.initial = initial
+	s.prepared.initial.Store(initial)
 	return &empty{}, nil
 }
 
+// handleActivateMap also succeeds on a node that has lost the map in a restart. That node joins
+// through a seed, like one with an empty disk.
 func (s *Service) handleActivateMap(_ context.Context, request *activateRequest) (*empty, error) {
 	if err := s.activatePreparedMap(request.ClusterID); err != nil {
 		return nil, err
 	}
-	if s.getMap().ClusterID != request.ClusterID {
-		return nil, status.Errorf(status.Conflict, "node %s has not prepared cluster %s", s.Identity.Name, request.ClusterID)
+	if clusterID := s.getMap().ClusterID; clusterID != "" && clusterID != request.ClusterID {
+		return nil, status.Errorf(status.Conflict, "node %s belongs to cluster %s, not %s", s.Identity.Name, clusterID, request.ClusterID)
 	}
 	return &empty{}, nil
 }
@@ -50,15 +63,15 @@ func (s *Service) handleActivateMap(_ context.Context, request *activateRequest)
 func (s *Service) activatePreparedMap(clusterID string) error {
 	s.prepared.mutex.Lock()
 	defer s.prepared.mutex.Unlock()
-	initial := s.prepared.initial
+	initial := s.prepared.initial.Load()
 	if initial == nil || initial.ClusterID != clusterID || s.getMap().Version != 0 {
 		return nil
 	}
-	s.prepared.initial = nil
+	s.prepared.initial.Store(nil)
 	slog.Info("bootstrapping", "cluster_id", clusterID, "shard_count", len(initial.Shards)-1)
 	s.Receiver.applyUpdate(initial.GetChanges(0))
 	var bootstraps errgroup.Group
-	bootstraps.SetLimit(initializeConcurrency)
+	bootstraps.SetLimit(bootstrapConcurrency)
 	for _, shard := range initial.Shards {
 		if shard.HasHolder(s.self) {
 			bootstraps.Go(func() error { return s.Host.Bootstrap(shard.ID, shard.Replicas) })

@@ -6,37 +6,32 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 )
 
 const (
-	shardsPerNode = 16
-	// maxShardCount keeps the whole map within one log entry and one RPC.
-	maxShardCount = 32768
-
-	initializeConcurrency   = 64
-	initializeRetryInterval = 25 * time.Millisecond
+	// clientConcurrency bounds the running calls, each of which may hold an encoded map.
+	clientConcurrency = 128
+	// omissionDelay is how long a Client waits for nodes that it may omit, after the others have answered.
+	omissionDelay = 10 * time.Second
+	// maxListedFailures bounds the nodes that an error names.
+	maxListedFailures = 10
 )
 
-// ErrInitialized is returned by Initialize if a node already belongs to a cluster.
-var ErrInitialized = errors.New("the cluster is already initialized")
-
-// GetDefaultShardCount returns the recommended number of data shards for nodeCount nodes.
-func GetDefaultShardCount(nodeCount int) int {
-	return shardsPerNode * max(nodeCount, plan.ReplicationFactor)
-}
-
-// Client calls a fixed set of nodes from outside the cluster.
+// Client calls a set of nodes from outside the cluster. It is not safe for concurrent use.
 type Client struct {
+	// MaxOmittedCount nodes may fail to answer. The client then continues without them.
+	MaxOmittedCount int
+	// Omitted has the last error of each such node.
+	Omitted []error
+
 	network   *transport.Network
 	addresses []string
 }
@@ -47,142 +42,96 @@ func NewClient(secret []byte, addresses []string) (*Client, error) {
 		Self: model.NewNodeID(rand.Text()), Secret: secret, ListenAddress: "127.0.0.1:0",
 		Resolve: func(model.NodeID) (string, bool) { return "", false },
 	})
-	return &Client{network, addresses}, err
+	return &Client{network: network, addresses: addresses}, err
 }
 
 // Close closes the client's connections.
 func (c *Client) Close() { c.network.Close() }
 
-// Initialize creates a cluster with shardCount data shards from the client's nodes, which must
-// be empty, and returns its id. It waits for the nodes until ctx ends.
-//
-// It has two phases. Every node first prepares the map in memory. A node then bootstraps its
-// groups when it is told to, or when it sees that a seed has. A node therefore bootstraps only
-// in a process that was empty before the cluster existed, never after losing its disk.
-func (c *Client) Initialize(ctx context.Context, shardCount int) (clusterID string, err error) {
-	if len(c.addresses) == 0 || shardCount < 1 || shardCount > maxShardCount {
-		return "", status.Errorf(status.Invalid, "got %d nodes and %d shards, expected at least 1 node and 1 to %d shards",
-			len(c.addresses), shardCount, maxShardCount)
-	}
-	clusterID = strings.ToLower(rand.Text())
-	nodes, version, err := c.listEmptyNodes(ctx)
-	if err != nil {
-		return "", err
-	}
-	initial := plan.NewMap(clusterID, nodes, shardCount)
-	initial.ClusterVersion = version
-	if err := callAll(ctx, c, prepareMapMethod, initial); err != nil {
-		return "", err
-	}
-	return clusterID, callAll(ctx, c, activateMapMethod, &activateRequest{clusterID})
+func (c *Client) newBackoff() wait.Backoff {
+	return wait.Backoff{Initial: minActiveInterval, Max: max(3*minActiveInterval, getActiveInterval(len(c.addresses)))}
 }
 
-// listEmptyNodes also returns the highest cluster version that all the nodes support.
-func (c *Client) listEmptyNodes(ctx context.Context) (nodes []plan.Node, version model.ClusterVersion, err error) {
-	version = model.SupportedClusterVersion
-	addressByName := map[string]string{}
-	for _, address := range c.addresses {
-		described, err := retryUntilSuccess(ctx, func() (*description, error) { return c.describeNode(ctx, address) })
-		if err != nil {
-			return nil, 0, err
-		}
-		if err := described.checkEmpty(); err != nil {
-			return nil, 0, err
-		}
-		identity := described.CallerInfo.Identity
-		if other, found := addressByName[identity.Name]; found {
-			return nil, 0, status.Errorf(status.Invalid, "the nodes at %s and %s are both named %s", other, address, identity.Name)
-		}
-		addressByName[identity.Name] = address
-		nodes = append(nodes, plan.NewNode(identity))
-		version = min(version, described.CallerInfo.SupportedVersion)
-	}
-	return nodes, version, nil
-}
-
-func (c *Client) describeNode(ctx context.Context, address string) (*description, error) {
-	described, err := describeMethod.Call(ctx, c.network.Seed(address), &empty{})
-	if err != nil {
-		return nil, fmt.Errorf("reach the node at %s: %w", address, err)
-	}
-	return described, nil
-}
-
-// WaitUntilServing returns once the client's nodes are ready and every shard among them has a
-// leader that all their voters follow.
-func (c *Client) WaitUntilServing(ctx context.Context) error {
-	_, err := retryUntilSuccess(ctx, func() (empty, error) { return empty{}, c.checkServing(ctx) })
-	return err
-}
-
-func (c *Client) checkServing(ctx context.Context) error {
-	replicasByShard, shardCount := map[model.ShardID][]replicaState{}, 0
-	for _, address := range c.addresses {
-		described, err := c.describeNode(ctx, address)
-		if err != nil {
-			return err
-		}
-		if !described.IsReady {
-			return fmt.Errorf("node %s is not ready", described.CallerInfo.Identity.Name)
-		}
-		shardCount = described.ShardCount
-		for _, replica := range described.Replicas {
-			replicasByShard[replica.Shard] = append(replicasByShard[replica.Shard], replica)
-		}
-	}
-	for shard := range model.ShardID(shardCount) {
-		leader := findLeader(replicasByShard[shard])
-		if leader == nil {
-			return fmt.Errorf("shard %d has no leader", shard)
-		}
-		for _, replica := range replicasByShard[shard] {
-			if slices.Contains(leader.Voters, replica.Node) && !replica.isVoterOf(leader) {
-				return fmt.Errorf("a voter of shard %d is recovering", shard)
-			}
-		}
-	}
-	return nil
-}
-
-// retryUntilSuccess repeats operation until it succeeds. When ctx ends, it returns the last
-// error that was not caused by that.
-func retryUntilSuccess[T any](ctx context.Context, operation func() (T, error)) (result T, lastErr error) {
-	for {
-		result, err := operation()
-		if err == nil {
-			return result, nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		if !wait.Sleep(ctx, initializeRetryInterval) {
-			return result, lastErr
-		}
-	}
-}
-
-// callAll calls an idempotent method on every node. It repeats unanswered calls, because
-// stopping halfway through activation would leave shards without a bootstrapped replica.
-func callAll[Q any](ctx context.Context, c *Client, method transport.Method[Q, empty], request *Q) error {
-	var calls errgroup.Group
-	calls.SetLimit(initializeConcurrency)
-	for _, address := range c.addresses {
+// callAll calls an idempotent method on every node, and repeats unanswered calls. It removes the
+// nodes that it omits from c.addresses, and returns the responses in the order of those that remain.
+func callAll[Q, R any](ctx context.Context, c *Client, method transport.Method[Q, R], request *Q) ([]*R, error) {
+	retrying, stopRetries := context.WithCancel(ctx)
+	defer stopRetries()
+	calls, retrying := errgroup.WithContext(retrying)
+	responses, failures := make([]*R, len(c.addresses)), make([]error, len(c.addresses))
+	requiredCount := len(c.addresses) - (c.MaxOmittedCount - len(c.Omitted))
+	var answerCount atomic.Int64
+	slots := make(chan struct{}, clientConcurrency)
+	for index, address := range c.addresses {
 		calls.Go(func() error {
-			if err := retryTransientErrors(ctx, func(ctx context.Context) error {
-				_, err := method.Call(ctx, c.network.Seed(address), request)
+			err := c.retryWhile(retrying, isUnanswered, func() (err error) {
+				slots <- struct{}{}
+				defer func() { <-slots }()
+				responses[index], err = method.Call(retrying, c.network.Seed(address), request)
 				return err
-			}); err != nil {
+			})
+			switch {
+			case isUnanswered(err):
+				failures[index] = fmt.Errorf("reach the node at %s: %w", address, err)
+			case err != nil:
 				return fmt.Errorf("initialize the node at %s: %w", address, err)
+			case answerCount.Add(1) == int64(requiredCount):
+				time.AfterFunc(getOmissionDelay(ctx), stopRetries)
 			}
 			return nil
 		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(responses, func(response *R) bool { return response == nil }), c.omitNodes(failures)
 }
 
-func (d *description) checkEmpty() error {
-	if d.CallerInfo.ClusterID != "" || len(d.Replicas) > 0 {
-		return fmt.Errorf("%w: node %s belongs to cluster %q", ErrInitialized, d.CallerInfo.Identity.Name, d.CallerInfo.ClusterID)
+// getOmissionDelay leaves most of the time until the deadline of ctx to the later steps.
+func getOmissionDelay(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(omissionDelay, time.Until(deadline)/3)
 	}
+	return omissionDelay
+}
+
+// omitNodes removes the addresses whose element of failures is not nil, unless they are too many.
+func (c *Client) omitNodes(failures []error) error {
+	var remaining []string
+	omitted := slices.Clone(c.Omitted)
+	for index, failure := range failures {
+		if failure == nil {
+			remaining = append(remaining, c.addresses[index])
+		} else {
+			omitted = append(omitted, failure)
+		}
+	}
+	if len(omitted) > c.MaxOmittedCount {
+		return fmt.Errorf("%d of %d nodes did not answer, and at most %d may be absent: %w",
+			len(omitted), len(omitted)+len(remaining), c.MaxOmittedCount, joinFailures(omitted))
+	}
+	c.addresses, c.Omitted = remaining, omitted
 	return nil
+}
+
+func joinFailures(failures []error) error {
+	return errors.Join(failures[:min(len(failures), maxListedFailures)]...)
+}
+
+// retryWhile repeats operation while isTransient accepts its result. When ctx ends, it returns the
+// last error that was not caused by that.
+func (c *Client) retryWhile(ctx context.Context, isTransient func(error) bool, operation func() error) (lastErr error) {
+	backoff := c.newBackoff()
+	for {
+		err := operation()
+		if !isTransient(err) {
+			return err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if !backoff.Wait(ctx) {
+			return lastErr
+		}
+	}
 }

@@ -89,7 +89,7 @@ func (d *Directory) ListLiveNodes() []model.NodeID { return d.view.Load().liveNo
 // ListPeers returns the live nodes that share a shard with this one. If there are none, it returns
 // the live nodes that follow this one in the map, up to substitutePeerCount.
 func (d *Directory) ListPeers() []model.NodeID {
-	const substitutePeerCount = 5
+	const substitutePeerCount = 3
 	view := d.view.Load()
 	isExcluded := func(node model.NodeID) bool { return node == d.self || view.GetNode(node).Liveness != plan.Live }
 	var peers []model.NodeID

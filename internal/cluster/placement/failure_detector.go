@@ -14,6 +14,18 @@ func getReportTimeout(m *plan.Map) time.Duration {
 	return missedReportLimit * getIdleInterval(len(m.Nodes))
 }
 
+// livenessVotes holds, for each node, the number of replica peers that hear it minus those that do not.
+type livenessVotes map[model.NodeID]int
+
+func (v livenessVotes) addVerdicts(reachable, unreachable []model.NodeID) {
+	for _, peer := range reachable {
+		v[peer]++
+	}
+	for _, peer := range unreachable {
+		v[peer]--
+	}
+}
+
 // failureDetector derives node records from reports during one leader term. Its times are
 // monotonic and local, so a new leader restarts every grace period.
 type failureDetector struct {
@@ -33,17 +45,12 @@ func newFailureDetector(term uint64, now time.Time, gracePeriod time.Duration) *
 // a fault is down in any case, because no peer has a verdict on it once its replicas have left.
 func (d *failureDetector) listChangedNodes(current *plan.Map, reports map[model.NodeID]*report, now time.Time, reportTimeout time.Duration) []plan.Node {
 	var changed []plan.Node
-	votes := map[model.NodeID]int{}
+	votes := livenessVotes{}
 	for id, received := range reports {
 		if current.GetNode(id) == nil {
 			changed = append(changed, plan.NewNode(received.CallerInfo.Identity))
 		}
-		for _, peer := range received.Reachable {
-			votes[peer]++
-		}
-		for _, peer := range received.Unreachable {
-			votes[peer]--
-		}
+		votes.addVerdicts(received.Reachable, received.Unreachable)
 	}
 	for _, previous := range current.Nodes {
 		node := previous

@@ -24,21 +24,21 @@ func getIdleInterval(nodeCount int) time.Duration {
 	return max(minIdleInterval, time.Duration(nodeCount)*idleIntervalPerNode)
 }
 
-// runLoop calls runRound until ctx ends. The interval backs off from the active interval,
-// which is also its minimum, to the idle interval. A signal resets it.
+// runLoop calls runRound until ctx ends. The interval backs off from the active interval to the idle
+// interval, with jitter, so that nodes which started together do not report together. A signal resets it.
 func (s *Service) runLoop(ctx context.Context, signals wait.Signal, runRound func(context.Context)) {
-	var interval time.Duration
+	var backoff wait.Backoff
 	for ctx.Err() == nil {
 		runRound(ctx)
-		nodeCount := len(s.getMap().liveNodes)
-		earliest := time.Now().Add(getActiveInterval(nodeCount))
-		interval = min(max(interval*3/2, getActiveInterval(nodeCount)), getIdleInterval(nodeCount))
+		nodeCount, endTime := len(s.getMap().liveNodes), time.Now()
+		backoff.Initial, backoff.Max = getActiveInterval(nodeCount), getIdleInterval(nodeCount)
 		select {
 		case <-ctx.Done():
-		case <-time.After(interval):
+		case <-time.After(backoff.NextDelay()):
 		case <-signals:
-			interval = 0
-			time.Sleep(time.Until(earliest))
+			backoff.Reset()
+			wait.Sleep(ctx, backoff.NextDelay()-time.Since(endTime))
+			backoff.Reset()
 		}
 	}
 }

@@ -24,6 +24,9 @@ var (
 	getCheckpointMethod   = transport.NewMethod[empty, storedMap](31)
 	exemptVoterMethod     = transport.NewMethod[nodeRequest, empty](33)
 	recreateReplicaMethod = transport.NewMethod[recreateRequest, empty](34)
+	// These are called on the delegates of a section, from cluster version 3.
+	forwardReportMethod = transport.NewMethod[report, reportResponse](167)
+	queryNodesMethod    = transport.NewMethod[queryRequest, queryResponse](168).WithTimeout(callTimeout)
 )
 
 // Methods that the leader of the request's shard serves.
@@ -52,6 +55,8 @@ type callerInfo struct {
 	// that its release reads. A release that supports only version 1 omits both.
 	ClusterVersion   model.ClusterVersion `msg:"cv"`
 	SupportedVersion model.ClusterVersion `msg:"sv"`
+	// PreparedClusterID is that of a map which the caller has received from Initialize and not activated.
+	PreparedClusterID string `msg:"p,omitempty"`
 }
 
 type discoverResponse struct {
@@ -119,7 +124,29 @@ type description struct {
 	Replicas   []replicaState `msg:"r"`
 	IsReady    bool           `msg:"y"`
 	// ShardCount includes the system shard.
-	ShardCount int `msg:"n"`
+	ShardCount     int  `msg:"n"`
+	HasReachedSeed bool `msg:"s,omitempty"`
+	// Reachable and Unreachable are those of a report.
+	Reachable   []model.NodeID `msg:"h,omitempty"`
+	Unreachable []model.NodeID `msg:"u,omitempty"`
+}
+
+type queryRequest struct {
+	Nodes []model.NodeID `msg:"n"`
+}
+
+type queryResponse struct {
+	Answers []nodeAnswer `msg:"a"`
+}
+
+// nodeAnswer is the result of describeMethod on Node. At most one of the other fields is set.
+type nodeAnswer struct {
+	Node        model.NodeID `msg:"n"`
+	Description *description `msg:"d,omitempty"`
+	// Fault is the reason of a node that refuses calls.
+	Fault string `msg:"f,omitempty"`
+	// IsStopped is set if no process listens on the node's address.
+	IsStopped bool `msg:"s,omitempty"`
 }
 
 type replicaState struct {

@@ -64,26 +64,44 @@ func (z activateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *callerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "i"
-	o = append(o, 0x85, 0xa1, 0x69)
-	o, err = z.Identity.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Identity")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.PreparedClusterID == "" {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "c"
-	o = append(o, 0xa1, 0x63)
-	o = msgp.AppendString(o, z.ClusterID)
-	// string "v"
-	o = append(o, 0xa1, 0x76)
-	o = msgp.AppendUint64(o, z.MapVersion)
-	// string "cv"
-	o = append(o, 0xa2, 0x63, 0x76)
-	o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
-	// string "sv"
-	o = append(o, 0xa2, 0x73, 0x76)
-	o = msgp.AppendUint8(o, uint8(z.SupportedVersion))
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "i"
+		o = append(o, 0xa1, 0x69)
+		o, err = z.Identity.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Identity")
+			return
+		}
+		// string "c"
+		o = append(o, 0xa1, 0x63)
+		o = msgp.AppendString(o, z.ClusterID)
+		// string "v"
+		o = append(o, 0xa1, 0x76)
+		o = msgp.AppendUint64(o, z.MapVersion)
+		// string "cv"
+		o = append(o, 0xa2, 0x63, 0x76)
+		o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+		// string "sv"
+		o = append(o, 0xa2, 0x73, 0x76)
+		o = msgp.AppendUint8(o, uint8(z.SupportedVersion))
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendString(o, z.PreparedClusterID)
+		}
+	}
 	return
 }
 
@@ -143,6 +161,12 @@ func (z *callerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.SupportedVersion = model.ClusterVersion(zb0003)
 			}
+		case "p":
+			z.PreparedClusterID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PreparedClusterID")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -157,37 +181,79 @@ func (z *callerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *callerInfo) Msgsize() (s int) {
-	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size
+	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size + 2 + msgp.StringPrefixSize + len(z.PreparedClusterID)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "g"
-	o = append(o, 0x84, 0xa1, 0x67)
-	o, err = z.CallerInfo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "CallerInfo")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.HasReachedSeed == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "r"
-	o = append(o, 0xa1, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
-	for za0001 := range z.Replicas {
-		o, err = z.Replicas[za0001].MarshalMsg(o)
+	if z.Reachable == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Unreachable == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "g"
+		o = append(o, 0xa1, 0x67)
+		o, err = z.CallerInfo.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Replicas", za0001)
+			err = msgp.WrapError(err, "CallerInfo")
 			return
 		}
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
+		for za0001 := range z.Replicas {
+			o, err = z.Replicas[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Replicas", za0001)
+				return
+			}
+		}
+		// string "y"
+		o = append(o, 0xa1, 0x79)
+		o = msgp.AppendBool(o, z.IsReady)
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendInt(o, z.ShardCount)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendBool(o, z.HasReachedSeed)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
+			for za0002 := range z.Reachable {
+				o = msgp.AppendUint64(o, uint64(z.Reachable[za0002]))
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
+			for za0003 := range z.Unreachable {
+				o = msgp.AppendUint64(o, uint64(z.Unreachable[za0003]))
+			}
+		}
 	}
-	// string "y"
-	o = append(o, 0xa1, 0x79)
-	o = msgp.AppendBool(o, z.IsReady)
-	// string "n"
-	o = append(o, 0xa1, 0x6e)
-	o = msgp.AppendInt(o, z.ShardCount)
 	return
 }
 
@@ -246,6 +312,58 @@ func (z *description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ShardCount")
 				return
 			}
+		case "s":
+			z.HasReachedSeed, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasReachedSeed")
+				return
+			}
+		case "h":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reachable")
+				return
+			}
+			if cap(z.Reachable) >= int(zb0003) {
+				z.Reachable = (z.Reachable)[:zb0003]
+			} else {
+				z.Reachable = make([]model.NodeID, zb0003)
+			}
+			for za0002 := range z.Reachable {
+				{
+					var zb0004 uint64
+					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Reachable", za0002)
+						return
+					}
+					z.Reachable[za0002] = model.NodeID(zb0004)
+				}
+			}
+		case "u":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreachable")
+				return
+			}
+			if cap(z.Unreachable) >= int(zb0005) {
+				z.Unreachable = (z.Unreachable)[:zb0005]
+			} else {
+				z.Unreachable = make([]model.NodeID, zb0005)
+			}
+			for za0003 := range z.Unreachable {
+				{
+					var zb0006 uint64
+					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unreachable", za0003)
+						return
+					}
+					z.Unreachable[za0003] = model.NodeID(zb0006)
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -264,7 +382,7 @@ func (z *description) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 2 + msgp.IntSize
+	s += 2 + msgp.BoolSize + 2 + msgp.IntSize + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size))
 	return
 }
 
@@ -423,6 +541,141 @@ func (z empty) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *nodeAnswer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Description == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Fault == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.IsStopped == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendUint64(o, uint64(z.Node))
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			if z.Description == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Description.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Description")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "f"
+			o = append(o, 0xa1, 0x66)
+			o = msgp.AppendString(o, z.Fault)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			o = msgp.AppendBool(o, z.IsStopped)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nodeAnswer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Node")
+					return
+				}
+				z.Node = model.NodeID(zb0002)
+			}
+		case "d":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Description = nil
+			} else {
+				if z.Description == nil {
+					z.Description = new(description)
+				}
+				bts, err = z.Description.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Description")
+					return
+				}
+			}
+		case "f":
+			z.Fault, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fault")
+				return
+			}
+		case "s":
+			z.IsStopped, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsStopped")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nodeAnswer) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2
+	if z.Description == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Description.Msgsize()
+	}
+	s += 2 + msgp.StringPrefixSize + len(z.Fault) + 2 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z nodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -471,6 +724,153 @@ func (z *nodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z nodeRequest) Msgsize() (s int) {
 	s = 1 + 2 + msgp.StringPrefixSize + len(z.Name)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *queryRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "n"
+	o = append(o, 0x81, 0xa1, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+	for za0001 := range z.Nodes {
+		o = msgp.AppendUint64(o, uint64(z.Nodes[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *queryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "n":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nodes")
+				return
+			}
+			if cap(z.Nodes) >= int(zb0002) {
+				z.Nodes = (z.Nodes)[:zb0002]
+			} else {
+				z.Nodes = make([]model.NodeID, zb0002)
+			}
+			for za0001 := range z.Nodes {
+				{
+					var zb0003 uint64
+					zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Nodes", za0001)
+						return
+					}
+					z.Nodes[za0001] = model.NodeID(zb0003)
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *queryRequest) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *queryResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "a"
+	o = append(o, 0x81, 0xa1, 0x61)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Answers)))
+	for za0001 := range z.Answers {
+		o, err = z.Answers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Answers", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *queryResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "a":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Answers")
+				return
+			}
+			if cap(z.Answers) >= int(zb0002) {
+				z.Answers = (z.Answers)[:zb0002]
+			} else {
+				z.Answers = make([]nodeAnswer, zb0002)
+			}
+			for za0001 := range z.Answers {
+				bts, err = z.Answers[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Answers", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *queryResponse) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Answers {
+		s += z.Answers[za0001].Msgsize()
+	}
 	return
 }
 

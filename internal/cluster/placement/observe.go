@@ -2,12 +2,14 @@ package placement
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -26,45 +28,93 @@ type observation struct {
 	supportedVersions map[model.NodeID]model.ClusterVersion
 	// faults has the reason of each node that refuses calls.
 	faults map[model.NodeID]string
+	// hasFailed is set for a node that did not respond if its machine or its replica peers confirm that
+	// it does not serve. Otherwise the observer may be the one that is cut off or overloaded.
+	hasFailed map[model.NodeID]bool
 	// replicas is indexed by shard id.
 	replicas [][]replicaState
 }
 
 // observeNodes asks nodes, which must be in m, for the state of their replicas.
 func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) *observation {
-	observed := &observation{
-		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{},
-		faults: map[model.NodeID]string{}, replicas: make([][]replicaState, len(m.Shards)),
-	}
-	var mutex sync.Mutex
+	return newObservation(m, s.queryNodes(ctx, m, nodes))
+}
+
+func (s *Service) queryNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) []nodeAnswer {
+	answers := make([]nodeAnswer, len(nodes))
 	var calls sync.WaitGroup
-	for _, node := range nodes {
-		timeout := callTimeout
-		if m.GetNode(node).Liveness != plan.Live {
-			timeout = downNodeTimeout
-		}
-		calls.Go(func() {
-			// Cancellation must not make a running node look unreachable.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
-			defer cancel()
-			described, err := describeMethod.Call(ctx, s.Network.Peer(node), &empty{})
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil && status.Convert(err).IsNodeFault {
-				observed.faults[node] = err.Error()
-			}
-			if err != nil || described.CallerInfo.ClusterID != m.ClusterID {
-				return
-			}
-			observed.responded[node] = true
-			observed.supportedVersions[node] = described.CallerInfo.SupportedVersion.Normalize()
-			for _, replica := range described.Replicas {
-				observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
-			}
-		})
+	for index, node := range nodes {
+		calls.Go(func() { answers[index] = s.queryNode(ctx, m.GetNode(node)) })
 	}
 	calls.Wait()
+	return answers
+}
+
+func (s *Service) queryNode(ctx context.Context, node *plan.Node) nodeAnswer {
+	timeout := callTimeout
+	if node.Liveness != plan.Live {
+		timeout = downNodeTimeout
+	}
+	// Cancellation must not make a running node look unreachable.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+	described, err := describeMethod.Call(ctx, s.Network.Peer(node.ID), &empty{})
+	if status.GetCode(err) == status.OutcomeUnknown || errors.Is(err, transport.ErrConnecting) {
+		described, err = describeMethod.Call(ctx, s.Network.Peer(node.ID), &empty{}) // Only a dial shows whether a process runs.
+	}
+	answer := nodeAnswer{Node: node.ID, Description: described, IsStopped: errors.Is(err, transport.ErrRefused)}
+	if err != nil && status.Convert(err).IsNodeFault {
+		answer.Fault = err.Error()
+	}
+	return answer
+}
+
+func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
+	observed := &observation{
+		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{},
+		faults: map[model.NodeID]string{}, hasFailed: map[model.NodeID]bool{}, replicas: make([][]replicaState, len(m.Shards)),
+	}
+	votes := livenessVotes{}
+	for _, answer := range answers {
+		described := answer.Description
+		if described == nil || described.CallerInfo.ClusterID != m.ClusterID {
+			continue
+		}
+		observed.responded[answer.Node] = true
+		observed.supportedVersions[answer.Node] = described.CallerInfo.SupportedVersion
+		for _, replica := range described.Replicas {
+			observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
+		}
+		if len(described.Reachable) >= len(described.Unreachable) { // Otherwise the node may be cut off itself.
+			votes.addVerdicts(described.Reachable, described.Unreachable)
+		}
+	}
+	for _, answer := range answers {
+		if !observed.responded[answer.Node] {
+			observed.faults[answer.Node] = answer.Fault
+			observed.hasFailed[answer.Node] = answer.Description != nil || answer.Fault != "" || answer.IsStopped || votes[answer.Node] < 0
+		}
+	}
 	return observed
+}
+
+// isUnknown reports whether nothing but the lack of a response suggests that node has failed.
+func (o *observation) isUnknown(node *plan.Node) bool {
+	return node.Liveness == plan.Live && !o.responded[node.ID] && !o.hasFailed[node.ID]
+}
+
+// isShardUnknown reports whether shard, for which no leader was found, may have one among the nodes
+// that did not respond.
+func (o *observation) isShardUnknown(m *plan.Map, shard *plan.Shard) bool {
+	unknownCount, respondedCount := 0, 0
+	for _, holder := range shard.ListHolders() {
+		if o.responded[holder] {
+			respondedCount++
+		} else if o.isUnknown(m.GetNode(holder)) {
+			unknownCount++
+		}
+	}
+	return unknownCount > 0 && unknownCount+respondedCount > len(shard.Replicas)/2
 }
 
 // recheckLeaderless replaces the replicas of each leaderless shard with a later observation of the
@@ -89,7 +139,9 @@ func (s *Service) handleDescribe(context.Context, *empty) (*description, error) 
 }
 
 func (s *Service) describeNode() *description {
-	described := &description{CallerInfo: s.getCallerInfo(), IsReady: s.IsReady(), ShardCount: len(s.getMap().Shards)}
+	view := s.getMap()
+	described := &description{CallerInfo: s.getCallerInfo(), IsReady: s.IsReady(), ShardCount: len(view.Shards), HasReachedSeed: s.hasReachedSeed.Load()}
+	described.Reachable, described.Unreachable = s.classifyPeers(view)
 	for shard, group := range s.iterateGroups {
 		state := group.GetStatus()
 		replica := replicaState{

@@ -17,8 +17,8 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// startService runs a node that can hold only the system shard.
-func startService(t *testing.T, name string) *Service {
+// startService runs a node whose data shards store nothing.
+func startService(t *testing.T, name string, seeds ...string) *Service {
 	self, dataDirectory := model.NewNodeID(name), t.TempDir()
 	directory := openTestDirectory(t, dataDirectory, self)
 	network, err := transport.NewNetwork(transport.Config{
@@ -28,7 +28,10 @@ func startService(t *testing.T, name string) *Service {
 	receiver := NewReceiver(directory, network)
 	host, err := multiraft.Open(multiraft.Config{
 		Directory: filepath.Join(dataDirectory, "log"), Network: network, CheckpointBytes: 16 << 20,
-		OpenStateMachine: func(*multiraft.Host, model.ShardID) (multiraft.StateMachine, error) {
+		OpenStateMachine: func(_ *multiraft.Host, shard model.ShardID) (multiraft.StateMachine, error) {
+			if shard != model.SystemShard {
+				return emptyStateMachine{}, nil
+			}
 			return receiver.OpenStateMachine()
 		},
 		GetReplicas: directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
@@ -36,7 +39,7 @@ func startService(t *testing.T, name string) *Service {
 	require.NoError(t, err)
 	require.NoError(t, host.Start())
 	s := Start(Config{
-		Host: host, Receiver: receiver, Shards: new(noDataShards),
+		Seeds: seeds, Host: host, Receiver: receiver, Shards: new(noDataShards),
 		Identity:  plan.Identity{Name: name, Address: network.Address(), StartedAt: time.Now().UnixNano()},
 		Directory: directory, Network: network, GracePeriod: time.Hour, MaxMovesPerNode: 1,
 	})
@@ -62,8 +65,10 @@ func startSystemShard(t *testing.T) []*Service {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, callAll(ctx, client, prepareMapMethod, plan.NewMap("test", nodes, 0)))
-	require.NoError(t, callAll(ctx, client, activateMapMethod, &activateRequest{"test"}))
+	_, err = callAll(ctx, client, prepareMapMethod, plan.NewMap("test", nodes, 0))
+	require.NoError(t, err)
+	_, err = callAll(ctx, client, activateMapMethod, &activateRequest{"test"})
+	require.NoError(t, err)
 	require.NoError(t, client.WaitUntilServing(ctx))
 	return services
 }

@@ -23,8 +23,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	return retryTransientErrors(ctx, func(ctx context.Context) error {
 		_, err := callLeader(ctx, s, model.SystemShard, removeNodeMethod, request)
 		node, view := model.NewNodeID(name), s.getMap()
-		if code := status.GetCode(err); (code == status.Unavailable || code == status.OutcomeUnknown) &&
-			view.Version > 0 && view.Shards[model.SystemShard].HasHolder(node) && !s.isAnswering(ctx, node) {
+		if isUnanswered(err) && view.Version > 0 && view.Shards[model.SystemShard].HasHolder(node) && !s.isAnswering(ctx, node) {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
 			exemptVoterMethod.CallEach(ctx, s.Network, view.Shards[model.SystemShard].ListHolders(), request)

@@ -82,13 +82,15 @@ type Service struct {
 	completedMoves sync.Map
 	// synchronizedShards holds the model.ShardID of each replica for which hasCopiedExtents was true.
 	synchronizedShards sync.Map
-	// space and orphanCheckTime belong to the node loop.
-	space           spaceClassifier
-	orphanCheckTime time.Time
+	// The next three fields belong to the node loop.
+	delegateFailureCount int
+	space                spaceClassifier
+	orphanCheckTime      time.Time
 
 	leaderSignal                   wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool
-	isOutOfSpace                   atomic.Bool
+	hasReachedSeed                 atomic.Bool
+	isOutOfSpace, isCutOff         atomic.Bool
 	cancel                         context.CancelFunc
 	tasks                          sync.WaitGroup
 }
@@ -111,6 +113,8 @@ func Start(config Config) *Service {
 	getCheckpointMethod.Handle(mux, s.handleGetCheckpoint)
 	confirmRemovalMethod.Handle(mux, s.handleConfirmRemoval)
 	reportMethod.Handle(mux, s.handleReport)
+	forwardReportMethod.Handle(mux, s.handleForwardReport)
+	queryNodesMethod.Handle(mux, s.handleQueryNodes)
 	getStatusMethod.Handle(mux, s.handleGetStatus)
 	drainNodeMethod.Handle(mux, s.handleDrainNode)
 	removeNodeMethod.Handle(mux, s.handleRemoveNode)
@@ -137,7 +141,7 @@ func (s *Service) getMap() *mapView { return s.Directory.view.Load() }
 func (s *Service) getCallerInfo() callerInfo {
 	view := s.getMap()
 	return callerInfo{
-		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version,
+		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version, PreparedClusterID: s.prepared.getClusterID(),
 		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion,
 	}
 }

@@ -25,8 +25,7 @@ type statusCache struct {
 }
 
 // GetStatus returns the state of the cluster as its nodes report it after the call began.
-// The placement leader, which has a connection to every node, collects it. Without a leader
-// this node does.
+// The placement leader collects it. Without a leader this node does.
 func (s *Service) GetStatus(ctx context.Context) (*api.Cluster, error) {
 	if s.getMap().Version == 0 {
 		return nil, status.Errorf(status.Unavailable, "node %s has not joined a cluster; check its seeds or run gitfleet init", s.Identity.Name)
@@ -66,8 +65,8 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 			members = append(members, node.ID)
 		}
 	}
-	observed := s.observeNodes(ctx, view.Map, members)
-	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeNodes(ctx, view.Map, nodes) })
+	observed := s.observeSections(ctx, view, members)
+	observed.recheckLeaderless(func(nodes []model.NodeID) *observation { return s.observeSections(ctx, view, nodes) })
 	cache.cluster = summarizeCluster(view.Map, members, observed)
 	cache.cluster.Recovery.Balanced = cache.cluster.Recovery.Balanced && s.leader.balancedVersion.Load() == view.Version
 	return cache.cluster
@@ -80,7 +79,7 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 		Recovery:          api.Recovery{MovingShards: m.CountMovingShards(), Balanced: true},
 	}
 	cluster.Recovery.ExpectedReplicas = cluster.ReplicationFactor * len(m.Shards)
-	leaderless, underReplicated := []api.UnhealthyShard{}, []api.UnhealthyShard{}
+	var leaderless, unknown, underReplicated []api.UnhealthyShard
 	leaderCounts := map[string]int{}
 	for i := range m.Shards {
 		shard := summarizeShard(m, &m.Shards[i], observed.replicas[i])
@@ -92,15 +91,19 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 		if preferred := shard.Replicas[0]; shard.Leader != preferred && slices.Contains(shard.FullReplicas, preferred) {
 			cluster.Recovery.Balanced = false
 		}
-		if shard.Leader == "" {
+		shard.Unknown = shard.Leader == "" && observed.isShardUnknown(m, &m.Shards[i])
+		switch {
+		case shard.Unknown:
+			unknown = append(unknown, shard)
+		case shard.Leader == "":
 			leaderless = append(leaderless, shard)
-		} else if len(shard.FullReplicas) < cluster.ReplicationFactor || hasUnreachableVoter(observed.replicas[i]) {
+		case len(shard.FullReplicas) < cluster.ReplicationFactor || hasUnreachableVoter(observed.replicas[i]):
 			underReplicated = append(underReplicated, shard)
 		}
 	}
-	cluster.LeaderlessShards = len(leaderless)
-	cluster.UnderReplicatedShards = len(leaderless) + len(underReplicated)
-	cluster.UnhealthyShards = append(leaderless, underReplicated...)[:min(cluster.UnderReplicatedShards, maxListedShards)]
+	unhealthy := slices.Concat(leaderless, unknown, underReplicated)
+	cluster.LeaderlessShards, cluster.UnknownShards, cluster.UnderReplicatedShards = len(leaderless), len(unknown), len(unhealthy)
+	cluster.UnhealthyShards = append([]api.UnhealthyShard{}, unhealthy[:min(len(unhealthy), maxListedShards)]...)
 	cluster.Nodes = summarizeNodes(m, members, observed, leaderCounts)
 	return cluster
 }
@@ -150,6 +153,9 @@ func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, 
 			State:       getNodeState(&node, replicaCounts[id] > 0),
 			LeaderCount: leaderCounts[node.Name], ReplicaCount: replicaCounts[id],
 			SupportedVersion: int(observed.supportedVersions[id]), Fault: observed.faults[id],
+		}
+		if observed.isUnknown(m.GetNode(id)) {
+			nodes[i].State = api.NodeUnknown
 		}
 	}
 	// Ordering by length first puts n2 before n10.

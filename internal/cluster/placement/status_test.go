@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/internal/model"
 )
 
@@ -29,7 +30,10 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 		"deposed leader":        {func(r []replicaState) { r[0].Term-- }, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			observed := &observation{responded: map[model.NodeID]bool{}}
+			observed := &observation{hasFailed: map[model.NodeID]bool{}}
+			for _, node := range m.Nodes {
+				observed.hasFailed[node.ID] = true
+			}
 			for _, shard := range m.Shards {
 				var replicas []replicaState
 				for _, node := range shard.Replicas {
@@ -43,6 +47,40 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 			require.Equal(t, testCase.expectedLeaderless, cluster.LeaderlessShards)
 			require.Equal(t, testCase.expectedUnderReplicated, cluster.UnderReplicatedShards)
 			require.Len(t, cluster.UnhealthyShards, testCase.expectedUnderReplicated)
+		})
+	}
+}
+
+func TestSummarizeCluster_needsEvidenceForDownAndLeaderless(t *testing.T) {
+	m := createMap(3)
+	nodes := []model.NodeID{model.NewNodeID("n0"), model.NewNodeID("n1"), model.NewNodeID("n2")}
+	describe := func(reachable, unreachable []model.NodeID) nodeAnswer {
+		return nodeAnswer{Description: &description{CallerInfo: callerInfo{ClusterID: m.ClusterID}, Reachable: reachable, Unreachable: unreachable}}
+	}
+	cutOff, stopped := describe(nil, nodes[1:]), nodeAnswer{IsStopped: true}
+	for name, testCase := range map[string]struct {
+		answers            []nodeAnswer
+		expectedStates     []string
+		expectedLeaderless int
+	}{
+		"observer is cut off":   {[]nodeAnswer{cutOff, {}, {}}, []string{api.NodeLive, api.NodeUnknown, api.NodeUnknown}, 0},
+		"one stopped":           {[]nodeAnswer{cutOff, stopped, {}}, []string{api.NodeLive, api.NodeDown, api.NodeUnknown}, 0},
+		"stopped and faulty":    {[]nodeAnswer{cutOff, stopped, {Fault: "disk"}}, []string{api.NodeLive, api.NodeDown, api.NodeDown}, 2},
+		"only minority unknown": {[]nodeAnswer{{}, stopped, stopped}, []string{api.NodeUnknown, api.NodeDown, api.NodeDown}, 2},
+		"peers hear it":         {[]nodeAnswer{describe(nodes[1:], nil), describe(nodes[2:], nil), {}}, []string{api.NodeLive, api.NodeLive, api.NodeUnknown}, 0},
+		"peers do not hear it":  {[]nodeAnswer{describe(nodes[1:2], nodes[2:]), describe(nodes[:1], nodes[2:]), {}}, []string{api.NodeLive, api.NodeLive, api.NodeDown}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for index, node := range nodes {
+				testCase.answers[index].Node = node
+			}
+			cluster := summarizeCluster(m, nodes, newObservation(m, testCase.answers))
+			for index, node := range cluster.Nodes {
+				require.Equal(t, testCase.expectedStates[index], node.State, node.ID)
+			}
+			require.Equal(t, testCase.expectedLeaderless, cluster.LeaderlessShards)
+			require.Equal(t, len(m.Shards)-testCase.expectedLeaderless, cluster.UnknownShards)
+			require.Equal(t, len(m.Shards), cluster.UnderReplicatedShards)
 		})
 	}
 }

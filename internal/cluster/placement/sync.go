@@ -2,14 +2,9 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement/plan"
@@ -21,22 +16,22 @@ import (
 // callTimeout bounds the RPCs that read a peer's memory.
 const callTimeout = 3 * time.Second
 
-var discoveryWarning = rate.Sometimes{Interval: 30 * time.Second}
-
 // runNodeRound refreshes the cached map and reconciles the local replicas with it.
 func (s *Service) runNodeRound(ctx context.Context) {
+	s.restoreVoters(ctx, s.getMap()) // The calls below can take seconds after a failure.
 	err := s.sendReport(ctx)
+	isCutOff := false
 	if err != nil {
 		slog.Debug("placement report failed", "error", err)
-		s.discoverMap(ctx)
+		hasPeerAnswered := s.discoverMap(ctx)
+		isCutOff = !hasPeerAnswered && s.hearsNoPeer()
 	}
+	s.isCutOff.Store(isCutOff)
 	view := s.getMap()
 	s.joinReplicas(ctx, view)
 	if err == nil && !s.isStopping.Load() {
 		s.reconcileGroups(ctx, view)
 		s.openOrphanedShards(ctx, view)
-	} else {
-		s.restoreVoters(ctx, view)
 	}
 	s.hasSynced.Store(true)
 	if err := s.Directory.saveMap(); err != nil {
@@ -48,7 +43,7 @@ func (s *Service) runNodeRound(ctx context.Context) {
 func (s *Service) sendReport(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := callLeader(ctx, s, model.SystemShard, reportMethod, s.buildReport())
+	response, err := s.deliverReport(ctx, s.buildReport())
 	if err != nil {
 		s.stopIfRejected(err)
 		return err
@@ -66,7 +61,6 @@ func (s *Service) buildReport() *report {
 		CallerInfo: s.getCallerInfo(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod),
 		IsFaulty: s.Network.GetFault() != nil || s.Host.IsLogFailing(),
 	}
-	var peers []model.NodeID
 	for id, group := range s.iterateGroups {
 		if int(id) >= len(view.Shards) {
 			break // The cached map was lost.
@@ -75,24 +69,40 @@ func (s *Service) buildReport() *report {
 		if s.isMoveWaiting(shard, state) {
 			built.WaitingShards = append(built.WaitingShards, id)
 		}
-		if shard.HasHolder(s.self) {
-			// A verdict on a node outside every local group is no longer updated.
-			peers = append(append(peers, state.Voters...), state.Learners...)
-		}
 		if s.hasCompletedMove(shard) {
 			built.CompletedMoves = append(built.CompletedMoves, shardVersion{id, shard.Version})
+		}
+	}
+	built.Reachable, built.Unreachable = s.classifyPeers(view)
+	return built
+}
+
+// classifyPeers returns the members of the local groups that Raft hears, and those that it does not.
+// A verdict on a node outside every local group is no longer updated.
+func (s *Service) classifyPeers(view *mapView) (reachable, unreachable []model.NodeID) {
+	var peers []model.NodeID
+	for _, shard := range view.localShards {
+		if group := s.Host.GetGroup(shard); group != nil {
+			state := group.GetStatus()
+			peers = append(append(peers, state.Voters...), state.Learners...)
 		}
 	}
 	slices.Sort(peers)
 	for _, peer := range slices.Compact(peers) {
 		switch isLive, _ := s.Receiver.peerLiveness.Load(peer); isLive {
 		case true:
-			built.Reachable = append(built.Reachable, peer)
+			reachable = append(reachable, peer)
 		case false:
-			built.Unreachable = append(built.Unreachable, peer)
+			unreachable = append(unreachable, peer)
 		}
 	}
-	return built
+	return reachable, unreachable
+}
+
+// hearsNoPeer is false in a cluster of one node.
+func (s *Service) hearsNoPeer() bool {
+	reachable, _ := s.classifyPeers(s.getMap())
+	return len(reachable) == 0 && len(s.Directory.ListPeers()) > 0
 }
 
 // isMoveWaiting reports whether shard has no leader, or has promoted its receivers and waits for
@@ -103,67 +113,6 @@ func (s *Service) isMoveWaiting(shard *plan.Shard, state multiraft.Status) bool 
 	}
 	isAbsent := func(node model.NodeID) bool { return !slices.Contains(state.Voters, node) }
 	return shard.IsMoving() && !slices.ContainsFunc(shard.Joining, isAbsent) && (slices.ContainsFunc(shard.Replicas, isAbsent) || s.isStalled(shard.ID))
-}
-
-// discoverMap exchanges maps and addresses with the seeds and with one replica peer.
-func (s *Service) discoverMap(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	var endpoints []transport.Endpoint
-	for _, address := range s.Seeds {
-		if address != s.Identity.Address {
-			endpoints = append(endpoints, s.Network.Seed(address))
-		}
-	}
-	view := s.getMap()
-	peers := view.liveNodes
-	if len(view.localShards) > 0 {
-		peers = view.Shards[view.localShards[rand.IntN(len(view.localShards))]].ListHolders()
-	}
-	if len(peers) > 0 {
-		endpoints = append(endpoints, s.Network.Peer(peers[rand.IntN(len(peers))]))
-	}
-	failures := make([]error, len(endpoints))
-	var calls sync.WaitGroup
-	for i, endpoint := range endpoints {
-		calls.Go(func() { failures[i] = s.fetchMap(ctx, endpoint) })
-	}
-	calls.Wait()
-	if err := errors.Join(failures...); err != nil && time.Since(time.Unix(0, s.Identity.StartedAt)) > callTimeout && !s.isStopping.Load() {
-		discoveryWarning.Do(func() { slog.Warn("no placement leader is reachable", "error", err) })
-	}
-}
-
-// fetchMap announces this node to endpoint and adopts what it knows.
-func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) error {
-	response, err := discoverMethod.Call(ctx, endpoint, new(s.getCallerInfo()))
-	if err != nil {
-		s.stopIfRejected(err)
-		return err
-	}
-	for _, identity := range response.Announced {
-		s.Directory.recordAnnouncement(identity)
-	}
-	if response.Update == nil {
-		return nil
-	}
-	if err := s.activatePreparedMap(response.Update.ClusterID); err != nil {
-		return err
-	}
-	s.Receiver.applyUpdate(response.Update)
-	s.Receiver.nodeSignal.Notify()
-	return nil
-}
-
-func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*discoverResponse, error) {
-	if err := s.admitNode(ctx, caller); err != nil {
-		return nil, err
-	}
-	view := s.getMap()
-	if view.Version == 0 {
-		return &discoverResponse{}, nil
-	}
-	return &discoverResponse{Update: view.GetChanges(caller.MapVersion), Announced: s.Directory.listAnnouncements()}, nil
 }
 
 // admitNode records the address of caller. It refuses a member of another cluster, and with

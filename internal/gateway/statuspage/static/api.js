@@ -2,9 +2,9 @@
 
 /**
  * @typedef {{id: string, url: string, zone: string, state: string, fault?: string, leader_count: number, replica_count: number}} ClusterNode
- * @typedef {{shard: number, leader: string, replicas: string[], full_replicas: string[]}} UnhealthyShard
+ * @typedef {{shard: number, leader: string, unknown?: boolean, replicas: string[], full_replicas: string[]}} UnhealthyShard
  * @typedef {{moving_shards: number, full_replicas: number, expected_replicas: number, balanced: boolean}} Recovery
- * @typedef {{nodes: ClusterNode[], shard_count: number, leaderless_shards: number, under_replicated_shards: number,
+ * @typedef {{nodes: ClusterNode[], shard_count: number, leaderless_shards: number, unknown_shards: number, under_replicated_shards: number,
  *   placement_leader: string, recovery: Recovery, unhealthy_shards: UnhealthyShard[]}} Cluster
  * @typedef {{request_count: number, latency_counts: number[]}} Histogram
  * @typedef {{name: string, requests_per_second: number}} HotRepository

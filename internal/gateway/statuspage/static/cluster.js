@@ -5,7 +5,7 @@ import { createElement, createNote, createTable, formatNumber, getElement } from
 /** @import { Cluster } from "./api.js" */
 
 /** @type {Record<string, string>} */
-const NODE_SEVERITIES = { live: "good", draining: "warning", drained: "muted", down: "bad", dead: "bad" };
+const NODE_SEVERITIES = { live: "good", draining: "warning", drained: "muted", down: "bad", dead: "bad", unknown: "warning" };
 
 /** @param {Cluster} cluster */
 export function renderCluster(cluster) {
@@ -25,19 +25,21 @@ function createBadge(severity, text) {
 
 /** @param {Cluster} cluster */
 function renderSummary(cluster) {
-  const { nodes, leaderless_shards: leaderless, under_replicated_shards: underReplicated } = cluster;
+  const { nodes, leaderless_shards: leaderless, unknown_shards: unknown, under_replicated_shards: underReplicated } = cluster;
   const downCount = nodes.filter((node) => NODE_SEVERITIES[node.state] === "bad").length;
+  const unknownNodeCount = nodes.filter((node) => node.state === "unknown").length;
   let badge = createBadge("good", "Healthy");
   if (leaderless > 0) badge = createBadge("bad", "Shards unavailable");
+  else if (unknown + unknownNodeCount > 0) badge = createBadge("warning", "Partly unknown");
   else if (underReplicated + downCount > 0) badge = createBadge("warning", "Degraded");
   getElement("health").replaceChildren(badge);
 
   const figures = [
-    ["Reachable nodes", `${nodes.length - downCount} / ${nodes.length}`, downCount ? "bad" : ""],
+    ["Reachable nodes", `${nodes.length - downCount - unknownNodeCount} / ${nodes.length}`, downCount ? "bad" : ""],
     ["Shards, data + system", `${formatNumber(cluster.shard_count)} + 1`, ""],
-    ["Leaderless shards", formatNumber(leaderless), leaderless ? "bad" : ""],
+    ["Leaderless shards", formatNumber(leaderless) + (unknown ? `, ${formatNumber(unknown)} unknown` : ""), leaderless ? "bad" : ""],
     ["Under-replicated shards", formatNumber(underReplicated), underReplicated ? "warning" : ""],
-    ["Placement leader", cluster.placement_leader || "none", cluster.placement_leader ? "" : "bad"],
+    ["Placement leader", cluster.placement_leader || (unknown ? "unknown" : "none"), cluster.placement_leader ? "" : "bad"],
   ];
   const cards = figures.map(([label, value, severity]) =>
     createElement("div", { class: "card" }, createElement("span", { class: "muted" }, label), createElement("strong", { class: severity }, value)),
@@ -65,7 +67,7 @@ function renderShards(cluster) {
   );
   const rows = cluster.unhealthy_shards.map((shard) => [
     String(shard.shard),
-    shard.leader || createBadge("bad", "none"),
+    shard.leader || (shard.unknown ? createBadge("warning", "unknown") : createBadge("bad", "none")),
     shard.full_replicas.join(", "),
     shard.replicas.filter((node) => !shard.full_replicas.includes(node)).join(", "),
   ]);

@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport"
+)
+
+// discoveryPeerCount peers are tried in a round, because one may be the failed placement leader.
+const discoveryPeerCount = 2
+
+var discoveryWarning = rate.Sometimes{Interval: 30 * time.Second}
+
+// discoverMap exchanges maps and addresses with a replica peer, and reports whether one answered.
+// All nodes share the seeds, so one is asked only if a peer fails, and otherwise by about
+// sectionNodeCount nodes in a round. The others learn from their peers what those have learned.
+func (s *Service) discoverMap(ctx context.Context) (hasPeerAnswered bool) {
+	var peers, seeds []transport.Endpoint
+	for _, peer := range s.Directory.ListPeers() {
+		peers = append(peers, s.Network.Peer(peer))
+	}
+	hasPeerAnswered, peerErr := s.fetchMapFromAny(ctx, peers, discoveryPeerCount)
+	if hasPeerAnswered && peerErr == nil && rand.IntN(len(s.getMap().Nodes)) >= sectionNodeCount {
+		return true
+	}
+	for _, address := range s.Seeds {
+		if address != s.Identity.Address {
+			seeds = append(seeds, s.Network.Seed(address))
+		}
+	}
+	hasSeedAnswered, seedErr := s.fetchMapFromAny(ctx, seeds, len(seeds))
+	if hasSeedAnswered {
+		s.hasReachedSeed.Store(true)
+	}
+	if err := errors.Join(peerErr, seedErr); err != nil && time.Since(time.Unix(0, s.Identity.StartedAt)) > callTimeout && !s.isStopping.Load() {
+		discoveryWarning.Do(func() { slog.Warn("no placement leader is reachable", "error", err) })
+	}
+	return hasPeerAnswered
+}
+
+// fetchMapFromAny tries up to maxCount endpoints in random order, until one answers.
+func (s *Service) fetchMapFromAny(ctx context.Context, endpoints []transport.Endpoint, maxCount int) (hasAnswered bool, failures error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, index := range rand.Perm(len(endpoints))[:min(len(endpoints), maxCount)] {
+		err := s.fetchMap(ctx, endpoints[index])
+		if err == nil {
+			return true, failures
+		}
+		failures = errors.Join(failures, err)
+	}
+	return false, failures
+}
+
+// fetchMap announces this node to endpoint and adopts what it knows.
+func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) error {
+	response, err := discoverMethod.Call(ctx, endpoint, new(s.getCallerInfo()))
+	if err != nil {
+		s.stopIfRejected(err)
+		return err
+	}
+	for _, identity := range response.Announced {
+		s.Directory.recordAnnouncement(identity)
+	}
+	if response.Update == nil {
+		return nil
+	}
+	if err := s.activatePreparedMap(response.Update.ClusterID); err != nil {
+		return err
+	}
+	s.Receiver.applyUpdate(response.Update)
+	s.Receiver.nodeSignal.Notify()
+	return nil
+}
+
+func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*discoverResponse, error) {
+	if err := s.admitNode(ctx, caller); err != nil {
+		return nil, err
+	}
+	view := s.getMap()
+	switch {
+	case view.Version == 0:
+		return &discoverResponse{}, nil
+	case caller.PreparedClusterID == view.ClusterID: // The caller has the first map, and only needs to activate it.
+		return &discoverResponse{Update: &plan.Update{ClusterID: view.ClusterID}}, nil
+	}
+	return &discoverResponse{Update: view.GetChanges(caller.MapVersion), Announced: s.Directory.listAnnouncements()}, nil
+}

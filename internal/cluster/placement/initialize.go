@@ -1,0 +1,174 @@
+package placement
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	shardsPerNode = 16
+	// maxShardCount keeps the whole map within one log entry and one RPC.
+	maxShardCount = 32768
+)
+
+// ErrInitialized is returned by Initialize if a node already belongs to a complete cluster.
+var ErrInitialized = errors.New("the cluster is already initialized")
+
+// GetDefaultShardCount returns the recommended number of data shards for nodeCount nodes.
+func GetDefaultShardCount(nodeCount int) int {
+	return shardsPerNode * max(nodeCount, plan.ReplicationFactor)
+}
+
+// GetMaxOmittedCount returns how many of nodeCount initial nodes may join later: a tenth, rounded
+// up, if enough remain for every replica.
+func GetMaxOmittedCount(nodeCount int) int {
+	return max(min((nodeCount+9)/10, nodeCount-plan.ReplicationFactor), 0)
+}
+
+// Initialization describes a new cluster.
+type Initialization struct {
+	ClusterID             string
+	NodeCount, ShardCount int
+	// IsResumed is set if an earlier call of Initialize began to create the cluster.
+	IsResumed bool
+}
+
+// Initialize creates a cluster with shardCount data shards from the client's nodes, which must
+// be empty, or completes an interrupted creation. It waits for the nodes until ctx ends.
+//
+// It has two phases. Every node first prepares the map in memory. A node then bootstraps its
+// groups when it is told to, or when it sees that a seed has. A node therefore bootstraps only
+// in a process that was empty before the cluster existed, never after losing its disk.
+func (c *Client) Initialize(ctx context.Context, shardCount int) (*Initialization, error) {
+	if len(c.addresses) == 0 || shardCount < 1 || shardCount > maxShardCount {
+		return nil, status.Errorf(status.Invalid, "got %d nodes and %d shards, expected at least 1 node and 1 to %d shards",
+			len(c.addresses), shardCount, maxShardCount)
+	}
+	created, err := c.prepareCluster(ctx, shardCount)
+	if err != nil {
+		return nil, err
+	}
+	_, err = callAll(ctx, c, activateMapMethod, &activateRequest{created.ClusterID})
+	return created, err
+}
+
+// prepareCluster starts again if it omits a node of the map, because a new group needs all its voters.
+func (c *Client) prepareCluster(ctx context.Context, shardCount int) (*Initialization, error) {
+	for {
+		omittedCount := len(c.Omitted)
+		descriptions, err := callAll(ctx, c, describeMethod, &empty{})
+		if err != nil {
+			return nil, err
+		}
+		if len(c.Omitted) > omittedCount {
+			continue // The descriptions are as old as the wait for the omitted nodes.
+		}
+		if index := slices.IndexFunc(descriptions, (*description).isMember); index >= 0 {
+			return findInterruptedCreation(descriptions[index], descriptions)
+		}
+		initial, err := c.planCluster(descriptions, shardCount)
+		if err != nil {
+			return nil, err
+		}
+		_, err = callAll(ctx, c, prepareMapMethod, initial)
+		if err != nil || len(c.Omitted) == omittedCount {
+			return &Initialization{ClusterID: initial.ClusterID, NodeCount: len(initial.Nodes), ShardCount: shardCount}, err
+		}
+	}
+}
+
+// findInterruptedCreation returns the cluster of member if one of its nodes has not started to serve.
+func findInterruptedCreation(member *description, descriptions []*description) (*Initialization, error) {
+	found := &Initialization{ClusterID: member.CallerInfo.ClusterID, NodeCount: len(descriptions), ShardCount: member.ShardCount - 1}
+	for _, described := range descriptions {
+		if described.isMember() && (found.ClusterID == "" || described.CallerInfo.ClusterID != found.ClusterID) {
+			return nil, described.checkEmpty()
+		}
+		if described.CallerInfo.PreparedClusterID == found.ClusterID || described.isMember() && !described.IsReady {
+			found.IsResumed = true
+		}
+	}
+	if !found.IsResumed {
+		return nil, member.checkEmpty()
+	}
+	return found, nil
+}
+
+// planCluster returns the first map, at the highest cluster version that all the nodes support.
+func (c *Client) planCluster(descriptions []*description, shardCount int) (*plan.Map, error) {
+	// Otherwise the omitted nodes could never join, or could be the seeds of an existing cluster.
+	if len(c.Omitted) > 0 && !slices.ContainsFunc(descriptions, func(described *description) bool { return described.HasReachedSeed }) {
+		return nil, fmt.Errorf("cannot continue without %d nodes, because no other node has reached a seed: %w", len(c.Omitted), joinFailures(c.Omitted))
+	}
+	var nodes []plan.Node
+	version, addressByName := model.SupportedClusterVersion, map[string]string{}
+	for index, described := range descriptions {
+		identity, address := described.CallerInfo.Identity, c.addresses[index]
+		if other, found := addressByName[identity.Name]; found {
+			return nil, status.Errorf(status.Invalid, "the nodes at %s and %s are both named %s", other, address, identity.Name)
+		}
+		addressByName[identity.Name] = address
+		nodes = append(nodes, plan.NewNode(identity))
+		version = min(version, described.CallerInfo.SupportedVersion)
+	}
+	initial := plan.NewMap(strings.ToLower(rand.Text()), nodes, shardCount)
+	initial.ClusterVersion = version
+	return initial, nil
+}
+
+// WaitUntilServing returns once the client's nodes are ready and every shard among them has had a
+// leader that all their voters followed.
+func (c *Client) WaitUntilServing(ctx context.Context) error {
+	// In a large cluster some leadership is being transferred at most moments.
+	hasServed := map[model.ShardID]bool{}
+	return c.retryWhile(ctx, func(err error) bool { return err != nil }, func() error { return c.checkServing(ctx, hasServed) })
+}
+
+func (c *Client) checkServing(ctx context.Context, hasServed map[model.ShardID]bool) error {
+	descriptions, err := callAll(ctx, c, describeMethod, &empty{})
+	if err != nil {
+		return err
+	}
+	var failures []error
+	replicasByShard, shardCount := map[model.ShardID][]replicaState{}, 0
+	for _, described := range descriptions {
+		if !described.IsReady {
+			failures = append(failures, fmt.Errorf("node %s is not ready", described.CallerInfo.Identity.Name))
+		}
+		shardCount = max(shardCount, described.ShardCount)
+		for _, replica := range described.Replicas {
+			replicasByShard[replica.Shard] = append(replicasByShard[replica.Shard], replica)
+		}
+	}
+	for shard := range model.ShardID(shardCount) {
+		hasServed[shard] = hasServed[shard] || isServing(replicasByShard[shard])
+		if !hasServed[shard] {
+			failures = append(failures, fmt.Errorf("shard %d has no leader that all its voters follow", shard))
+		}
+	}
+	return joinFailures(failures)
+}
+
+func isServing(replicas []replicaState) bool {
+	leader := findLeader(replicas)
+	return leader != nil && !slices.ContainsFunc(replicas, func(replica replicaState) bool {
+		return slices.Contains(leader.Voters, replica.Node) && !replica.isVoterOf(leader)
+	})
+}
+
+func (d *description) isMember() bool { return d.CallerInfo.ClusterID != "" || len(d.Replicas) > 0 }
+
+func (d *description) checkEmpty() error {
+	if d.isMember() {
+		return fmt.Errorf("%w: node %s belongs to cluster %q", ErrInitialized, d.CallerInfo.Identity.Name, d.CallerInfo.ClusterID)
+	}
+	return nil
+}

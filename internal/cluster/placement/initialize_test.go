@@ -1,0 +1,103 @@
+package placement
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/multiraft"
+	"gitfleet/internal/model"
+)
+
+// emptyStateMachine serves a data shard without entries.
+type emptyStateMachine struct{ multiraft.StateMachine }
+
+func (emptyStateMachine) GetCheckpoint() multiraft.Position { return multiraft.Position{} }
+
+func (emptyStateMachine) Apply(uint64, []byte) any { return nil }
+
+func (emptyStateMachine) BeginCheckpoint(multiraft.Position) func(context.Context) error {
+	return func(context.Context) error { return nil }
+}
+
+func (*noDataShards) IsComplete(model.ShardID) bool { return true }
+
+func (*noDataShards) IsStalled(model.ShardID) bool { return false }
+
+func (*noDataShards) GetExtentChangeIndex(model.ShardID) uint64 { return 0 }
+
+// startEmptyNodes returns count nodes and a client of them. If hasSeed is set, the first is the seed of the others.
+func startEmptyNodes(t *testing.T, count int, hasSeed bool) ([]*Service, *Client) {
+	var services []*Service
+	var addresses, seeds []string
+	for index := range count {
+		s := startService(t, fmt.Sprintf("n%d", index), seeds...)
+		services, addresses = append(services, s), append(addresses, s.Identity.Address)
+		if hasSeed {
+			seeds = addresses[:1]
+		}
+	}
+	client, err := NewClient([]byte(t.Name()), addresses)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	client.MaxOmittedCount = GetMaxOmittedCount(count)
+	return services, client
+}
+
+func newTestContext(t *testing.T, timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestClient_Initialize_continuesWithoutAbsentNode(t *testing.T) {
+	t.Parallel()
+	services, client := startEmptyNodes(t, 5, true)
+	services[3].Network.Close()
+	ctx := newTestContext(t, time.Minute)
+	created, err := client.Initialize(ctx, 4)
+	require.NoError(t, err)
+	require.Equal(t, 4, created.NodeCount)
+	require.Len(t, client.Omitted, 1)
+	require.ErrorContains(t, client.Omitted[0], services[3].Identity.Address)
+	require.NoError(t, client.WaitUntilServing(ctx))
+	require.Nil(t, services[0].getMap().GetNode(services[3].self))
+}
+
+func TestClient_Initialize_changesNothingIfTooManyNodesOrAllSeedsAreAbsent(t *testing.T) {
+	t.Parallel()
+	for expectedError, absentCount := range map[string]int{"did not answer, and at most 1 may be absent": 2, "no other node has reached a seed": 1} {
+		t.Run(fmt.Sprint(absentCount), func(t *testing.T) {
+			t.Parallel()
+			services, client := startEmptyNodes(t, 5, false)
+			for _, s := range services[:absentCount] {
+				s.Network.Close()
+			}
+			_, err := client.Initialize(newTestContext(t, 8*time.Second), 4)
+			require.ErrorContains(t, err, expectedError)
+			require.ErrorContains(t, err, services[0].Identity.Address)
+			require.Empty(t, services[4].prepared.getClusterID())
+		})
+	}
+}
+
+func TestClient_Initialize_resumesInterruptedCreation(t *testing.T) {
+	t.Parallel()
+	services, client := startEmptyNodes(t, 4, false)
+	ctx := newTestContext(t, time.Minute)
+	_, err := client.prepareCluster(ctx, 2)
+	require.NoError(t, err)
+	prepared, err := client.prepareCluster(ctx, 4)
+	require.NoError(t, err)
+	require.NoError(t, services[2].activatePreparedMap(prepared.ClusterID))
+
+	resumed, err := client.Initialize(ctx, 8)
+	require.NoError(t, err)
+	require.Equal(t, &Initialization{ClusterID: prepared.ClusterID, NodeCount: 4, ShardCount: 4, IsResumed: true}, resumed)
+	require.NoError(t, client.WaitUntilServing(ctx))
+	_, err = client.Initialize(ctx, 4)
+	require.ErrorIs(t, err, ErrInitialized)
+}
