@@ -31,5 +31,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newMixedCommand(), newFleetCommand(), newSessionCommand(), newOverloadCommand(), newColdCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newBurstCommand(), newGrowthCommand(),
 		newEvaluationCommand(), newSoakCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newPackSizesCommand(), newPinnedVersionsCommand(), newStorageGrowthCommand(), newNeighboursCommand(), newNeighbourCommand(), newMergeCommand(), newPeerCommand())
+	root.AddCommand(listScaleCommands()...)
 	return root
 }

@@ -31,6 +31,7 @@ type runner struct {
 	timeout         time.Duration
 	seed            uint64
 	startAt         int64
+	echoPort        int
 	jsonPath        string
 	printsTimeline  bool
 }
@@ -54,6 +55,7 @@ func newScenarioCommand(name, summary string, s scenario.Scenario, addScenarioFl
 	flags.DurationVar(&r.timeout, "timeout", 2*time.Minute, "timeout of one operation")
 	flags.Uint64Var(&r.seed, "seed", 0, "seed of all content (default: random)")
 	flags.Int64Var(&r.startAt, "start-at", 0, "Unix time at which load starts, for runs from several machines")
+	flags.IntVar(&r.echoPort, "echo-port", 0, "also time eight bare round trips to the echo command on this port of the nodes' machines")
 	flags.StringVar(&r.jsonPath, "json", "", "write the full results to this file")
 	flags.BoolVar(&r.printsTimeline, "timeline", false, "print a row for each second")
 	command.MarkFlagsMutuallyExclusive("cluster", "urls", "targets")
@@ -111,6 +113,9 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 	}
 	if r.startAt != 0 {
 		run.StartAt = time.Unix(r.startAt, 0)
+	}
+	if r.echoPort != 0 {
+		run.AddRoundTripControl(r.echoPort)
 	}
 	err = run.Execute(ctx, r.scenario)
 	for _, result := range run.ListReports() {

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"gitfleet/bench/scenario"
+)
+
+// listScaleCommands returns the commands that docs/scale.md uses on many machines.
+func listScaleCommands() []*cobra.Command {
+	controlPlane := scenario.ControlPlane{RepositoryCount: 50}
+	var recovery scenario.Recovery
+	return []*cobra.Command{
+		newScenarioCommand("control-plane", "Listings, revocations and the cluster's status", &controlPlane, func(flags *pflag.FlagSet) {
+			addCountFlag(flags, &controlPlane.RepeatCount, "requests", 10, "requests of each kind")
+		}),
+		newScenarioCommand("recovery", "The time from --start-at until every node and shard serves", &recovery, func(flags *pflag.FlagSet) {
+			flags.DurationVar(&recovery.Timeout, "duration", 2*time.Minute, "how long to wait")
+		}),
+		newEchoCommand(),
+	}
+}
+
+func newEchoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "echo HOST:PORT", Short: "Answer the control of a scenario's --echo-port, on a server's machine", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			listener, err := net.Listen("tcp", arguments[0])
+			if err != nil {
+				return err
+			}
+			context.AfterFunc(command.Context(), func() { listener.Close() })
+			if err := scenario.ServeEchoes(listener); command.Context().Err() == nil {
+				return err
+			}
+			return nil
+		},
+	}
+}
