@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	pingInterval = 500 * time.Millisecond
+	pingInterval = 2 * wait.IdlePeriod
 	// While a ping is unanswered, the worker's threads are sampled every sampleInterval. A worker
 	// that uses or waits for a core is slow, not hung, until it has been silent for maxBusyTime.
 	sampleInterval = 250 * time.Millisecond
@@ -39,7 +39,7 @@ func (s *supervisor) watchProgress(p *process) {
 			break
 		}
 		select {
-		case <-time.After(pingInterval):
+		case <-time.After(wait.GetAlignedDelay(pingInterval)):
 		case <-p.conn.Done():
 			return
 		}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,7 +15,7 @@ import (
 const (
 	probeFileName     = "probe"
 	probeBytes        = 4096
-	diskProbeInterval = 500 * time.Millisecond
+	diskProbeInterval = 2 * tickInterval
 )
 
 // StartDiskProbe measures the stall of the file system that holds directory. It writes, syncs and

@@ -24,17 +24,17 @@ import (
 )
 
 const (
-	tickInterval = 250 * time.Millisecond
+	tickInterval = wait.IdlePeriod
 	// A stall is a fault from minFaultStall if it is also peerStallFactor times the median of the peers.
-	minFaultStall     = 2500 * time.Millisecond
+	minFaultStall     = 8 * tickInterval
 	peerStallFactor   = 4
 	comparisonTimeout = 500 * time.Millisecond
 	// comparisonTicks separate the comparisons during a stall that the peers share.
-	comparisonTicks = 4
+	comparisonTicks = 3
 	// windowTicks is how long a stall is remembered for peers. A fault ends with its stall, so that
 	// the node's groups regain their third voter at once. If the next fault begins within windowTicks,
 	// it ends only after windowTicks without such a stall.
-	windowTicks = 20
+	windowTicks = 17
 )
 
 var (
@@ -87,7 +87,7 @@ func NewMonitor(config Config) *Monitor {
 
 // Run returns when ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
-	for wait.Sleep(ctx, tickInterval) {
+	for wait.Sleep(ctx, wait.GetAlignedDelay(tickInterval)) {
 		m.runTick(ctx)
 	}
 }

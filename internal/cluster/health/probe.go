@@ -14,7 +14,7 @@ type Probe struct{ stallTicks atomic.Int64 }
 func startProbe(ctx context.Context, interval time.Duration, operation func()) *Probe {
 	probe := &Probe{}
 	go func() {
-		for wait.Sleep(ctx, interval) {
+		for wait.Sleep(ctx, wait.GetAlignedDelay(interval)) {
 			probe.runOperation(ctx, operation)
 		}
 	}()

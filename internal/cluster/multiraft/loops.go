@@ -47,7 +47,7 @@ func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
 func (h *Host) runTickLoop() {
 	var lastHeartbeatTime time.Time
 	skippedCount := 0
-	for wait.Sleep(h.ctx, getTickDelay(time.Now())+time.Duration(skippedCount)*core.TickInterval) {
+	for wait.Sleep(h.ctx, wait.GetAlignedDelay(core.TickInterval)+time.Duration(skippedCount)*core.TickInterval) {
 		tickTime := time.Now().Round(core.TickInterval)
 		heartbeatTime := tickTime.Truncate(core.HeartbeatTicks * core.TickInterval)
 		h.executor.submitAndWait(func() {
@@ -64,11 +64,6 @@ func (h *Host) runTickLoop() {
 			}
 		})
 	}
-}
-
-// getTickDelay returns between a half and one and a half intervals, whatever the wall clock does.
-func getTickDelay(now time.Time) time.Duration {
-	return now.Round(core.TickInterval).Add(core.TickInterval).Sub(now)
 }
 
 // runSyncLoop commits the log in groups. It outlasts a full or failing disk by retrying;

@@ -71,10 +71,18 @@ func (c *Conn) addStreams(delta int) {
 	c.armWatchdogLocked()
 }
 
-// expectTrafficLocked makes the silence that follows a one-way message a failure.
+// expectTrafficLocked makes the silence that follows two one-way messages a failure. A peer that
+// sends something between any two, as in an exchange of heartbeats, needs no timer.
 func (c *Conn) expectTrafficLocked() {
-	if c.watchdog != nil && !c.watchdog.expectsTraffic {
-		c.watchdog.expectsTraffic = true
+	w := c.watchdog
+	switch {
+	case w == nil:
+	case w.armed:
+		w.expectsTraffic = true
+	case c.received.Swap(false):
+		w.silentTicks = 0
+	default:
+		w.expectsTraffic, w.wasSilent = true, true
 		c.armWatchdogLocked()
 	}
 }

@@ -11,6 +11,17 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return Signal(nil).WaitWithTimeout(ctx, duration)
 }
 
+// IdlePeriod is the interval of the heartbeats between nodes. Waking an idle process costs more than
+// most periodic work, so such work uses a multiple of it with GetAlignedDelay and shares that wake-up.
+const IdlePeriod = 300 * time.Millisecond
+
+// GetAlignedDelay returns the time until the wall clock shows a multiple of interval. That is
+// between a half and one and a half intervals, whatever the wall clock does.
+func GetAlignedDelay(interval time.Duration) time.Duration {
+	now := time.Now()
+	return now.Round(interval).Add(interval).Sub(now)
+}
+
 // Signal wakes one goroutine. Notifications that it has not received yet are merged into one.
 type Signal chan struct{}
 
