@@ -99,8 +99,10 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 }
 
 // isUnknown reports whether nothing but the lack of a response suggests that node has failed.
+// Without a placement leader, the liveness in the map may be of any age.
 func (o *observation) isUnknown(node *plan.Node) bool {
-	return node.Liveness == plan.Live && !o.responded[node.ID] && !o.hasFailed[node.ID]
+	isDownInMap := node.Liveness != plan.Live && (node.Removed || findLeader(o.replicas[model.SystemShard]) != nil)
+	return !isDownInMap && !o.responded[node.ID] && !o.hasFailed[node.ID]
 }
 
 // isShardUnknown reports whether shard, for which no leader was found, may have one among the nodes
