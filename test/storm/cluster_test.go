@@ -73,7 +73,7 @@ func newCluster(t *testing.T) *cluster {
 	for _, p := range c.processes {
 		p.Command = []string{
 			testcluster.GetExecutable(t), "node", "--name=" + p.ID, "--data-dir=" + filepath.Join(directory, p.ID), "--secret-file=" + secretPath,
-			"--listen=" + strings.TrimPrefix(p.Node.URL, "http://"), "--peer-listen=" + p.PeerAddress, "--seeds=" + strings.Join(c.seedAddresses, ","),
+			"--listen=" + strings.TrimPrefix(p.URL, "http://"), "--peer-listen=" + p.PeerAddress, "--seeds=" + strings.Join(c.seedAddresses, ","),
 			"--cpus=1", "--cgroup=off", "--grace-period=1h", "--checkpoint-bytes=16MiB",
 		}
 	}
