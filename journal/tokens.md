@@ -35,5 +35,4 @@ The other options were rejected by reasoning and not built:
 
 ## Left open
 
-Revocation does not cascade, because a token would have to carry the ids of all its issuers. The admin token changes
-only with the cluster secret.
+The admin token changes only with the cluster secret. [sandbox-access.md](sandbox-access.md) continues with derived tokens and grants.

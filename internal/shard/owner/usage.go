@@ -3,15 +3,22 @@ package owner
 import (
 	"cmp"
 	"context"
+	"time"
 
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/worker/actorapi"
 )
 
-const usagePageSize = 256
+const (
+	usagePageSize = 256
+	// usageRecordCost estimates the CPU time of decoding a record, reading its extents and one stat call.
+	usageRecordCost = 10 * time.Microsecond
+)
 
 func (l leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*shardapi.Usage, error) {
 	if err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error { return checkToken(c, call.Token) }); err != nil {
@@ -23,6 +30,11 @@ func (l leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*sharda
 		page, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return scan.ReadPage(c, usagePageSize) })
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
+		}
+		if len(page) == usagePageSize {
+			if err := limiter.Get().WaitForCPU(ctx, scheduler.NewKey(call.Namespace+"/"), usagePageSize*usageRecordCost); err != nil {
+				return nil, err
+			}
 		}
 		for _, repository := range page {
 			diskBytes, err := l.replica.MeasureDiskBytes(repository)

@@ -1,0 +1,60 @@
+package product
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/test/testcluster"
+)
+
+var batchTaskCount = flag.Int("batch-tasks", 6, "number of tasks in TestBatchExample")
+
+// This test follows docs/batches.md.
+func TestBatchExample(t *testing.T) {
+	f := startFixture(t)
+	const versionCount = 4
+	lib, app := testcluster.NewWorkTree(t), testcluster.NewWorkTree(t)
+	var commits []string
+	for version := range versionCount {
+		app.RunGit("update-index", "--add", "--cacheinfo", "160000,"+lib.CommitFile("lib.txt", fmt.Append(nil, version))+",vendor/lib")
+		commits = append(commits, app.CommitFile(".gitmodules", []byte("[submodule \"lib\"]\n\tpath = vendor/lib\n\turl = ../lib\n")))
+	}
+	operator := f.newCommandLine()
+	operator.runCommand("repo", "import", lib.Directory, "baselines/lib")
+	diagnostics, err := operator.tryProgram("", "sh", "-c", `"$0" repo import "$1" baselines/app 2>&1`, testcluster.GetExecutable(t), app.Directory)
+	require.NoError(t, err)
+	require.Contains(t, diagnostics, `Not imported: the submodule "lib" at "../lib"`)
+	token := operator.runCommand("token", "create", "--namespace=eval", "--access=write", "--read-repo=baselines/app,baselines/lib")
+
+	// Within one namespace, the relative URL needs no configuration.
+	fork := runJSON[api.Repository](operator, "repo", "fork", "baselines/app", "baselines/fork", "--read-repo=baselines/lib")
+	require.FileExists(t, filepath.Join(testcluster.CloneWorkTree(t, fork.GetAuthenticatedRemote(), "--recurse-submodules").Directory, "vendor/lib/lib.txt"))
+
+	tasks := map[string]string{}
+	for index := range *batchTaskCount {
+		tasks[fmt.Sprint("task-", index)] = commits[index%versionCount]
+	}
+	manifest, err := json.Marshal(map[string]any{
+		"baseline": "baselines/app", "tasks": tasks, "submodules": []any{map[string]string{"name": "lib", "path": "vendor/lib", "baseline": "baselines/lib"}},
+	})
+	require.NoError(t, err)
+	harness, outputDirectory := commandLine{t, []string{"GITFLEET_URL=" + f.Nodes[1].URL, "GITFLEET_TOKEN=" + strings.TrimSpace(token)}}, t.TempDir()
+	output, err := harness.tryProgram(string(manifest), "python3", "../../examples/batch/batch.py", "/dev/stdin", "eval", outputDirectory)
+	require.NoError(t, err)
+	t.Log("\n" + output)
+	for index := range *batchTaskCount {
+		patch, err := os.ReadFile(filepath.Join(outputDirectory, fmt.Sprintf("task-%d.patch", index)))
+		require.NoError(t, err)
+		require.Contains(t, string(patch), fmt.Sprintf("+task-%d saw %d commits\n", index, 2*(index%versionCount+1)))
+	}
+	app.RunGit("apply", filepath.Join(outputDirectory, "task-0.patch"))
+	require.Empty(t, runJSON[[]api.Repository](harness, "repo", "list"))
+}
