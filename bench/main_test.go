@@ -152,3 +152,10 @@ func TestOverload_reportsPeaksAndOpenLoop(t *testing.T) {
 	require.Len(t, reports, 3)
 	require.Contains(t, reports[2].Scenario, "overload at 0.5 times the peak")
 }
+
+func TestLanding_landsEveryCommitAtItsFirstAttempt(t *testing.T) {
+	t.Parallel()
+	output, reports := runScenario(t, "landing --warmup=0s --duration=2s", testcluster.GetExecutable(t))
+	require.Empty(t, reports[0].Errors)
+	require.Positive(t, reports[0].Total.Outcomes[report.Completed], output)
+}

@@ -29,8 +29,7 @@ func newNeighboursCommand() *cobra.Command {
 	for _, tenant := range neighbour.Tenants {
 		command.Long += fmt.Sprintf("\n  %-20s %5d  %s", tenant.Name, tenant.ClientCount, tenant.Description)
 	}
-	_ = command.Flag("targets").Value.(pflag.SliceValue).Replace([]string{"gitfleet"}) // Any string is valid.
-	command.Flag("targets").DefValue = "[gitfleet]"
+	excludePeerTarget(command)
 	return command
 }
 

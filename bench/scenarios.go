@@ -125,6 +125,13 @@ func newHotBranchCommand() *cobra.Command {
 	})
 }
 
+func newLandingCommand() *cobra.Command {
+	var s scenario.Landing
+	command := newScenarioCommand("landing", "Writers that land commits of different files on one branch", &s, func(flags *pflag.FlagSet) { addLoadFlags(flags, &s.Load, 64) })
+	excludePeerTarget(command)
+	return command
+}
+
 func newBurstCommand() *cobra.Command {
 	var s scenario.Burst
 	return newScenarioCommand("burst", "Fork and clone one baseline many times while it receives pushes", &s, func(flags *pflag.FlagSet) {
@@ -200,4 +207,10 @@ func newPinnedVersionsCommand() *cobra.Command {
 		addCountFlag(flags, &s.ForkCount, "forks", 12_000, "pushes to the parent, each followed by a fork")
 		flags.DurationVar(&s.CheckpointWait, "checkpoint-wait", 24*time.Second, "idle time in which the nodes finish a checkpoint")
 	})
+}
+
+// excludePeerTarget changes the default of --targets for a scenario that only gitfleet can run.
+func excludePeerTarget(command *cobra.Command) {
+	_ = command.Flag("targets").Value.(pflag.SliceValue).Replace([]string{"gitfleet"}) // Any string is valid.
+	command.Flag("targets").DefValue = "[gitfleet]"
 }

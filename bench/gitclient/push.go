@@ -128,6 +128,7 @@ func parseReport(report []byte, updates []Update) (reasons map[string]string, er
 		refStatus, text, _ := strings.Cut(string(pktline.TrimNewline(line)), " ")
 		name, reason, _ := strings.Cut(text, " ")
 		isValid = isValid && name == update.Ref && (refStatus == "ng" || refStatus == "ok" && hasPrefix(unpack, "unpack ok"))
+		rest = skipOptionLines(rest)
 		if refStatus == "ng" {
 			if reasons == nil {
 				reasons = map[string]string{}
@@ -139,4 +140,15 @@ func parseReport(report []byte, updates []Update) (reasons map[string]string, er
 		return nil, newProtocolError("invalid push report %.200q", report)
 	}
 	return reasons, nil
+}
+
+// skipOptionLines removes the lines that report-status-v2 adds to a status line.
+func skipOptionLines(report []byte) []byte {
+	for {
+		_, line, rest, err := pktline.Cut(report)
+		if err != nil || !hasPrefix(line, "option ") {
+			return report
+		}
+		report = rest
+	}
 }

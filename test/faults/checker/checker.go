@@ -21,6 +21,7 @@ const (
 	Idempotency     = "idempotency"
 	Revocation      = "revocation"
 	EventFeed       = "event feed"
+	Landing         = "landing"
 )
 
 // Violation is evidence of a broken promise.
@@ -80,6 +81,7 @@ func checkBranch(operations []*history.Operation) []Violation {
 	c.checkRevocation()
 	c.checkFeeds()
 	c.checkRegisters()
+	c.checkLandings()
 	c.checkLinearizability()
 	return c.violations
 }

@@ -39,6 +39,12 @@ const (
 	// ReadRegister and SwapRegister access Register.
 	ReadRegister Kind = "read_register"
 	SwapRegister Kind = "swap_register"
+	// Land adds the commit with Message to a shared branch, whose commits ListLanded returns as Messages.
+	Land       Kind = "land"
+	ListLanded Kind = "list_landed"
+	// Follow merges that branch into a fork, whose commits ListFollowed returns after the last Follow.
+	Follow       Kind = "follow"
+	ListFollowed Kind = "list_followed"
 	// Rollback is no request. A forced recovery that began after End returned Names to their state
 	// at Start, when no write was running.
 	Rollback Kind = "rollback"
@@ -116,6 +122,8 @@ type Operation struct {
 	IsAtomic bool           `json:",omitempty"`
 	Events   [][]Update     `json:",omitempty"`
 	Names    []string       `json:",omitempty"`
+	Message  string         `json:",omitempty"`
+	Messages []string       `json:",omitempty"`
 	TokenID  string         `json:",omitempty"`
 	Error    string         `json:",omitempty"`
 	// Defect describes a response that is wrong in any state, such as an incomplete pack.

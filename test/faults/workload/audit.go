@@ -37,17 +37,19 @@ func (w *Workload) Audit(ctx context.Context) error {
 			return nil
 		})
 	}
-	return errors.Join(group.Wait(), w.newSession(ctx).auditNames(), w.newSession(ctx).auditNamespaceFeed())
+	return errors.Join(group.Wait(), w.newSession(ctx).auditNames(), w.newSession(ctx).auditNamespaceFeed(), w.newSession(ctx).auditLandings())
 }
 
 // DeleteAll deletes every repository of the workload. The history does not record this.
 func (w *Workload) DeleteAll(ctx context.Context) error {
 	admin, err := w.newSession(ctx).newClient(w.config.AdminToken)
-	if err == nil {
-		defer admin.CloseIdleConnections()
-		_, err = admin.DeleteNamespace(ctx, w.namespace, nil)
+	if err != nil {
+		return err
 	}
-	return err
+	defer admin.CloseIdleConnections()
+	_, err = admin.DeleteNamespace(ctx, w.namespace, nil)
+	_, landingErr := admin.DeleteNamespace(ctx, w.getLandingNamespace(), nil)
+	return errors.Join(err, landingErr)
 }
 
 // auditRepository requires target to be gone, or to accept a push, report it in the feed and

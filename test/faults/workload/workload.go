@@ -54,6 +54,7 @@ type Workload struct {
 	// retained repositories are audited, and receive no random action. One of them holds the registers.
 	retained  list[*repository]
 	registers *repository
+	landing   landingTargets
 	// chainTip is the newest fork of the chain. Only extendChain uses it.
 	chainTip *repository
 	// replays repeat a completed request.
@@ -117,6 +118,9 @@ func New(ctx context.Context, config Config) (*Workload, error) {
 		}
 		w.permanent = append(w.permanent, created)
 	}
+	if err := s.runGitAction((*session).createLandingTargets); err != nil {
+		return nil, err
+	}
 	var err error
 	w.registers, err = s.createRetainedRepository("registers")
 	return w, err
@@ -149,6 +153,8 @@ func (w *Workload) Run(ctx context.Context) {
 	}
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).pushWithGit) })
 	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).loseReport) })
+	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).landWithGit) })
+	loops.Go(func() { w.newSession(ctx).repeatGitAction((*session).landOverREST) })
 	random := rand.New(rand.NewPCG(w.config.Seed, 0))
 	for ticks := time.Tick(time.Second / time.Duration(w.config.ActionsPerSecond)); ctx.Err() == nil; <-ticks {
 		index := weighted[random.IntN(len(weighted))]

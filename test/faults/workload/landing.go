@@ -1,0 +1,124 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"gitfleet/api"
+	"gitfleet/bench/gitclient"
+	"gitfleet/test/faults/history"
+)
+
+// rootCommit is a fast-import command. Every Git client derives the same commit from it.
+const rootCommit = "commit refs/heads/main\ncommitter Client <client@example.com> 1700000000 +0000\ndata 0\n\n"
+
+// landingTargets are outside the workload's namespace, because the checker's model of refs needs commit
+// ids that clients choose. Each landing on shared adds one commit with a unique message. follower is a
+// fork of shared that merges from it.
+type landingTargets struct{ shared, follower *repository }
+
+func (w *Workload) getLandingNamespace() string { return w.namespace + "-landing" }
+
+func (s *session) createLandingTargets(local gitRepository) error {
+	admin, err := s.newClient(s.config.AdminToken)
+	if err != nil {
+		return err
+	}
+	defer admin.CloseIdleConnections()
+	shared := &repository{name: s.getLandingNamespace() + "/shared", token: s.config.AdminToken}
+	s.landing = landingTargets{shared, &repository{name: s.getLandingNamespace() + "/follower", token: s.config.AdminToken}}
+	_, createErr := admin.CreateRepository(s.ctx, api.CreateRequest{Name: shared.name})
+	_, importErr := local.runGit([]byte(rootCommit), "fast-import", "--quiet")
+	_, pushErr := local.runGit(nil, "push", shared.getGitURL(s.pickEndpoint().URL), "main")
+	_, forkErr := admin.ForkRepository(s.ctx, shared.name, api.ForkRequest{Name: s.landing.follower.name})
+	return errors.Join(createErr, importErr, pushErr, forkErr)
+}
+
+// landWithGit lands a child of the root commit up to three times, whatever the answers are.
+func (s *session) landWithGit(local gitRepository) error {
+	message := fmt.Sprint("git-", s.serial.Add(1))
+	stream := fmt.Sprintf("%s%sdata %d\n%s\nM 100644 inline %[4]s\ndata 0\n", rootCommit, strings.TrimSuffix(rootCommit, "data 0\n\n"), len(message), message)
+	if _, err := local.runGit([]byte(stream), "fast-import", "--quiet"); err != nil {
+		return err
+	}
+	for range 1 + s.random.IntN(3) {
+		landing := history.Operation{Kind: history.Land, Start: s.getTime(), URL: s.pickEndpoint().URL, Message: message}
+		var err error
+		landing.Outcome, err = local.pushRef(s.landing.shared.getGitURL(landing.URL), "refs/land/main", "", "main")
+		if err != nil && strings.Contains(err.Error(), "rejected]") {
+			landing.Defect = "a landing without a conflict was rejected"
+		}
+		s.recordOperation(landing, err)
+	}
+	return nil
+}
+
+// sendLandingRequest sends one POST and records it as operation.
+func (s *session) sendLandingRequest(operation history.Operation, path string, body any) {
+	endpoint := s.pickEndpoint()
+	operation.Start, operation.URL = s.getTime(), endpoint.URL
+	_, err := gitclient.API{Endpoint: endpoint, Token: s.config.AdminToken}.Call(http.MethodPost, "/v1/repos/"+path, body)
+	if status := gitclient.GetStatus(err); status/100 == 4 && !gitclient.IsRefusal(err) && status != http.StatusRequestTimeout {
+		operation.Outcome, operation.Defect = history.Failed, "a valid merge or commit was rejected"
+	}
+	s.recordOperation(operation, err)
+}
+
+// landOverREST commits to the shared branch, directly or by merging a fork that it then deletes, and updates the follower.
+func (s *session) landOverREST(gitRepository) error {
+	landing := history.Operation{Kind: history.Land, Message: fmt.Sprint("rest-", s.serial.Add(1))}
+	content := make([]byte, []int{smallFileBytes, smallFileBytes, smallFileBytes, rowFileBytes}[s.random.IntN(4)])
+	if s.random.IntN(40) == 0 {
+		content = make([]byte, largeFileBytes)
+	}
+	for index := range content {
+		content[index] = byte(s.random.Uint32())
+	}
+	shared := s.landing.shared.name
+	commit := api.CommitRequest{
+		Land: true, Message: landing.Message, Author: api.Signature{Name: authorName, Email: authorEmail},
+		Changes: []api.FileChange{{Path: landing.Message, ContentBase64: content}},
+	}
+	if strategy := []string{"", api.StrategyMerge, api.StrategySquash, api.StrategyRebase}[s.random.IntN(4)]; strategy == "" {
+		s.sendLandingRequest(landing, shared+"/commits", commit)
+	} else {
+		s.mergeNewFork(landing, commit, strategy)
+	}
+	update := api.MergeRequest{SourceRepo: shared, SourceRef: "main", Strategy: api.StrategyFastForward}
+	s.sendLandingRequest(history.Operation{Kind: history.Follow}, s.landing.follower.name+"/merges", update)
+	return nil
+}
+
+// mergeNewFork records nothing if it cannot prepare the fork.
+func (s *session) mergeNewFork(landing history.Operation, commit api.CommitRequest, strategy string) {
+	caller, fork := gitclient.API{Endpoint: s.pickEndpoint(), Token: s.config.AdminToken}, s.getLandingNamespace()+"/"+landing.Message
+	defer func() { _ = caller.DeleteRepository(fork) }() // A remaining fork is harmless.
+	if _, err := caller.ForkRepository(s.landing.follower.name, fork); err != nil {
+		return
+	}
+	if _, err := caller.Call(http.MethodPost, "/v1/repos/"+fork+"/commits", commit); err != nil {
+		return
+	}
+	input := api.MergeRequest{SourceRepo: fork, SourceRef: "main", Strategy: strategy, Message: landing.Message}
+	s.sendLandingRequest(landing, s.landing.shared.name+"/merges", input)
+}
+
+// auditLandings records the messages of the commits with one parent in both targets, which must pass fsck.
+func (s *session) auditLandings() error {
+	var errs []error
+	for kind, target := range map[history.Kind]*repository{history.ListLanded: s.landing.shared, history.ListFollowed: s.landing.follower} {
+		errs = append(errs, s.runGitAction(func(s *session, local gitRepository) error {
+			listing := history.Operation{Kind: kind, Start: s.getTime()}
+			if _, err := local.runGit(nil, "fetch", "--quiet", target.getGitURL(s.pickEndpoint().URL), "main:main"); err != nil {
+				return fmt.Errorf("fetch %s: %w", target.name, err)
+			}
+			messages, err := local.runGit(nil, "log", "--min-parents=1", "--max-parents=1", "--format=%s", "main")
+			listing.Messages = strings.Fields(messages)
+			s.recordOperation(listing, err)
+			return err
+		}))
+	}
+	return errors.Join(errs...)
+}
