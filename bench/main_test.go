@@ -36,7 +36,10 @@ func runBench(t *testing.T, arguments ...string) (string, error) {
 // runScenario runs the space-separated arguments with small repositories on newly started targets.
 func runScenario(t *testing.T, arguments, targets string, flags ...string) (output string, reports []*report.Report) {
 	path := filepath.Join(t.TempDir(), "reports.json")
-	flags = append(flags, "--files=48", "--commits=3", "--seed=1", "--json", path,
+	if !strings.HasPrefix(arguments, "landing") {
+		flags = append(flags, "--files=48", "--commits=3")
+	}
+	flags = append(flags, "--seed=1", "--json", path,
 		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--targets", targets)
 	output, err := runBench(t, append(strings.Fields(arguments), flags...)...)
 	require.NoError(t, err, output)

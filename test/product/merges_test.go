@@ -25,6 +25,7 @@ func TestMerges(t *testing.T) {
 		"sha256":      testMergeWithSHA256,
 		"commits":     testCommitLandsOnCurrentTip,
 		"refs":        testRefChanges,
+		"cli":         testCommandLineMergesAndReads,
 		"forks":       testForkListing,
 		"permissions": testMergeNeedsReadableSource,
 	})
@@ -338,4 +339,24 @@ func testMergeNeedsReadableSource(f *fixture, namespace string) {
 	granted := f.mintToken(api.TokenRequest{Repo: fork, Access: api.AccessPush, ReadRepos: []string{parent}})
 	f.requireStatus(201, granted.Token, "POST", "/v1/repos/"+fork+"/merges", input)
 	require.Equal(f.t, tip, f.readCommit(fork, "main").ID)
+}
+
+func testCommandLineMergesAndReads(f *fixture, namespace string) {
+	t, cli, parent, fork := f.t, f.newCommandLine(), namespace+"/parent", namespace+"/fork"
+	base := f.createWithLines(parent)
+	cli.runCommand("repo", "fork", parent, fork)
+	tip := f.appendFile(fork, "src/new", []byte("first\n\tSecond\n"))
+	require.Contains(t, cli.runCommand("repo", "forks", parent), fork)
+	require.Contains(t, cli.runCommand("repo", "diff", fork), "+first\n+\tSecond\n")
+	require.Equal(t, "2\t0\tadded\tsrc/new\n", cli.runCommand("repo", "diff", fork, "--stat"))
+	require.Equal(t, "merged as "+tip+"\n", cli.runCommand("repo", "merge", parent, "main", "--from", fork, "--strategy=rebase"))
+	require.Equal(t, "lines\nsrc/new\n", cli.runCommand("repo", "files", parent))
+	require.Equal(t, "src/new:2:\tSecond\n", cli.runCommand("repo", "search", parent, "second", "src", "--ignore-case"))
+	cli.runCommand("ref", "set", parent, "tags/v1", base)
+	cli.requireFailure("is not at expected_id", "ref", "delete", parent, "tags/v1", "--expected-id", tip)
+	cli.runCommand("ref", "delete", parent, "tags/v1", "--expected-id", base)
+	require.Equal(t, tip+" refs/heads/main\n", cli.runCommand("ref", "list", parent))
+	f.appendFile(parent, "lines", []byte("ours\n"))
+	f.appendFile(fork, "lines", []byte("theirs\n"))
+	cli.requireFailure("merge conflict in lines", "repo", "merge", parent, "main", "--from", fork)
 }

@@ -37,12 +37,16 @@ func TestUpgrade_sandboxLimitsWaitForVersion3AndThenCoverOldData(t *testing.T) {
 		{method: http.MethodPost, path: path + "/forks", body: api.ForkRequest{Name: "team/new", ReadRepos: []string{"team/old"}}},
 		{method: http.MethodPatch, path: path, body: api.UpdateRequest{MaxBytes: new(int64(1))}},
 		{method: http.MethodGet, path: "/v1/repos?label=a=b"},
+		{method: http.MethodGet, path: path + "/tree?recursive=true"},
+		{method: http.MethodPost, path: path + "/merges", body: api.MergeRequest{SourceRef: "main", Strategy: api.StrategyMerge}},
 		{method: http.MethodGet, path: "/v1/namespaces/team/events"},
 	} {
 		response := d.node.Send(refused.method, refused.path, refused.body)
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 		require.Contains(t, string(response.Body), "requires cluster version 3")
 	}
+	_, err := testcluster.CloneWorkTree(t, d.node.GetRemote(base.Name)).TryGit("push", "origin", "HEAD:refs/land/main")
+	require.ErrorContains(t, err, "cluster version 3")
 	for _, node := range cluster.Nodes[1:] {
 		upgradeNode(node)
 	}

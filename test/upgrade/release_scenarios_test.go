@@ -16,6 +16,7 @@ var releaseScenarios = map[string][]func(d *dataSet, namespace string){
 // version3Scenarios run on the upgraded data, before a crash of all nodes and the loss of a disk.
 var version3Scenarios = []func(d *dataSet, namespace string){
 	writeLabels,
+	writeForkUpdate,
 	writeAppendedPages,
 }
 

@@ -16,7 +16,8 @@ const (
 
 // Signature summarizes a file for rename detection, in at most a megabyte.
 type Signature struct {
-	fileBytes int
+	// tailBytes is the size of a last chunk that ends without a line feed.
+	fileBytes, tailBytes int
 	// chunks holds, in ascending order, a hash << 32 | the total size of the chunks with that hash.
 	chunks []uint64
 }
@@ -26,7 +27,7 @@ func ComputeSignature(content []byte) Signature {
 	sizes := map[uint32]uint32{}
 	isText := !IsBinary(content)
 	var state uint64
-	var size uint32
+	var size, tailBytes uint32
 	for offset, character := range content {
 		isLast := offset == len(content)-1
 		if isText && character == '\r' && !isLast && content[offset+1] == '\n' {
@@ -36,10 +37,13 @@ func ComputeSignature(content []byte) Signature {
 		size++
 		if size == maxChunkBytes || character == '\n' || isLast {
 			sizes[(uint32(state>>32)+0x61*uint32(state))%chunkHashModulus] += size
+			if isLast && character != '\n' {
+				tailBytes = size
+			}
 			state, size = 0, 0
 		}
 	}
-	signature := Signature{fileBytes: len(content), chunks: make([]uint64, 0, len(sizes))}
+	signature := Signature{fileBytes: len(content), tailBytes: int(tailBytes), chunks: make([]uint64, 0, len(sizes))}
 	for hash, size := range sizes {
 		signature.chunks = append(signature.chunks, uint64(hash)<<32|uint64(size))
 	}
@@ -52,7 +56,15 @@ func (s Signature) GetSize() int { return 8 * len(s.chunks) }
 
 // MeasureSimilarity returns the content that two files share, as a percentage of the larger one.
 func (s Signature) MeasureSimilarity(other Signature) int {
-	sharedBytes := 0
+	return 100 * s.countSharedBytes(other) / max(s.fileBytes, other.fileBytes, 1)
+}
+
+// MeasureMinSimilarity is a lower bound of MeasureSimilarity for the versions of Git that ignore an unterminated last chunk.
+func (s Signature) MeasureMinSimilarity(other Signature) int {
+	return 100 * (s.countSharedBytes(other) - s.tailBytes - other.tailBytes) / max(s.fileBytes, other.fileBytes, 1)
+}
+
+func (s Signature) countSharedBytes(other Signature) (sharedBytes int) {
 	for first, second := s.chunks, other.chunks; len(first) > 0 && len(second) > 0; {
 		switch {
 		case first[0]>>32 < second[0]>>32:
@@ -64,5 +76,5 @@ func (s Signature) MeasureSimilarity(other Signature) int {
 			first, second = first[1:], second[1:]
 		}
 	}
-	return 100 * sharedBytes / max(s.fileBytes, other.fileBytes, 1)
+	return sharedBytes
 }

@@ -117,7 +117,7 @@ func TestMergeCommits_matchesGitOnRandomHistories(t *testing.T) {
 	}
 	logOutcomes(t, outcomes)
 	require.Greater(t, outcomes["conflict"], *historyCount/10)
-	require.Greater(t, outcomes["clean"], (*historyCount-outcomes["conflict"])*8/10)
+	require.Greater(t, outcomes["clean"], (*historyCount-outcomes["conflict"])*95/100)
 }
 
 func TestMergeCommits_matchesGitOnRealMerges(t *testing.T) {

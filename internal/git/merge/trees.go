@@ -46,8 +46,11 @@ func (w *Workspace) MergeTrees(baseID, oursID, theirsID object.ID) (object.ID, e
 	roots := [3]object.ID{baseID, oursID, theirsID}
 	m := treeMerge{Workspace: w}
 	merged, err := m.mergeDirectory("", roots)
-	if err == nil && len(m.conflicts) == 0 {
+	if err == nil {
 		err = m.checkRenames(roots)
+	}
+	if err == nil && len(m.conflicts) == 0 && len(m.renames.targets) > 0 {
+		merged, err = m.mergeDirectory("", roots)
 	}
 	switch {
 	case err != nil:
@@ -185,14 +188,21 @@ func (m *treeMerge) appendMergedEntries(merged []byte, directory string, cursors
 
 // mergeNodes merges three directories or three files, of which some may be missing.
 func (m *treeMerge) mergeNodes(path string, nodes [3]diff.Node) (diff.Node, error) {
-	switch {
+	isTree := cmp.Or(nodes[:]...).IsTree()
+	switch renamed, isTarget := m.renames.targets[path]; {
+	case isTarget && (isTree || nodes[ours].Exists() && nodes[theirs].Exists()):
+		m.addConflict(path, "one side renamed a file to a path that the other side uses")
+		return nodes[ours], nil
+	case isTarget:
+		return m.mergeFile(path, renamed)
+	case isTree && m.renames.isAboveTarget[path]:
 	case nodes[base] == nodes[ours]:
 		return nodes[theirs], nil
 	case nodes[base] == nodes[theirs]:
 		return nodes[ours], nil
 	case nodes[ours] == nodes[theirs] && m.MergesContent:
 		return nodes[ours], m.collectDeletions(&m.renames.deletedByBoth, path, nodes[base], nodes[ours])
-	case !nodes[base].IsTree() && !nodes[ours].IsTree():
+	case !isTree:
 		return m.mergeFile(path, nodes)
 	}
 	id, err := m.mergeDirectory(path+"/", [3]object.ID{nodes[base].ID, nodes[ours].ID, nodes[theirs].ID})
@@ -220,7 +230,7 @@ func (m *treeMerge) mergeFile(path string, nodes [3]diff.Node) (merged diff.Node
 	case !nodes[base].Exists():
 		conflict = "added on both sides"
 	case !nodes[ours].Exists() || !nodes[theirs].Exists():
-		conflict = "changed on one side, and deleted or renamed on the other"
+		return diff.Node{}, m.addEditedSource(path, nodes)
 	case !nodes[base].IsRegular() || !nodes[ours].IsRegular() || !nodes[theirs].IsRegular():
 		conflict = "a symbolic link or submodule changed on both sides"
 	case nodes[base].ID == nodes[ours].ID:

@@ -39,8 +39,11 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 	for name, call := range map[string]func() status.Code{
 		"get":        func() status.Code { return getCallCode(n, shardapi.Get, &target) },
 		"get absent": func() status.Code { return getCallCode(n, shardapi.Get, &absent) },
-		"placement":  func() status.Code { return getCallCode(n, shardapi.GetPlacement, &target) },
-		"advertise":  func() status.Code { return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target}) },
+		"forks": func() status.Code {
+			return getCallCode(n, shardapi.ListForks, &shardapi.ListForksCall{Parent: target, Limit: 1})
+		},
+		"placement": func() status.Code { return getCallCode(n, shardapi.GetPlacement, &target) },
+		"advertise": func() status.Code { return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target}) },
 		"advertise for push": func() status.Code {
 			return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target, ForPush: true})
 		},
