@@ -1,7 +1,6 @@
 package revwalk
 
 import (
-	"maps"
 	"slices"
 	"unsafe"
 
@@ -22,27 +21,29 @@ const (
 )
 
 // HistorySearch is the immutable state of a walk of the objects that a root reaches. The walk alternates
-// between the root's tree and the changes of its ancestors, newest first.
+// between the root's tree and the changes of its ancestors. It visits those breadth first, which is the
+// order in which shallow clones contain them.
 type HistorySearch struct {
 	parts [partCount]struct {
 		objects Set
 		pending []pendingTree
 	}
-	queue    commitQueue
-	children childMap
+	// queue lists the commits to visit, and queued also those that were visited.
+	queue  []commitAndChild
+	queued Set
 	// rootCost has been spent on rootPart, and ancestorCost on the others.
 	rootCost, ancestorCost Cost
 }
 
+type commitAndChild struct{ commit, child odb.Location }
+
 // StartSearch returns a search that has read no tree. root is not a tag.
-func (w *Walker) StartSearch(root odb.Location) (*HistorySearch, error) {
-	s := &HistorySearch{children: childMap{}}
+func (w *Walker) StartSearch(root odb.Location) (_ *HistorySearch, err error) {
+	s := &HistorySearch{}
 	if w.store.GetType(root) == object.TypeCommit {
-		parents, err := w.AppendParents(nil, root)
-		if err != nil {
+		if err = s.queueFirstCommits(w, root); err != nil {
 			return nil, err
 		}
-		s.queueParents(w.store, root, parents)
 		if root, err = w.getTree(root); err != nil {
 			return nil, err
 		}
@@ -53,20 +54,35 @@ func (w *Walker) StartSearch(root odb.Location) (*HistorySearch, error) {
 	return s, nil
 }
 
-func (s *HistorySearch) queueParents(store *odb.Store, commit odb.Location, parents []odb.Location) {
-	s.queue.pushAll(store, parents, false)
-	s.children.addChild(commit, parents)
+// queueFirstCommits puts the nearest first parents before the other parents, whose differences are often large.
+func (s *HistorySearch) queueFirstCommits(w *Walker, root odb.Location) error {
+	const firstParentCount = 10
+	rootParents, err := w.AppendParents(nil, root)
+	for commit, parents := root, rootParents; err == nil && len(parents) > 0 && len(s.queue) < firstParentCount; {
+		s.queueParents(commit, parents[:1])
+		commit = parents[0]
+		parents, err = w.AppendParents(nil, commit)
+	}
+	s.queueParents(root, rootParents)
+	return err
+}
+
+func (s *HistorySearch) queueParents(commit odb.Location, parents []odb.Location) {
+	for _, parent := range parents {
+		if s.queued.Add(parent) {
+			s.queue = append(s.queue, commitAndChild{parent, commit})
+		}
+	}
 }
 
 // IsComplete reports whether the search has found every tree and blob that the root reaches.
 func (s *HistorySearch) IsComplete() bool {
-	return len(s.queue.heap)+len(s.parts[rootPart].pending)+len(s.parts[olderPart].pending) == 0
+	return len(s.queue)+len(s.parts[rootPart].pending)+len(s.parts[olderPart].pending) == 0
 }
 
 // EstimateSize returns the heap bytes of s.
 func (s *HistorySearch) EstimateSize() int {
-	const queuedCommitBytes = 96
-	size := int(unsafe.Sizeof(*s)) + cap(s.queue.heap)*queuedCommitBytes
+	size := int(unsafe.Sizeof(*s)) + cap(s.queue)*int(unsafe.Sizeof(commitAndChild{})) + s.queued.estimateSize()
 	for index := range s.parts {
 		size += s.parts[index].objects.estimateSize() + cap(s.parts[index].pending)*int(unsafe.Sizeof(pendingTree{}))
 	}
@@ -94,7 +110,8 @@ func (w *Walker) ContinueSearch(previous *HistorySearch, missing *Set, maxCost C
 
 func (s *HistorySearch) clone() *HistorySearch {
 	cloned := *s
-	cloned.queue.heap, cloned.children = slices.Clone(s.queue.heap), maps.Clone(s.children)
+	cloned.queue, cloned.queued = slices.Clone(s.queue), Set{}
+	cloned.queued.AddAll(&s.queued)
 	for index := range cloned.parts {
 		part := &cloned.parts[index]
 		part.objects, part.pending = Set{}, slices.Clone(part.pending)
@@ -116,7 +133,7 @@ func (s *HistorySearch) advance(w *Walker, missing *Set) error {
 	defer func() { *cost += w.spent - start }()
 	isRootPending := len(s.parts[rootPart].pending) > 0
 	switch {
-	case isRootPending && (s.rootCost <= s.ancestorCost || len(s.queue.heap) == 0):
+	case isRootPending && (s.rootCost <= s.ancestorCost || len(s.queue) == 0):
 		cost = &s.rootCost
 		return runPart(rootPart, (*treeCollector).processNextTree)
 	case len(s.parts[newerPart].pending) > 0:
@@ -124,8 +141,7 @@ func (s *HistorySearch) advance(w *Walker, missing *Set) error {
 	case len(s.parts[olderPart].pending) > 0:
 		return runPart(olderPart, (*treeCollector).processNextTree)
 	}
-	commit := s.queue.heap[0].location
-	child := s.children[commit]
+	commit, child := s.queue[0].commit, s.queue[0].child
 	parents, err := w.AppendParents(nil, commit)
 	if err == nil {
 		err = runPart(olderPart, func(c *treeCollector) error { return c.queueCommitTree(commit, []odb.Location{child}) })
@@ -136,8 +152,7 @@ func (s *HistorySearch) advance(w *Walker, missing *Set) error {
 	if err != nil {
 		return err
 	}
-	s.queue.popCommit()
-	delete(s.children, commit)
-	s.queueParents(w.store, commit, parents)
+	s.queue = s.queue[1:]
+	s.queueParents(commit, parents)
 	return nil
 }
