@@ -27,6 +27,35 @@ func (l *counterpartLog) addPair(selected, counterpart odb.Location) {
 
 func (l *counterpartLog) release() { l.pairs.Release() }
 
+// pairWantedObjects finds counterparts for the trees and blobs that are wanted by id, whose paths are
+// unknown. Objects whose stored deltas lead to the same whole object are usually versions of one path.
+func (e *exchange) pairWantedObjects() error {
+	const maxPairedObjects = 1 << 16
+	count := e.wantedObjects.Len()
+	if count < 2 || count > maxPairedObjects {
+		return nil
+	}
+	previousByChainEnd := make(map[odb.Location]odb.Location)
+	for wanted := range e.wantedObjects.All() {
+		chainEnd := wanted
+		for e.Store.GetEntry(chainEnd).Kind.IsDelta() {
+			base, err := e.Store.FindBase(chainEnd)
+			if err == nil {
+				err = e.walker.Spend(lookupCost)
+			}
+			if err != nil {
+				return err
+			}
+			chainEnd = base
+		}
+		if previous, found := previousByChainEnd[chainEnd]; found {
+			e.selection.RecordCounterpart(wanted, previous)
+		}
+		previousByChainEnd[chainEnd] = wanted
+	}
+	return nil
+}
+
 // counterpartTable links each object of an entryTable to other versions of its path. Following
 // counterparts leads to the object's origin: the client's version, or the first selected one.
 // The zero value has no links.

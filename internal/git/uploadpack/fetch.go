@@ -124,6 +124,9 @@ func (e *exchange) selectObjects() (*derivedEntries, error) {
 			return nil, err
 		}
 	}
+	if err := e.pairWantedObjects(); err != nil {
+		return nil, err
+	}
 	e.selection.Objects.AddAll(&e.wantedTags)
 	if e.request.IncludeTag {
 		err = e.includeTags()

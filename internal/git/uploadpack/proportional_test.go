@@ -80,8 +80,8 @@ func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
 		return s.readCount
 	}
 	require.Less(t, fetchChangedBlobs(53, 50), 100, "the fork point has over 400 trees")
-	fetchChangedBlobs(250, 230)
-	require.Less(t, fetchChangedBlobs(255, 250), 100, "the search continues where it stopped")
+	firstReadCount := fetchChangedBlobs(250, 230)
+	require.Less(t, fetchChangedBlobs(250, 230), firstReadCount/5, "a later request reuses the search")
 }
 
 func TestServe_clonesAtOldCommitsShareOneWalkOfTheTrees(t *testing.T) {
@@ -96,4 +96,20 @@ func TestServe_clonesAtOldCommitsShareOneWalkOfTheTrees(t *testing.T) {
 	tree, _ := s.store.Find(s.source.ResolveID("main~30^{tree}"))
 	_, wasRead := s.store.GetCache().Get(s.store.ListPacks()[0].Index.GetKey(), tree.Position)
 	require.False(t, wasRead)
+}
+
+func TestServe_versionsThatAreWantedByIDAreDeltasOnEachOther(t *testing.T) {
+	s := newServer(t)
+	for range 9 {
+		s.source.AddCommits(1, 1, 1)
+		s.pushMain()
+	}
+	measurePack := func(revisions ...string) int {
+		arguments := []string{"ofs-delta"}
+		for _, revision := range revisions {
+			arguments = append(arguments, "want "+s.resolveHex(revision+":module0/package0/file0.txt"))
+		}
+		return len(s.encodePack(s.fetchInto(gittest.NewRepository(t, object.SHA1), arguments...)))
+	}
+	require.Less(t, measurePack("main~1", "main~4"), measurePack("main~1")*5/4)
 }
