@@ -5,10 +5,12 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
@@ -46,4 +48,20 @@ func TestMembership_changesOnlyIfEveryVoterIsACopy(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAcceptExtentLoss_marksOnlyExtentsThatNoReplicaHas(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	requireCall(owner, shardapi.Push, owner.uploadPack(owner.createTarget("a/b")))
+	countLostExtents := func(emptied ...*testNode) int {
+		for _, n := range emptied {
+			assert.NoError(t, n.extents.RemoveShard(1))
+		}
+		lostCount, err := owner.AcceptExtentLoss(t.Context(), 1)
+		assert.NoError(t, err)
+		return lostCount
+	}
+	require.Zero(t, countLostExtents(owner))
+	waitUntil(t, func() bool { return countLostExtents(follower, owner) == 1 }) // A repair may still be running.
 }

@@ -85,6 +85,9 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 		"revocations":  func() status.Code { return getCallCode(n, listRevocationsMethod, &revocationsCall{Shard: 1}) },
 		"claim pins":   func() status.Code { return getCallCode(n, claimPinsMethod, &claimPinsCall{Shard: 1, Recovered: 2}) },
 		"restore pins": func() status.Code { return getCallCode(n, restorePinsMethod, &restorePinsCall{Shard: 1}) },
+		"read forks": func() status.Code {
+			return getCallCode(n, readForksMethod, &readForksCall{Forks: []model.RepoID{target.ID}})
+		},
 		"content": func() status.Code {
 			_, err := n.router.RequestContent(ctx, absent, "/log", nil)
 			return status.GetCode(err)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/model"
@@ -54,7 +55,11 @@ func TestDeriveSpec_computeKey_differsForEveryInput(t *testing.T) {
 	node, keys := newTestNode(t), map[[16]byte]bool{}
 	for range 2 {
 		r := node.createRepository()
-		first, second := r.pushCommit(mainBranch), r.pushCommit(mainBranch)
+		var builder gittest.PackBuilder
+		first := builder.AddCommit(nil)
+		second := builder.AddCommit([]byte("second"), first)
+		r.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: mainBranch, New: second}))
+		r.pushCommit(mainBranch)
 		specs := []deriveSpec{{Root: first}, {Root: second}}
 		for _, derivation := range []uploadpack.Derivation{
 			{}, {PackCount: 1}, {Tips: []byte{1}}, {Excludes: []byte{1}}, {Grafts: []byte{1}}, {FilterKind: 1}, {BlobLimit: 1}, {AllowsOffsetDeltas: true}, {AllowsThin: true},

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/worker/repodb/sqlitefile"
 )
 
 func TestDatabase_everyWriteIsDurable(t *testing.T) {
@@ -56,4 +57,13 @@ func TestDecodeJournal_endsBeforeAFrameOfAnotherSeq(t *testing.T) {
 	journal := appendFrames(encodeEmptyJournal(repo, 5), repo, trailer{seq: 5}, [][]byte{[]byte("sixth")})
 	journal = appendFrames(journal, repo, trailer{seq: 7}, [][]byte{[]byte("eighth")})
 	require.Equal(t, [][]byte{[]byte("sixth")}, decodeJournal(computeChecksumSeed(repo), journal, 5))
+}
+
+func TestCheckpoint_syncsAppendedPagesBeforeTheHeaderNamesThem(t *testing.T) {
+	h := newHistory(t, 1, 41, 20_000, 1000)
+	require.NoError(t, h.checkpoint(1, 40))
+	header := h.readFile()[:sqlitefile.HeaderSize]
+	durabletest.FailSyncs(t)
+	require.Error(t, h.checkpoint(41, 41))
+	require.Equal(t, header, h.readFile()[:sqlitefile.HeaderSize])
 }
