@@ -65,3 +65,13 @@ func TestGroup_Checkpoint_reportsTheFailureOfTheStateMachine(t *testing.T) {
 	require.NoError(t, host.Bootstrap(testShard, []model.NodeID{1}))
 	require.ErrorIs(t, host.GetGroup(testShard).Checkpoint(t.Context()), errCheckpointFailed)
 }
+
+func TestHost_ConfirmLeaderships_needsEveryGroup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1, testCheckpointBytes)
+	require.NoError(t, c.hosts[1].Bootstrap(2, []model.NodeID{1}))
+	confirmed, _ := c.waitForLeader(2)
+	c.requireCompleteState(1)
+	c.stopNode(2)
+	require.Error(t, c.hosts[1].ConfirmLeaderships(t.Context(), []*Group{confirmed, c.hosts[1].GetGroup(testShard)}))
+}

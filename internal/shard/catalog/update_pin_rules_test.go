@@ -20,6 +20,7 @@ func TestUpdatePin_holdsEveryReturnedVersionUntilItsForkIsGone(t *testing.T) {
 		}
 	}
 	require.Len(t, returned, 1+MaxUpdatePins)
+	require.Equal(t, returned, c.ListPinnedSeqs(parent, 0, 999))
 	applyNext(t, c, Command{Delete: &parent})
 	applyNext(t, c, Command{Unpin: &PinKey{Parent: parent, Fork: forks[0]}})
 	require.Equal(t, returned, c.ListPinnedSeqs(parent, 0, 999))

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,8 +9,11 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/uploadpack"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
 )
 
 func TestHost_Prepare_comparesTheOldValueOfEveryKindOfUpdate(t *testing.T) {
@@ -73,5 +77,42 @@ func TestDeriveSpec_computeKey_differsForEveryInput(t *testing.T) {
 			require.False(t, keys[key], "spec %d", index)
 			keys[key] = true
 		}
+	}
+}
+
+// Replicas delete a retired extent, and never copy one that was not added.
+func TestHost_Compact_publishesExactlyTheFilesOfItsPacks(t *testing.T) {
+	for first := range 2 {
+		r, published := newTestNode(t).createRepository(), map[model.ExtentID]bool{}
+		checkChange := func(response *actorapi.PrepareResponse) {
+			for _, extent := range response.Change.AddedExtents {
+				published[extent.ID] = true
+			}
+			for _, id := range response.Change.RetiredExtents {
+				delete(published, id)
+			}
+			own, err := new(layer.Layer).ApplyEncodedDelta(callHost(r.node, (*Host).ExportLayer, new(r.state.GetSnapshot())).Data)
+			require.NoError(t, err)
+			expected := map[model.ExtentID]bool{}
+			for _, stored := range own.Packs {
+				for _, extent := range stored.ListFiles() {
+					expected[extent.ID] = true
+				}
+			}
+			require.Equal(t, expected, published)
+		}
+		for number := range 2 * housekeeping.CompactionPackCount {
+			r.pushCommit(mainBranch)
+			size := map[int]int{1: 100, housekeeping.CompactionPackCount - 1: housekeeping.MajorPackBytes, housekeeping.CompactionPackCount + 1: 200}[number]
+			if size > 0 {
+				large := newFileCommit(fmt.Sprint(number), newRandomContent(size))
+				checkChange(r.pushLarge(large.Pack, large.Updates...))
+			}
+		}
+		request := r.newStageRequest()
+		request.IsMajor = true
+		compactions := []actorapi.Mutation{r.stageRequest(request), r.stageCompaction()}
+		checkChange(r.push(compactions[first]))
+		checkChange(r.push(compactions[1-first]))
 	}
 }
