@@ -93,9 +93,14 @@ func (a *application) StartApply(entries []core.CommittedEntry) {
 		a.mutex.Unlock()
 		for _, entry := range entries {
 			result := a.stateMachine.Apply(entry.Index, entry.Data)
-			if a.applied.Store(entry.Index); entry.Proposal != nil {
-				entry.Proposal.Complete(result, nil)
+			a.applied.Store(entry.Index)
+			if entry.Proposal == nil {
+				continue
 			}
+			if entry.Data == nil { // The core refuses the next membership change until it knows of this one.
+				a.host.executor.submit(func() { a.replica.ReportApplied(entry.Index) })
+			}
+			entry.Proposal.Complete(result, nil)
 		}
 		a.host.executor.submit(func() { a.replica.ReportApplied(entries[len(entries)-1].Index) })
 	})
