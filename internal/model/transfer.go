@@ -5,8 +5,7 @@ import "gitfleet/internal/git/object"
 const (
 	// MaxInlinePackBytes is the largest pack that is stored as one row and that an actor keeps in memory.
 	MaxInlinePackBytes = 64 << 10
-	// MaxSmallPushBytes is the largest request that a gateway does not admit as an upload. At cluster
-	// version 1 it also replaces the other limits.
+	// MaxSmallPushBytes is the largest request that a gateway does not admit as an upload.
 	MaxSmallPushBytes = 256 << 10
 	// MaxRowPackBytes is the largest pushed pack that travels in the log and is stored as chunk rows.
 	// A larger one costs less as a file. See journal/chunked-rows.md.
@@ -14,14 +13,6 @@ const (
 	// MaxRowMergeBytes is the same limit for the result of a compaction, and the largest row extent.
 	MaxRowMergeBytes = 3 << 20
 )
-
-// GetMaxLoggedPackBytes returns the largest pushed pack that travels in the log at version v.
-func (v ClusterVersion) GetMaxLoggedPackBytes() int {
-	if v < ClusterVersion2 {
-		return MaxSmallPushBytes
-	}
-	return MaxRowPackBytes
-}
 
 // UnknownSize is the Size of a spool that is still being written.
 const UnknownSize = -1

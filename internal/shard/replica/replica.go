@@ -143,10 +143,8 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 		}
 		// An entry can arrive before the placement map that announces its version. After a failure
 		// the next entry or map repeats the attempt.
-		if command.Version > model.ClusterVersion1 {
-			if err := r.config.Directory.RaiseClusterVersion(command.Version); err != nil {
-				slog.Error("cannot raise the cluster version", "error", err)
-			}
+		if err := r.config.Directory.RaiseClusterVersion(command.Version); err != nil {
+			slog.Error("cannot raise the cluster version", "error", err)
 		}
 	}
 	r.mutex.Lock()

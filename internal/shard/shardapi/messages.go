@@ -69,10 +69,9 @@ type PushRequest struct {
 	Updates     []model.RefUpdate
 	Atomic      bool
 	FromShallow bool
-	// AdmittedObjects may fail the checks of git/ingest. An owner that predates the field ignores
-	// it, and refuses what its own checks refuse.
+	// AdmittedObjects may fail the checks of git/ingest.
 	AdmittedObjects []object.ID `msg:",omitempty"`
-	// RequiresNoRefs rejects the updates if the repository has a ref. An owner that predates the field ignores it.
+	// RequiresNoRefs rejects the updates if the repository has a ref.
 	RequiresNoRefs bool `msg:",omitempty"`
 	// FollowsAdvertisement is set for the push of a Git client. The owner then answers a possible copy of an
 	// earlier push with protocol.PossibleCopyReason. An owner that predates the field ignores it.
