@@ -48,3 +48,24 @@ repairable, and leaves 15 bits of each file that are not.
 The first version waited for idle checkpoints, which start after 20 s, three times in each test. It now fills
 a 1 MiB log. Building the release with `-trimpath` made a first run 90 s longer on a busy machine,
 because no package, not even SQLite, was then shared with the build cache of the checkout.
+
+## Version 3, and the end of version 1
+
+A rolling upgrade is now needed only from 679e562. Every branch that wrote version 1 could go if no node ever runs at it.
+
+| Option for a directory at version 1 | Verdict |
+| --- | --- |
+| Refuse it, and require a stop at 679e562 first | Data of 0b2bdf3 would not open |
+| Serve nothing until placement has raised the version | Needs the old election rules for the system shard, and never ends if a member is gone |
+| Store version 2 when the directory is opened (kept) | The existing certificate check then excludes 0b2bdf3, and a leader of 679e562 already adopts a reported version |
+
+That has one hazard. A seed answers an outdated caller with the code on which it exits, so one node that is upgraded by mistake
+could stop a running 0b2bdf3 cluster. That code is now used only after the map has risen. The upgraded node stays unready and
+logs the reason, and the others keep serving.
+
+The catalog still applies a version 1 command as 0b2bdf3 did, because another replica may have that result in its checkpoint.
+`Command.SetVersion` now compares against the keys of version 2.
+
+A running release stores table `c` for about 20 ms, and only for more than 256 extents of one repository. The upgrade test cannot stop
+it there, so the catalog has a checkpoint that the code of 679e562 wrote as test data. All other formats come from real nodes, and the test reads their
+checkpoints to prove it. The clean stop and the crash share one data set, which pays for the second release.
