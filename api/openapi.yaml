@@ -87,6 +87,21 @@ paths:
           description: The repository, with its earlier id, refs and feed.
           content: { application/json: { schema: { $ref: "#/components/schemas/Repository" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/repos/{namespace}/{name}/gc:
+    parameters:
+      - { $ref: "#/components/parameters/Namespace" }
+      - { $ref: "#/components/parameters/Name" }
+    post:
+      operationId: collectGarbage
+      summary: Remove the objects that no ref reaches
+      description: It is safe to repeat, and takes time in proportion to the packs that it rewrites.
+      requestBody:
+        content: { application/json: { schema: { $ref: "#/components/schemas/GarbageCollectionRequest" } } }
+      responses:
+        "200":
+          description: The removed objects are no longer readable in the repository.
+          content: { application/json: { schema: { $ref: "#/components/schemas/GarbageCollection" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/repos/{namespace}/{name}/forks:
     parameters:
       - { $ref: "#/components/parameters/Namespace" }
@@ -639,6 +654,23 @@ components:
         deny_force_push: { type: boolean }
         max_bytes: { $ref: "#/components/schemas/MaxBytes" }
         labels: { $ref: "#/components/schemas/Labels" }
+    GarbageCollectionRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        prune:
+          type: string
+          enum: [expired, now]
+          default: expired
+          description: "`now` removes every unreachable object, and `expired` those whose retention has ended."
+    GarbageCollection:
+      type: object
+      required: [removed_objects, removed_bytes, size_bytes, retaining_forks]
+      properties:
+        removed_objects: { type: integer, format: int64, description: Without the inherited objects that were only hidden. }
+        removed_bytes: { type: integer, format: int64 }
+        size_bytes: { type: integer, format: int64, description: The size of the repository's own packs afterwards. }
+        retaining_forks: { type: integer, description: The direct forks whose snapshots have objects that this or an earlier collection removed. }
     RestoreRequest:
       type: object
       additionalProperties: false

@@ -75,6 +75,7 @@ func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
 	flags.DurationVar(&o.GracePeriod, "grace-period", 30*time.Second, "how long a node is down before its replicas are replaced")
 	flags.Var(newByteSize(&o.MaxRepositoryBytes, 100<<30), "max-repository-bytes", "limit on the own bytes of each repository that has no max_bytes")
 	flags.DurationVar(&o.SlowRequestThreshold, "slow-request-threshold", time.Second, "duration from which a request is logged with its stages")
+	flags.DurationVar(&o.UnreachableRetention, "unreachable-retention", 24*time.Hour, "how long an object that no ref reaches stays readable before it is collected")
 	flags.DurationVar(&o.RestoreWindow, "restore-window", time.Hour, "how long a deleted or expired repository can be restored; 0s collects it at once")
 	flags.IntVar(&o.MaxMoves, "max-moves", 8, "moving shards that one node may hold or receive")
 	flags.DurationVar(&o.ShutdownDelay, "shutdown-delay", 2*time.Second, "how long an unready node accepts new requests after SIGTERM")

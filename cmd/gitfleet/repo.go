@@ -26,7 +26,7 @@ func newRepoCommand() *cobra.Command {
 	return newGroupCommand("repo", "Manage, import, merge and read repositories",
 		newRepoCreateCommand(), newRepoForkCommand(), newRepoListCommand(), newRepoShowCommand(),
 		newRepoUpdateCommand(), newRepoDeleteCommand(), newRepoRestoreCommand(), newRepoUsageCommand(), newRepoImportCommand(),
-		newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoFilesCommand(), newRepoSearchCommand())
+		newRepoGCCommand(), newRepoForksCommand(), newRepoMergeCommand(), newRepoDiffCommand(), newRepoFilesCommand(), newRepoSearchCommand())
 }
 
 func newRepoCreateCommand() *cobra.Command {

@@ -37,6 +37,7 @@ func (s *Server) listRoutes() []route {
 		{"PATCH", repositoryPath, auth.Manage, s.updateRepository, initial, catalogMetrics, ""},
 		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, "purge"},
 		{"POST", repositoryPath + "/restore", auth.Manage, s.restoreRepository, initial, catalogMetrics, ""},
+		{"POST", repositoryPath + "/gc", auth.Manage, s.collectGarbage, content, adminMetrics, ""},
 		{"POST", repositoryPath + "/forks", auth.Fork, s.forkRepository, initial, forkMetrics, ""},
 		{"GET", repositoryPath + "/forks", auth.List, s.listForks, content, catalogMetrics, "cursor limit"},
 		{"GET", repositoryPath + "/placement", auth.Read, s.getPlacement, initial, catalogMetrics, ""},

@@ -183,8 +183,8 @@ func (z Attributions) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -209,6 +209,14 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ForkPoint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.MayLeaveGarbage == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Collection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -272,6 +280,26 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "ForkPoint")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendBool(o, z.MayLeaveGarbage)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "g"
+			o = append(o, 0xa1, 0x67)
+			if z.Collection == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 2
+				// string "s"
+				o = append(o, 0x82, 0xa1, 0x73)
+				o = msgp.AppendUint64(o, z.Collection.FirstSeq)
+				// string "y"
+				o = append(o, 0xa1, 0x79)
+				o = msgp.AppendInt64(o, z.Collection.InheritedBytes)
 			}
 		}
 	}
@@ -386,6 +414,58 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "u":
+			z.MayLeaveGarbage, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MayLeaveGarbage")
+				return
+			}
+		case "g":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Collection = nil
+			} else {
+				if z.Collection == nil {
+					z.Collection = new(CollectionChange)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Collection")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Collection")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "s":
+						z.Collection.FirstSeq, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Collection", "FirstSeq")
+							return
+						}
+					case "y":
+						z.Collection.InheritedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Collection", "InheritedBytes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Collection")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -416,6 +496,12 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
+	s += 2 + msgp.BoolSize + 2
+	if z.Collection == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size
+	}
 	return
 }
 
@@ -444,6 +530,67 @@ func (z *ClusterVersion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ClusterVersion) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CollectionChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "s"
+	o = append(o, 0x82, 0xa1, 0x73)
+	o = msgp.AppendUint64(o, z.FirstSeq)
+	// string "y"
+	o = append(o, 0xa1, 0x79)
+	o = msgp.AppendInt64(o, z.InheritedBytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CollectionChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "s":
+			z.FirstSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstSeq")
+				return
+			}
+		case "y":
+			z.InheritedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InheritedBytes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CollectionChange) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size
 	return
 }
 
@@ -923,6 +1070,76 @@ func (z *FeedEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedEvent) Msgsize() (s int) {
 	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Int64Size + 2 + msgp.BytesPrefixSize + len(z.Data)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z GarbageMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "s"
+	o = append(o, 0x83, 0xa1, 0x73)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "t"
+	o = append(o, 0xa1, 0x74)
+	o = msgp.AppendInt64(o, z.Time)
+	// string "l"
+	o = append(o, 0xa1, 0x6c)
+	o = msgp.AppendUint64(o, z.LastGarbageSeq)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GarbageMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "s":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "t":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "l":
+			z.LastGarbageSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastGarbageSeq")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z GarbageMark) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
 	return
 }
 
@@ -3125,8 +3342,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -3164,29 +3381,37 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Labels == nil {
+	if z.IsLineageFrozen == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.MaxBytes == 0 {
+	if z.GarbageMark == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.Labels == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.ReadRepos == nil {
+	if z.MaxBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.IsSelfProtected == false {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.DeletedIndex == 0 {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.IsSelfProtected == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
+	}
+	if z.DeletedIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3258,6 +3483,29 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Z"
+			o = append(o, 0xa1, 0x5a)
+			o = msgp.AppendBool(o, z.IsLineageFrozen)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "U"
+			o = append(o, 0xa1, 0x55)
+			if z.GarbageMark == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "s"
+				o = append(o, 0x83, 0xa1, 0x73)
+				o = msgp.AppendUint64(o, z.GarbageMark.Seq)
+				// string "t"
+				o = append(o, 0xa1, 0x74)
+				o = msgp.AppendInt64(o, z.GarbageMark.Time)
+				// string "l"
+				o = append(o, 0xa1, 0x6c)
+				o = msgp.AppendUint64(o, z.GarbageMark.LastGarbageSeq)
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "L"
 			o = append(o, 0xa1, 0x4c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
@@ -3265,17 +3513,17 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Labels[za0004])
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendInt64(o, z.MaxBytes)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
@@ -3283,12 +3531,12 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
@@ -3410,17 +3658,75 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Z":
+			z.IsLineageFrozen, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsLineageFrozen")
+				return
+			}
+		case "U":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.GarbageMark = nil
+			} else {
+				if z.GarbageMark == nil {
+					z.GarbageMark = new(GarbageMark)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GarbageMark")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "GarbageMark")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "s":
+						z.GarbageMark.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "GarbageMark", "Seq")
+							return
+						}
+					case "t":
+						z.GarbageMark.Time, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "GarbageMark", "Time")
+							return
+						}
+					case "l":
+						z.GarbageMark.LastGarbageSeq, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "GarbageMark", "LastGarbageSeq")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "GarbageMark")
+							return
+						}
+					}
+				}
+			}
 		case "L":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Labels")
 				return
 			}
-			if cap(z.Labels) >= int(zb0004) {
-				z.Labels = (z.Labels)[:zb0004]
+			if cap(z.Labels) >= int(zb0005) {
+				z.Labels = (z.Labels)[:zb0005]
 			} else {
-				z.Labels = make(Labels, zb0004)
+				z.Labels = make(Labels, zb0005)
 			}
 			for za0004 := range z.Labels {
 				z.Labels[za0004], bts, err = msgp.ReadStringBytes(bts)
@@ -3442,16 +3748,16 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "G":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ReadRepos")
 				return
 			}
-			if cap(z.ReadRepos) >= int(zb0005) {
-				z.ReadRepos = (z.ReadRepos)[:zb0005]
+			if cap(z.ReadRepos) >= int(zb0006) {
+				z.ReadRepos = (z.ReadRepos)[:zb0006]
 			} else {
-				z.ReadRepos = make([]RepoID, zb0005)
+				z.ReadRepos = make([]RepoID, zb0006)
 			}
 			for za0006 := range z.ReadRepos {
 				bts, err = msgp.ReadExactBytes(bts, (z.ReadRepos[za0006])[:])
@@ -3486,7 +3792,13 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Repository) Msgsize() (s int) {
-	s = 3 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize))) + 2 + msgp.ArrayHeaderSize
+	s = 3 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2
+	if z.GarbageMark == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
+	}
+	s += 2 + msgp.ArrayHeaderSize
 	for za0004 := range z.Labels {
 		s += msgp.StringPrefixSize + len(z.Labels[za0004])
 	}

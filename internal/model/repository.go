@@ -97,11 +97,15 @@ type Repository struct {
 	// SizeBytes is the size of the repository's own packs; InheritedBytes that of its ancestors'.
 	SizeBytes      int64 `msg:"z,omitempty"`
 	InheritedBytes int64 `msg:"y,omitempty"`
-	// PinCount is the number of forks that hold a snapshot of this repository.
+	// PinCount is the number of forks that hold a snapshot of this repository, plus one for its GarbageMark.
 	PinCount int `msg:"k,omitempty"`
-	// PinnedAncestors lists what the fork pins besides its parent, which a forced recovery dropped.
+	// PinnedAncestors lists what the fork pins besides its parent, which is deleted or was dropped by a forced recovery.
 	PinnedAncestors []RepoID `msg:"A,omitempty"`
-	Labels          Labels   `msg:"L,omitempty"`
+	// IsLineageFrozen is set before the fork releases a pin. From then on it inherits no further layer.
+	IsLineageFrozen bool `msg:"Z,omitempty"`
+	// GarbageMark is nil unless an effect may have left objects unreachable.
+	GarbageMark *GarbageMark `msg:"U,omitempty"`
+	Labels      Labels       `msg:"L,omitempty"`
 	// MaxBytes limits SizeBytes. With 0 the limit is the node's default.
 	MaxBytes int64 `msg:"M,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
@@ -130,4 +134,25 @@ type Change struct {
 	InheritedBytes int64 `msg:"y,omitempty"`
 	// ForkPoint sets RepoState.ForkPoint if it is not nil.
 	ForkPoint *object.ID `msg:"F,omitempty"`
+	// MayLeaveGarbage and Collection need cluster version 3. The first is set if objects may have become unreachable.
+	MayLeaveGarbage bool              `msg:"u,omitempty"`
+	Collection      *CollectionChange `msg:"g,omitempty"`
+}
+
+// CollectionChange describes an effect that removes objects.
+type CollectionChange struct {
+	// No pinned version before FirstSeq has one of the objects.
+	FirstSeq uint64 `msg:"s"`
+	// InheritedBytes is Repository.InheritedBytes after the effect.
+	InheritedBytes int64 `msg:"y"`
+}
+
+// GarbageMark pins a version of its repository. Once the mark is older than the retention of unreachable
+// objects, a collection removes the objects that were unreachable in that version and still are.
+type GarbageMark struct {
+	Seq uint64 `msg:"s"`
+	// Time is when Seq was the current version, in Unix milliseconds.
+	Time int64 `msg:"t"`
+	// LastGarbageSeq is the last effect with Change.MayLeaveGarbage.
+	LastGarbageSeq uint64 `msg:"l"`
 }

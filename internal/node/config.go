@@ -35,6 +35,7 @@ type Config struct {
 	CacheBytes, CheckpointBytes            int64
 	MaxMoves                               int
 	SlowRequestThreshold                   time.Duration
+	UnreachableRetention                   time.Duration
 	GracePeriod, RestoreWindow             time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration
 }
@@ -49,6 +50,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--max-moves is %d, expected at least 1", c.MaxMoves)
 	case c.GracePeriod <= 0 || c.ShutdownTimeout <= 0:
 		return fmt.Errorf("--grace-period (%s) and --shutdown-timeout (%s) must be positive", c.GracePeriod, c.ShutdownTimeout)
+	case c.UnreachableRetention < 0:
+		return fmt.Errorf("--unreachable-retention (%s) must not be negative", c.UnreachableRetention)
 	case c.RestoreWindow < 0:
 		return fmt.Errorf("--restore-window (%s) must not be negative", c.RestoreWindow)
 	case c.ShutdownDelay < 0:

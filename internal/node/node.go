@@ -190,7 +190,7 @@ func (n *node) openShards() (err error) {
 	n.replicas.RegisterMethods(n.workerMux)
 	n.owner = owner.NewService(owner.Config{
 		Network: n.network, Directory: n.directory, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
-		RestoreWindow: n.config.RestoreWindow, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
+		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})
 	snapshot.Serve(snapshot.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,

@@ -75,6 +75,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"POST", "/v1/cluster/shards/9999/force-recover", nil, administrators, 400},
 		{"POST", "/v1/cluster/shards/9999/recreate", nil, administrators, 400},
 		{"GET", "/debug/pprof/heap", nil, administrators, 200},
+		{"POST", path + "/gc", nil, managers, 200},
 		{"POST", path + "/restore", nil, managers, 409},
 		{"DELETE", path, nil, writers, 204},
 		{"DELETE", path + "?purge=true", nil, managers, 404},

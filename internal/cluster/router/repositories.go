@@ -55,6 +55,11 @@ func (r *Router) GetPlacement(ctx context.Context, target shardapi.Target) (*sha
 	return Call(ctx, r, shardapi.GetPlacement, &target)
 }
 
+// CollectGarbage implements shardapi.Backend.
+func (r *Router) CollectGarbage(ctx context.Context, call shardapi.CollectCall) (*shardapi.CollectResponse, error) {
+	return Call(ctx, r, shardapi.CollectGarbage, &call)
+}
+
 // Update implements shardapi.Backend.
 func (r *Router) Update(ctx context.Context, target shardapi.Target, settings model.RepoSettings, idempotency *model.Idempotency) (*model.Repository, error) {
 	return decodeResult[model.Repository](r.changeRepository(ctx, shardapi.Update, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Settings: settings}))

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/spill"
 )
 
@@ -36,8 +37,10 @@ type placement struct {
 }
 
 type merger struct {
-	store      *odb.Store
-	first, end int
+	store *odb.Store
+	// The packs [first, end) are the sources, and those before baseEnd remain beside the result.
+	first, end, baseEnd int
+	isSelected          func(odb.Location) bool
 	// starts has, for each source pack, the number of source entries before it.
 	starts []int
 	// table has two words per source entry: the state, and offset << 8 | depth once written.
@@ -47,8 +50,7 @@ type merger struct {
 	builder *pack.IndexBuilder
 
 	writtenCount uint32
-	// isConnected is set if every source is connected and has no hidden object.
-	isConnected bool
+	isConnected  bool
 }
 
 // Merge writes one pack, with its index, that can replace store.ListPacks()[first:end].
@@ -57,9 +59,47 @@ type merger struct {
 // It omits hidden copies and objects that have an older visible copy. So no pack from
 // end onwards may depend on a hidden object of the range.
 func Merge(ctx context.Context, store *odb.Store, first, end int, packOutput, indexOutput io.Writer) error {
-	m := &merger{store: store, first: first, end: end}
+	m := &merger{store: store, first: first, end: end, baseEnd: first, isConnected: true}
+	m.isSelected = func(location odb.Location) bool {
+		m.isConnected = m.isConnected && m.getIndex(location.Pack).IsConnected() && store.IsVisible(location)
+		oldest, found := store.FindHash(store.GetHash(location))
+		return found && oldest == location
+	}
+	return m.writePack(ctx, packOutput, indexOutput)
+}
+
+// Selection names the copies that Rewrite keeps.
+type Selection struct {
+	// Copies has at most one copy of an object. Each link of one leads to another, or to a pack before FirstPack.
+	Copies revwalk.Set
+	// FirstPack is the first pack that the result replaces. Copies may also be in older ones.
+	FirstPack int
+	// Of the first RestrictedPackCount packs, only VisibleBases may be delta bases of the result. A later
+	// Merge of those packs would omit a hidden one.
+	RestrictedPackCount int
+	VisibleBases        revwalk.Set
+	// IsConnected is the value of pack.Index.IsConnected for the result.
+	IsConnected bool
+}
+
+// Rewrite is Merge for the selected copies. Its result can replace every pack from selection.FirstPack.
+func Rewrite(ctx context.Context, store *odb.Store, selection *Selection, packOutput, indexOutput io.Writer) error {
+	m := &merger{first: selection.FirstPack, end: len(store.ListPacks()), baseEnd: selection.FirstPack, isSelected: selection.Copies.Contains, isConnected: selection.IsConnected}
+	for oldest := range selection.Copies.All() {
+		m.first = min(m.first, oldest.Pack)
+		break
+	}
+	m.store = store.WithVisibility(func(location odb.Location) bool {
+		return m.isSelected(location) ||
+			location.Pack < m.baseEnd && (location.Pack >= selection.RestrictedPackCount || selection.VisibleBases.Contains(location))
+	})
+	return m.writePack(ctx, packOutput, indexOutput)
+}
+
+func (m *merger) writePack(ctx context.Context, packOutput, indexOutput io.Writer) error {
+	store := m.store
 	entryCount := 0
-	for _, source := range store.ListPacks()[first:end] {
+	for _, source := range store.ListPacks()[m.first:m.end] {
 		m.starts = append(m.starts, entryCount)
 		entryCount += int(source.Index.Len())
 	}
@@ -118,13 +158,11 @@ func (m *merger) getPlacement(location odb.Location) placement {
 	return placement{position: uint32(row[0] - written), offset: int64(row[1] >> 8), depth: int(uint8(row[1]))}
 }
 
-// selectEntries marks the oldest visible copies as pending and returns their number.
+// selectEntries marks the selected copies as pending and returns their number.
 func (m *merger) selectEntries() (objectCount uint32) {
-	m.isConnected = true
 	for location := range m.iterateSources {
-		m.isConnected = m.isConnected && m.getIndex(location.Pack).IsConnected() && m.store.IsVisible(location)
 		state := uint64(dropped)
-		if oldest, found := m.store.FindHash(m.getIndex(location.Pack).GetHash(location.Position)); found && oldest == location {
+		if m.isSelected(location) {
 			state = pending
 			objectCount++
 		}
@@ -145,7 +183,7 @@ func (m *merger) findBase(location odb.Location) (base odb.Location, found bool)
 		return base, true
 	}
 	base, found = m.store.FindHash(index.GetHash(entry.Base))
-	return base, found && base.Pack < location.Pack
+	return base, found && (base.Pack < location.Pack || base.Pack < m.baseEnd && m.isExternal(base))
 }
 
 // writeEntries keeps the source order, except that a base is written before its deltas.
@@ -174,8 +212,13 @@ func (m *merger) writeEntries(ctx context.Context) error {
 	return m.output.finish()
 }
 
+// isExternal reports whether a result of findBase stays outside the merged pack.
+func (m *merger) isExternal(base odb.Location) bool {
+	return base.Pack < m.first || m.getRow(base)[0] == dropped
+}
+
 func (m *merger) getDepth(location odb.Location) int {
-	if location.Pack < m.first {
+	if m.isExternal(location) {
 		return m.store.GetEntry(location).Depth
 	}
 	return m.getPlacement(location).depth
@@ -188,7 +231,7 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	switch {
 	case !hasBase || m.getDepth(base) >= MaxDepth:
 		header.Kind, header.DataSize = pack.Kind(source.Type), source.Size
-	case base.Pack < m.first:
+	case m.isExternal(base):
 		header.Kind, header.BaseID = pack.RefDelta, m.store.GetID(base)
 		entry.Base, entry.Depth = m.builder.AddExternal(header.BaseID.Bytes()), m.getDepth(base)+1
 	default:

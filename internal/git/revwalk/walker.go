@@ -73,7 +73,7 @@ func (w *Walker) resolveLink(packIndex int, link uint32) (odb.Location, error) {
 func (w *Walker) locateHash(hash []byte) (odb.Location, error) {
 	location, found := w.store.FindHash(hash)
 	if !found {
-		return location, fmt.Errorf("linked object %x is missing", hash)
+		return location, fmt.Errorf("%w: %x", ErrMissingLink, hash)
 	}
 	return location, nil
 }

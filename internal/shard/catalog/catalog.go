@@ -32,6 +32,8 @@ type Catalog struct {
 	unpinned map[model.RepoID]uint64
 	// hasRetiredIndex is set by the shard's first command of cluster version 2.
 	hasRetiredIndex bool
+	// version is that of the current command.
+	version model.ClusterVersion
 	// remainingSteps bounds the collection that the current command still does.
 	remainingSteps int
 	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.
@@ -50,7 +52,7 @@ type Observer interface {
 	OnExtentDrop(key ExtentKey)
 	// OnStageClose reports that those extents of a stage that are not in published are garbage.
 	OnStageClose(index, nonce uint64, published []model.Extent)
-	// OnCollectionDue reports that NeedsCollection is true.
+	// OnCollectionDue reports that NeedsCollection is true, or that a review has been requested.
 	OnCollectionDue()
 	// OnExpiryChange reports a row that expires at expiresAt.
 	OnExpiryChange(expiresAt int64)
@@ -96,6 +98,7 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 	var outcome Outcome
 	if command != nil {
 		c.attempts.advanceTime(index, command.Time)
+		c.version = command.Version
 		c.beginCollection(command.Version)
 		outcome = c.applyOnce(command)
 	}
@@ -162,6 +165,14 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.setExtentsLost(command.MarkLost, true)
 	case command.ClearLost != nil:
 		c.setExtentsLost(command.ClearLost, false)
+	case command.ReviewLineage != nil:
+		c.requestReview(*command.ReviewLineage)
+	case command.FreezeLineage != nil:
+		c.freezeLineage(*command.FreezeLineage)
+	case command.FinishReview != nil:
+		c.finishReview(command.FinishReview)
+	case command.FinishCollection != nil:
+		c.finishCollection(command)
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:

@@ -61,12 +61,29 @@ type Command struct {
 	MarkLost []ExtentKey `msg:"ml,omitempty"`
 	// ClearLost lists lost extents of which the leader has a copy again. It needs cluster version 3.
 	ClearLost []ExtentKey `msg:"ul,omitempty"`
+	// ReviewLineage, FreezeLineage, FinishReview and FinishCollection need cluster version 3. ReviewLineage adds
+	// a HousekeepingTask for a fork, and FreezeLineage sets its IsLineageFrozen.
+	ReviewLineage *model.RepoID     `msg:"hr,omitempty"`
+	FreezeLineage *model.RepoID     `msg:"hz,omitempty"`
+	FinishReview  *HousekeepingTask `msg:"hf,omitempty"`
+	// FinishCollection states that the objects which were unreachable in this version have been removed.
+	// With Seq 0 it postpones the collection.
+	FinishCollection *model.Snapshot `msg:"hc,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency.
 	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
 	// Collect continues the search for unreadable extents that earlier commands left unfinished.
 	Collect bool `msg:"cl,omitempty"`
 	// Expire removes a batch of repositories, idempotency records and revocations that expired by Time.
 	Expire bool `msg:"ex,omitempty"`
+}
+
+// HousekeepingTask is work that a shard's leader has to do for a repository.
+type HousekeepingTask struct {
+	Repo model.RepoID `msg:"r"`
+	// MarkTime is that of the repository's model.GarbageMark. It is 0 for a review of its lineage and its forks.
+	MarkTime int64 `msg:"t,omitempty"`
+	// Index is the log index at which the task was last requested.
+	Index uint64 `msg:"i"`
 }
 
 // PinKey names the pin that Fork holds on Parent.
@@ -92,6 +109,8 @@ type Pin struct {
 	InheritedBytes int64         `msg:"z"`
 	// UpdateSeqs lists the later versions that the fork has pinned.
 	UpdateSeqs []uint64 `msg:"u,omitempty"`
+	// IsDirect is that of the PinClaim that made the pin. Such a pin has no other field but Seq.
+	IsDirect bool `msg:"D,omitempty"`
 }
 
 // FinishFork makes a pending fork live. With Effect, that is its first effect.
@@ -200,6 +219,8 @@ type ExtentKey struct {
 type PinClaim struct {
 	Key PinKey `msg:"k"`
 	Seq uint64 `msg:"s"`
+	// IsDirect, from cluster version 3, is set if the fork pins every ancestor that it needs itself.
+	IsDirect bool `msg:"D,omitempty"`
 }
 
 // Encode returns the command as log entry data.

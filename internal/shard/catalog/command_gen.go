@@ -125,8 +125,8 @@ func (z *AddPins) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -240,17 +240,33 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Collect == false {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Expire == false {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.FinishCollection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
+	}
+	if z.PutIdempotencyRecord == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
+	}
+	if z.Collect == false {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -657,16 +673,92 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "hr"
+			o = append(o, 0xa2, 0x68, 0x72)
+			if z.ReviewLineage == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.ReviewLineage.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ReviewLineage")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "hz"
+			o = append(o, 0xa2, 0x68, 0x7a)
+			if z.FreezeLineage == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.FreezeLineage.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FreezeLineage")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "hf"
+			o = append(o, 0xa2, 0x68, 0x66)
+			if z.FinishReview == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0010Len := uint32(3)
+				var zb0010Mask uint8 /* 3 bits */
+				_ = zb0010Mask
+				if z.FinishReview.MarkTime == 0 {
+					zb0010Len--
+					zb0010Mask |= 0x2
+				}
+				// variable map header, size zb0010Len
+				o = append(o, 0x80|uint8(zb0010Len))
+
+				// skip if no fields are to be emitted
+				if zb0010Len != 0 {
+					// string "r"
+					o = append(o, 0xa1, 0x72)
+					o, err = z.FinishReview.Repo.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "FinishReview", "Repo")
+						return
+					}
+					if (zb0010Mask & 0x2) == 0 { // if not omitted
+						// string "t"
+						o = append(o, 0xa1, 0x74)
+						o = msgp.AppendInt64(o, z.FinishReview.MarkTime)
+					}
+					// string "i"
+					o = append(o, 0xa1, 0x69)
+					o = msgp.AppendUint64(o, z.FinishReview.Index)
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "hc"
+			o = append(o, 0xa2, 0x68, 0x63)
+			if z.FinishCollection == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.FinishCollection.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishCollection")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1381,6 +1473,109 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "hr":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ReviewLineage = nil
+			} else {
+				if z.ReviewLineage == nil {
+					z.ReviewLineage = new(model.RepoID)
+				}
+				bts, err = z.ReviewLineage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReviewLineage")
+					return
+				}
+			}
+		case "hz":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FreezeLineage = nil
+			} else {
+				if z.FreezeLineage == nil {
+					z.FreezeLineage = new(model.RepoID)
+				}
+				bts, err = z.FreezeLineage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FreezeLineage")
+					return
+				}
+			}
+		case "hf":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FinishReview = nil
+			} else {
+				if z.FinishReview == nil {
+					z.FinishReview = new(HousekeepingTask)
+				}
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishReview")
+					return
+				}
+				for zb0018 > 0 {
+					zb0018--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FinishReview")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						bts, err = z.FinishReview.Repo.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FinishReview", "Repo")
+							return
+						}
+					case "t":
+						z.FinishReview.MarkTime, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FinishReview", "MarkTime")
+							return
+						}
+					case "i":
+						z.FinishReview.Index, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FinishReview", "Index")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FinishReview")
+							return
+						}
+					}
+				}
+			}
+		case "hc":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.FinishCollection = nil
+			} else {
+				if z.FinishCollection == nil {
+					z.FinishCollection = new(model.Snapshot)
+				}
+				bts, err = z.FinishCollection.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishCollection")
+					return
+				}
+			}
 		case "pr":
 			z.PutIdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.PutIdempotencyRecord)
 			if err != nil {
@@ -1536,6 +1731,30 @@ func (z *Command) Msgsize() (s int) {
 	s += 3 + msgp.ArrayHeaderSize
 	for za0007 := range z.ClearLost {
 		s += 1 + 2 + z.ClearLost[za0007].Repo.Msgsize() + 2 + z.ClearLost[za0007].Extent.Msgsize()
+	}
+	s += 3
+	if z.ReviewLineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReviewLineage.Msgsize()
+	}
+	s += 3
+	if z.FreezeLineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FreezeLineage.Msgsize()
+	}
+	s += 3
+	if z.FinishReview == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.FinishReview.Repo.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
+	}
+	s += 3
+	if z.FinishCollection == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.FinishCollection.Msgsize()
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return
@@ -2136,15 +2355,108 @@ func (z *FinishFork) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *HousekeepingTask) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.MarkTime == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o, err = z.Repo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repo")
+			return
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendInt64(o, z.MarkTime)
+		}
+		// string "i"
+		o = append(o, 0xa1, 0x69)
+		o = msgp.AppendUint64(o, z.Index)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HousekeepingTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			bts, err = z.Repo.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
+		case "t":
+			z.MarkTime, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkTime")
+				return
+			}
+		case "i":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HousekeepingTask) Msgsize() (s int) {
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.UpdateSeqs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.IsDirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2181,6 +2493,11 @@ func (z *Pin) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0001 := range z.UpdateSeqs {
 				o = msgp.AppendUint64(o, z.UpdateSeqs[za0001])
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "D"
+			o = append(o, 0xa1, 0x44)
+			o = msgp.AppendBool(o, z.IsDirect)
 		}
 	}
 	return
@@ -2253,6 +2570,12 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "D":
+			z.IsDirect, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDirect")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2267,34 +2590,52 @@ func (z *Pin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pin) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size))
+	s = 1 + 2 + msgp.Uint64Size + 2 + z.Lineage.Msgsize() + 2 + z.Format.Msgsize() + 2 + msgp.StringPrefixSize + len(z.DefaultBranch) + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize + (len(z.UpdateSeqs) * (msgp.Uint64Size)) + 2 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *PinClaim) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "k"
-	o = append(o, 0x82, 0xa1, 0x6b)
-	// map header, size 2
-	// string "p"
-	o = append(o, 0x82, 0xa1, 0x70)
-	o, err = z.Key.Parent.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key", "Parent")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.IsDirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "f"
-	o = append(o, 0xa1, 0x66)
-	o, err = z.Key.Fork.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Key", "Fork")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "k"
+		o = append(o, 0xa1, 0x6b)
+		// map header, size 2
+		// string "p"
+		o = append(o, 0x82, 0xa1, 0x70)
+		o, err = z.Key.Parent.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Key", "Parent")
+			return
+		}
+		// string "f"
+		o = append(o, 0xa1, 0x66)
+		o, err = z.Key.Fork.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Key", "Fork")
+			return
+		}
+		// string "s"
+		o = append(o, 0xa1, 0x73)
+		o = msgp.AppendUint64(o, z.Seq)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "D"
+			o = append(o, 0xa1, 0x44)
+			o = msgp.AppendBool(o, z.IsDirect)
+		}
 	}
-	// string "s"
-	o = append(o, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.Seq)
 	return
 }
 
@@ -2357,6 +2698,12 @@ func (z *PinClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Seq")
 				return
 			}
+		case "D":
+			z.IsDirect, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsDirect")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2371,7 +2718,7 @@ func (z *PinClaim) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PinClaim) Msgsize() (s int) {
-	s = 1 + 2 + 1 + 2 + z.Key.Parent.Msgsize() + 2 + z.Key.Fork.Msgsize() + 2 + msgp.Uint64Size
+	s = 1 + 2 + 1 + 2 + z.Key.Parent.Msgsize() + 2 + z.Key.Fork.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize
 	return
 }
 

@@ -51,6 +51,7 @@ func (c *Catalog) applyCommit(command *Command) error {
 	}
 	repository := *current
 	c.appendEffect(&repository, &commit.Effect)
+	c.trackGarbage(&repository, &current.State.Lineage, &commit.Effect.Change, command.Time)
 	for _, stage := range commit.Stages {
 		c.closeStage(stage, commit.Effect.Change.AddedExtents)
 	}
@@ -82,6 +83,7 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 		state.DefaultBranch == commit.ExpectedDefaultBranch &&
 		state.DenyForcePush == commit.ExpectedDenyForcePush &&
 		(len(commit.Pushes) == 0 || !repository.ReadOnly) &&
+		(!repository.IsLineageFrozen || !addsLayers(&state.Lineage, commit.Effect.Change.Lineage)) &&
 		!slices.ContainsFunc(commit.Stages, isClosed)
 }
 

@@ -69,12 +69,18 @@ func (c *Catalog) removePin(key PinKey) {
 func (c *Catalog) unpinVersion(id model.RepoID, seq uint64) {
 	parent := *c.GetRepository(id)
 	if remaining := c.addPinCount(&parent, seq, -1); remaining == 0 {
-		c.collectUnpinned(id, seq)
-		if seq < parent.State.Seq {
-			c.unpinned[id] = c.applied
-		}
+		c.releaseVersion(&parent, seq)
 		c.releaseIfUnused(&parent)
 		c.observer.OnRepositoryChange(&parent)
+	}
+	c.reviewIfDeleted(&parent)
+}
+
+// releaseVersion follows the removal of the last pin at seq.
+func (c *Catalog) releaseVersion(repository *model.Repository, seq uint64) {
+	c.collectUnpinned(repository.State.ID, seq)
+	if seq < repository.State.Seq {
+		c.unpinned[repository.State.ID] = c.applied
 	}
 }
 

@@ -111,6 +111,7 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 // markDeleted deletes a repository or pending fork finally. Its data stays while it is pinned.
 func (c *Catalog) markDeleted(repository model.Repository) {
 	c.pinRecoveredVersion(&repository)
+	c.removeGarbageMark(&repository)
 	c.unindexRepository(&repository)
 	repository.Phase = model.Deleted
 	c.putRepository(&repository)
@@ -118,6 +119,7 @@ func (c *Catalog) markDeleted(repository model.Repository) {
 		c.sweepExtents(string(repository.State.ID[:]), "")
 	}
 	c.releaseIfUnused(&repository)
+	c.reviewIfDeleted(&repository)
 	c.observer.OnRepositoryChange(&repository)
 }
 

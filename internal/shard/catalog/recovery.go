@@ -79,10 +79,10 @@ func (c *Catalog) restorePins(claims []PinClaim, version model.ClusterVersion) {
 			continue
 		}
 		if first := getRow[Pin](&c.overlay, makePinKey(claim.Key)); first != nil {
-			c.addUpdatePin(claim.Key, *first, &Pin{Seq: claim.Seq})
+			c.addUpdatePin(claim.Key, *first, &Pin{Seq: claim.Seq, IsDirect: claim.IsDirect})
 			continue
 		}
-		pin := new(Pin)
+		pin := &Pin{IsDirect: claim.IsDirect}
 		if c.RetainsVersion(claim.Key.Parent, claim.Seq) {
 			pin.Seq = claim.Seq
 		}

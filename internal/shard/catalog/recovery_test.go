@@ -38,7 +38,7 @@ func TestRecovery_retainsVersionOfEachEpochUntilItIsClaimed(t *testing.T) {
 	require.Equal(t, model.EpochStarts{{Epoch: 1, Seq: 2}, {Epoch: 2, Seq: 4}}, c.GetRepository(id).State.Epochs)
 
 	kept, dropped := PinKey{Parent: id, Fork: model.RepoID{2}}, PinKey{Parent: id, Fork: model.RepoID{3}}
-	applyNext(t, c, Command{RestorePins: []PinClaim{{kept, 1}, {kept, 1}, {dropped, 4}}})
+	applyNext(t, c, Command{RestorePins: []PinClaim{{Key: kept, Seq: 1}, {Key: kept, Seq: 1}, {Key: dropped, Seq: 4}}})
 	releaseRecoveryPins(t, c)
 	require.Equal(t, []uint64{0, 1}, c.ListPinnedSeqs(id, 0, 10))
 	require.Equal(t, []model.Extent{{ID: model.ExtentID{1}}}, listExtents(c))
@@ -71,8 +71,8 @@ func TestListParentClaims_findsLayerThatOnlyDescendantsInherit(t *testing.T) {
 	flattening := Effect{Change: model.Change{Lineage: new(model.Lineage)}}
 	require.NoError(t, applyNext(t, c, Command{Commit: &Commit{Repo: id, Effect: flattening}}).Err)
 
-	require.Equal(t, []PinClaim{{PinKey{parent.Repo, id}, parent.Seq}}, c.ListParentClaims(c.GetRepository(id)))
-	require.Equal(t, []PinClaim{{PinKey{root.Repo, id}, root.Seq}}, c.ListAncestorClaims(c.GetRepository(id)))
+	require.Equal(t, []PinClaim{{Key: PinKey{parent.Repo, id}, Seq: parent.Seq}}, c.ListParentClaims(c.GetRepository(id)))
+	require.Equal(t, []PinClaim{{Key: PinKey{root.Repo, id}, Seq: root.Seq}}, c.ListAncestorClaims(c.GetRepository(id)))
 }
 
 func TestAdmitAttempt_refusesBaseInDroppedEntries(t *testing.T) {

@@ -24,6 +24,7 @@ const (
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
 	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
+	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)
 	nameTable              = "n" // name -> model.RepoID
 	restorableTable        = "o" // name, NUL, ^DeletedIndex -> model.RepoID
 	pinTable               = "p" // parent id, fork id, and the seq of an update pin -> Pin

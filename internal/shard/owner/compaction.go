@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"context"
+	"errors"
 	"log/slog"
 
 	"golang.org/x/sync/singleflight"
@@ -21,6 +23,8 @@ const (
 	majorCompaction compactionKind = "major"
 )
 
+var errCollectionStarting = errors.New("a garbage collection is waiting for the running compactions")
+
 func (l leader) startDueCompactions(id model.RepoID, prepared *actorapi.PrepareResponse) {
 	if prepared.NeedsMinorCompaction {
 		l.startCompaction(id, minorCompaction)
@@ -35,6 +39,9 @@ func (l leader) startDueCompactions(id model.RepoID, prepared *actorapi.PrepareR
 func (l leader) startCompaction(id model.RepoID, kind compactionKind) <-chan singleflight.Result {
 	return l.shard.compactions.DoChan(string(id[:])+string(kind), func() (any, error) {
 		err := l.compactRepository(id, kind)
+		if errors.Is(err, errCollectionStarting) {
+			return nil, nil
+		}
 		compactionCounter.RecordResult(err)
 		if err != nil && status.GetCode(err) != status.NotFound {
 			slog.Warn("compaction failed", "repository_id", id, "kind", kind, "error", err)
@@ -44,21 +51,44 @@ func (l leader) startCompaction(id model.RepoID, kind compactionKind) <-chan sin
 }
 
 func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
+	var minOrdinal *int64
+	if running, found := l.shard.collections.Load(id); found {
+		minOrdinal = running.(*runningCollection).minOrdinal.Load()
+		if minOrdinal == nil {
+			return errCollectionStarting
+		}
+	}
+	_, err := l.rewritePacks(id, kind == majorCompaction, func(repository *model.Repository, request *actorapi.StageRequest) error {
+		request.MinOrdinal = minOrdinal
+		if len(repository.State.Lineage.Ancestors) > actorapi.MaxAncestors && request.ClusterVersion >= model.ClusterVersion3 {
+			ctx, cancel := context.WithTimeout(l.ctx, retryInterval) // A fork may be waiting.
+			defer cancel()
+			ancestors, _ := l.describeAncestors(ctx, repository) // One that gives no answer counts as live.
+			request.CollectsAncestors = ancestors.hasDeletedAncestor()
+		}
+		return nil
+	})
+	return err
+}
+
+// rewritePacks runs actorapi.Compact on the repository's current version, with the request that configure
+// completes, and submits the result. The actor ignores a result whose input has been replaced.
+func (l leader) rewritePacks(id model.RepoID, isMajor bool, configure func(*model.Repository, *actorapi.StageRequest) error) (*actorapi.StageResponse, error) {
 	waiting, err := l.replica.GetLiveRepository(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	permit, err := l.service.compactionSlots.Acquire(l.ctx, scheduler.Request{Key: new(waiting.GetActorState()).GetFamilyKey(), IsLong: kind == majorCompaction})
+	permit, err := l.service.compactionSlots.Acquire(l.ctx, scheduler.Request{Key: new(waiting.GetActorState()).GetFamilyKey(), IsLong: isMajor})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer permit.Release()
 	if err := l.service.config.Disk.CheckFreeBytes(diskspace.MinForExtents); err != nil {
-		return err
+		return nil, err
 	}
 	s, err := l.openStage(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer s.release()
 	response, err := s.buildAndReplicate(l.ctx, nil, func() (*actorapi.StageResponse, error) {
@@ -67,12 +97,15 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 			return nil, err
 		}
 		request := s.newRequest(repository)
-		request.IsMajor = kind == majorCompaction
+		request.IsMajor = isMajor
+		if err := configure(repository, request); err != nil {
+			return nil, err
+		}
 		return callActor(l.ctx, l, id, actorapi.Compact, request)
 	})
 	if err != nil || len(response.PendingPack) == 0 {
-		return err
+		return response, err
 	}
 	_, err = l.shard.writes.submit(id, &queuedWrite{stage: s, mergedRows: response.Rows, mutation: actorapi.Mutation{PendingPack: response.PendingPack}}, l.shard.runBatch)
-	return err
+	return response, err
 }

@@ -74,10 +74,10 @@ func (c *recentPushCache) listPushes(state *model.RepoState) []uploadpack.Stored
 }
 
 // addBatch records a batch whose effect has committed. A batch that updates a tag empties the
-// repository's entry, since the tag may name one of the objects.
+// repository's entry, since the tag may name one of the objects. So does a garbage collection.
 func (c *recentPushCache) addBatch(request *actorapi.PrepareRequest, prepared *actorapi.PrepareResponse) {
 	entry := recentPushes{effectID: prepared.Change.EffectID}
-	if !slices.ContainsFunc(request.Mutations, updatesTag) {
+	if !slices.ContainsFunc(request.Mutations, updatesTag) && prepared.Change.Collection == nil {
 		entry.pushes = selectRecentPushes(c.listPushes(&request.Repo), request.Mutations, prepared.CommitDiffs)
 	}
 	c.mutex.Lock()

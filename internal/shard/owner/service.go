@@ -51,6 +51,8 @@ type Config struct {
 	Disk      *diskspace.Monitor
 	// RestoreWindow is how long a deleted or expired repository can be restored.
 	RestoreWindow time.Duration
+	// UnreachableRetention is how long an unreachable object stays readable.
+	UnreachableRetention time.Duration
 	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
 	MaxRepositoryBytes int64
 }
@@ -113,6 +115,9 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.GetUsage, leader.getUsage)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)
+	handleOnLeader(s, shardapi.CollectGarbage, leader.serveCollection)
+	handleOnLeader(s, describeAncestorMethod, leader.describeAncestor)
+	handleOnLeader(s, requestReviewMethod, leader.requestReview)
 	handleOnLeader(s, pinMethod, leader.addPin)
 	handleOnLeader(s, pinUpdateMethod, leader.addUpdatePin)
 	handleOnLeader(s, shardapi.ListForks, leader.listForks)

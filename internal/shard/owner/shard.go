@@ -31,6 +31,7 @@ type shard struct {
 	updatePins  pinBatcher
 	unpinSlots  *semaphore.Weighted
 	compactions singleflight.Group
+	collections sync.Map // model.RepoID -> *runningCollection
 	// activeForks and activeStages hold what requests on this node are still working on.
 	// Maintenance aborts any other pending fork or open stage.
 	activeForks  sync.Map // model.RepoID -> nil
@@ -41,7 +42,7 @@ type shard struct {
 
 // OpenShard opens the local replica of a data shard and starts the loops of its owner, which end with the replica.
 func (s *Service) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.StateMachine, error) {
-	changes := &observer{id: id, refs: s.refs, recentPushes: s.recentPushes, maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), outboxSignal: wait.NewSignal()}
+	changes := &observer{id: id, refs: s.refs, recentPushes: s.recentPushes, maintenanceSignal: wait.NewSignal(), expirySignal: wait.NewSignal(), housekeepingSignal: wait.NewSignal(), outboxSignal: wait.NewSignal()}
 	r, err := s.config.Replicas.OpenReplica(host, id, changes)
 	if err != nil {
 		return nil, err
@@ -52,6 +53,7 @@ func (s *Service) OpenShard(host *multiraft.Host, id model.ShardID) (multiraft.S
 	}
 	r.StartTask(opened.runMaintenance)
 	r.StartTask(opened.runExpiry)
+	r.StartTask(opened.runHousekeeping)
 	r.StartTask(opened.runRecovery)
 	r.StartTask(opened.runReclamation)
 	r.StartTask(opened.runOutbox)
@@ -68,12 +70,13 @@ type observer struct {
 
 	feeds feedBuffer
 
-	maintenanceSignal, expirySignal, outboxSignal wait.Signal
+	maintenanceSignal, housekeepingSignal, expirySignal, outboxSignal wait.Signal
 	// expiryCheckTime is when runExpiry runs next without a signal, in Unix milliseconds.
 	expiryCheckTime atomic.Int64
 }
 
 func (o *observer) OnNewTerm() {
+	o.housekeepingSignal.Notify()
 	o.maintenanceSignal.Notify()
 	o.expirySignal.Notify()
 	o.outboxSignal.Notify()
@@ -94,7 +97,10 @@ func (o *observer) OnReset() {
 	}
 }
 
-func (o *observer) OnCollectionDue() { o.expirySignal.Notify() }
+func (o *observer) OnCollectionDue() {
+	o.expirySignal.Notify()
+	o.housekeepingSignal.Notify()
+}
 
 func (o *observer) OnExpiryChange(expiresAt int64) {
 	if expiresAt < o.expiryCheckTime.Load() {

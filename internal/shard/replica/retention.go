@@ -13,9 +13,9 @@ import (
 
 const pinPageSize = 1024
 
-// listPinnedSeqs returns at least the seqs of a repository that stay pinned during the call. A new
+// ListPinnedSeqs returns at least the seqs of a repository that stay pinned during the call. A new
 // pin is at the newest seq, which a database keeps anyway.
-func (r *Replica) listPinnedSeqs(id model.RepoID) (seqs []uint64, err error) {
+func (r *Replica) ListPinnedSeqs(id model.RepoID) (seqs []uint64, err error) {
 	for firstSeq := uint64(0); ; firstSeq = seqs[len(seqs)-1] + 1 {
 		page, err := QueryCatalog(r, func(c *catalog.Catalog) []uint64 { return c.ListPinnedSeqs(id, firstSeq, pinPageSize) })
 		if seqs = append(seqs, page...); len(page) < pinPageSize {
@@ -27,7 +27,7 @@ func (r *Replica) listPinnedSeqs(id model.RepoID) (seqs []uint64, err error) {
 // setRetention completes request with what the database has to keep.
 func (r *Replica) setRetention(request *actorapi.CheckpointRequest) (err error) {
 	request.ClusterVersion = r.config.Directory.GetClusterVersion()
-	if request.PinnedSeqs, err = r.listPinnedSeqs(request.Repo); err != nil {
+	if request.PinnedSeqs, err = r.ListPinnedSeqs(request.Repo); err != nil {
 		return err
 	}
 	return r.ViewCatalog(func(c *catalog.Catalog) error {

@@ -13,6 +13,7 @@ import (
 type Backend interface {
 	Create(ctx context.Context, request *CreateRequest) (*model.Repository, error)
 	Get(ctx context.Context, target Target) (*model.Repository, error)
+	CollectGarbage(ctx context.Context, call CollectCall) (*CollectResponse, error)
 	GetPlacement(ctx context.Context, target Target) (*Placement, error)
 	Update(ctx context.Context, target Target, settings model.RepoSettings, idempotency *model.Idempotency) (*model.Repository, error)
 	Delete(ctx context.Context, target Target, idempotency *model.Idempotency) error

@@ -1,7 +1,9 @@
 package actor
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"runtime"
 	"slices"
 
@@ -33,9 +35,19 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return nil, err
 	}
 	defer runtime.KeepAlive(committed)
-	input, first, end := planCompaction(committed, request.IsMajor)
+	if request.Collection != nil {
+		return h.collectGarbage(ctx, request, committed, request.Collection, len(committed.inherited.layers))
+	}
+	input, first, end := planCompaction(committed, request)
 	if input == nil {
 		return &actorapi.StageResponse{}, nil
+	}
+	if input.AncestorCount > 0 && request.CollectsAncestors {
+		keptCount := input.KeptAncestorCount
+		response, err := h.collectGarbage(ctx, request, committed, &actorapi.CollectionRequest{SharedAncestorCount: keptCount}, keptCount)
+		if err != nil || response.PendingPack != nil {
+			return response, err
+		}
 	}
 	work := &pendingPack{Compaction: input}
 	if first == end {
@@ -50,7 +62,10 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return nil, err
 	}
 	isFlattening := input.AncestorCount > 0
-	if work.Pack, err = h.mergePacks(ctx, request, source, first, end, getMaxLoggedMergeBytes(isFlattening, packs)); err != nil {
+	work.Pack, err = h.writeMergedPack(ctx, request, getMaxLoggedMergeBytes(isFlattening, packs), func(data, index io.Writer) error {
+		return repack.Merge(ctx, source, first, end, data, index)
+	})
+	if err != nil {
 		return nil, err
 	}
 	rows := work.Pack.Data
@@ -65,22 +80,31 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 }
 
 // planCompaction chooses the range of the store's packs to merge. input is nil if there is nothing to do.
-func planCompaction(committed *version, isMajor bool) (input *compaction, first, end int) {
+func planCompaction(committed *version, request *actorapi.StageRequest) (input *compaction, first, end int) {
 	inherited := committed.inherited
-	if ancestorCount := len(inherited.layers); ancestorCount > actorapi.MaxAncestors && !isMajor {
-		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: housekeeping.CountKeptAncestors(inherited.layers)}
+	if ancestorCount := len(inherited.layers); ancestorCount > actorapi.MaxAncestors && !request.IsMajor && request.MinOrdinal == nil {
+		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: housekeeping.CountKeptAncestors(inherited.layers), KeyDigest: computeKeyDigest(inherited.packs)}
 		return input, inherited.countPacks(input.KeptAncestorCount), len(inherited.packs)
 	}
-	chosen, isDue := housekeeping.PlanMerge(committed.own.Packs, isMajor)
+	skippedCount := 0
+	if request.MinOrdinal != nil {
+		skippedCount = committed.own.SearchPack(*request.MinOrdinal)
+	}
+	chosen, isDue := housekeeping.PlanMerge(committed.own.Packs[skippedCount:], request.IsMajor)
 	if !isDue {
 		return nil, 0, 0
 	}
-	first, end = len(inherited.packs)+chosen.First, len(inherited.packs)+chosen.End
-	return &compaction{
-		FirstOrdinal: committed.own.Packs[chosen.First].Ordinal,
-		PackCount:    end - first,
-		KeyDigest:    computeKeyDigest(committed.store.ListPacks()[first:end]),
-	}, first, end
+	offset := len(inherited.packs) + skippedCount
+	return committed.describeOwnPacks(offset+chosen.First, offset+chosen.End), offset + chosen.First, offset + chosen.End
+}
+
+// describeOwnPacks names the store's packs [first, end), which are not inherited, as the input of a merge.
+func (v *version) describeOwnPacks(first, end int) *compaction {
+	input := &compaction{PackCount: end - first, KeyDigest: computeKeyDigest(v.store.ListPacks()[first:end])}
+	if first < end {
+		input.FirstOrdinal = v.own.Packs[first-len(v.inherited.packs)].Ordinal
+	}
+	return input
 }
 
 func measurePacks(packs []*odb.Pack) (inputBytes int64) {
@@ -114,9 +138,9 @@ func getMaxLoggedMergeBytes(isFlattening bool, packs []*odb.Pack) int {
 	return min(model.MaxRowMergeBytes, 2*int(packBytes)) // A delta whose base is a duplicate may be rebuilt.
 }
 
-// mergePacks merges the packs [first, end) of store. The result is in memory if it has at most
+// writeMergedPack returns the output of write. That is in memory if it has at most
 // maxLoggedBytes and a small index, and otherwise in the extents of the stage.
-func (h *Host) mergePacks(ctx context.Context, request *actorapi.StageRequest, store *odb.Store, first, end, maxLoggedBytes int) (*layer.Pack, error) {
+func (h *Host) writeMergedPack(ctx context.Context, request *actorapi.StageRequest, maxLoggedBytes int, write func(data, index io.Writer) error) (*layer.Pack, error) {
 	// One copy is the buffer, and one the response.
 	if err := quota.FromContext(ctx).Charge(2 * int64(maxLoggedBytes)); err != nil {
 		return nil, err
@@ -125,7 +149,7 @@ func (h *Host) mergePacks(ctx context.Context, request *actorapi.StageRequest, s
 	defer data.abort()
 	index := h.newPartWriter(ctx, request.Stage.NewExtentID(indexOrdinal), maxRowIndexBytes)
 	defer index.abort()
-	err := repack.Merge(ctx, store, first, end, data, index)
+	err := write(data, index)
 	if err != nil {
 		return nil, err
 	}
@@ -140,36 +164,40 @@ func (h *Host) mergePacks(ctx context.Context, request *actorapi.StageRequest, s
 }
 
 // addCompaction adds a finished merge to an empty effect builder, unless its input has been replaced.
-func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, merged *layer.Pack) (err error) {
-	inherited := d.inherited
-	var replaced []*odb.Pack
-	switch input.AncestorCount {
-	case 0:
-		replaced = d.replacePacks(input, merged)
-	case len(inherited.layers): // A lineage only ever becomes shorter.
-		if err := quota.FromContext(ctx).Charge(decodedEffectFactor * inherited.sumRefBytes(input.KeptAncestorCount)); err != nil {
-			return err
+func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, merged *layer.Pack) error {
+	if input.AncestorCount > 0 {
+		if input.AncestorCount != len(d.inherited.layers) || input.KeyDigest != computeKeyDigest(d.inherited.packs) {
+			return nil
 		}
-		d.replaceAncestors(input.KeptAncestorCount, merged)
-		inherited, err = d.host.loadInheritance(ctx, inherited.format, *d.change.Lineage)
+		if merged != nil {
+			d.addPack(merged, d.getOrdinalBeforePacks())
+		}
+		return cmp.Or(d.replaceLineage(ctx, flattenLineage(d.inherited.lineage, input.KeptAncestorCount)), d.reloadStore(ctx))
 	}
-	if err != nil || d.isEmpty() {
+	replaced, isCurrent := d.retirePacks(input)
+	if !isCurrent {
+		return nil
+	}
+	d.addPack(merged, input.FirstOrdinal)
+	if err := d.reloadStore(ctx); err != nil {
 		return err
 	}
+	d.host.objects.MoveObjects(replaced, d.store.ListPacks()[len(d.inherited.packs)+d.base.SearchPack(merged.Ordinal)].Index)
+	runtime.KeepAlive(replaced)
+	return nil
+}
+
+// reloadStore makes the builder's store and refs follow the packs and the lineage that its effect replaces.
+func (d *effectBuilder) reloadStore(ctx context.Context) error {
 	own, err := d.base.Apply([]layer.Effect{d.effect})
 	if err != nil {
 		return err
 	}
-	compacted, err := d.host.buildVersion(ctx, inherited, own)
-	if err != nil {
-		return err
+	compacted, err := d.host.buildVersion(ctx, d.inherited, own)
+	if err == nil {
+		d.store, d.refs = compacted.getStore(ctx), compacted.refs
 	}
-	d.inherited, d.store, d.refs = inherited, compacted.getStore(ctx), compacted.refs
-	if replaced != nil {
-		d.host.objects.MoveObjects(replaced, d.store.ListPacks()[len(inherited.packs)+own.SearchPack(merged.Ordinal)].Index)
-		runtime.KeepAlive(replaced)
-	}
-	return nil
+	return err
 }
 
 // sumRefBytes returns the memory of the refs of all but the oldest skippedCount layers.
@@ -180,51 +208,67 @@ func (i *inheritance) sumRefBytes(skippedCount int) (size int64) {
 	return size
 }
 
-// replacePacks returns the input of the merge, or nil if that is no longer in the repository.
-func (d *effectBuilder) replacePacks(input *compaction, merged *layer.Pack) []*odb.Pack {
+// retirePacks returns the input of a merge, and retires it unless it is no longer in the repository.
+func (d *effectBuilder) retirePacks(input *compaction) (retired []*odb.Pack, isCurrent bool) {
+	if input.PackCount == 0 {
+		return nil, true
+	}
 	first := d.base.SearchPack(input.FirstOrdinal)
 	end := first + input.PackCount
 	ownPacks := d.store.ListPacks()[len(d.inherited.packs):]
 	if end > len(ownPacks) || computeKeyDigest(ownPacks[first:end]) != input.KeyDigest {
-		return nil
+		return nil, false
 	}
 	d.effect.RetiredPacks = layer.OrdinalRange{Start: input.FirstOrdinal, End: d.base.Packs[end-1].Ordinal + 1}
-	for _, retired := range d.base.Packs[first:end] {
-		for _, extent := range retired.ListFiles() {
+	for _, stored := range d.base.Packs[first:end] {
+		for _, extent := range stored.ListFiles() {
 			d.change.RetiredExtents = append(d.change.RetiredExtents, extent.ID)
 		}
 	}
-	d.addPack(merged, input.FirstOrdinal)
-	return ownPacks[first:end]
+	return ownPacks[first:end], true
 }
 
-// replaceAncestors moves the objects and refs of all but keptCount ancestors into the own layer.
-func (d *effectBuilder) replaceAncestors(keptCount int, merged *layer.Pack) {
-	if merged != nil {
-		ordinal := int64(-1)
-		if len(d.base.Packs) > 0 {
-			ordinal = min(ordinal, d.base.Packs[0].Ordinal-1)
-		}
-		d.addPack(merged, ordinal)
+// getOrdinalBeforePacks returns the ordinal of a pack of inherited objects.
+func (d *effectBuilder) getOrdinalBeforePacks() int64 {
+	if len(d.base.Packs) == 0 {
+		return -1
 	}
-	lineage := d.inherited.lineage
-	for _, entry := range layer.MergeRefEntries(d.inherited.layers[max(keptCount, lineage.RestrictedCount):]...) {
-		if !d.base.HasRefEntry(entry.Ref.Name) {
-			d.effect.CopiedRefs = append(d.effect.CopiedRefs, entry)
-		}
-	}
-	// A deletion is worth copying only if it hides a ref of a kept ancestor.
-	keptRefs := layer.InheritRefs(d.inherited.layers[min(keptCount, lineage.RestrictedCount):keptCount])
-	d.effect.CopiedRefs = slices.DeleteFunc(d.effect.CopiedRefs, func(entry layer.RefEntry) bool {
-		_, isKept := keptRefs.Find(entry.Ref.Name)
-		return entry.HidesInherited && !isKept
-	})
+	return min(-1, d.base.Packs[0].Ordinal-1)
+}
+
+// flattenLineage returns lineage after the visible objects of all but keptCount ancestors were copied.
+func flattenLineage(lineage model.Lineage, keptCount int) model.Lineage {
 	if keptCount < lineage.RestrictedCount {
 		lineage.Flattened = slices.Concat(lineage.Ancestors[keptCount:lineage.RestrictedCount], lineage.Flattened)
 		lineage.RestrictedCount = keptCount
 	}
 	lineage.Ancestors = slices.Clone(lineage.Ancestors[:keptCount])
-	d.change.Lineage = &lineage
+	return lineage
+}
+
+// replaceLineage takes a lineage with the oldest of the present ancestors. It moves the refs
+// that the repository would no longer inherit into the own layer.
+func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineage) error {
+	layers, firstCopied := d.inherited.layers, d.inherited.lineage.RestrictedCount
+	// The refs of the kept ancestors stay inherited unless all of those become restricted.
+	if keptCount := len(lineage.Ancestors); lineage.RestrictedCount < keptCount {
+		firstCopied = keptCount
+	}
+	if err := quota.FromContext(ctx).Charge(decodedEffectFactor * d.inherited.sumRefBytes(firstCopied)); err != nil {
+		return err
+	}
+	inherited, err := d.host.loadInheritance(ctx, d.inherited.format, lineage)
+	if err != nil {
+		return err
+	}
+	for _, entry := range layer.MergeRefEntries(layers[firstCopied:]...) {
+		// A deletion is worth copying only if it hides a ref that stays inherited.
+		if _, isInherited := inherited.refs.Find(entry.Ref.Name); !d.base.HasRefEntry(entry.Ref.Name) && (isInherited || !entry.HidesInherited) {
+			d.effect.CopiedRefs = append(d.effect.CopiedRefs, entry)
+		}
+	}
+	d.inherited, d.change.Lineage = inherited, &lineage
+	return nil
 }
 
 // requestCompactions asks the node for the compactions that are due in own.

@@ -193,6 +193,9 @@ func (r *testRepository) forkWith(request actorapi.ForkPointRequest) *testReposi
 func (r *testRepository) commitEffect(effect []byte, change model.Change) {
 	r.effects = append(r.effects, effect)
 	r.state.Seq, r.state.EffectID = r.state.Seq+1, change.EffectID
+	if change.Collection != nil {
+		r.state.Collected = model.SeqRange{Start: change.Collection.FirstSeq, End: r.state.Seq}
+	}
 	if change.Lineage != nil {
 		r.state.Lineage = *change.Lineage
 	}

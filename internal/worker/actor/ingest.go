@@ -35,7 +35,7 @@ func (h *Host) Ingest(ctx context.Context, request *actorapi.StageRequest) (*act
 	case err != nil:
 		return nil, err
 	}
-	return newStageResponse(&pendingPack{Pack: pushed}), nil
+	return newStageResponse(&pendingPack{Pack: pushed, CollectedSeq: request.Repo.Collected.End}), nil
 }
 
 func newStageResponse(work *pendingPack) *actorapi.StageResponse {

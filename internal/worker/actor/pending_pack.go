@@ -4,19 +4,22 @@ import (
 	"errors"
 
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/model"
 	"gitfleet/internal/worker/layer"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 // pendingPack is the result of Ingest or Compact, which Prepare decides on a later version.
-//
-// A pushed pack needs no second check: no effect removes a visible object, so its links
-// and delta bases still resolve.
 type pendingPack struct {
 	// Pack is nil if there are no objects to store.
 	Pack       *layer.Pack
 	Compaction *compaction
+	// Collection is set, beside Compaction, if Pack lacks objects of its input.
+	Collection *collection
+	// CollectedSeq is model.RepoState.Collected.End of the version that a pushed pack was validated on.
+	// Until the next collection its links and delta bases need no second check.
+	CollectedSeq uint64
 	// RowBytes is the size of StageResponse.Rows. Unless it is 0, Pack has only its index.
 	RowBytes int64
 	// UnpackError is the reason why a pushed pack is invalid. LacksObjects is set if that
@@ -34,6 +37,18 @@ type compaction struct {
 	// Flattening shortens a lineage of AncestorCount layers to KeptAncestorCount.
 	AncestorCount     int
 	KeptAncestorCount int
+}
+
+// collection describes what a garbage collection changes besides the own packs.
+type collection struct {
+	// OldLineage is that of the collected version. NewLineage is nil if that stays.
+	OldLineage model.Lineage
+	NewLineage *model.Lineage
+	// FirstSeq is that of model.CollectionChange.
+	FirstSeq uint64
+	// Seq is that of the collected version.
+	Seq         uint64
+	IsImmediate bool
 }
 
 func newRejectedPack(err error) *pendingPack {

@@ -3,10 +3,128 @@
 package actor
 
 import (
+	"gitfleet/internal/model"
 	"gitfleet/internal/worker/layer"
 
 	"github.com/tinylib/msgp/msgp"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *collection) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "OldLineage"
+	o = append(o, 0x85, 0xaa, 0x4f, 0x6c, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o, err = z.OldLineage.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OldLineage")
+		return
+	}
+	// string "NewLineage"
+	o = append(o, 0xaa, 0x4e, 0x65, 0x77, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	if z.NewLineage == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.NewLineage.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NewLineage")
+			return
+		}
+	}
+	// string "FirstSeq"
+	o = append(o, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.FirstSeq)
+	// string "Seq"
+	o = append(o, 0xa3, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "IsImmediate"
+	o = append(o, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.IsImmediate)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *collection) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "OldLineage":
+			bts, err = z.OldLineage.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OldLineage")
+				return
+			}
+		case "NewLineage":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.NewLineage = nil
+			} else {
+				if z.NewLineage == nil {
+					z.NewLineage = new(model.Lineage)
+				}
+				bts, err = z.NewLineage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "NewLineage")
+					return
+				}
+			}
+		case "FirstSeq":
+			z.FirstSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstSeq")
+				return
+			}
+		case "Seq":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "IsImmediate":
+			z.IsImmediate, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsImmediate")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *collection) Msgsize() (s int) {
+	s = 1 + 11 + z.OldLineage.Msgsize() + 11
+	if z.NewLineage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.NewLineage.Msgsize()
+	}
+	s += 9 + msgp.Uint64Size + 4 + msgp.Uint64Size + 12 + msgp.BoolSize
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *compaction) MarshalMsg(b []byte) (o []byte, err error) {
@@ -99,9 +217,9 @@ func (z *compaction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pendingPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 7
 	// string "Pack"
-	o = append(o, 0x85, 0xa4, 0x50, 0x61, 0x63, 0x6b)
+	o = append(o, 0x87, 0xa4, 0x50, 0x61, 0x63, 0x6b)
 	if z.Pack == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -122,6 +240,20 @@ func (z *pendingPack) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Collection"
+	o = append(o, 0xaa, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+	if z.Collection == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Collection.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Collection")
+			return
+		}
+	}
+	// string "CollectedSeq"
+	o = append(o, 0xac, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x65, 0x64, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.CollectedSeq)
 	// string "RowBytes"
 	o = append(o, 0xa8, 0x52, 0x6f, 0x77, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.RowBytes)
@@ -186,6 +318,29 @@ func (z *pendingPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Collection":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Collection = nil
+			} else {
+				if z.Collection == nil {
+					z.Collection = new(collection)
+				}
+				bts, err = z.Collection.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Collection")
+					return
+				}
+			}
+		case "CollectedSeq":
+			z.CollectedSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CollectedSeq")
+				return
+			}
 		case "RowBytes":
 			z.RowBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -230,6 +385,12 @@ func (z *pendingPack) Msgsize() (s int) {
 	} else {
 		s += z.Compaction.Msgsize()
 	}
-	s += 9 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
+	s += 11
+	if z.Collection == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Collection.Msgsize()
+	}
+	s += 13 + msgp.Uint64Size + 9 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
 	return
 }

@@ -38,12 +38,16 @@ func (h *Host) newEffectBuilder(state *model.RepoState, committed *version) *eff
 		host: h, state: state, base: committed.own,
 		inherited: committed.inherited, store: committed.store, refs: committed.refs,
 	}
-	if packs := d.base.Packs; len(packs) > 0 {
-		// Ordinals below 0 belong to flattened ancestors.
-		d.nextOrdinal = max(0, packs[len(packs)-1].Ordinal+1)
-	}
+	d.nextOrdinal = getNextOrdinal(d.base)
 	d.effect = layer.Effect{ID: rand.Uint64() | 1, ParentID: state.EffectID, Time: time.Now().UnixMilli(), Totals: d.refs.GetTotals()}
 	return d
+}
+
+func getNextOrdinal(own *layer.Layer) int64 {
+	if len(own.Packs) == 0 {
+		return 0
+	}
+	return max(0, own.Packs[len(own.Packs)-1].Ordinal+1) // Ordinals below 0 belong to flattened ancestors.
 }
 
 // Prepare implements actorapi.Prepare. A mutation that the client got wrong is rejected
@@ -84,6 +88,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	}
 	result := committed
 	if !d.isEmpty() {
+		d.recordGarbage()
 		if result, err = d.buildVersion(ctx); err != nil {
 			return nil, err
 		}
@@ -96,14 +101,14 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		requestCompactions(response, result.own)
 	}
 	if result.refs.Len() <= actorapi.MaxCachedRefs {
-		response.Refs = result.listRefs()
+		response.Refs = result.listRefs(request.Repo.Collected.End > 0 || d.change.Collection != nil)
 	}
 	return response, nil
 }
 
 // addCompactions decodes the pending pack of each mutation and adds the first compaction
-// that is still valid. A compaction changes no ref and no visible object, so it may
-// precede the pushes, which then see the lineage that their effect commits with.
+// that is still valid. A compaction changes no ref and no reachable object. It precedes
+// the pushes, which then see the objects and the lineage that their effect commits with.
 func (d *effectBuilder) addCompactions(ctx context.Context, mutations []actorapi.Mutation) ([]*pendingPack, error) {
 	pendingPacks := make([]*pendingPack, len(mutations))
 	for index := range mutations {
@@ -112,7 +117,9 @@ func (d *effectBuilder) addCompactions(ctx context.Context, mutations []actorapi
 		}
 		work := new(pendingPack)
 		err := layer.Decode(mutations[index].PendingPack, work)
-		if err == nil && work.Compaction != nil && d.isEmpty() {
+		if err == nil && work.Collection != nil && d.isEmpty() {
+			err = d.addCollection(ctx, work)
+		} else if err == nil && work.Compaction != nil && d.isEmpty() {
 			if work.RowBytes > 0 {
 				work.Pack = d.newRowPack(work.Pack.Index, work.RowBytes, index)
 			}
@@ -129,7 +136,7 @@ func (d *effectBuilder) addCompactions(ctx context.Context, mutations []actorapi
 }
 
 func (d *effectBuilder) isEmpty() bool {
-	return len(d.effect.Changes) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil
+	return len(d.effect.Changes) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil && d.change.Collection == nil
 }
 
 // newRowPack returns the pack of a mutation as the effect's next row extent. The node adds its bytes to the log entry.

@@ -87,10 +87,11 @@ func (p *push) addPackToStore(ctx context.Context, work *pendingPack) (*pendingP
 		return work, nil
 	}
 	opened, err := p.effectBuilder.host.openPack(ctx, work.Pack)
-	if err == nil {
-		p.store = p.store.WithPack(opened)
+	if err != nil {
+		return nil, err
 	}
-	return work, err
+	p.store = p.store.WithPack(opened)
+	return p.effectBuilder.recheckPack(ctx, p.store, work)
 }
 
 func (p *push) indexSmallPack(ctx context.Context, data []byte) (*pendingPack, error) {
@@ -136,6 +137,8 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pus
 		if len(pushed.Data) > model.MaxInlinePackBytes {
 			pushed = d.newRowPack(pushed.Index, pushed.GetSize(), p.mutationIndex)
 		}
+		// The pack may have objects that only a rejected update, or no landed commit, reaches.
+		d.change.MayLeaveGarbage = d.change.MayLeaveGarbage || p.rejectedCount > 0 || len(p.landedPacks) > 0
 		d.addPack(pushed, d.nextOrdinal)
 		d.store = p.store
 		d.nextOrdinal++

@@ -27,20 +27,21 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 		runs := committed.refs.ExportRuns(func(hash model.RefRunHash) bool {
 			return request.NeedsRunData && !slices.Contains(request.KnownRuns, hash)
 		})
-		list := &model.RefList{Omitted: true, Runs: runs, Haves: committed.listHaves()}
+		list := &model.RefList{Omitted: true, Runs: runs, Haves: committed.listHaves(request.Repo.Collected.End > 0)}
 		return list, quota.FromContext(ctx).Charge(int64(list.Msgsize()))
 	}
 	if err := quota.FromContext(ctx).Charge(int64(totals.RefCount*listedRefBytes + 2*totals.RefNameBytes)); err != nil {
 		return nil, err
 	}
-	return committed.listRefs(), nil
+	return committed.listRefs(request.Repo.Collected.End > 0), nil
 }
 
-func (v *version) listRefs() *model.RefList {
-	return &model.RefList{Refs: slices.AppendSeq(make([]model.Ref, 0, v.refs.Len()), v.refs.Iterate("")), Haves: v.listHaves()}
+func (v *version) listRefs(hasCollected bool) *model.RefList {
+	return &model.RefList{Refs: slices.AppendSeq(make([]model.Ref, 0, v.refs.Len()), v.refs.Iterate("")), Haves: v.listHaves(hasCollected)}
 }
 
-func (v *version) listHaves() []object.ID {
+// listHaves takes whether a collection has ever removed objects of the repository.
+func (v *version) listHaves(hasCollected bool) []object.ID {
 	// A client omits from a push only what is behind an advertised id that it knows.
 	// These older ids spare it a full upload after another writer moved the branch.
 	haves := make([]object.ID, 0, 1+len(v.own.FormerTips))
@@ -58,7 +59,9 @@ func (v *version) listHaves() []object.ID {
 		addHave(*root)
 	}
 	for _, tip := range v.own.FormerTips {
-		addHave(tip)
+		if !hasCollected || v.store.HasUnrestrictedCopy(tip[:v.store.GetFormat().Size()]) {
+			addHave(tip)
+		}
 	}
 	return haves
 }

@@ -136,9 +136,29 @@ type StageRequest struct {
 	ClusterVersion model.ClusterVersion
 	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.
 	IsMajor bool
+	// MinOrdinal, unless it is nil, limits Compact to the own packs from that ordinal, because a collection is reading the others.
+	MinOrdinal *int64
+	// CollectsAncestors makes flattening leave out the unreachable objects of the flattened layers.
+	CollectsAncestors bool
+	// Collection, unless it is nil, makes Compact collect garbage.
+	Collection *CollectionRequest
 	// AdmittedObjects lists the objects that may fail a check of Ingest.
 	AdmittedObjects []object.ID `msg:",omitempty"`
 }
+
+// CollectionRequest selects the unreachable objects to remove.
+type CollectionRequest struct {
+	// IsImmediate selects all. Otherwise only those are removed that were unreachable at MarkSeq, which is pinned or 0.
+	IsImmediate bool
+	MarkSeq     uint64
+	// SharedAncestorCount is the number of oldest ancestors whose layers other repositories keep anyway.
+	SharedAncestorCount int
+	// PinnedSeqs is in ascending order.
+	PinnedSeqs []uint64
+}
+
+// OrdinalResponse is the ordinal after those of a repository's packs.
+type OrdinalResponse struct{ Ordinal int64 }
 
 // StageResponse describes extents that are durable on this node and not yet published.
 type StageResponse struct {
@@ -148,6 +168,8 @@ type StageResponse struct {
 	// Rows is the merged pack if that is to be a row extent. No other mutation may share its batch,
 	// because the actor cannot read it before it has committed.
 	Rows []byte
+	// RemovedObjectCount and RemovedBytes describe the result of a collection.
+	RemovedObjectCount, RemovedBytes int64
 	// UnpackError is the reason why Ingest rejected the pack.
 	UnpackError string
 }

@@ -198,6 +198,101 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 4
+	// string "IsImmediate"
+	o = append(o, 0x84, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+	o = msgp.AppendBool(o, z.IsImmediate)
+	// string "MarkSeq"
+	o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.MarkSeq)
+	// string "SharedAncestorCount"
+	o = append(o, 0xb3, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.SharedAncestorCount)
+	// string "PinnedSeqs"
+	o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
+	for za0001 := range z.PinnedSeqs {
+		o = msgp.AppendUint64(o, z.PinnedSeqs[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "IsImmediate":
+			z.IsImmediate, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsImmediate")
+				return
+			}
+		case "MarkSeq":
+			z.MarkSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkSeq")
+				return
+			}
+		case "SharedAncestorCount":
+			z.SharedAncestorCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharedAncestorCount")
+				return
+			}
+		case "PinnedSeqs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PinnedSeqs")
+				return
+			}
+			if cap(z.PinnedSeqs) >= int(zb0002) {
+				z.PinnedSeqs = (z.PinnedSeqs)[:zb0002]
+			} else {
+				z.PinnedSeqs = make([]uint64, zb0002)
+			}
+			for za0001 := range z.PinnedSeqs {
+				z.PinnedSeqs[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PinnedSeqs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *CollectionRequest) Msgsize() (s int) {
+	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 20 + msgp.IntSize + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CommitDiff) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2089,6 +2184,58 @@ func (z *Mutation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z OrdinalResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Ordinal"
+	o = append(o, 0x81, 0xa7, 0x4f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x6c)
+	o = msgp.AppendInt64(o, z.Ordinal)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OrdinalResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Ordinal":
+			z.Ordinal, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ordinal")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OrdinalResponse) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ParentVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -2594,12 +2741,12 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2630,7 +2777,28 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "IsMajor"
 		o = append(o, 0xa7, 0x49, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72)
 		o = msgp.AppendBool(o, z.IsMajor)
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		// string "MinOrdinal"
+		o = append(o, 0xaa, 0x4d, 0x69, 0x6e, 0x4f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x6c)
+		if z.MinOrdinal == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o = msgp.AppendInt64(o, *z.MinOrdinal)
+		}
+		// string "CollectsAncestors"
+		o = append(o, 0xb1, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x73, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
+		o = msgp.AppendBool(o, z.CollectsAncestors)
+		// string "Collection"
+		o = append(o, 0xaa, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x69, 0x6f, 0x6e)
+		if z.Collection == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Collection.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Collection")
+				return
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "AdmittedObjects"
 			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
@@ -2688,6 +2856,46 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsMajor")
 				return
 			}
+		case "MinOrdinal":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.MinOrdinal = nil
+			} else {
+				if z.MinOrdinal == nil {
+					z.MinOrdinal = new(int64)
+				}
+				*z.MinOrdinal, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MinOrdinal")
+					return
+				}
+			}
+		case "CollectsAncestors":
+			z.CollectsAncestors, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CollectsAncestors")
+				return
+			}
+		case "Collection":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Collection = nil
+			} else {
+				if z.Collection == nil {
+					z.Collection = new(CollectionRequest)
+				}
+				bts, err = z.Collection.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Collection")
+					return
+				}
+			}
 		case "AdmittedObjects":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2721,7 +2929,19 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 8 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 8 + msgp.BoolSize + 11
+	if z.MinOrdinal == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 18 + msgp.BoolSize + 11
+	if z.Collection == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Collection.Msgsize()
+	}
+	s += 16 + msgp.ArrayHeaderSize
 	for za0001 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0001].Msgsize()
 	}
@@ -2731,9 +2951,9 @@ func (z *StageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
 	// string "Staged"
-	o = append(o, 0x84, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
+	o = append(o, 0x86, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBytes(o, z.PendingPack)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
@@ -2748,6 +2968,12 @@ func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Rows"
 	o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
 	o = msgp.AppendBytes(o, z.Rows)
+	// string "RemovedObjectCount"
+	o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.RemovedObjectCount)
+	// string "RemovedBytes"
+	o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.RemovedBytes)
 	// string "UnpackError"
 	o = append(o, 0xab, 0x55, 0x6e, 0x70, 0x61, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.UnpackError)
@@ -2803,6 +3029,18 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Rows")
 				return
 			}
+		case "RemovedObjectCount":
+			z.RemovedObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedObjectCount")
+				return
+			}
+		case "RemovedBytes":
+			z.RemovedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RemovedBytes")
+				return
+			}
 		case "UnpackError":
 			z.UnpackError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -2827,6 +3065,6 @@ func (z *StageResponse) Msgsize() (s int) {
 	for za0001 := range z.Extents {
 		s += z.Extents[za0001].Msgsize()
 	}
-	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 12 + msgp.StringPrefixSize + len(z.UnpackError)
+	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError)
 	return
 }

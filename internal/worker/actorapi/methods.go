@@ -15,7 +15,9 @@ var (
 	Prepare = transport.NewMethod[PrepareRequest, PrepareResponse](62).WithTimeout(transport.WorkTimeout)
 	// Ingest validates and indexes a large pack while it arrives.
 	Ingest = transport.NewMethod[StageRequest, StageResponse](63)
-	// Compact flattens a lineage longer than MaxAncestors, or else merges own packs.
+	// GetNextOrdinal returns the MinOrdinal of the compactions that run beside a collection of the same state.
+	GetNextOrdinal = transport.NewMethod[StageRequest, OrdinalResponse](151).WithTimeout(transport.WorkTimeout)
+	// Compact collects garbage, flattens a lineage longer than MaxAncestors, or else merges own packs.
 	Compact = transport.NewMethod[StageRequest, StageResponse](64)
 	// ResolveForkPoint computes the first effect of a restricted fork.
 	ResolveForkPoint = transport.NewMethod[ForkPointRequest, ForkPointResponse](65).WithTimeout(transport.WorkTimeout)

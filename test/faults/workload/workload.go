@@ -99,6 +99,7 @@ var actions = []action{
 	{35, 12, (*session).deleteExcessRepository},
 	{25, 10, (*session).useSharedName},
 	{8, 8, (*session).deleteAndRestore},
+	{8, 4, (*session).collectGarbage},
 	{20, 20, (*session).replayRequest},
 	{4, 8, (*session).revokeToken},
 	{2, 4, (*session).watchFeed},

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"gitfleet/api"
+)
+
+func newRepoGCCommand() *cobra.Command {
+	var input api.GarbageCollectionRequest
+	command := newClientCommand("gc NAMESPACE/NAME", "Remove the objects that no ref reaches", func(s *session, arguments []string) error {
+		name, err := parseRepositoryName(arguments[0])
+		if err != nil {
+			return err
+		}
+		result, err := s.client.CollectGarbage(s.ctx, name, input)
+		if err != nil {
+			return err
+		}
+		return s.printResult(result, func(table io.Writer) {
+			fmt.Fprintf(table, "removed\t%d objects, %s\n", result.RemovedObjects, humanize.IBytes(uint64(result.RemovedBytes)))
+			fmt.Fprintf(table, "size\t%s\n", humanize.IBytes(uint64(result.SizeBytes)))
+			fmt.Fprintf(table, "forks with removed objects\t%d\n", result.RetainingForks)
+		})
+	})
+	command.Flags().StringVar(&input.Prune, "prune", api.PruneExpired, `"now" removes every unreachable object, and "expired" those whose retention has ended`)
+	return command
+}

@@ -1,0 +1,175 @@
+package housekeeping
+
+import (
+	"context"
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/repack"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/model"
+)
+
+// A collection replaces a repository's packs, from the oldest one with garbage, by one pack of the
+// reachable objects. An inherited layer is immutable, so the repository loses its garbage in one of two ways:
+//
+//   - It absorbs the layer and all newer ones: their reachable objects and their refs become its own.
+//   - It restricts the layers that it keeps to the history of one commit, and copies whatever else it
+//     reaches in them, with all refs. So a large baseline stays shared.
+//
+// See journal/garbage-collection.md.
+
+// Unless it is immediate, a collection absorbs layers only if that frees minAbsorbedGarbageBytes
+// and copies at most copiedBytesPerGarbageByte times as much. So a chain of forks does not copy its history at each step.
+const (
+	minAbsorbedGarbageBytes   = 256 << 10
+	copiedBytesPerGarbageByte = 4
+)
+
+// Collection is the input of a garbage collection.
+type Collection struct {
+	Store   *odb.Store
+	Lineage model.Lineage
+	// FirstPacks has the index in Store at which each ancestor's packs start, and then the repository's own.
+	FirstPacks []int
+	// Roots stay with their history. Those that are absent or hidden are ignored.
+	Roots []object.ID
+	// IsProtected selects further roots among the copies in the repository's own packs.
+	IsProtected func(odb.Location) bool
+	// The result keeps between MinKeptCount and MaxKeptCount ancestors.
+	MinKeptCount, MaxKeptCount int
+	// IsImmediate makes every unreachable object invisible, whatever that costs.
+	IsImmediate bool
+}
+
+// Plan is what a collection has to write.
+type Plan struct {
+	repack.Selection
+	// Lineage is nil if it does not change.
+	Lineage *model.Lineage
+	// Garbage has one copy of each object that leaves the store. GarbageBytes is the size of all their copies.
+	Garbage      revwalk.Set
+	GarbageBytes int64
+	// HidesInherited is set if objects of the kept ancestors may become hidden.
+	HidesInherited bool
+
+	// packSizes is indexed like the store's packs.
+	packSizes []packSize
+}
+
+type packSize struct{ reachableBytes, garbageBytes int64 }
+
+// ComputePlan returns nil if there is nothing to remove.
+func (c *Collection) ComputePlan(ctx context.Context) (*Plan, error) {
+	walker := revwalk.NewWalker(c.Store, revwalk.NewContextMonitor(ctx))
+	start, err := c.findRoots(ctx, walker)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := c.planKeeping(c.MinKeptCount, walker, start)
+	if err != nil {
+		return nil, err
+	}
+	if keptCount := c.chooseKeptCount(plan); keptCount != c.MinKeptCount {
+		if plan, err = c.planKeeping(keptCount, walker, start); err != nil {
+			return nil, err
+		}
+	}
+	if plan.GarbageBytes == 0 && !plan.HidesInherited {
+		return nil, nil
+	}
+	return plan, nil
+}
+
+// chooseKeptCount takes the plan that keeps MinKeptCount ancestors.
+func (c *Collection) chooseKeptCount(plan *Plan) int {
+	chosen, endPack := c.MaxKeptCount, len(plan.packSizes)
+	var added packSize
+	for keptCount := c.MaxKeptCount - 1; keptCount >= c.MinKeptCount; keptCount-- {
+		var inheritedGarbageBytes int64
+		for ; endPack > c.FirstPacks[keptCount]; endPack-- {
+			size := plan.packSizes[endPack-1]
+			added.reachableBytes += size.reachableBytes
+			if endPack <= c.getFirstOwnPack() {
+				inheritedGarbageBytes += size.garbageBytes
+			}
+		}
+		added.garbageBytes += inheritedGarbageBytes
+		isWorthCopying := added.garbageBytes >= max(minAbsorbedGarbageBytes, added.reachableBytes/copiedBytesPerGarbageByte)
+		if inheritedGarbageBytes > 0 && (c.IsImmediate || isWorthCopying) {
+			chosen, added = keptCount, packSize{}
+		}
+	}
+	return chosen
+}
+
+func (c *Collection) getFirstOwnPack() int { return c.FirstPacks[len(c.FirstPacks)-1] }
+
+func (c *Collection) planKeeping(keptCount int, walker *revwalk.Walker, start *roots) (_ *Plan, err error) {
+	lineage := c.Lineage
+	lineage.Ancestors = slices.Clone(lineage.Ancestors[:keptCount])
+	// The root of a restriction has to be in the kept ancestors.
+	plan := &Plan{HidesInherited: lineage.RestrictedCount > keptCount || len(lineage.Flattened) > 0}
+	if c.IsImmediate && !plan.HidesInherited {
+		if plan.HidesInherited, err = c.mayInheritGarbage(keptCount, walker, start); err != nil {
+			return nil, err
+		}
+	}
+	var inheritedCommits []odb.Location
+	if plan.HidesInherited {
+		inheritedCommits, err = findNewestCommitBefore(c.FirstPacks[keptCount], walker, start)
+		if len(inheritedCommits) == 0 {
+			lineage = model.Lineage{}
+		} else {
+			lineage = model.Lineage{Ancestors: lineage.Ancestors, RestrictedCount: keptCount, Root: new(c.Store.GetID(inheritedCommits[0]))}
+		}
+	} else {
+		inheritedCommits, err = c.findCommitsOnlyBefore(c.FirstPacks[keptCount], walker, start)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reachable, err := c.selectReachable(plan, walker, start, inheritedCommits, lineage.TagList)
+	if err != nil {
+		return nil, err
+	}
+	if plan.HidesInherited || keptCount < len(c.Lineage.Ancestors) {
+		plan.Lineage = &lineage
+	}
+	plan.RestrictedPackCount = c.FirstPacks[lineage.RestrictedCount]
+	c.selectCopies(plan, c.FirstPacks[len(lineage.Ancestors)], reachable)
+	return plan, nil
+}
+
+// selectCopies divides the packs from firstPack. reachable has the oldest copy of each object that has
+// to stay, unless that stays visible in the older packs anyway.
+func (c *Collection) selectCopies(plan *Plan, firstPack int, reachable *revwalk.Set) {
+	packs, firstUnrestrictedPack := c.Store.ListPacks(), c.FirstPacks[c.Lineage.RestrictedCount]
+	plan.FirstPack, plan.packSizes = firstPack, make([]packSize, len(packs))
+	var visited revwalk.Set
+	for packIndex := firstPack; packIndex < len(packs); packIndex++ {
+		size := &plan.packSizes[packIndex]
+		for location := range iteratePack(c.Store, packIndex) {
+			oldest, length := findOldest(c.Store, location), c.Store.GetEntry(location).Length
+			switch isFirst := visited.Add(oldest); {
+			case !plan.HidesInherited && firstUnrestrictedPack <= oldest.Pack && oldest.Pack < firstPack:
+			case reachable.Contains(oldest) && isFirst:
+				plan.Copies.Add(location)
+				size.reachableBytes += length
+			case !reachable.Contains(oldest):
+				plan.Garbage.Add(oldest)
+				size.garbageBytes += length
+			}
+		}
+		plan.GarbageBytes += size.garbageBytes
+		if plan.GarbageBytes == 0 && plan.Lineage == nil {
+			plan.FirstPack++
+			plan.Copies = revwalk.Set{}
+		}
+	}
+	if plan.HidesInherited {
+		reachable.RemoveAll(&visited)
+		plan.Copies.AddAll(reachable)
+	}
+}

@@ -1,0 +1,181 @@
+package catalog
+
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+)
+
+// The catalog records when a repository has garbage to collect, and when a fork may no longer need a
+// deleted ancestor. The leader does that work. See journal/garbage-collection.md.
+
+// MaxReviewedForks is the most pins of a deleted repository at which its forks are asked to review their lineages.
+const MaxReviewedForks = 16
+
+func makeTaskKey(markTime int64, id model.RepoID) string {
+	return makeRepoKey(appendNumber(housekeepingTable, uint64(markTime)), id)
+}
+
+// ListHousekeepingTasks returns, in order, up to limit tasks after the given one whose MarkTime is at most maxMarkTime.
+func (c *Catalog) ListHousekeepingTasks(after HousekeepingTask, maxMarkTime int64, limit int) (tasks []HousekeepingTask) {
+	for suffix, index := range scanRows[numberRow](&c.overlay, housekeepingTable, makeTaskKey(after.MarkTime, after.Repo)[len(housekeepingTable):]+"\x00") {
+		task := HousekeepingTask{Repo: parseRepoID(suffix[8:]), MarkTime: int64(parseNumber(suffix)), Index: uint64(*index)}
+		if task.MarkTime > maxMarkTime || len(tasks) == limit {
+			break
+		}
+		tasks = append(tasks, task)
+	}
+	return tasks
+}
+
+// trackGarbage follows the effect that has advanced repository, whose lineage was previous.
+func (c *Catalog) trackGarbage(repository *model.Repository, previous *model.Lineage, change *model.Change, now int64) {
+	state, mark := &repository.State, repository.GarbageMark
+	if change.Collection != nil {
+		firstSeq := change.Collection.FirstSeq
+		if c.findPinnedSeq(state.ID, state.Collected.Start) < state.Collected.End {
+			firstSeq = min(firstSeq, state.Collected.Start)
+		}
+		state.Collected = model.SeqRange{Start: firstSeq, End: state.Seq}
+		repository.InheritedBytes = change.Collection.InheritedBytes
+		c.unpinned[state.ID] = c.applied
+	}
+	hasLostLayers := change.Lineage != nil && len(change.Lineage.Ancestors) < len(previous.Ancestors)
+	if hasLostLayers {
+		c.requestReview(state.ID)
+	}
+	// The marked version would keep the removed objects, or lack the refs that it inherited.
+	if mark != nil && (change.Collection != nil || hasLostLayers) {
+		c.removeGarbageMark(repository)
+		c.addGarbageMark(repository, mark.LastGarbageSeq, now)
+	}
+	switch mark = repository.GarbageMark; {
+	case !change.MayLeaveGarbage:
+	case mark == nil:
+		c.addGarbageMark(repository, state.Seq, now)
+	default:
+		repository.GarbageMark = &model.GarbageMark{Seq: mark.Seq, Time: mark.Time, LastGarbageSeq: state.Seq}
+	}
+}
+
+// addGarbageMark stores repository with a mark on its current version.
+func (c *Catalog) addGarbageMark(repository *model.Repository, lastGarbageSeq uint64, now int64) {
+	mark := &model.GarbageMark{Seq: repository.State.Seq, Time: max(now, 1), LastGarbageSeq: lastGarbageSeq}
+	repository.GarbageMark = mark
+	c.putRow(makeTaskKey(mark.Time, repository.State.ID), new(numberRow(c.applied)))
+	c.addPinCount(repository, mark.Seq, 1)
+}
+
+// removeGarbageMark stores repository without its mark, if it has one.
+func (c *Catalog) removeGarbageMark(repository *model.Repository) {
+	mark := repository.GarbageMark
+	if mark == nil {
+		return
+	}
+	repository.GarbageMark = nil
+	c.removeRow(makeTaskKey(mark.Time, repository.State.ID))
+	if c.addPinCount(repository, mark.Seq, -1) == 0 {
+		c.releaseVersion(repository, mark.Seq)
+	}
+}
+
+func (c *Catalog) finishCollection(command *Command) {
+	current := c.GetRepository(command.FinishCollection.Repo)
+	if current == nil || current.GarbageMark == nil {
+		return
+	}
+	repository := *current
+	c.removeGarbageMark(&repository)
+	if lastSeq := current.GarbageMark.LastGarbageSeq; lastSeq > command.FinishCollection.Seq {
+		c.addGarbageMark(&repository, lastSeq, command.Time)
+	}
+}
+
+// CountForksWithGarbage returns the number of forks that pin a version of repository with collected objects.
+func (c *Catalog) CountForksWithGarbage(repository *model.Repository) (count int) {
+	var counted model.RepoID
+	for suffix, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, repository.State.ID), "") {
+		key := PinKey{Fork: parseRepoID(suffix)}
+		if repository.State.Collected.Contains(pin.Seq) && key.Fork != counted && !key.IsRecoveryPin() {
+			counted = key.Fork
+			count++
+		}
+	}
+	return count
+}
+
+func (c *Catalog) requestReview(id model.RepoID) {
+	if c.version >= model.ClusterVersion3 {
+		c.putRow(makeTaskKey(0, id), new(numberRow(c.applied)))
+		c.observer.OnCollectionDue()
+	}
+}
+
+// reviewIfDeleted follows the deletion of repository, and the removal of each of its pins.
+func (c *Catalog) reviewIfDeleted(repository *model.Repository) {
+	if repository.Phase == model.Deleted && 0 < repository.PinCount && repository.PinCount <= MaxReviewedForks {
+		c.requestReview(repository.State.ID)
+	}
+}
+
+// finishReview keeps a task that was requested again while it ran.
+func (c *Catalog) finishReview(task *HousekeepingTask) {
+	key := makeTaskKey(0, task.Repo)
+	if index := getRow[numberRow](&c.overlay, key); index != nil && uint64(*index) == task.Index {
+		c.removeRow(key)
+	}
+}
+
+func (c *Catalog) freezeLineage(id model.RepoID) {
+	if current := c.GetRepository(id); current != nil {
+		frozen := *current
+		frozen.IsLineageFrozen = true
+		c.putRepository(&frozen)
+	}
+}
+
+// addsLayers reports whether next, which may be nil, reads a layer that current does not.
+func addsLayers(current, next *model.Lineage) bool {
+	if next == nil {
+		return false
+	}
+	snapshots := current.ListSnapshots()
+	return slices.ContainsFunc(next.ListSnapshots(), func(snapshot model.Snapshot) bool { return !slices.Contains(snapshots, snapshot) })
+}
+
+// ListRequiredLayers returns a direct claim of fork on each inherited layer that it or one of its forks reads.
+// isKnown is false if a forced recovery has restored a pin, which then does not say what its fork inherits.
+func (c *Catalog) ListRequiredLayers(fork *model.Repository) (claims []PinClaim, isKnown bool) {
+	for _, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, fork.State.ID), "") {
+		if pin.DefaultBranch == "" && !pin.IsDirect {
+			return nil, false
+		}
+	}
+	isListed := map[PinClaim]bool{}
+	for claim := range c.listInheritedClaims(fork) {
+		if !isListed[claim] {
+			isListed[claim] = true
+			claim.IsDirect = true
+			claims = append(claims, claim)
+		}
+	}
+	return claims, true
+}
+
+// ListSeqsOfPin returns the versions that key.Fork pins of key.Parent.
+func (c *Catalog) ListSeqsOfPin(key PinKey) []uint64 {
+	if pin := getRow[Pin](&c.overlay, makePinKey(key)); pin != nil {
+		return append([]uint64{pin.Seq}, pin.UpdateSeqs...)
+	}
+	return nil
+}
+
+// ListPinningForks returns up to limit of the forks that pin a repository.
+func (c *Catalog) ListPinningForks(id model.RepoID, limit int) (forks []model.RepoID) {
+	for _, key := range c.ListPins(PinKey{Parent: id}, limit) {
+		if key.Parent == id {
+			forks = append(forks, key.Fork)
+		}
+	}
+	return forks
+}

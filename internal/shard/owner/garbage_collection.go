@@ -1,0 +1,168 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+const (
+	// maxCollectionAttempts bounds the repetitions of a collection whose garbage a concurrent push has used.
+	maxCollectionAttempts = 3
+	housekeepingBatchSize = 16
+)
+
+// runningCollection excludes other collections of its repository, and compactions of the packs that it reads.
+type runningCollection struct {
+	// minOrdinal is nil until the collection has chosen its version.
+	minOrdinal atomic.Pointer[int64]
+	finished   chan struct{}
+}
+
+// runHousekeeping collects the garbage whose retention has ended, and reviews lineages.
+func (s *shard) runHousekeeping() {
+	s.runLeaderLoop("housekeeping", s.observer.housekeepingSignal, func(l leader) (time.Duration, error) {
+		interval := min(max(l.service.config.UnreachableRetention, retryInterval), maintenanceInterval)
+		// The local clock only selects tasks. collectGarbage asks a quorum whether a mark is old enough.
+		maxMarkTime := max(time.Now().Add(-l.service.config.UnreachableRetention).UnixMilli(), 0)
+		var failure error
+		for cursor := (catalog.HousekeepingTask{}); ; {
+			tasks, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []catalog.HousekeepingTask {
+				return c.ListHousekeepingTasks(cursor, maxMarkTime, housekeepingBatchSize)
+			})
+			if len(tasks) == 0 || l.hasTermEnded() {
+				return interval, cmp.Or(failure, err)
+			}
+			var group errgroup.Group
+			for _, task := range tasks {
+				group.Go(func() error { return l.runHousekeepingTask(task) })
+			}
+			failure, cursor = cmp.Or(failure, group.Wait()), tasks[len(tasks)-1]
+		}
+	})
+}
+
+func (l leader) runHousekeepingTask(task catalog.HousekeepingTask) error {
+	repository, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) *model.Repository { return c.GetRepository(task.Repo) })
+	switch {
+	case err != nil:
+	case task.MarkTime > 0 && repository != nil && repository.Phase == model.Live:
+		if _, err = l.collectGarbage(l.ctx, task.Repo, false); err != nil { // The cause may be permanent.
+			_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: task.Repo}})
+		}
+	case task.MarkTime > 0 || repository != nil && repository.Phase == model.PendingFork: // A later round runs the task.
+	default:
+		if !catalog.IsReleased(repository) {
+			err = l.reviewLineage(repository)
+		}
+		if err == nil {
+			_, err = l.propose(&catalog.Command{FinishReview: &task})
+		}
+	}
+	return err
+}
+
+func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall) (*shardapi.CollectResponse, error) {
+	repository, err := l.readRepository(ctx, &call.Target)
+	if err != nil {
+		return nil, err
+	}
+	removed, err := l.collectGarbage(ctx, repository.State.ID, call.IsImmediate)
+	if err != nil {
+		return nil, err
+	}
+	response := &shardapi.CollectResponse{RemovedObjectCount: removed.RemovedObjectCount, RemovedBytes: removed.RemovedBytes}
+	return response, l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+		collected, err := c.GetLiveRepository(repository.State.ID)
+		if err == nil {
+			response.SizeBytes, response.RetainingForkCount = collected.SizeBytes, c.CountForksWithGarbage(collected)
+		}
+		return err
+	})
+}
+
+// collectGarbage removes the unreachable objects of a repository: with isImmediate all of them, and
+// otherwise those whose retention has ended. ctx only bounds the wait for another collection.
+func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate bool) (removed *actorapi.StageResponse, err error) {
+	running := &runningCollection{finished: make(chan struct{})}
+	for {
+		other, isBusy := l.shard.collections.LoadOrStore(id, running)
+		if !isBusy {
+			break
+		}
+		select {
+		case <-other.(*runningCollection).finished:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	defer close(running.finished)
+	defer l.shard.collections.Delete(id)
+	for attempt := 0; removed == nil && err == nil && attempt < maxCollectionAttempts; attempt++ {
+		removed, err = l.attemptCollection(id, isImmediate, running)
+	}
+	if removed == nil && err == nil {
+		err = status.Errorf(status.Unavailable, "pushes made unreachable objects reachable again during %d collections", maxCollectionAttempts)
+	}
+	garbageCollectionCounter.RecordResult(err)
+	if err != nil && status.GetCode(err) != status.NotFound {
+		slog.Warn("garbage collection failed", "repository_id", id, "error", err)
+	}
+	return removed, err
+}
+
+// attemptCollection returns nil if the result was outdated when it was to be committed.
+func (l leader) attemptCollection(id model.RepoID, isImmediate bool, running *runningCollection) (*actorapi.StageResponse, error) {
+	running.minOrdinal.Store(nil)
+	<-l.startCompaction(id, minorCompaction) // These only wait for the compactions that are running.
+	<-l.startCompaction(id, majorCompaction)
+	var collectedSeq uint64
+	var repository *model.Repository
+	removed, err := l.rewritePacks(id, true, func(current *model.Repository, request *actorapi.StageRequest) (err error) {
+		repository = current
+		if request.Collection, err = l.newCollectionRequest(repository, isImmediate); err != nil {
+			return err
+		}
+		collectedSeq = request.Collection.MarkSeq
+		next, err := callActor(l.ctx, l, id, actorapi.GetNextOrdinal, request)
+		if err == nil {
+			running.minOrdinal.Store(&next.Ordinal)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	current, err := l.replica.GetLiveRepository(id)
+	if err != nil || len(removed.PendingPack) > 0 && current.State.Collected.End <= repository.State.Seq {
+		return nil, err
+	}
+	if collectedSeq > 0 && current.GarbageMark != nil {
+		_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: id, Seq: collectedSeq}})
+	}
+	return removed, err
+}
+
+func (l leader) newCollectionRequest(repository *model.Repository, isImmediate bool) (request *actorapi.CollectionRequest, err error) {
+	ancestors, _ := l.describeAncestors(l.ctx, repository) // One that gives no answer counts as shared.
+	request = &actorapi.CollectionRequest{IsImmediate: isImmediate, SharedAncestorCount: ancestors.countSharedAncestors(repository)}
+	mark := repository.GarbageMark
+	if isImmediate {
+		request.MarkSeq = repository.State.Seq
+	} else if mark != nil && mark.Time+l.service.config.UnreachableRetention.Milliseconds() <= l.readClock().earliest {
+		request.MarkSeq = mark.Seq
+	}
+	request.PinnedSeqs, err = l.replica.ListPinnedSeqs(repository.State.ID)
+	return request, err
+}

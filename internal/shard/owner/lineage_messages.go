@@ -1,0 +1,25 @@
+package owner
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// The methods with which the leaders of a fork and of its ancestors release layers. They need cluster version 3.
+var (
+	describeAncestorMethod = transport.NewMethod[pinCall, ancestorState](152).WithTimeout(transport.ShortTimeout)
+	requestReviewMethod    = transport.NewMethod[checkForkCall, actorapi.Empty](153).WithTimeout(transport.ShortTimeout)
+)
+
+// ancestorState describes the Parent of a catalog.PinKey to its Fork.
+type ancestorState struct {
+	// Phase is model.Deleted for a repository that has no record.
+	Phase model.Phase
+	// PinnedSeqs lists the versions that the fork pins.
+	PinnedSeqs []uint64
+	// Forks is set for a deleted repository, and has one element more than catalog.MaxReviewedForks if it is incomplete.
+	Forks []model.RepoID
+}

@@ -1,0 +1,209 @@
+package owner
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+// A fork pins only its parent, whose record pins the next ancestor. Once a fork reads no layer of its
+// deleted parent, it pins the layers that it does read and releases that chain. See journal/garbage-collection.md.
+
+// releaseCopyCount replicas store a new lineage before the layers of the old one are released,
+// so that a forced recovery from one of them does not return to the old one.
+const releaseCopyCount = 3
+
+type ancestorStates map[model.RepoID]*ancestorState
+
+func (l leader) describeAncestor(ctx context.Context, call *pinCall) (*ancestorState, error) {
+	state := &ancestorState{Phase: model.Deleted}
+	return state, l.viewRecoveredCatalog(ctx, func(c *catalog.Catalog) {
+		if ancestor := c.GetRepository(call.Key.Parent); ancestor != nil {
+			state.Phase = ancestor.Phase
+		}
+		state.PinnedSeqs = c.ListSeqsOfPin(call.Key)
+		if state.Phase == model.Deleted {
+			state.Forks = c.ListPinningForks(call.Key.Parent, catalog.MaxReviewedForks+1)
+		}
+	})
+}
+
+// viewRecoveredCatalog is viewConfirmedCatalog for a caller that relies on the list of pins.
+func (l leader) viewRecoveredCatalog(ctx context.Context, read func(*catalog.Catalog)) error {
+	return l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		if c.GetRecovery().MayLackPins() {
+			return status.Errorf(status.Unavailable, "shard %d is restoring its pins after a forced recovery", l.shard.id)
+		}
+		read(c)
+		return nil
+	})
+}
+
+func (l leader) requestReview(_ context.Context, call *checkForkCall) (*actorapi.Empty, error) {
+	_, err := l.propose(&catalog.Command{ReviewLineage: &call.Fork})
+	return nil, err
+}
+
+// describeAncestors asks for the state of the parent of fork, of what else it pins, and of its layers' repositories.
+func (l leader) describeAncestors(ctx context.Context, fork *model.Repository) (ancestorStates, error) {
+	if fork.ParentID.IsZero() {
+		return nil, nil
+	}
+	isAncestor := map[model.RepoID]bool{fork.ParentID: true}
+	for _, id := range fork.PinnedAncestors {
+		isAncestor[id] = true
+	}
+	for _, snapshot := range fork.State.Lineage.Ancestors {
+		isAncestor[snapshot.Repo] = true
+	}
+	states := ancestorStates{}
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	for id := range isAncestor {
+		calls.Go(func() error {
+			state, err := router.Call(ctx, l.service.router, describeAncestorMethod, &pinCall{Key: catalog.PinKey{Parent: id, Fork: fork.State.ID}})
+			if err != nil {
+				state = &ancestorState{Phase: model.Live}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			states[id] = state
+			return err
+		})
+	}
+	return states, calls.Wait()
+}
+
+// hasDeletedAncestor also counts one that is in its restore window.
+func (s ancestorStates) hasDeletedAncestor() bool {
+	for _, state := range s {
+		if state.Phase != model.Live {
+			return true
+		}
+	}
+	return false
+}
+
+// countSharedAncestors returns the length of the lineage of fork without the newest ancestors that are
+// deleted and kept only for fork. Copying from those frees their disk space.
+func (s ancestorStates) countSharedAncestors(fork *model.Repository) int {
+	ancestors, descendants := fork.State.Lineage.Ancestors, []model.RepoID{fork.State.ID}
+	isShared := func(id model.RepoID) bool {
+		isOther := func(pinning model.RepoID) bool { return !slices.Contains(descendants, pinning) }
+		state := s[id]
+		return state == nil || state.Phase != model.Deleted || len(state.Forks) > catalog.MaxReviewedForks || slices.ContainsFunc(state.Forks, isOther)
+	}
+	if !isShared(fork.ParentID) { // A parent that was never written has no layer.
+		descendants = append(descendants, fork.ParentID)
+	}
+	for len(ancestors) > 0 && !isShared(ancestors[len(ancestors)-1].Repo) {
+		descendants = append(descendants, ancestors[len(ancestors)-1].Repo)
+		ancestors = ancestors[:len(ancestors)-1]
+	}
+	return len(ancestors)
+}
+
+// reviewLineage frees what only repository keeps of its deleted ancestors. If it is deleted, its forks do the same.
+func (l leader) reviewLineage(repository *model.Repository) error {
+	id := repository.State.ID
+	ancestors, err := l.describeAncestors(l.ctx, repository)
+	if err == nil && ancestors != nil && ancestors[repository.ParentID].Phase == model.Deleted {
+		err = l.releaseAncestors(id, ancestors)
+	}
+	if err != nil {
+		return err
+	}
+	if repository.Phase == model.Live && ancestors.countSharedAncestors(repository) < len(repository.State.Lineage.Ancestors) {
+		// A failure has been logged. It may be permanent, and the next collection also absorbs ancestors.
+		_, _ = l.collectGarbage(l.ctx, id, false)
+	}
+	if repository.Phase != model.Deleted {
+		return nil
+	}
+	state, err := l.describeAncestor(l.ctx, &pinCall{Key: catalog.PinKey{Parent: id}})
+	for _, fork := range state.Forks {
+		if err == nil && !(catalog.PinKey{Fork: fork}).IsRecoveryPin() {
+			_, err = router.Call(l.ctx, l.service.router, requestReviewMethod, &checkForkCall{Fork: fork})
+		}
+	}
+	return err
+}
+
+// findUnusedPins returns the pinned ancestors of which neither a fork nor its forks read a layer, and the layers that they do read.
+func (l leader) findUnusedPins(id model.RepoID, ancestors ancestorStates) (unused []model.RepoID, required []catalog.PinClaim, err error) {
+	isKnown := false
+	err = l.viewRecoveredCatalog(l.ctx, func(c *catalog.Catalog) {
+		if fork := c.GetRepository(id); !catalog.IsReleased(fork) {
+			required, isKnown = c.ListRequiredLayers(fork)
+		}
+	})
+	isRequired := map[model.RepoID]bool{}
+	for _, claim := range required {
+		isRequired[claim.Key.Parent] = true
+	}
+	if !isKnown {
+		return nil, nil, err
+	}
+	for ancestor, state := range ancestors {
+		if len(state.PinnedSeqs) > 0 && !isRequired[ancestor] {
+			unused = append(unused, ancestor)
+		}
+	}
+	return unused, required, err
+}
+
+// releaseAncestors removes the pins that a fork with a deleted parent no longer needs.
+func (l leader) releaseAncestors(id model.RepoID, ancestors ancestorStates) error {
+	if unused, _, err := l.findUnusedPins(id, ancestors); len(unused) == 0 {
+		return err
+	}
+	if _, err := l.propose(&catalog.Command{FreezeLineage: &id}); err != nil {
+		return err
+	}
+	// From here on, the required layers can only become fewer.
+	unused, required, err := l.findUnusedPins(id, ancestors)
+	if len(unused) == 0 {
+		return err
+	}
+	if isPinned, err := l.pinLayers(required); !isPinned {
+		return err
+	}
+	voters := l.group.GetStatus().Voters
+	if len(voters) < min(releaseCopyCount, len(l.service.config.Directory.GetReplicas(l.shard.id))) {
+		return status.Errorf(status.Unavailable, "shard %d has only %d voters", l.shard.id, len(voters))
+	}
+	err = l.checkCopies(l.ctx, voters)
+	for _, ancestor := range unused {
+		if err == nil {
+			_, err = router.Call(l.ctx, l.service.router, unpinMethod, &pinCall{Key: catalog.PinKey{Parent: ancestor, Fork: id}})
+		}
+	}
+	return err
+}
+
+// pinLayers reports whether each claim has a pin at its Seq afterwards. One does not if a forced recovery dropped that version.
+func (l leader) pinLayers(claims []catalog.PinClaim) (isPinned bool, err error) {
+	for page := range slices.Chunk(claims, claimPageSize) {
+		if _, err := l.propose(&catalog.Command{RecordPins: page}); err != nil {
+			return false, err
+		}
+	}
+	if _, err := l.sendClaims(l.ctx, claims); err != nil {
+		return false, err
+	}
+	for _, claim := range claims {
+		state, err := router.Call(l.ctx, l.service.router, describeAncestorMethod, &pinCall{Key: claim.Key})
+		if err != nil || !slices.Contains(state.PinnedSeqs, claim.Seq) {
+			return false, err
+		}
+	}
+	return true, nil
+}

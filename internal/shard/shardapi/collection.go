@@ -1,0 +1,25 @@
+package shardapi
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+)
+
+// CollectGarbage removes unreachable objects. It is safe to repeat, and needs cluster version 3.
+var CollectGarbage = transport.NewMethod[CollectCall, CollectResponse](154)
+
+// CollectCall is the request of CollectGarbage.
+type CollectCall struct {
+	Target Target
+	// IsImmediate also selects the objects whose retention has not ended.
+	IsImmediate bool
+}
+
+// FindShard implements Routable.
+func (c *CollectCall) FindShard(shardCount int) model.ShardID { return c.Target.FindShard(shardCount) }
+
+// CollectResponse has the fields of api.GarbageCollection.
+type CollectResponse struct {
+	RemovedObjectCount, RemovedBytes, SizeBytes int64
+	RetainingForkCount                          int
+}

@@ -1,0 +1,239 @@
+package actor
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"runtime"
+	"slices"
+	"sort"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/repack"
+	"gitfleet/internal/housekeeping"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+// reasonCollected is the UnpackError of a pack that was validated before a collection removed one of its dependencies.
+const reasonCollected = "garbage collection has removed an object that the pack depends on; push again"
+
+// GetNextOrdinal implements actorapi.GetNextOrdinal.
+func (h *Host) GetNextOrdinal(ctx context.Context, request *actorapi.StageRequest) (*actorapi.OrdinalResponse, error) {
+	_, committed, err := h.getVersion(ctx, &request.Repo)
+	if err != nil {
+		return nil, err
+	}
+	return &actorapi.OrdinalResponse{Ordinal: getNextOrdinal(committed.own)}, nil
+}
+
+// collectGarbage writes the pack of a collection that keeps at most maxKeptCount ancestors.
+func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest, committed *version, request *actorapi.CollectionRequest, maxKeptCount int) (*actorapi.StageResponse, error) {
+	inherited, store := committed.inherited, committed.getStore(ctx)
+	input := &housekeeping.Collection{
+		Store: store, Lineage: inherited.lineage, Roots: listTargets(committed.refs), IsProtected: func(odb.Location) bool { return false },
+		MinKeptCount: min(request.SharedAncestorCount, maxKeptCount), MaxKeptCount: maxKeptCount, IsImmediate: request.IsImmediate,
+	}
+	for layerCount := range len(inherited.layers) + 1 {
+		input.FirstPacks = append(input.FirstPacks, inherited.countPacks(layerCount))
+	}
+	if err := quota.FromContext(ctx).Spend(measurePacks(store.ListPacks()[input.FirstPacks[input.MinKeptCount]:]) / copySpeedup); err != nil {
+		return nil, err
+	}
+	if !request.IsImmediate {
+		if err := h.protectRecentObjects(ctx, input, &stage.Repo, inherited, request.MarkSeq); err != nil {
+			return nil, err
+		}
+	}
+	plan, err := input.ComputePlan(ctx)
+	if plan == nil {
+		return &actorapi.StageResponse{}, err
+	}
+	work := &pendingPack{
+		Compaction: committed.describeOwnPacks(max(plan.FirstPack, len(inherited.packs)), len(store.ListPacks())),
+		Collection: &collection{OldLineage: inherited.lineage, NewLineage: plan.Lineage, Seq: stage.Repo.Seq, IsImmediate: request.IsImmediate},
+	}
+	if plan.Lineage == nil {
+		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request.PinnedSeqs, store, plan)
+	}
+	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection); err != nil {
+		return nil, err
+	}
+	response := newStageResponse(work)
+	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
+	return response, nil
+}
+
+// writeReachableObjects returns nil for an empty selection. The result is never a row extent, which Prepare could not read.
+func (h *Host) writeReachableObjects(ctx context.Context, stage *actorapi.StageRequest, store *odb.Store, selection *repack.Selection) (*layer.Pack, error) {
+	var size int64
+	for location := range selection.Copies.All() {
+		size += store.GetEntry(location).Length + mergeBytesPerObject
+	}
+	if err := store.GetAccount().Spend(size / copySpeedup); err != nil || size == 0 {
+		return nil, err
+	}
+	return h.writeMergedPack(ctx, stage, model.MaxInlinePackBytes, func(data, index io.Writer) error {
+		return repack.Rewrite(ctx, store, selection, data, index)
+	})
+}
+
+func listTargets(refs layer.Refs) (ids []object.ID) {
+	for ref := range refs.Iterate("") {
+		ids = append(ids, ref.ID)
+	}
+	return ids
+}
+
+// openOwnLayer returns the repository's own layer at a retained seq, and a store of only its packs.
+func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uint64) (*layer.Layer, *odb.Store, error) {
+	own, err := h.loadOwnLayer(ctx, state.GetKey(), model.Snapshot{Repo: state.ID, Seq: seq}, new(layer.Layer))
+	if err != nil {
+		return nil, nil, err
+	}
+	packs, err := h.openPacks(ctx, own.Packs)
+	return own, odb.NewStore(state.Format, h.objects, packs), err
+}
+
+// protectRecentObjects makes input keep what was reachable at markSeq, what was stored later, and what a ref has named since.
+func (h *Host) protectRecentObjects(ctx context.Context, input *housekeeping.Collection, state *model.RepoState, inherited *inheritance, markSeq uint64) error {
+	marked, markedStore, err := h.openOwnLayer(ctx, state, markSeq)
+	if err != nil {
+		return err
+	}
+	input.IsProtected = func(location odb.Location) bool {
+		_, isOld := markedStore.FindHash(input.Store.GetHash(location))
+		return !isOld
+	}
+	input.Roots = append(input.Roots, listTargets(inherited.refs.WithLayer(marked))...)
+	if root := inherited.lineage.Root; root != nil && markSeq == 0 {
+		input.Roots = append(input.Roots, *root)
+	}
+	formerTargets, err := h.listFormerTargets(ctx, state, markSeq)
+	input.Roots = append(input.Roots, formerTargets...)
+	return err
+}
+
+// listFormerTargets returns what refs named before their updates after seq, or nothing if those events have
+// expired. They matter only for garbage that a ref has named again, and then left again.
+func (h *Host) listFormerTargets(ctx context.Context, state *model.RepoState, seq uint64) (ids []object.ID, _ error) {
+	for seq < state.Seq {
+		page, err := h.ReadEvents(ctx, &actorapi.EventsRequest{Repo: *state, AfterSeq: seq})
+		if status.GetCode(err) == status.Invalid {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		for _, event := range page.Events {
+			for _, update := range event.Updates {
+				ids = append(ids, update.Old)
+			}
+		}
+		seq = page.LastSeq
+	}
+	return slices.DeleteFunc(ids, object.ID.IsZero), nil
+}
+
+// findFirstSeqWithGarbage returns the first of pinnedSeqs whose own layer has an object of plan.Garbage, or state.Seq.
+func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, pinnedSeqs []uint64, store *odb.Store, plan *housekeeping.Plan) uint64 {
+	index := sort.Search(len(pinnedSeqs), func(index int) bool {
+		if pinnedSeqs[index] >= state.Seq {
+			return true
+		}
+		_, pinned, err := h.openOwnLayer(ctx, state, pinnedSeqs[index])
+		if err != nil {
+			return true // The pin may be gone. An early result only counts too many forks.
+		}
+		defer runtime.KeepAlive(pinned)
+		for location := range plan.Garbage.All() {
+			if _, found := pinned.FindHash(store.GetHash(location)); found {
+				return true
+			}
+		}
+		return false
+	})
+	if index == len(pinnedSeqs) {
+		return state.Seq
+	}
+	return min(pinnedSeqs[index], state.Seq)
+}
+
+// addCollection adds a finished collection to an empty effect builder, unless its input has been
+// replaced, or a ref or a newer pack needs one of the removed objects.
+func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) error {
+	if !bytes.Equal(layer.Encode(&work.Collection.OldLineage), layer.Encode(&d.inherited.lineage)) {
+		return nil
+	}
+	collected := *d
+	if _, isCurrent := collected.retirePacks(work.Compaction); !isCurrent {
+		return nil
+	}
+	ordinal, newerPackCount := d.getOrdinalBeforePacks(), len(d.base.Packs)
+	if retired := collected.effect.RetiredPacks; work.Compaction.PackCount > 0 {
+		ordinal, newerPackCount = retired.Start, len(d.base.Packs)-d.base.SearchPack(retired.End)
+	}
+	if work.Pack != nil {
+		collected.addPack(work.Pack, ordinal)
+	}
+	if lineage := work.Collection.NewLineage; lineage != nil {
+		if err := collected.replaceLineage(ctx, *lineage); err != nil {
+			return err
+		}
+	}
+	if err := collected.reloadStore(ctx); err != nil {
+		return err
+	}
+	if isComplete, err := collected.isComplete(ctx, work.Collection, newerPackCount); !isComplete {
+		return err
+	}
+	// Absorbed layers may have objects that became unreachable too recently.
+	collected.change.MayLeaveGarbage = work.Collection.NewLineage != nil && !work.Collection.IsImmediate
+	collected.change.Collection = &model.CollectionChange{FirstSeq: work.Collection.FirstSeq}
+	for _, inherited := range collected.inherited.packs {
+		collected.change.Collection.InheritedBytes += inherited.Index.GetPackSize()
+	}
+	*d = collected
+	return nil
+}
+
+// isComplete reports whether the store has every object that its newest packCount packs and the refs
+// need, and every one that has to stay recoverable because a ref has named it during the collection.
+func (d *effectBuilder) isComplete(ctx context.Context, finished *collection, packCount int) (_ bool, err error) {
+	packs := d.store.ListPacks()
+	for end := len(packs) - packCount + 1; end <= len(packs); end++ {
+		store := odb.NewStore(d.state.Format, d.host.objects, packs[:end:end]).WithRestriction(d.store.GetRestriction()).WithAccount(d.store.GetAccount())
+		if hasDependencies, err := housekeeping.HasDependencies(ctx, store); !hasDependencies {
+			return false, err
+		}
+	}
+	var formerTargets []object.ID
+	if !finished.IsImmediate {
+		if formerTargets, err = d.host.listFormerTargets(ctx, d.state, finished.Seq); err != nil {
+			return false, err
+		}
+	}
+	return housekeeping.HasObjects(ctx, d.store, append(listTargets(d.refs), formerTargets...))
+}
+
+// recheckPack returns work, or its rejection if a collection has removed a dependency of its pack, the newest of store.
+func (d *effectBuilder) recheckPack(ctx context.Context, store *odb.Store, work *pendingPack) (*pendingPack, error) {
+	if work.CollectedSeq == d.state.Collected.End && d.change.Collection == nil {
+		return work, nil
+	}
+	if hasDependencies, err := housekeeping.HasDependencies(ctx, store); !hasDependencies {
+		return &pendingPack{UnpackError: reasonCollected}, err
+	}
+	return work, nil
+}
+
+// recordGarbage completes Change.MayLeaveGarbage with the deleted and the forced refs.
+func (d *effectBuilder) recordGarbage() {
+	isDeletion := func(change layer.RefChange) bool { return change.Entry.Ref.ID.IsZero() }
+	hasForcedUpdate := func(push model.Attribution) bool { return len(push.ForcedIndexes) > 0 }
+	d.change.MayLeaveGarbage = d.clusterVersion >= model.ClusterVersion3 &&
+		(d.change.MayLeaveGarbage || slices.ContainsFunc(d.effect.Changes, isDeletion) || slices.ContainsFunc(d.effect.Attributions, hasForcedUpdate))
+}
