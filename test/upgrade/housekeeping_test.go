@@ -2,9 +2,11 @@ package upgrade
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
 
+	"gitfleet/api"
 	"gitfleet/internal/worker/repodb/pagemap"
 	"gitfleet/internal/worker/repodb/sqlitefile"
 )
@@ -30,5 +32,19 @@ func writeAppendedPages(d *dataSet, namespace string) {
 			}
 			return nil
 		})
+	}
+}
+
+// writeCollections collects in a fork of a chain that the release has written, and leaves a garbage mark.
+func writeCollections(d *dataSet, namespace string) {
+	fork := d.forkRepository(d.repositories["logged/chain-4"], api.ForkRequest{Name: namespace + "/collected"})
+	for _, isCollected := range []bool{true, false} {
+		mistake := d.pushCommit(fork, rowPushBytes)
+		fork.RunGit("reset", "--hard", "HEAD~")
+		d.pushRefs(fork)
+		if isCollected {
+			d.node.Call(http.MethodPost, "/v1/repos/"+fork.Name+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, nil)
+			fork.hiddenCommits = append(fork.hiddenCommits, mistake)
+		}
 	}
 }

@@ -18,6 +18,7 @@ var version3Scenarios = []func(d *dataSet, namespace string){
 	writeLabels,
 	writeForkUpdate,
 	writeAppendedPages,
+	writeCollections,
 }
 
 // Later releases refuse this .gitmodules, but must accept the commits that keep it.

@@ -147,7 +147,7 @@ func addsLayers(current, next *model.Lineage) bool {
 // isKnown is false if a forced recovery has restored a pin, which then does not say what its fork inherits.
 func (c *Catalog) ListRequiredLayers(fork *model.Repository) (claims []PinClaim, isKnown bool) {
 	for _, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, fork.State.ID), "") {
-		if pin.DefaultBranch == "" && !pin.IsDirect {
+		if isRestored := pin.DefaultBranch == "" && len(pin.Lineage.Ancestors) == 0; isRestored && !pin.IsDirect {
 			return nil, false
 		}
 	}

@@ -42,6 +42,12 @@ func TestOwner_answersNothingWithoutAQuorum(t *testing.T) {
 		"forks": func() status.Code {
 			return getCallCode(n, shardapi.ListForks, &shardapi.ListForksCall{Parent: target, Limit: 1})
 		},
+		"collect": func() status.Code {
+			return getCallCode(n, shardapi.CollectGarbage, &shardapi.CollectCall{Target: target})
+		},
+		"ancestor": func() status.Code {
+			return getCallCode(n, describeAncestorMethod, &pinCall{Key: catalog.PinKey{Parent: model.NewRepoID(1)}})
+		},
 		"placement": func() status.Code { return getCallCode(n, shardapi.GetPlacement, &target) },
 		"advertise": func() status.Code { return getCallCode(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target}) },
 		"advertise for push": func() status.Code {

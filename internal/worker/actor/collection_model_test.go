@@ -130,8 +130,9 @@ func convertToSet(ids []object.ID) idSet {
 // collectedRepository is a repository with what it must and may have.
 type collectedRepository struct {
 	*testRepository
-	graph *sharingGraph
-	refs  map[string]object.ID
+	graph  *sharingGraph
+	parent *collectedRepository
+	refs   map[string]object.ID
 	// visible is what the last check found, with the objects pushed since.
 	visible idSet
 	// retained has every object that was reachable at markSeq or later.
@@ -272,6 +273,28 @@ func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[strin
 	r.check(t)
 }
 
+// updateFromParent tries to fast-forward a branch to a new commit of the parent, which changes the lineage.
+func (r *collectedRepository) updateFromParent(t *testing.T, counts map[string]int) {
+	require.Empty(t, r.parent.preparePush(false)())
+	for index := range 3 {
+		name := fmt.Sprint(protocol.BranchPrefix, index)
+		source := r.parent.refs[name]
+		if source.IsZero() || r.visible[source] || len(r.parent.state.Lineage.Ancestors) > actorapi.MaxAncestors {
+			continue
+		}
+		mutation := newMutation(nil, model.RefUpdate{Name: fmt.Sprint(protocol.LandingPrefix, index), New: source})
+		mutation.Landing = &model.LandingOptions{Strategy: model.StrategyFastForward, ParentRef: name}
+		mutation.Parent = &actorapi.ParentVersion{Lineage: r.parent.fork().state.Lineage}
+		if r.push(mutation).Effect != nil {
+			added := convertToSet(r.graph.listReachable(nil, source))
+			r.refs[name] = source
+			maps.Copy(r.visible, added)
+			maps.Copy(r.retained, added)
+			counts["updated from the parent"]++
+		}
+	}
+}
+
 func (r *collectedRepository) forkRandomly(t *testing.T, counts map[string]int) *collectedRepository {
 	random := r.graph.random
 	if len(r.state.Lineage.Ancestors) > actorapi.MaxAncestors {
@@ -282,7 +305,7 @@ func (r *collectedRepository) forkRandomly(t *testing.T, counts map[string]int) 
 		r.check(t)
 		r.moveMark()
 	}
-	fork := &collectedRepository{graph: r.graph, refs: maps.Clone(r.refs), visible: maps.Clone(r.visible)}
+	fork := &collectedRepository{graph: r.graph, parent: r, refs: maps.Clone(r.refs), visible: maps.Clone(r.visible)}
 	if name := fmt.Sprint("refs/heads/", random.IntN(12)); !r.refs[name].IsZero() {
 		fork.testRepository = r.forkWith(actorapi.ForkPointRequest{Ref: name, KeepsTags: random.IntN(2) == 0})
 		fork.refs = collectRefs(fork.openView())
@@ -309,6 +332,8 @@ func runCollectionModel(t *testing.T, seed uint64, counts map[string]int) {
 			r.moveMark()
 		case choice < 3+[]int{1, 8}[seed%2]:
 			r.collectBesidePushes(t, counts)
+		case choice > 28 && choice <= 32 && r.parent != nil:
+			r.updateFromParent(t, counts)
 		case choice > 32:
 			chain = append(chain, r.forkRandomly(t, counts))
 		default:
@@ -330,6 +355,6 @@ func TestHost_collectionsMatchModel(t *testing.T) {
 	for seed := range *collectionSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runCollectionModel(t, seed, counts) })
 	}
-	require.Len(t, counts, 6, "the cases that occurred")
+	require.Len(t, counts, 7, "the cases that occurred")
 	t.Log(counts)
 }
