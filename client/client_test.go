@@ -81,18 +81,16 @@ func TestClient_reportsUnknownOutcomeOnlyAfterUnansweredAttempt(t *testing.T) {
 	}
 }
 
-func TestClient_rejectedTokenDoesNotHideUnansweredAttempt(t *testing.T) {
-	expired := reply{http.StatusUnauthorized, `{"error": {"code": "unauthenticated"}}`}
-	for expectedCode, replies := range map[string][]reply{
-		"unauthenticated":  {refusal, expired},
-		CodeOutcomeUnknown: {{}, expired},
-		CodeNameExists:     {{}, {http.StatusConflict, `{"error": {"code": "name_exists"}}`}},
-	} {
-		runScript(t, replies, func(t *testing.T, c *Client, transport *scriptedTransport) {
-			_, err := c.CreateRepository(t.Context(), api.CreateRequest{Name: "a/b"})
-			require.Equal(t, expectedCode, GetCode(err))
-			require.Len(t, transport.requests, 2)
-		})
+func TestClient_rejectionDoesNotHideUnansweredAttempt(t *testing.T) {
+	for code, statusCode := range map[string]int{"unauthenticated": http.StatusUnauthorized, CodeNameExists: http.StatusConflict, CodeNotFound: http.StatusNotFound} {
+		rejection := reply{statusCode, `{"error": {"code": "` + code + `"}}`}
+		for expectedCode, first := range map[string]reply{code: refusal, CodeOutcomeUnknown: {}} {
+			runScript(t, []reply{first, rejection}, func(t *testing.T, c *Client, transport *scriptedTransport) {
+				_, err := c.CreateRepository(t.Context(), api.CreateRequest{Name: "a/b"})
+				require.Equal(t, expectedCode, GetCode(err))
+				require.Len(t, transport.requests, 2)
+			})
+		}
 	}
 }
 

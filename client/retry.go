@@ -19,11 +19,8 @@ const (
 type failureKind int
 
 const (
-	// rejected is a final answer.
+	// rejected is final. It says nothing about an unanswered attempt, which a paused node may still apply.
 	rejected failureKind = iota
-	// unprocessed is final, but precedes the lookup of the idempotency key, so it says
-	// nothing about earlier attempts.
-	unprocessed
 	// unverified is final: a success or a server error that no node is known to have sent.
 	// A mutation may have been applied.
 	unverified
@@ -37,7 +34,7 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 	if failure, ok := errors.AsType[*Error](err); ok {
 		switch failure.StatusCode {
 		case http.StatusUnauthorized:
-			return unprocessed, 0
+			return rejected, 0
 		case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusBadGateway, http.StatusGatewayTimeout:
 			if !failure.Retryable {
 				return unanswered, failure.retryAfter
@@ -50,12 +47,12 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 		case failure.Code != "":
 			return rejected, 0
 		case class == 3 || class == 4:
-			return unprocessed, 0
+			return rejected, 0
 		}
 		return unverified, 0
 	}
 	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok || errors.Is(err, http.ErrSchemeMismatch) {
-		return unprocessed, 0
+		return rejected, 0
 	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return refused, 0
@@ -76,11 +73,8 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 			return nil
 		}
 		kind, retryAfter := classifyFailure(err)
-		if kind == rejected {
-			return err
-		}
 		mayBeApplied = mayBeApplied || isMutation && (kind == unanswered || kind == unverified)
-		if kind == unprocessed || kind == unverified {
+		if kind == rejected || kind == unverified {
 			return describeOutcome(err, mayBeApplied)
 		}
 		c.urlIndex.CompareAndSwap(index, index+1)

@@ -50,6 +50,8 @@ without refusing deliberate repetitions.
 
 - net/http resends a request that has an `Idempotency-Key` if it can rewind the body or has none. The client now gives
   every mutation a body that cannot be rewound, so its own loop sees each unanswered attempt.
+- A 404 or 409 for a retry was final, although a paused gateway could apply the unanswered attempt later. The client now
+  reports an unknown outcome. Recording rejections under the key would be exact, but costs a log entry for each lost race.
 - Only the gateway looked up a commit's key, so a delayed original could follow its retry and a rewind. The owner now
   checks the key in the repository's write queue.
 - A replayed commit got 404 if the repository had been deleted since. It now gets the recorded result.
