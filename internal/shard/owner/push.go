@@ -151,6 +151,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 		index, err = l.confirmRejections(command.Commit)
 	} else if index, err = l.commitEffect(command, batch, prepared); err == nil {
 		l.service.recentPushes.addBatch(request, prepared)
+		l.extendHistory(request, prepared)
 	}
 	for _, write := range batch {
 		write.response.Index = index

@@ -203,6 +203,29 @@ func (l leader) mayHaveApplied(ctx context.Context, state *model.RepoState, requ
 	return appliedCount >= requiredCount, err
 }
 
+// extendHistory adds a committed batch to the repository's cached history, which saves a contended
+// repository a read of the events for each push.
+func (l leader) extendHistory(request *actorapi.PrepareRequest, prepared *actorapi.PrepareResponse) {
+	key := termRepository{l.term, request.Repo.ID}
+	history, found := l.service.resends.histories.GetIfPresent(key)
+	if !found {
+		return
+	}
+	event := model.RefEvent{Seq: request.Repo.Seq + 1}
+	for mutationIndex, result := range prepared.Results {
+		if result.Landings != nil {
+			return // The worker chose its updates.
+		}
+		for index, update := range request.Mutations[mutationIndex].Updates {
+			if result.UnpackError == "" && (len(result.Rejections) == 0 || result.Rejections[index] == "") && update.Old != update.New {
+				event.Updates = append(event.Updates, update)
+			}
+		}
+	}
+	history.addEvent(&event)
+	l.service.resends.histories.Set(key, history) // This updates its weight.
+}
+
 func (l leader) useHistory(ctx context.Context, state *model.RepoState, use func(*updateHistory, eventReader) error) error {
 	key := termRepository{l.term, state.ID}
 	history, _ := l.service.resends.histories.SetIfAbsent(key, new(updateHistory))

@@ -74,6 +74,17 @@ func (h *updateHistory) countApplied(updates []model.RefUpdate, seq uint64, read
 	return len(applied), nil
 }
 
+// addEvent does nothing unless event directly follows the history.
+func (h *updateHistory) addEvent(event *model.RefEvent) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if event.Seq == h.untilSeq+1 {
+		h.updates = keepNewest(appendEvent(h.updates, event, maxHistoryLength), maxHistoryLength)
+		h.untilSeq = event.Seq
+		h.length.Store(int32(len(h.updates)))
+	}
+}
+
 func hashRefValue(name string, id object.ID) uint64 {
 	return maphash.Comparable(updateSeed, model.Ref{Name: name, ID: id})
 }
@@ -126,13 +137,19 @@ func readUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader
 			return nil, err
 		}
 		for _, event := range page.Events {
-			for _, update := range keepNewest(event.Updates, maxCount) {
-				updates = append(updates, pastUpdate{event.Seq, hashRefValue(update.Name, update.New), maphash.Comparable(updateSeed, update)})
-			}
+			updates = appendEvent(updates, &event, maxCount)
 		}
 		updates, afterSeq = keepNewest(updates, maxCount), page.LastSeq
 	}
 	return updates, nil
+}
+
+// appendEvent appends the last maxCount updates of event.
+func appendEvent(updates []pastUpdate, event *model.RefEvent, maxCount int) []pastUpdate {
+	for _, update := range keepNewest(event.Updates, maxCount) {
+		updates = append(updates, pastUpdate{event.Seq, hashRefValue(update.Name, update.New), maphash.Comparable(updateSeed, update)})
+	}
+	return updates
 }
 
 func keepNewest[T any](updates []T, maxCount int) []T { return updates[max(0, len(updates)-maxCount):] }

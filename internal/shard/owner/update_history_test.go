@@ -56,7 +56,10 @@ func TestUpdateHistory_matchesScanOfEvents(t *testing.T) {
 		var history updateHistory
 		for range 6 {
 			for range rapid.IntRange(0, 9).Draw(t, "eventCount") {
-				log.addEvent(updates.Draw(t, "event")...)
+				seq := log.addEvent(updates.Draw(t, "event")...)
+				if rapid.Bool().Draw(t, "isAddedDirectly") {
+					history.addEvent(&log.events[seq-1])
+				}
 			}
 			pushed, observedSeq := updates.Draw(t, "pushed"), rapid.IntRange(0, len(log.events)).Draw(t, "observedSeq")
 			var expectedReverted []model.RefUpdate
