@@ -24,6 +24,7 @@ func commitChanges(repository *gittest.Repository, commands ...string) {
 }
 
 func TestServe_fullCloneStartsWithOneRange(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(60, 10, 300)
 	previous := s.pushMain()
@@ -39,6 +40,7 @@ func TestServe_fullCloneStartsWithOneRange(t *testing.T) {
 }
 
 func TestServe_cloneOmitsTreeThatOnlyATagNames(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(3, 10, 300)
 	s.source.RunGit("tag", "--message=Tree", "tree", "main^{tree}")
@@ -47,6 +49,7 @@ func TestServe_cloneOmitsTreeThatOnlyATagNames(t *testing.T) {
 }
 
 func TestServe_cloneSelectsExactObjects(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(208, 20, 600)
 	s.pushMain()
@@ -65,6 +68,7 @@ func TestServe_cloneSelectsExactObjects(t *testing.T) {
 }
 
 func TestServe_shallowClonesShareOneDerivationAfterPushes(t *testing.T) {
+	t.Parallel()
 	for name, commitCount := range map[string]int{"stored ranges": 1, "spool": 60} {
 		t.Run(name, func(t *testing.T) {
 			s := newServer(t)
@@ -85,6 +89,7 @@ func TestServe_shallowClonesShareOneDerivationAfterPushes(t *testing.T) {
 }
 
 func TestServe_shallowCloneKeepsObjectThatAnotherPathNames(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(5, 200, 600)
 	commitChanges(s.source, "C module0 copied")
@@ -94,6 +99,7 @@ func TestServe_shallowCloneKeepsObjectThatAnotherPathNames(t *testing.T) {
 }
 
 func TestServe_incrementalFetchReadsOnlyChangedTrees(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(5, 100, 100)
 	boundary := s.pushMain()
@@ -111,6 +117,7 @@ func TestServe_incrementalFetchReadsOnlyChangedTrees(t *testing.T) {
 }
 
 func TestServe_packIsSelfContainedWithoutThinPack(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(5, 100, 100)
 	previous := s.pushMain()
@@ -119,6 +126,7 @@ func TestServe_packIsSelfContainedWithoutThinPack(t *testing.T) {
 }
 
 func TestServe_renamedDirectoryIsNotSentAgain(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 1000, 300)
 	previous := s.pushMain()
@@ -146,6 +154,7 @@ func (s *server) restrictTo(revision string) {
 }
 
 func TestServe_objectPushedAgainIsSentOnceAfterSecondRestriction(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 1, 1)
 	commitChanges(s.source, "M 100644 inline hidden\ndata 4\ntext")
@@ -168,6 +177,7 @@ func TestServe_objectPushedAgainIsSentOnceAfterSecondRestriction(t *testing.T) {
 }
 
 func TestServe_hiddenObjectsAreNeitherSentNorDeltaBases(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(8, 50, 50)
 	hiddenTip, root := s.pushMain(), s.source.ResolveID("main~4")
@@ -184,6 +194,7 @@ func TestServe_hiddenObjectsAreNeitherSentNorDeltaBases(t *testing.T) {
 }
 
 func TestServe_monitorErrorEndsTheRequest(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(100, 20, 600)
 	s.costErr = errors.New("over budget")

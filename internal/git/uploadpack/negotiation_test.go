@@ -61,6 +61,7 @@ var exchangeCases = []struct {
 }
 
 func TestServe_messages(t *testing.T) {
+	t.Parallel()
 	s, encodeMessage := newLinearServer(t)
 	for _, testCase := range exchangeCases {
 		response, err := s.serve(encodeMessage(testCase.request), !strings.HasPrefix(testCase.request, "want"))
@@ -71,6 +72,7 @@ func TestServe_messages(t *testing.T) {
 }
 
 func TestServe_unbornHead(t *testing.T) {
+	t.Parallel()
 	response, err := newServer(t).serve(encodeLines("command=ls-refs", "0001", "symrefs", "unborn", "0000"), true)
 	require.NoError(t, err)
 	require.Equal(t, encodeLines("unborn HEAD symref-target:refs/heads/main", "0000"), response.Prefix)

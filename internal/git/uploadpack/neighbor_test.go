@@ -27,6 +27,7 @@ func (s *server) cloneWithNeighbors(neighbors []*uploadpack.DerivedPack, argumen
 }
 
 func TestDerivation_Build_batchStoresFewBytesAndChangesNone(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 4000, 1000)
 	for range 4 {

@@ -36,6 +36,7 @@ func newBranchedServer(t *testing.T, branchCount int, getPath func(branch string
 }
 
 func TestServe_shallowFetchComparesEachBranchWithItself(t *testing.T) {
+	t.Parallel()
 	for name, getPath := range map[string]func(string) string{"own paths": strings.Clone, "one path": func(string) string { return "file" }} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -58,6 +59,7 @@ func TestServe_shallowFetchComparesEachBranchWithItself(t *testing.T) {
 }
 
 func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 3000, 6000)
 	s.source.AddCommits(300, 1, 6000)
@@ -85,6 +87,7 @@ func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
 }
 
 func TestServe_clonesAtOldCommitsShareOneWalkOfTheTrees(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(400, 2, 100)
 	s.storePack(s.source.CreatePack("main", "--window=0"))
@@ -99,6 +102,7 @@ func TestServe_clonesAtOldCommitsShareOneWalkOfTheTrees(t *testing.T) {
 }
 
 func TestServe_versionsThatAreWantedByIDAreDeltasOnEachOther(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	for range 9 {
 		s.source.AddCommits(1, 1, 1)

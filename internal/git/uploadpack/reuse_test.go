@@ -32,6 +32,7 @@ func (s *server) requireSizeNearGit(plan *model.Plan, revisions string) {
 }
 
 func TestServe_newDeltasKeepPacksNearTheSizeOfGits(t *testing.T) {
+	t.Parallel()
 	s := newImportedServer(t)
 	for _, test := range []struct{ want, have int }{{0, 1}, {0, 10}, {0, 100}, {60, 70}} {
 		want, have := s.resolveHex(fmt.Sprint("main~", test.want)), s.resolveHex(fmt.Sprint("main~", test.have))
@@ -50,6 +51,7 @@ func TestServe_newDeltasKeepPacksNearTheSizeOfGits(t *testing.T) {
 }
 
 func TestServe_deepeningSendsNoObjectThatTheClientHas(t *testing.T) {
+	t.Parallel()
 	s := newImportedServer(t)
 	tip, boundary := s.resolveHex("main"), s.resolveHex("main~49")
 	for _, addedCount := range []int{1, 5} {
@@ -65,6 +67,7 @@ func TestServe_deepeningSendsNoObjectThatTheClientHas(t *testing.T) {
 }
 
 func TestServe_revertedChangeDoesNotResendTheClientsVersion(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 10, 10)
 	previous := s.resolveHex("main")
@@ -80,6 +83,7 @@ func TestServe_revertedChangeDoesNotResendTheClientsVersion(t *testing.T) {
 }
 
 func TestServe_filteredFetchIsThinOnlyWithOffsetDeltas(t *testing.T) {
+	t.Parallel()
 	s := newImportedServer(t)
 	tip, previous := s.resolveHex("main"), s.resolveHex("main~3")
 	for _, filter := range []string{"filter blob:none", "filter blob:limit=1000000"} {
@@ -94,6 +98,7 @@ func TestServe_filteredFetchIsThinOnlyWithOffsetDeltas(t *testing.T) {
 }
 
 func TestDerivation_Build_neighborSavesReadsAndChangesNoByte(t *testing.T) {
+	t.Parallel()
 	s := newImportedServer(t)
 	cloneFromColdCaches := func(revision string) (data []byte, readCount int) {
 		clear(s.derived)
@@ -116,6 +121,7 @@ func TestDerivation_Build_neighborSavesReadsAndChangesNoByte(t *testing.T) {
 }
 
 func TestServe_clonesOfManyPushesAreMostlyDerived(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(1, 4000, 1000)
 	pushCommits := func(pushCount, editCount int) (want string) {
@@ -143,6 +149,7 @@ func TestServe_clonesOfManyPushesAreMostlyDerived(t *testing.T) {
 }
 
 func TestServe_unshallowingClientsShareOneDerivation(t *testing.T) {
+	t.Parallel()
 	s := newImportedServer(t)
 	boundary := s.resolveHex("main~5")
 	for range 3 {
@@ -160,6 +167,7 @@ func TestServe_unshallowingClientsShareOneDerivation(t *testing.T) {
 }
 
 func TestServe_omitsPackEndsBeforeTheSameBytes(t *testing.T) {
+	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(5, 10, 10)
 	want, have := "want "+s.pushMain(), "have "+s.resolveHex("main~2")

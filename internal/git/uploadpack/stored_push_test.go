@@ -76,6 +76,7 @@ func TestServeStoredPushes_equalsServe(t *testing.T) {
 }
 
 func TestServeStoredPushes_needsAnUnbrokenChain(t *testing.T) {
+	t.Parallel()
 	s, pushes := newPushedServer(t)
 	body := encodeFetch("thin-pack", "ofs-delta", "want "+pushes[2].Commit.String(), "have "+pushes[0].Parent.String())
 	actual, isServed := uploadpack.ServeStoredPushes(pushes, object.SHA1, body, true)
@@ -95,6 +96,7 @@ func TestServeStoredPushes_needsAnUnbrokenChain(t *testing.T) {
 }
 
 func TestServeStoredPushes_convertsRefDeltasWithinOnePush(t *testing.T) {
+	t.Parallel()
 	s, client := newServer(t), gittest.NewRepository(t, object.SHA1)
 	s.source.AddCommits(1, 1, 1)
 	s.fetchInto(client, "want "+s.pushMain())
@@ -117,6 +119,7 @@ func TestServeStoredPushes_convertsRefDeltasWithinOnePush(t *testing.T) {
 
 // The node calls ServeStoredPushes outside a worker's memory limit.
 func TestServeStoredPushes_inflatesNoObject(t *testing.T) {
+	t.Parallel()
 	s, pushes := newPushedServer(t)
 	var erased []uploadpack.StoredPush
 	for number, push := range pushes {

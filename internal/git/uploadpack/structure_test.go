@@ -117,6 +117,7 @@ func (s *server) fetchRandomly(random *rand.Rand, tips []string) {
 
 // The structure of each pack is checked by fetchInto.
 func TestServe_packStructureMatchesCapabilities(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
