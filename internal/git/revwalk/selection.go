@@ -15,6 +15,9 @@ type Selection struct {
 	// RecordCounterpart, unless nil, receives selected objects, each with an object at the same
 	// path in a neighboring commit. That one is the client's or was selected earlier.
 	RecordCounterpart func(selected, counterpart odb.Location)
+	// MeasureDelta, unless nil, returns the bytes that selected takes as a delta on base. It chooses the
+	// counterparts of a commit that has no complete neighbor.
+	MeasureDelta func(selected, base odb.Location) int64
 }
 
 // SelectRange adds commits and their trees and blobs to selection, except most of what the
@@ -26,7 +29,7 @@ func (w *Walker) SelectRange(selection *Selection, commits *Range, filter protoc
 		return err
 	}
 	collector := treeCollector{walker: w, filter: filter, objects: &selection.Objects, recordCounterpart: selection.RecordCounterpart}
-	selector := rangeSelector{treeCollector: collector, commits: commits, isClone: isClone}
+	selector := rangeSelector{treeCollector: collector, commits: commits, isClone: isClone, selection: selection}
 	if !selector.isClone {
 		selector.replaced = &selection.Bases
 	}

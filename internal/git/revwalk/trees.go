@@ -2,6 +2,7 @@ package revwalk
 
 import (
 	"bytes"
+	"slices"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
@@ -9,7 +10,7 @@ import (
 )
 
 // maxBaseTrees covers the parents of most merges, and several candidates for a commit without usable parents.
-const maxBaseTrees = 8
+const maxBaseTrees = 12
 
 // counterparts lists the objects that the base trees have at one path.
 type counterparts struct {
@@ -17,9 +18,12 @@ type counterparts struct {
 	count     int
 }
 
+// add does nothing if the list is full or contains location.
 func (c *counterparts) add(location odb.Location) {
-	c.locations[c.count] = location
-	c.count++
+	if c.count < maxBaseTrees && !slices.Contains(c.list(), location) {
+		c.locations[c.count] = location
+		c.count++
+	}
 }
 
 func (c *counterparts) list() []odb.Location { return c.locations[:c.count] }
@@ -43,8 +47,9 @@ type treeCollector struct {
 	repeated *Set
 	// missing, if not nil, loses the added objects.
 	missing *Set
-	// recordCounterpart may be nil.
+	// recordCounterpart and measureDelta may be nil.
 	recordCounterpart func(selected, counterpart odb.Location)
+	measureDelta      func(selected, base odb.Location) int64
 
 	pending []pendingTree
 }
@@ -127,20 +132,32 @@ func (c *treeCollector) addObject(location odb.Location, objectType object.Type,
 	}
 }
 
-// chooseCounterpart returns the first candidate, unless the size of another is much closer to that of the object at location.
+// chooseCounterpart returns the first candidate, unless another differs clearly less from the object at location.
 func (c *treeCollector) chooseCounterpart(location odb.Location, candidates []odb.Location) odb.Location {
-	store := c.walker.store
-	measureDistance := func(candidate odb.Location) int64 {
-		difference := store.GetEntry(candidate).Size - store.GetEntry(location).Size
-		return max(difference, -difference)
+	const negligibleDeltaBytes = 64
+	if len(candidates) == 1 {
+		return candidates[0]
 	}
-	chosen := candidates[0]
+	measureDistance := c.measureDelta
+	if measureDistance == nil {
+		measureDistance = c.walker.measureSizeDifference
+	}
+	chosen, minDistance := candidates[0], measureDistance(location, candidates[0])
 	for _, candidate := range candidates[1:] {
-		if measureDistance(candidate) < measureDistance(chosen)/2 {
-			chosen = candidate
+		if minDistance < negligibleDeltaBytes {
+			break
+		}
+		distance := measureDistance(location, candidate)
+		if distance < minDistance*3/4 {
+			chosen, minDistance = candidate, distance
 		}
 	}
 	return chosen
+}
+
+func (w *Walker) measureSizeDifference(first, second odb.Location) int64 {
+	difference := w.store.GetEntry(first).Size - w.store.GetEntry(second).Size
+	return max(difference, -difference)
 }
 
 func (c *treeCollector) compareTree(task *pendingTree) error {

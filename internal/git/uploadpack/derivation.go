@@ -84,6 +84,8 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPa
 	defer counterparts.release()
 	selection := revwalk.Selection{RecordCounterpart: counterparts.addPair}
 	walker, objects := revwalk.NewWalker(store, environment.CheckCost), &selection.Objects
+	encoder := objectEncoder{store: store, walker: walker}
+	selection.MeasureDelta = encoder.measureDelta
 	repeated, err := walker.SelectHistory(&selection, &commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit}, openChangeTable)
 	if err != nil {
 		return nil, err
@@ -92,7 +94,6 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPa
 	if derived.Objects, derived.Repeated, err = encodeSets(objects, &repeated); err != nil {
 		return nil, err
 	}
-	encoder := objectEncoder{store: store, walker: walker}
 	shared := &sharedSpools{environment: environment}
 	defer shared.release()
 	neighbors, err := openNeighbors(neighborPacks, store, shared)

@@ -125,6 +125,15 @@ func (e *objectEncoder) encodeDelta(target, base odb.Location) (stream []byte, d
 	return encoded[length:], int64(size), nil
 }
 
+// measureDelta is a revwalk.Selection.MeasureDelta. The next step of the traversal or the writer repeats any error.
+func (e *objectEncoder) measureDelta(target, base odb.Location) int64 {
+	stream, dataSize, _ := e.encodeDelta(target, base)
+	if dataSize == 0 {
+		return e.store.GetEntry(target).Size
+	}
+	return int64(len(stream))
+}
+
 // computeDelta returns nil if the delta has more than half the size of target, as git does.
 func (e *objectEncoder) computeDelta(target, base odb.Location) ([]byte, error) {
 	space := e.store.NewSpace(deltaMemoryBytes)

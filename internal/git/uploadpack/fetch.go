@@ -33,7 +33,8 @@ func (e *exchange) fetch(omitsPack bool) error {
 	}
 	counterparts := &counterpartLog{store: e.Store}
 	defer counterparts.release()
-	e.selection.RecordCounterpart = counterparts.addPair
+	e.encoder = objectEncoder{store: e.Store, walker: e.walker, cache: e.RebuiltEntries}
+	e.selection.RecordCounterpart, e.selection.MeasureDelta = counterparts.addPair, e.encoder.measureDelta
 	e.shared = sharedSpools{environment: e.environment}
 	defer e.shared.release()
 	derived, err := e.selectObjects()

@@ -25,7 +25,7 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 		},
 		store:              e.Store,
 		derived:            derived,
-		encoder:            objectEncoder{store: e.Store, walker: e.walker, cache: e.RebuiltEntries},
+		encoder:            e.encoder,
 		allowsOffsetDeltas: e.request.OffsetDelta,
 		isThinBase:         newThinBaseTest(&e.selection, e.allowsThinPack()),
 	}

@@ -58,6 +58,19 @@ func TestServe_shallowFetchComparesEachBranchWithItself(t *testing.T) {
 	}
 }
 
+func TestServe_shallowFetchOfRewrittenBranchFindsItsFormerTip(t *testing.T) {
+	t.Parallel()
+	s, branches := newBranchedServer(t, 8, func(string) string { return "file" })
+	client, arguments := gittest.NewRepository(t, object.SHA1), []string{"thin-pack", "ofs-delta", "deepen 1"}
+	for _, branch := range branches {
+		former, rewritten := s.resolveHex(branch), s.source.RunGit("commit-tree", "-m", "Rewritten", branch+"~1^{tree}")
+		s.fetchInto(client, "want "+former, "deepen 1")
+		s.storePack(s.source.CreatePack(rewritten))
+		arguments = append(arguments, "want "+rewritten, "have "+former, "shallow "+former)
+	}
+	require.Less(t, len(s.encodePack(s.fetchInto(client, arguments...))), 300*len(branches))
+}
+
 func TestServe_recentBlobsOfRestrictedForkNeedNoWalkOfItsHistory(t *testing.T) {
 	t.Parallel()
 	s := newServer(t)

@@ -99,6 +99,7 @@ type exchange struct {
 	// wantedTags and wantedObjects hold the wants, and targets of wanted tags, that are not commits.
 	wantedTags, wantedObjects revwalk.Set
 	selection                 revwalk.Selection
+	encoder                   objectEncoder
 	shared                    sharedSpools
 }
 
@@ -148,7 +149,7 @@ func (e *exchange) serveRequest(request Request) error {
 func (e *exchange) release() {
 	e.Repository, e.environment, e.walker, e.response = Repository{}, nil, nil, Response{}
 	e.common, e.isKnownReady = e.common[:0], false
-	e.selection.RecordCounterpart = nil
+	e.selection.RecordCounterpart, e.encoder = nil, objectEncoder{}
 	e.commits.Include, e.commits.Exclude = e.commits.Include[:0], e.commits.Exclude[:0]
 	for _, set := range [...]*revwalk.Set{&e.commits.Grafts, &e.wantedTags, &e.wantedObjects, &e.selection.Objects, &e.selection.Bases} {
 		set.Clear()

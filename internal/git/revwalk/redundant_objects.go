@@ -1,0 +1,73 @@
+package revwalk
+
+import (
+	"slices"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+)
+
+// The search for selected objects that the client has may cost minRedundancyCost, plus an amount for
+// each stored and each inflated byte that it could save. It covers maxClientCommits beside those that the client names.
+const (
+	minRedundancyCost Cost = 1_000_000
+	storedByteCost    Cost = 1000
+	inflatedByteCost  Cost = 100
+	maxClientCommits       = 64
+)
+
+// removeRedundantObjects removes what the client has at another path, as after a rename, or in another commit.
+func (s *rangeSelector) removeRedundantObjects() error {
+	if len(s.edges) == 0 {
+		return nil
+	}
+	savedCost := s.estimateSavedCost()
+	if savedCost == 0 {
+		return nil
+	}
+	searched, err := s.listSearchedCommits()
+	var clientObjects Set
+	collector := treeCollector{walker: s.walker, filter: s.filter, objects: &clientObjects}
+	maxCost := s.walker.spent + minRedundancyCost + savedCost
+	for end := len(searched); err == nil && s.walker.spent < maxCost && end+len(collector.pending) > 0; {
+		if len(collector.pending) > 0 {
+			err = collector.processNextTree()
+		} else {
+			err = collector.queueCommitTree(searched[end-1], searched[end:min(end+1, len(searched))])
+			end--
+		}
+	}
+	s.objects.RemoveAll(&clientObjects)
+	s.replaced.AddAll(&clientObjects)
+	return err
+}
+
+// listSearchedCommits returns the edges and the excluded commits, which are searched first and so listed
+// last, and some of the client's other commits.
+func (s *rangeSelector) listSearchedCommits() ([]odb.Location, error) {
+	first := slices.Concat(s.edges, s.commits.Exclude)
+	slices.SortStableFunc(first, s.compareGenerations)
+	var others []odb.Location
+	err := s.walker.WalkCommits(&Range{Include: first, Grafts: s.commits.Grafts}, func(commit odb.Location) (bool, error) {
+		others = append(others, commit)
+		return len(others) < maxClientCommits, nil
+	})
+	slices.Reverse(others)
+	return append(others, first...), err
+}
+
+// estimateSavedCost values the selected trees and blobs that the client's commits may reach. Links
+// never lead to a newer pack, so the objects of later pushes are not among them.
+func (s *rangeSelector) estimateSavedCost() (cost Cost) {
+	newestPack := 0
+	for _, commit := range s.commits.Exclude {
+		newestPack = max(newestPack, commit.Pack)
+	}
+	for location := range s.objects.iteratePacks(0, newestPack+1) {
+		entry := s.walker.store.GetEntry(location)
+		if entry.Type != object.TypeCommit {
+			cost += storedByteCost*Cost(entry.Length) + inflatedByteCost*Cost(entry.Size)
+		}
+	}
+	return cost
+}
