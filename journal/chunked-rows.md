@@ -96,6 +96,7 @@ A merged pack of up to 3 MiB is a row extent, so that the compaction of 2 MiB of
 that costs up to 45 ms more than a file, once for those 2 MiB. Because a checkpoint copies the database, rows are moved to
 a file from 8 MiB. The first policy let a merge take in neighbouring row extents by the usual geometric rule, which turned a
 session of 3.5 MB into a file. It now stops short of 3 MiB until the 8 MiB are reached.
+With [appended pages](appended-pages.md), that threshold became 32 MiB.
 
 ## The fixed cost of a file
 

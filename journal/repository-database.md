@@ -20,7 +20,7 @@ to 170. They are upper bounds.
 The cost is one copy of the file per checkpoint. Compaction keeps the inline packs of a repository
 near 2 MB, and a session's file is about 100 KB. In a profile of 3,000 sessions under uniform traffic,
 the copy was 0.41 s of the 1.39 s that checkpoints took. A parent with thousands of pins at different
-versions has a larger file and pays in proportion.
+versions has a larger file and paid in proportion, so a checkpoint now [appends to a large file](appended-pages.md).
 
 Lazy application is what makes this affordable: a repository is written once per log cycle, not once
 per push. Traffic that touches each repository only once per cycle paid a full copy on three

@@ -1,0 +1,43 @@
+# Checkpoints that append pages
+
+## Problem
+
+A checkpoint copied a repository's whole database ([repository-database.md](repository-database.md)). Two workloads make
+that file large. A session that forks after each push pins every row extent, and one that creates and deletes many refs
+keeps the events of 10,000 writes, whatever their size. Disk writes then grew with the square of the session's length.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Change the file in place, with a rollback journal or a WAL | Not built. Readers, snapshots and the scrub would need locks, and a crash would need recovery |
+| Move pinned packs to files | Not built. It helps one workload, writes each pack once more, and makes a file for each push |
+| Seal a large database and start another | Not built. Every query, the pruning and the snapshot would have to span several files |
+| Append the changed pages and a page map, through a SQLite VFS | Chosen. Pages stay immutable, and a repository stays one file |
+
+A database of up to 512 KiB is still copied. A file is also copied when it is twice the size of its database. The `sqlite3`
+shell does not know the page map, so it shows the state of the last copy. Events are now limited to 8 MiB as well as by count.
+
+## Measurements
+
+`bench storage-growth` on three nodes. The figures are MB, summed over the nodes. The machine was busy, and each row is one run.
+
+| Fork after each of 480 pushes of 880 KiB | Written in each quarter | Databases | Pack files |
+| --- | --- | --- | --- |
+| 0b2bdf3, before row extents | 642, 686, 1,076, 1,120 | | 3,464 |
+| 679e562 | 1,936, 3,565, 4,838, 6,186 | 1,350 | 2,463 |
+| Appended pages | 1,242, 1,701, 1,536, 1,612 | | |
+| Also: rows move to a file at 32 MiB instead of 8, so that file is never merged again | 1,250, 1,273, 1,273, 1,272 | | |
+| Also: the log writes no zeros ahead of a large batch | 1,119, 1,121, 1,119, 1,116 | 1,292 | 1,234 |
+
+The rate is now constant, and equals the last quarter of 0b2bdf3. The total is 27% above that version's, because a row
+extent is written to the log and to the database. The database is no smaller: it still has each pinned pack.
+
+| 1,200 pushes that create and delete refs | Written in each quarter | Databases |
+| --- | --- | --- |
+| 0b2bdf3 | 417, 663, 896, 1,163 | 191 |
+| 679e562 | 418, 664, 896, 1,124 | 191 |
+| Now, two runs | 281, 367, 401, 367; 237, 442, 248, 454 | 32 to 44 |
+
+A wrong guess: a checkpoint was expected to write little more than its new rows. SQLite rewrites a whole row to retire it,
+so a pinned pack is written to the database twice.
