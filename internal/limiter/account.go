@@ -20,6 +20,8 @@ type account struct {
 	elasticAt time.Duration
 	// pushCount counts the repository's running interactive pushes.
 	pushCount int
+	// backlogKey is the key under which pushBacklog counts the repository, or zero.
+	backlogKey scheduler.Key
 }
 
 func (a *account) addBalance(amount time.Duration) {
@@ -109,11 +111,29 @@ func getOwnFlowKey(key scheduler.Key) scheduler.Key {
 	return scheduler.Key{Namespace: key.Namespace, Repository: ^key.Repository}
 }
 
-// AdmitLongCall precedes work of unknown and high cost. It waits while the family of key is in debt.
+// longCallCost is charged before a call of unknown and high cost, so that a flood of first calls does not start at once.
+const longCallCost = maxAddedDelay / 2
+
+// AdmitLongCall precedes such a call. It waits while the family of key is in debt.
 func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
 	now := l.lock()
 	defer l.mutex.Unlock()
+	repository, family := l.accounts.getAccounts(key)
+	l.pushes.removeRepository(repository)
+	family.addBalance(-longCallCost)
 	return l.payFamilyDebt(ctx, key, now)
+}
+
+// TryAdmitLongCall is AdmitLongCall for a caller that cannot wait.
+func (l *Limiter) TryAdmitLongCall(key scheduler.Key) bool {
+	now := l.lock()
+	defer l.mutex.Unlock()
+	_, family := l.accounts.getAccounts(key)
+	if family.balance >= longCallCost {
+		family.addBalance(-longCallCost)
+		return true
+	}
+	return l.cpu.takeSpareTokens(quantum, now) == quantum
 }
 
 func (l *Limiter) payFamilyDebt(ctx context.Context, key scheduler.Key, now time.Duration) error {

@@ -48,27 +48,24 @@ func (m *latencyMeter) endWindow(now time.Duration, isDisturbed bool) bool {
 
 	// One stall must not raise the average for seconds.
 	m.average += scaleDuration(min(tail, 2*m.average+quantum)-m.average, gain)
-	if !isDisturbed {
-		m.baseline += scaleDuration(m.average-m.baseline, gain)
-	} else {
-		m.driftBaseline(now - m.firstSampleAt)
-	}
 	allowedDelay := maxAddedDelay
 	if m.isFrequent {
 		allowedDelay = min(max(scaleDuration(m.baseline, maxSlowdown-1), quantum), maxAddedDelay)
 	}
-	m.pressure = tail.Seconds() / (m.baseline + allowedDelay).Seconds()
+	target := m.baseline + allowedDelay
+	m.pressure = tail.Seconds() / target.Seconds()
+	m.updateBaseline(min(m.average, target), now-m.firstSampleAt, isDisturbed)
 	return true
 }
 
-// driftBaseline follows a change of the interactive load while elastic work never ends. That work
-// raises the average too, so the baseline rises slowly and only up to maxAddedDelay.
-func (m *latencyMeter) driftBaseline(elapsed time.Duration) {
-	if m.average < m.baseline {
-		m.baseline -= scaleDuration(m.baseline-m.average, min(elapsed.Seconds()/horizon.Seconds(), 1))
-	} else if m.baseline < maxAddedDelay {
-		m.baseline += scaleDuration(m.average-m.baseline, min(elapsed.Seconds()/maxWait.Seconds(), 1))
+// updateBaseline follows the interactive load. Elastic work raises latency too, so while that
+// lasts the baseline rises slowly, and only up to maxAddedDelay.
+func (m *latencyMeter) updateBaseline(latency, elapsed time.Duration, isDisturbed bool) {
+	timeConstant := horizon / 2
+	if isDisturbed && latency > m.baseline {
+		timeConstant, latency = maxWait, max(min(latency, maxAddedDelay), m.baseline)
 	}
+	m.baseline += scaleDuration(latency-m.baseline, min(elapsed.Seconds()/timeConstant.Seconds(), 1))
 }
 
 // schedulingDelayMeter reads how long goroutines were runnable before they ran.

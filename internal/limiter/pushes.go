@@ -15,7 +15,21 @@ type pushBacklog struct {
 	namespaceCounts, familyCounts keyCounts
 }
 
-func (b *pushBacklog) addRepository(key scheduler.Key, delta int) {
+func (b *pushBacklog) addRepository(repository *account, key scheduler.Key) {
+	if repository.backlogKey == (scheduler.Key{}) {
+		repository.backlogKey = key
+		b.addCounts(key, 1)
+	}
+}
+
+func (b *pushBacklog) removeRepository(repository *account) {
+	if repository.backlogKey != (scheduler.Key{}) {
+		b.addCounts(repository.backlogKey, -1)
+		repository.backlogKey = scheduler.Key{}
+	}
+}
+
+func (b *pushBacklog) addCounts(key scheduler.Key, delta int) {
 	b.repositoryCount += delta
 	b.namespaceCounts.addCount(key.Namespace, delta)
 	b.familyCounts.addCount(getFamilyID(key), delta)
@@ -45,9 +59,7 @@ func (l *Limiter) BeginPush(key scheduler.Key) Push {
 		return Push{}
 	}
 	repository.pushCount++
-	if repository.pushCount == 1 {
-		l.pushes.addRepository(key, 1)
-	}
+	l.pushes.addRepository(repository, key)
 	return Push{limiter: l, key: key, repository: repository, start: now}
 }
 
@@ -61,7 +73,7 @@ func (p Push) End() {
 	defer l.mutex.Unlock()
 	p.repository.pushCount--
 	if p.repository.pushCount == 0 {
-		l.pushes.addRepository(p.key, -1)
+		l.pushes.removeRepository(p.repository)
 	}
 	if _, family := l.accounts.getAccounts(p.key); isInteractive(p.repository, family, now) {
 		l.controller.pushes.addSample(now-p.start, now)

@@ -51,8 +51,11 @@ type costReport struct {
 	Cost                          time.Duration
 }
 
-// chargeMethod is the one method that a worker calls on the pool.
-var chargeMethod = transport.NewMethod[costReport, actorapi.Empty](213)
+// Methods that a shared worker calls on the pool.
+var (
+	chargeMethod   = transport.NewMethod[costReport, actorapi.Empty](213)
+	longCallMethod = transport.NewMethod[costReport, actorapi.Empty](214)
+)
 
 // Methods that only the pool calls.
 var (

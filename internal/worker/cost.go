@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actor"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -37,9 +38,9 @@ func newMeteredRunner(host *actor.Host, node *transport.Conn) callRunner {
 		err := host.RunCall(ctx, func(ctx context.Context) error {
 			start := readCPUTime(0)
 			err := run(ctx)
-			if maxCost := quota.FromContext(ctx).EstimateMaxCost(); !limiter.IsCheap(maxCost) {
-				key := actor.GetRequester(ctx)
-				report = costReport{key.Namespace, key.Family, key.Repository, min(readCPUTime(0)-start, maxCost)}
+			account := quota.FromContext(ctx)
+			if maxCost := account.EstimateMaxCost(); !limiter.IsCheap(maxCost) {
+				report = newCostReport(account.Key, min(readCPUTime(0)-start, maxCost))
 			}
 			return err
 		})
@@ -50,7 +51,32 @@ func newMeteredRunner(host *actor.Host, node *transport.Conn) callRunner {
 	}
 }
 
-func chargeCall(_ context.Context, report *costReport) (*actorapi.Empty, error) {
-	limiter.Get().ChargeWork(scheduler.Key{Namespace: report.Namespace, Family: report.Family, Repository: report.Repository}, report.Cost)
-	return nil, nil
+func newCostReport(key scheduler.Key, cost time.Duration) costReport {
+	return costReport{Namespace: key.Namespace, Family: key.Family, Repository: key.Repository, Cost: cost}
+}
+
+func (r *costReport) getKey() scheduler.Key {
+	return scheduler.Key{Namespace: r.Namespace, Family: r.Family, Repository: r.Repository}
+}
+
+// requestLongCall is the quota.Pool.AdmitLongCall of a shared worker.
+func requestLongCall(node *transport.Conn, key scheduler.Key) error {
+	_, err := longCallMethod.Call(context.Background(), node, new(newCostReport(key, 0)))
+	return err
+}
+
+var errElastic = status.Errorf(status.NeedsExclusive, "small requests need the shared worker")
+
+func registerCostMethods(mux *transport.Mux) {
+	chargeMethod.Handle(mux, func(_ context.Context, report *costReport) (*actorapi.Empty, error) {
+		limiter.Get().ChargeWork(report.getKey(), report.Cost)
+		return nil, nil
+	})
+	// A call cannot wait in a shared worker, where it holds memory and locks that others need.
+	longCallMethod.Handle(mux, func(_ context.Context, report *costReport) (*actorapi.Empty, error) {
+		if !limiter.Get().TryAdmitLongCall(report.getKey()) {
+			return nil, errElastic
+		}
+		return nil, nil
+	})
 }

@@ -65,7 +65,7 @@ func NewPool(config Config) (*Pool, error) {
 		slog.Warn("the data directory is on tmpfs: files count against the memory limit of the worker that wrote them, which may be killed; use a disk or --cgroup=off",
 			"data_dir", config.DataDirectory)
 	}
-	chargeMethod.Handle(config.Mux, chargeCall)
+	registerCostMethods(config.Mux)
 	p := &Pool{
 		supervisor: &supervisor{mux: config.Mux, cgroups: config.Cgroups},
 		queues:     newExclusiveQueues(config.Counts.longCalls),

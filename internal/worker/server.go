@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/worker/actor"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -57,6 +58,7 @@ func Run() error {
 			}
 			threads.addCalls(delta, 0)
 		})
+		calls.AdmitLongCall = func(key scheduler.Key) error { return requestLongCall(node, key) }
 	}
 	host := actor.NewHost(actor.Config{
 		DataDirectory:     config.DataDirectory,

@@ -53,10 +53,6 @@ const (
 	shortCallBytes = 1 << 20
 	maxWorkBytes   = 16 << 20
 	maxLongCalls   = 2
-	// The work of all calls beyond freeWorkBytes each may take about a quarter of a core. Sustained
-	// heavy work thus goes to exclusive workers, which are scheduled fairly and at low priority.
-	freeWorkBytes      = 256 << 10
-	workBytesPerSecond = 100 << 20
 )
 
 // SumBudgets returns the memory of a shared worker whose budgets are all used up.

@@ -11,8 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
 
@@ -27,8 +26,9 @@ var (
 
 // Pool holds the budgets of the calls of one shared worker. It is safe for concurrent use.
 type Pool struct {
-	addLongCalls func(delta int)
-	heavyWork    *rate.Limiter
+	// AdmitLongCall, if set, decides whether a call with a Key may continue once it has become long.
+	AdmitLongCall func(scheduler.Key) error
+	addLongCalls  func(delta int)
 
 	mutex                 sync.Mutex
 	shortBytes, longBytes int64
@@ -38,18 +38,20 @@ type Pool struct {
 // NewPool returns an unused pool. A call runs addLongCalls(1) when it becomes long, which may
 // block, and addLongCalls(-1) at its end.
 func NewPool(addLongCalls func(delta int)) *Pool {
-	return &Pool{addLongCalls: addLongCalls, heavyWork: rate.NewLimiter(workBytesPerSecond, maxWorkBytes)}
+	return &Pool{addLongCalls: addLongCalls}
 }
 
 // Account is the context of one call and the record of what it uses. It is safe for concurrent
 // use. An account that is nil or closed, or whose pool is nil, has no limit.
 type Account struct {
 	context.Context
+	// Key names the repository that the call works for, once that is known.
+	Key  scheduler.Key
 	pool *Pool
 
 	// pool.mutex guards these fields.
 	memoryBytes, peakBytes, workBytes int64
-	isLong, isClosed                  bool
+	isLong, hasThread, isClosed       bool
 	refusal                           error
 }
 
@@ -96,7 +98,26 @@ func (a *Account) addUsage(memoryBytes, workBytes int64) error {
 	becameLong, refusal := a.isLong != wasLong, a.refusal
 	a.pool.mutex.Unlock()
 	if becameLong {
-		a.pool.addLongCalls(1)
+		return a.beginLongCall()
+	}
+	return refusal
+}
+
+func (a *Account) beginLongCall() error {
+	p := a.pool
+	var refusal error
+	if p.AdmitLongCall != nil && a.Key != (scheduler.Key{}) {
+		refusal = p.AdmitLongCall(a.Key)
+	}
+	p.mutex.Lock()
+	a.hasThread = refusal == nil && !a.isClosed
+	hasThread := a.hasThread
+	if refusal != nil && !a.isClosed {
+		a.refusal = refusal
+	}
+	p.mutex.Unlock()
+	if hasThread {
+		p.addLongCalls(1)
 	}
 	return refusal
 }
@@ -106,8 +127,6 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 	switch {
 	case memoryBytes > LongCallsBytes || workBytes > maxWorkBytes:
 		return ErrOverLimit
-	case !a.allowsWork(workBytes):
-		return errExhausted
 	case a.isLong && p.longBytes+growth <= LongCallsBytes:
 		p.longBytes += growth
 	case a.isLong:
@@ -123,12 +142,6 @@ func (a *Account) setUsage(memoryBytes, workBytes int64) error {
 	}
 	a.memoryBytes, a.peakBytes, a.workBytes = memoryBytes, max(a.peakBytes, memoryBytes), workBytes
 	return nil
-}
-
-// allowsWork reports whether the call's work may grow to workBytes now.
-func (a *Account) allowsWork(workBytes int64) bool {
-	growth := workBytes - max(a.workBytes, freeWorkBytes)
-	return growth <= 0 || a.pool.heavyWork.AllowN(time.Now(), int(growth))
 }
 
 // EstimateMaxCost returns an upper bound on the CPU time of the call so far. It requires IsLimited.
@@ -149,8 +162,8 @@ func (a *Account) Close() error {
 	}
 	p := a.pool
 	p.mutex.Lock()
-	refusal, wasLong := a.refusal, a.isLong
-	if wasLong {
+	refusal, hadThread := a.refusal, a.hasThread
+	if a.isLong {
 		p.longBytes -= a.memoryBytes
 		p.longCallCount--
 	} else {
@@ -158,7 +171,7 @@ func (a *Account) Close() error {
 	}
 	a.isClosed, a.refusal = true, nil
 	p.mutex.Unlock()
-	if wasLong {
+	if hadThread {
 		p.addLongCalls(-1)
 	}
 	return refusal

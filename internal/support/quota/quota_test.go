@@ -5,13 +5,12 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"gitfleet/internal/support/propertytest"
+	"gitfleet/internal/support/scheduler"
 )
 
 func TestSumBudgets_isBelowWorkerLimit(t *testing.T) {
@@ -40,20 +39,19 @@ func TestAccount_Charge_leavesRoomForShortCalls(t *testing.T) {
 	require.NoError(t, FromContext(ctx).Charge(shortCallBytes))
 }
 
-func TestAccount_Spend_boundsRateOfHeavyWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := NewPool(func(int) {})
-		admittedCount := 0
-		for range 100 {
-			if pool.OpenAccount(t.Context()).Spend(shortCallBytes) == nil {
-				admittedCount++
-			}
-		}
-		require.Equal(t, maxWorkBytes/(shortCallBytes-freeWorkBytes), admittedCount)
-		require.NoError(t, pool.OpenAccount(t.Context()).Spend(freeWorkBytes))
-		time.Sleep(time.Second) // The time is virtual.
-		require.NoError(t, pool.OpenAccount(t.Context()).Spend(shortCallBytes))
-	})
+func TestAccount_Spend_asksBeforeCallBecomesLong(t *testing.T) {
+	threadCount := 0
+	pool := NewPool(func(delta int) { threadCount += delta })
+	pool.AdmitLongCall = func(scheduler.Key) error { return errExhausted }
+	refused, anonymous := pool.OpenAccount(t.Context()), pool.OpenAccount(t.Context())
+	refused.Key = scheduler.NewKey("a/b")
+	require.NoError(t, refused.Spend(shortCallBytes))
+	require.Equal(t, errExhausted, refused.Spend(1))
+	require.NoError(t, anonymous.Spend(shortCallBytes+1))
+	require.Equal(t, 1, threadCount)
+	require.Equal(t, errExhausted, refused.Close())
+	require.NoError(t, anonymous.Close())
+	require.Zero(t, threadCount)
 }
 
 func TestPool_neverExceedsBudgets(t *testing.T) {

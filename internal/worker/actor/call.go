@@ -25,8 +25,6 @@ type call struct {
 	*quota.Account
 	// pinned lists the resident entries that the call uses. residentSet.mutex guards it.
 	pinned []*residentEntry
-	// requester is the share that the derived results of the call count against.
-	requester scheduler.Key
 }
 
 type callKey struct{}
@@ -41,13 +39,10 @@ func (c *call) Value(key any) any {
 // getRequester returns the field of the call that ctx derives from, or a new key outside of a call.
 func getRequester(ctx context.Context) *scheduler.Key {
 	if c, found := ctx.Value(callKey{}).(*call); found {
-		return &c.requester
+		return &c.Key
 	}
 	return new(scheduler.Key)
 }
-
-// GetRequester returns the key of the repository that the call in ctx has worked for, or the zero value.
-func GetRequester(ctx context.Context) scheduler.Key { return *getRequester(ctx) }
 
 // RunCall runs one entry point of the host, and charges what that uses to an account of its own.
 // It reports a panic as Internal, because a worker commits nothing. The state that actors share
