@@ -17,7 +17,7 @@ func newEvaluationCommand() *cobra.Command {
 		addCountFlag(flags, &s.SampleCount, "samples", 10, "repetitions of an operation that is timed alone")
 		addCountFlag(flags, &s.RoundCount, "rounds", 3, "rounds of git commands in each clone of the session case")
 		addCountFlag(flags, &s.DiffForkCount, "diff-forks", 100, "forks of the sparse-diff case")
-		addCountFlag(flags, &s.AdvertisedForkCount, "listed-forks", 450, "forks of the ls-remote case")
+		addCountFlag(flags, &s.AdvertisedForkCount, "listed-forks", 450, "forks of the ls-remote and clone-flood cases")
 		addCountFlag(flags, &s.BaselinePushCount, "baseline-pushes", 1, "pushes that carry the baseline")
 		addCountFlag(flags, &s.ComparedPushCount, "pushes", 30, "pushes that carry the history in the many-pushes case")
 		flags.DurationVar(&s.IdleDuration, "idle", 10*time.Minute, "pause before the pushes of the idle-push case")

@@ -23,7 +23,7 @@ type Evaluation struct {
 	Cases []string
 	// SampleCount is the number of times that an operation is timed alone.
 	SampleCount int
-	// AdvertisedForkCount is the number of forks of the ls-remote case.
+	// AdvertisedForkCount is the number of forks of the ls-remote and clone-flood cases.
 	AdvertisedForkCount int
 	// RoundCount is the length of each session of the session case, and DiffForkCount the number of forks of the sparse-diff case.
 	RoundCount, DiffForkCount int
@@ -45,6 +45,7 @@ var evaluationCases = []struct {
 	{"sparse-diff", (*evaluationRun).diffInSparseClones},
 	{"old-commit", (*evaluationRun).cloneOldCommits},
 	{"ls-remote", (*evaluationRun).listRefsOfForks},
+	{"clone-flood", (*evaluationRun).cloneAllAtOnce},
 	{"incremental", (*evaluationRun).fetchIncrements},
 	{"many-pushes", (*evaluationRun).cloneAfterManyPushes},
 	{"old-objects", (*evaluationRun).fetchOldObjects},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"time"
 
 	"gitfleet/bench/gitclient"
@@ -40,13 +41,8 @@ func (r *evaluationRun) cloneOldCommits(context.Context) error {
 // listRefsOfForks creates forks at distinct commits and then lists the refs of all of them at once.
 // A refused or failed request is reported and not repeated.
 func (r *evaluationRun) listRefsOfForks(ctx context.Context) error {
-	commits := r.history.SampleCommits(r.AdvertisedForkCount, r.random)
-	names, forks := r.allocateNames(len(commits)), make([]*ownedRef, len(commits))
 	return r.timeSteps("all forks and listings", func() error {
-		err := runTasks(ctx, len(forks), r.ClientCount, func(_ context.Context, index int) (err error) {
-			forks[index], err = r.forkAtCommit(names[index], commits[index])
-			return err
-		})
+		forks, err := r.forkAtDistinctCommits(ctx, r.AdvertisedForkCount)
 		if err != nil {
 			return err
 		}
@@ -54,6 +50,39 @@ func (r *evaluationRun) listRefsOfForks(ctx context.Context) error {
 			_ = r.run.listRefs(forks[index].repository, forks[index].checkOnlyRef)
 			return nil
 		})
+	})
+}
+
+// cloneAllAtOnce starts blobless clones of forks at distinct commits together, and meanwhile clones further
+// forks at depth 1, one after another. A refused or failed clone is reported and not repeated.
+func (r *evaluationRun) cloneAllAtOnce(ctx context.Context) error {
+	forks, err := r.forkAtDistinctCommits(ctx, r.AdvertisedForkCount+r.SampleCount)
+	if err != nil {
+		return err
+	}
+	shallow, blobless := forks[:r.SampleCount], forks[r.SampleCount:]
+	var clones sync.WaitGroup
+	defer clones.Wait()
+	for _, fork := range blobless {
+		clones.Go(func() {
+			_ = r.run.cloneRepository(cloneRequest{fork.repository, verify.BloblessClone, time.Now(), fork.checkOnlyRef}, time.Now())
+		})
+	}
+	for _, fork := range shallow {
+		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			return err
+		}
+		_ = r.cloneShallow(fork, time.Now())
+	}
+	return nil
+}
+
+func (r *evaluationRun) forkAtDistinctCommits(ctx context.Context, count int) ([]*ownedRef, error) {
+	commits := r.history.SampleCommits(count, r.random)
+	names, forks := r.allocateNames(len(commits)), make([]*ownedRef, len(commits))
+	return forks, runTasks(ctx, len(forks), r.ClientCount, func(_ context.Context, index int) (err error) {
+		forks[index], err = r.forkAtCommit(names[index], commits[index])
+		return err
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/timeline"
 )
 
 // unlimitedRate is the rate of a bucket that delays nothing.
@@ -86,6 +87,7 @@ func (b *bucket) waitForTokens(ctx context.Context, key scheduler.Key, cost, now
 		b.metrics.refusals.Inc()
 		return ErrOverloaded
 	}
+	defer timeline.RecordStage(ctx, "limiter", time.Now())
 	added := b.addWaiter(key, cost)
 	b.serveWaiters(now)
 	b.limiter.mutex.Unlock()

@@ -124,7 +124,8 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		// Every dedicated worker may be waiting for this call.
 		chosen.queue, chosen.isExclusive = p.queues.derive, p.dedicated != nil
 		if request.IsLeaf {
-			chosen.queue = p.queues.deriveLeaf
+			// The depth-1 clone of a commit passes the derivations that walk a history.
+			chosen.queue, chosen.isLong = p.queues.deriveLeaf, request.HistoryPosition == actorapi.HistoryPosition{}
 		}
 	case *actorapi.CheckpointRequest:
 		chosen.queue, chosen.usesActor, chosen.isMaintenance = p.queues.database, false, true

@@ -11,6 +11,9 @@ const (
 	exclusiveQueueCount = 7
 	maxQueueLength      = 4096
 	queueTimeout        = time.Minute
+	// maxExclusiveWait is checked when a call arrives. There is no timeout, because the response to
+	// the client may begin meanwhile, and Git does not repeat a request that is cut off.
+	maxExclusiveWait = 4 * time.Minute
 	// exclusiveQuantum is how long a call may keep the exclusive worker that is reserved for short calls.
 	exclusiveQuantum = 2 * time.Second
 )
@@ -42,10 +45,10 @@ func newExclusiveQueues(heavyCallCount int) exclusiveQueues {
 
 // newExclusiveQueue has one worker more than long calls, or the calls of one family, may occupy.
 func newExclusiveQueue(name string, longCallCount int) *scheduler.Queue {
-	return newCallQueue(scheduler.Config{
+	return scheduler.NewQueue(scheduler.Config{
 		Name: "exclusive-" + name, Capacity: int64(longCallCount) + 1,
 		LongCapacity: int64(longCallCount), Share: int64(longCallCount), FamilyShare: int64(longCallCount),
-		Reclaim: scheduler.PreemptLong, Quantum: exclusiveQuantum,
+		Reclaim: scheduler.PreemptLong, Quantum: exclusiveQuantum, MaxWaiting: maxQueueLength, MaxExpectedWait: maxExclusiveWait,
 	})
 }
 

@@ -29,6 +29,9 @@ const penaltyFactor = 2
 // maxExemptPenalty bounds the penalty under ExemptLong, where a slow request has mostly waited elsewhere.
 const maxExemptPenalty = time.Second
 
+// averagedHoldCount is the number of requests over which a queue averages the time for which units are held.
+const averagedHoldCount = 16
+
 // Config configures a Queue.
 type Config struct {
 	// Name appears in metrics and refusals. Several queues may have the same name.
@@ -43,7 +46,10 @@ type Config struct {
 	MaxWaiting int
 	// Timeout bounds each wait, unless it is 0.
 	Timeout time.Duration
-	Reclaim Reclaim
+	// MaxExpectedWait, unless it is 0, refuses at once a request that would wait longer if those
+	// before it held their units for as long as the latest ones did.
+	MaxExpectedWait time.Duration
+	Reclaim         Reclaim
 	// Quantum is the time after which Reclaim applies.
 	Quantum time.Duration
 }
@@ -94,6 +100,8 @@ type Queue struct {
 	// reclaimable and demoted hold the running requests that Config.Reclaim applies to.
 	reclaimable, demoted requestList
 	wasLastGrantLong     bool
+	waitingCounts        [laneCount]int
+	meanHoldTimes        [laneCount]time.Duration
 	// nextDispatch is when the last timer that was started ends.
 	nextDispatch time.Duration
 }
@@ -155,6 +163,8 @@ func (q *Queue) Acquire(ctx context.Context, request Request) (Permit, error) {
 	added.result = result
 	if q.tree.root.waitingCount > q.config.MaxWaiting {
 		q.refuse(q.tree.findExcess(added))
+	} else if q.config.MaxExpectedWait > 0 && q.estimateWait(request) > q.config.MaxExpectedWait {
+		q.refuse(added)
 	}
 	q.mutex.Unlock()
 	defer timeline.RecordStage(ctx, "queue:"+q.config.Name, time.Now())
@@ -219,6 +229,21 @@ func (q *Queue) SetCapacity(capacity int64) {
 func (q *Queue) CountPreceding(key Key) int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	return q.countPreceding(key)
+}
+
+func (q *Queue) estimateWait(request Request) time.Duration {
+	precedingCount := min(q.countPreceding(request.Key), q.waitingCounts[request.getLane()])
+	return time.Duration(precedingCount) * q.meanHoldTimes[request.getLane()] / time.Duration(q.config.LongCapacity)
+}
+
+// recordHoldTime limits the weight of one long request, which must not make the queue refuse the next few.
+func (q *Queue) recordHoldTime(request *node) {
+	mean := &q.meanHoldTimes[request.request.getLane()]
+	*mean += (min(q.getTime()-request.grantedAt, q.config.MaxExpectedWait) - *mean) / averagedHoldCount
+}
+
+func (q *Queue) countPreceding(key Key) int {
 	switch root := &q.tree.root; {
 	case root.waitingCount == 0:
 		return 0
@@ -255,6 +280,7 @@ func (q *Queue) submit(request Request) *node {
 		return added
 	}
 	q.tree.enqueue(added, now)
+	q.waitingCounts[request.getLane()]++
 	q.metrics.waiting.Inc()
 	q.dispatch()
 	return added
@@ -289,6 +315,9 @@ func (q *Queue) release(request *node) {
 	if q.tree.root.waitingCount > 0 {
 		now = q.getTime()
 	}
+	if q.config.MaxExpectedWait > 0 {
+		q.recordHoldTime(request)
+	}
 	q.setState(request, pending)
 	// A sibling needs the whole queue for this long to receive the same service.
 	service := float64(now-request.grantedAt) * float64(request.request.Size) / float64(q.config.Capacity)
@@ -311,6 +340,7 @@ func (q *Queue) setState(request *node, state requestState) {
 
 func (q *Queue) endWait(request *node, isGranted bool) {
 	q.tree.dequeue(request)
+	q.waitingCounts[request.request.getLane()]--
 	q.metrics.waiting.Dec()
 	if request.result != nil {
 		request.result <- isGranted

@@ -3,10 +3,13 @@ package scheduler
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/support/status"
@@ -68,6 +71,35 @@ func TestQueue_Release_servesNamespacesThenRepositoriesInTurn(t *testing.T) {
 	runHarness(t, Config{Capacity: 1, MaxWaiting: 100}, func(h *harness) {
 		h.submitNames("a/hot", "a/hot", "a/hot", "a/x", "a/y", "b/x", "b/x")
 		h.expectOrder("a/hot", "b/x", "a/x", "b/x", "a/y", "a/hot", "a/hot")
+	})
+}
+
+func TestQueue_Acquire_refusesAtOnceOrServes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewQueue(Config{Capacity: 2, LongCapacity: 1, MaxWaiting: Unlimited, MaxExpectedWait: 100 * time.Second})
+		var refusedCount atomic.Int32
+		runRequest := func(isLong bool) {
+			start := time.Now()
+			permit, err := queue.Acquire(t.Context(), Request{IsLong: isLong})
+			if err != nil {
+				assert.Zero(t, time.Since(start))
+				assert.True(t, isLong)
+				refusedCount.Add(1)
+				return
+			}
+			time.Sleep(time.Second)
+			permit.Release()
+		}
+		for range 10 * averagedHoldCount {
+			runRequest(true)
+		}
+		var requests sync.WaitGroup
+		for index := range 410 {
+			requests.Go(func() { runRequest(index < 400) })
+			synctest.Wait()
+		}
+		requests.Wait()
+		require.InDelta(t, 300, refusedCount.Load(), 2)
 	})
 }
 
