@@ -125,7 +125,7 @@ func (r *branchWriter) fetchTip(start time.Time) error {
 func (r *branchWriter) pushCommit() error {
 	change := r.commits.prepareChange(r.tips[0])
 	r.history.beginPush(change.Old, change.New)
-	a := r.run.beginAttempt("push won", r.target.name, time.Now())
+	a, hasLost := r.run.beginAttempt("push won", r.target.name, time.Now()), false
 	updates := []gitclient.Update{{Ref: mainRef, Old: change.Old, New: change.New}}
 	err := a.getRemote(r.target.token).Push(gitclient.PushRequest{Updates: updates, Pack: change.Pack})
 	switch violation := r.history.endPush(change.New, err); {
@@ -134,11 +134,12 @@ func (r *branchWriter) pushCommit() error {
 	case err == nil:
 		r.addTip(change.New)
 	case errors.Is(err, gitclient.ErrStale):
-		a.Operation, a.IsAuxiliary, err = "push lost at the advertisement", true, nil
+		a.Operation, hasLost, err = "push lost at the advertisement", true, nil
 	case gitclient.IsRejection(err):
-		a.Operation, a.IsAuxiliary, err = "push lost at the server", true, nil
+		a.Operation, hasLost, err = "push lost at the server", true, nil
 	}
-	if a.IsAuxiliary {
+	if hasLost {
+		a.IsAuxiliary = true
 		r.commits.changes.Delete(change.New)
 	}
 	return a.recordResult(err)

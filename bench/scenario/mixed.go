@@ -114,6 +114,7 @@ func (r *mixedRun) measurePeak(ctx context.Context, sessions *sessionRun, load L
 	if r.race, err = newBranchRace(ctx, r.run.withLabel("race"), r.Shape, r.WriterCount); err != nil {
 		return err
 	}
+	r.burst.run.isAuxiliary, r.race.run.isAuxiliary = true, true
 	r.run.clones.AllocateBuffers(r.Burst.ClientCount)
 	var phase atomic.Pointer[Run]
 	phase.Store(r.run.withLabel("alone"))

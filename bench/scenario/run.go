@@ -54,8 +54,10 @@ type Run struct {
 	// Background tasks start with the measured window, and their context ends with it.
 	Background []func(context.Context)
 
-	namespace      string
-	labelPrefix    string
+	namespace   string
+	labelPrefix string
+	// isAuxiliary keeps every request out of the totals and the timeline.
+	isAuxiliary    bool
 	clones         *verify.CloneChecker
 	earlierReports []*report.Report
 	// separated selects the requests that are reported in rows of their own, outside the totals.
@@ -138,7 +140,7 @@ type attempt struct {
 // beginAttempt measures latency from start, which in an open loop is the scheduled time.
 func (r *Run) beginAttempt(operation, repository string, start time.Time) attempt {
 	node := r.Deployment.PickNode()
-	return attempt{report.Request{Operation: r.labelPrefix + operation, Node: node.ID, Repository: repository, Start: start}, r, node}
+	return attempt{report.Request{Operation: r.labelPrefix + operation, Node: node.ID, Repository: repository, Start: start, IsAuxiliary: r.isAuxiliary}, r, node}
 }
 
 func (a *attempt) getRemote(token string) gitclient.Remote {

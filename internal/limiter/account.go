@@ -35,11 +35,10 @@ func (a *account) claimDebt(limit time.Duration) time.Duration {
 	return amount
 }
 
-func (a *account) endClaim(amount time.Duration, isPaid bool) {
+// endClaim also clears the debt of a request that was refused or canceled, whose own work is not done.
+func (a *account) endClaim(amount time.Duration) {
 	a.claimed -= amount
-	if isPaid {
-		a.addBalance(amount)
-	}
+	a.addBalance(amount)
 }
 
 // accountTable forgets an account after one to two times maxWait without use.
@@ -93,8 +92,8 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		repositoryClaim := repository.claimDebt(maxBalance)
 		familyClaim := family.claimDebt(repositoryClaim)
 		err := l.cpu.waitForTokens(ctx, getOwnFlowKey(key), repositoryClaim, now)
-		repository.endClaim(repositoryClaim, err == nil)
-		family.endClaim(familyClaim, err == nil)
+		repository.endClaim(repositoryClaim)
+		family.endClaim(familyClaim)
 		return err
 	case solventAt > now+2*window:
 		repository.elasticAt = now
@@ -144,8 +143,8 @@ func (l *Limiter) payFamilyDebt(ctx context.Context, key scheduler.Key, now time
 	family.elasticAt = now
 	repositoryClaim, familyClaim := repository.claimDebt(maxBalance), family.claimDebt(maxBalance)
 	err := l.cpu.waitForTokens(ctx, key, familyClaim, now)
-	repository.endClaim(repositoryClaim, err == nil)
-	family.endClaim(familyClaim, err == nil)
+	repository.endClaim(repositoryClaim)
+	family.endClaim(familyClaim)
 	return err
 }
 

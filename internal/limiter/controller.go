@@ -28,7 +28,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	_, waitingCount := l.Slots.GetUsage()
 	rate := l.computeRate(now, isSaturated && waitingCount > 0)
 	l.cpu.setRate(rate, now)
-	l.disk.setRate(rate+maxRepositoryShare, now) // Large writes run one at a time, which already bounds their delay.
+	l.disk.setRate(rate, now)
 	rateGauge.Set(rate)
 
 	l.pushes.endWindow(now, l.getMaxPushes())
@@ -78,6 +78,11 @@ func (l *Limiter) computeSlots(isSaturated bool, elapsed time.Duration) int64 {
 		return max(int64(float64(min(slots, heldSlots))*(1-gain)), l.getMinSlots())
 	}
 	return min(int64(float64(slots)*(1+gain))+1, l.GetMaxSlots())
+}
+
+// IsStarved reports whether elastic work that got cpuTime in elapsed got less than its guaranteed share of one CPU.
+func IsStarved(cpuTime, elapsed time.Duration) bool {
+	return cpuTime < scaleDuration(elapsed, minElasticShare)
 }
 
 // HasInteractiveWork reports whether this node has lately served or stored small requests, which

@@ -18,7 +18,7 @@ const (
 	maxSlowdown   = 1.5
 	maxAddedDelay = 10 * time.Millisecond
 	// minElasticShare is the fraction of the node's CPUs that elastic work always gets.
-	minElasticShare = 0.025
+	minElasticShare = 0.05
 
 	// quantum is the most CPU time that cheap work takes. It is also the time slice of a stream, and
 	// so the longest that a goroutine waits for a processor while those are not saturated.
@@ -38,7 +38,7 @@ const (
 	// messageKiBCost is that for each KiB that is decoded, relayed or logged, and streamKiBCost for
 	// each KiB that one node only copies, checksums and encrypts.
 	messageKiBCost = 20 * time.Microsecond
-	streamKiBCost  = 1500 * time.Nanosecond
+	streamKiBCost  = time.Microsecond
 )
 
 // EstimateMessageCost returns the CPU time that the nodes spend on byteCount bytes of a request or a response.

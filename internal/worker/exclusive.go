@@ -59,7 +59,8 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 		return lease{}, err
 	}
 	// Other repositories wait for the calls on databases, and small pushes for maintenance.
-	if chosen.usesActor && !chosen.isMaintenance {
+	isElastic := chosen.usesActor && !chosen.isMaintenance
+	if isElastic {
 		if err := limiter.Get().AdmitLongCall(ctx, chosen.key); err != nil {
 			permit.Release()
 			return lease{}, err
@@ -72,16 +73,11 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 		return lease{}, err
 	}
 	exclusiveJobs.Inc()
-	initialCPUTime, delay := readCPUTime(acquiredProcess.getPID()), lowPriorityDelay
-	if hasBacklog(chosen.queue) || limiter.Get().HasInteractiveWork() {
-		delay = 0 // A stream of short calls takes as much CPU time as a long one.
-	}
-	keepPriority := time.AfterFunc(delay, acquiredProcess.lowerPriority).Stop
+	initialCPUTime := readCPUTime(acquiredProcess.getPID())
+	endPriority := acquiredProcess.beginCallPriority(isElastic, hasBacklog(chosen.queue))
 	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
+		endPriority()
 		limiter.Get().ChargeWork(chosen.key, readCPUTime(acquiredProcess.getPID())-initialCPUTime)
-		if !keepPriority() {
-			acquiredProcess.lowerPriority() // The timer's call may not have begun.
-		}
 		// An abandoned call would share the memory with the next one.
 		if !isFinished || acquiredProcess.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !limiter.Get().HasInteractiveWork() && !chosen.affinity.isMoved {
 			acquiredProcess.stop()

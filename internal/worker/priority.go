@@ -1,29 +1,108 @@
 package worker
 
 import (
+	"context"
+	"errors"
 	"os"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/wait"
 )
 
 const (
 	// An exclusive worker drops by lowPriority after lowPriorityDelay, or at once if other calls wait
-	// or small pushes are frequent. That cannot be undone without privileges, so it is replaced afterwards.
+	// or small requests are frequent. That cannot be undone without privileges, so it is replaced afterwards.
 	lowPriorityDelay = 500 * time.Millisecond
 	// lowPriority is the difference of nice values that gives a tenth of the node's CPU weight.
-	lowPriority = 10
+	lowPriority  = 10
+	maxNiceValue = 19
 )
 
-// lowerPriority applies to every thread, and later threads inherit it. A failure costs only latency.
+// beginCallPriority sets the priority of an exclusive worker for one call. The caller calls end.
+func (p *process) beginCallPriority(isElastic, hasBacklog bool) (end func()) {
+	hasInteractiveWork := limiter.Get().HasInteractiveWork()
+	if !hasInteractiveWork && !hasBacklog {
+		timer := time.AfterFunc(lowPriorityDelay, p.lowerPriority)
+		return func() {
+			if !timer.Stop() {
+				p.lowerPriority() // The timer's call may not have begun.
+			}
+		}
+	}
+	p.lowerPriority() // A stream of short calls takes as much CPU time as a long one.
+	if hasInteractiveWork && isElastic && canLeaveIdlePolicy() {
+		return p.useIdlePolicy()
+	}
+	return func() {}
+}
+
 func (p *process) lowerPriority() {
-	if !p.isConnected() || p.hasLowPriority.Swap(true) {
+	if !p.hasLowPriority.Swap(true) {
+		p.setPolicy(unix.SCHED_NORMAL)
+	}
+}
+
+var getLowNiceValue = sync.OnceValue(func() int {
+	weight, _ := unix.Getpriority(unix.PRIO_PROCESS, os.Getpid()) // It is 20 minus the nice value.
+	return min(20-weight+lowPriority, maxNiceValue)
+})
+
+// setPolicy gives every thread the policy and low priority, and later threads inherit them. A failure costs only latency.
+func (p *process) setPolicy(policy uint32) {
+	if !p.isConnected() {
 		return
 	}
-	weight, _ := unix.Getpriority(unix.PRIO_PROCESS, os.Getpid()) // It is 20 minus the nice value.
 	threads, _ := procfs.AllThreads(p.getPID())
 	for _, thread := range threads {
-		_ = unix.Setpriority(unix.PRIO_PROCESS, thread.PID, 20-weight+lowPriority)
+		_ = setPolicy(thread.PID, policy, getLowNiceValue())
+	}
+}
+
+// canLeaveIdlePolicy reports whether this process has CAP_SYS_NICE or a sufficient RLIMIT_NICE.
+var canLeaveIdlePolicy = sync.OnceValue(func() bool {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread ends with the goroutine.
+		// Returning to a nice value needs the same privilege, and this thread cannot be starved meanwhile.
+		nice := min(getLowNiceValue(), maxNiceValue-1)
+		result <- errors.Join(setPolicy(unix.Gettid(), unix.SCHED_NORMAL, nice+1), setPolicy(unix.Gettid(), unix.SCHED_NORMAL, nice))
+	}()
+	return <-result == nil
+})
+
+func setPolicy(threadID int, policy uint32, nice int) error {
+	return unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: policy, Nice: int32(nice)}, 0)
+}
+
+// useIdlePolicy runs the worker only on CPUs that nothing else needs, until stop is called. A thread
+// with a lower nice value still waits for the end of the worker's time slice, but not for that of
+// one with SCHED_IDLE. So that a saturated machine does not starve the call, an interval without
+// progress is followed by one at low priority.
+func (p *process) useIdlePolicy() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		defer p.setPolicy(unix.SCHED_NORMAL)
+		for policy := uint32(unix.SCHED_IDLE); ; {
+			p.setPolicy(policy)
+			initialCPUTime := readCPUTime(p.getPID())
+			if !wait.Sleep(ctx, sampleInterval) {
+				return
+			}
+			policy = unix.SCHED_IDLE
+			if limiter.IsStarved(readCPUTime(p.getPID())-initialCPUTime, sampleInterval) {
+				policy = unix.SCHED_NORMAL
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
 	}
 }
