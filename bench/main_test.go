@@ -49,6 +49,7 @@ func runScenario(t *testing.T, arguments, targets string, flags ...string) (outp
 }
 
 func TestScenarios_runOnGitfleetAndThePeer(t *testing.T) {
+	t.Parallel()
 	for arguments, targetSuffix := range map[string]string{
 		"session --sessions=8 --clients=4 --baselines=2 --batch-setup --warmup=0s --duration=2s": "",
 		"hot-repository --clients=4 --rate=50 --warmup=0s --duration=2s":                         "+tls",
@@ -97,6 +98,7 @@ func TestMixed_reportsEveryKindOfLoad(t *testing.T) {
 }
 
 func TestNeighbours_runsEveryTenant(t *testing.T) {
+	t.Parallel()
 	arguments := "neighbours --scale=0.002 --rate=50 --sessions=8 --clients=4 --warmup=0s --duration=200ms"
 	output, reports := runScenario(t, arguments, testcluster.GetExecutable(t))
 	for _, name := range neighbour.ListNames() {
@@ -109,6 +111,7 @@ func TestNeighbours_runsEveryTenant(t *testing.T) {
 }
 
 func TestSoak_writesItsResults(t *testing.T) {
+	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "output")
 	arguments := "soak --nodes=3 --duration=3s --rate=20 --sessions=8 --max-ttl=1s --fault-interval=1s --sample-interval=1s --files=48 --commits=3 --seed=1"
 	output, err := runBench(t, append(strings.Fields(arguments), "--output-dir", directory,
@@ -121,6 +124,7 @@ func TestSoak_writesItsResults(t *testing.T) {
 }
 
 func TestCold_reportsActorsOfBothLoops(t *testing.T) {
+	t.Parallel()
 	_, reports := runScenario(t, "cold --sessions=4 --clients=2 --warmup=0s --duration=300ms", testcluster.GetExecutable(t))
 	require.Len(t, reports, 2)
 	for _, result := range reports {
@@ -145,12 +149,14 @@ func TestRootCommand_rejectsInvalidInput(t *testing.T) {
 }
 
 func TestLargePushes_runsWithoutWrongAnswer(t *testing.T) {
+	t.Parallel()
 	arguments := "large-pushes --pushes=2 --rounds=1 --scale=0.002 --sessions=4 --rate=50 --warmup=0s --duration=100ms"
 	output, _ := runScenario(t, arguments, testcluster.GetExecutable(t), "--dataset-dir", t.TempDir())
 	require.Contains(t, output, "whole run: 0 wrong answers")
 }
 
 func TestOverload_reportsPeaksAndOpenLoop(t *testing.T) {
+	t.Parallel()
 	_, reports := runScenario(t, "overload --factor=0.5 --sessions=8 --warmup=0s --duration=300ms", testcluster.GetExecutable(t))
 	require.Len(t, reports, 3)
 	require.Contains(t, reports[2].Scenario, "overload at 0.5 times the peak")
