@@ -8,8 +8,8 @@ import (
 	"gitfleet/internal/support/scheduler"
 )
 
-// account is the recent cost of a repository or of a fork family. Each cheap request earns credit
-// and costly work uses it up, so the occasional clone or cold start among many small operations is
+// account is the recent cost of a repository or of a fork family. Each cheap request earns a quantum
+// of credit and costly work uses it up, so the occasional clone or cold start among many small operations is
 // interactive, however many operations there are.
 type account struct {
 	// balance is negative for a debt. claimed is the part of that for which requests wait in the bucket.
@@ -100,8 +100,8 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		return l.cpu.waitForTokens(ctx, getOwnFlowKey(key), cost, now)
 	}
 	repository.solventAt = solventAt
-	repository.addBalance(RequestCost)
-	family.addBalance(RequestCost)
+	repository.addBalance(quantum)
+	family.addBalance(quantum)
 	return nil
 }
 
