@@ -28,7 +28,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	_, waitingCount := l.Slots.GetUsage()
 	rate := l.computeRate(now, isSaturated && waitingCount > 0)
 	l.cpu.setRate(rate, now)
-	l.disk.setRate(rate, now)
+	l.disk.setRate(rate+l.getMinRate(), now) // A node may write a pack both as its gateway and as a replica.
 	rateGauge.Set(rate)
 
 	l.pushes.endWindow(now, l.getMaxPushes())
@@ -37,10 +37,12 @@ func (l *Limiter) endWindow(now time.Duration) {
 	l.operations.endWindow(now, elapsed)
 }
 
+func (l *Limiter) getMinRate() float64 { return minElasticShare * float64(l.cpuCount) }
+
 // computeRate lowers the rate of elastic work while interactive work is slower than its target or has a
 // backlog, and otherwise raises it.
 func (l *Limiter) computeRate(now time.Duration, hasBacklog bool) float64 {
-	c, rate, minRate := &l.controller, l.cpu.rate, minElasticShare*float64(l.cpuCount)
+	c, rate, minRate := &l.controller, l.cpu.rate, l.getMinRate()
 	isDisturbed := hasBacklog || c.usage > minRate/2
 	isFrequent := c.reads.isFrequent || c.pushes.isFrequent
 	for _, meter := range []*latencyMeter{&c.reads, &c.pushes} {

@@ -18,7 +18,7 @@ const (
 	maxSlowdown   = 1.5
 	maxAddedDelay = 10 * time.Millisecond
 	// minElasticShare is the fraction of the node's CPUs that elastic work always gets.
-	minElasticShare = 0.05
+	minElasticShare = 0.025
 
 	// quantum is the most CPU time that cheap work takes. It is also the time slice of a stream, and
 	// so the longest that a goroutine waits for a processor while those are not saturated.
