@@ -145,14 +145,15 @@ func TestLimiter_parentAndOtherFamiliesPassBurstOfClones(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.startCongestion()
 		keys, cloneCost := listKeys("a", 1, 500), EstimatePrepaidCost(1<<30)
+		cloneTime := scaleDuration(cloneCost, 1/minElasticShare)
 		for _, fork := range keys[1:] {
 			s.tasks.Go(func() { _ = s.AdmitRequest(s.ctx, fork, cloneCost) })
 		}
 		time.Sleep(horizon)
 		require.Zero(t, s.measureWait(t, keys[0], RequestCost))
 		s.ChargeWork(keys[0], 2*quantum)
-		require.Less(t, s.measureWait(t, keys[0], RequestCost), 500*time.Millisecond)
-		require.Less(t, s.measureWait(t, scheduler.NewKey("a/other"), cloneCost), time.Second)
+		require.Less(t, s.measureWait(t, keys[0], RequestCost), cloneTime)
+		require.Less(t, s.measureWait(t, scheduler.NewKey("a/other"), cloneCost), 3*cloneTime)
 	})
 }
 
