@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"gitfleet/internal/support/wait"
 )
 
 // slot is a worker that is replaced when it dies.
@@ -45,8 +47,9 @@ func (s *slot) getProcess() (*process, error) {
 // replaceAfterExit retries until it succeeds, because a node without workers receives no calls.
 func (s *slot) replaceAfterExit(previous *process) {
 	<-previous.exited
+	backoff := wait.Backoff{Initial: restartDelay, Max: failureGap / 4}
 	for {
-		time.Sleep(restartDelay)
+		time.Sleep(backoff.NextDelay())
 		if _, err := s.getProcess(); err == nil || errors.Is(err, errClosed) {
 			return
 		}

@@ -3,6 +3,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -25,8 +26,11 @@ const (
 	// failoverTimeout is how long a request is held after its first failure.
 	failoverTimeout     = 10 * time.Second
 	immediateRetryCount = 2
-	retryDelayStep      = 5 * time.Millisecond
-	maxRetryDelay       = 80 * time.Millisecond
+	// Retries back off to failoverRetryDelay, which keeps a failover short. If a failure lasts longer
+	// than one, the delay grows to its duration divided by retryDelayDivisor.
+	initialRetryDelay  = 10 * time.Millisecond
+	failoverRetryDelay = 80 * time.Millisecond
+	retryDelayDivisor  = 20
 
 	// A try that fails after longTryDuration, such as an upload, restarts the failover timeout.
 	longTryDuration = failoverTimeout / 2
@@ -67,11 +71,23 @@ func (r *Router) getRoute(shard model.ShardID) *route {
 	return value.(*route)
 }
 
+// getPresumedLeader avoids a node that the map does not list as live. Otherwise each gateway would
+// wait for its own timeout on a silent node, long after the failover. A follower corrects a wrong guess.
 func (r *Router) getPresumedLeader(shard model.ShardID, route *route) model.NodeID {
-	if node := model.NodeID(route.leader.Load()); node != 0 {
-		return node
+	liveNodes := r.directory.ListLiveNodes()
+	isLive := func(node model.NodeID) bool {
+		_, found := slices.BinarySearch(liveNodes, node)
+		return found
 	}
-	return r.getNextReplica(shard, 0)
+	last := model.NodeID(route.leader.Load())
+	if isLive(last) {
+		return last
+	}
+	replicas := r.directory.GetReplicas(shard)
+	if index := slices.IndexFunc(replicas, isLive); index >= 0 {
+		return replicas[index]
+	}
+	return cmp.Or(last, r.getNextReplica(shard, 0))
 }
 
 // Call sends a request that is safe to repeat to the leader of its shard.
@@ -95,7 +111,7 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 	node := r.getPresumedLeader(shard, route)
 	var firstFailure time.Time
 	var cause error
-	longTryCount := 0
+	longTryCount, backoff := 0, wait.Backoff{Initial: initialRetryDelay}
 	for retryCount := 0; ; retryCount++ {
 		start := time.Now()
 		err := try(shard, node)
@@ -116,7 +132,8 @@ func (r *Router) tryLeader(ctx context.Context, findShard func(int) model.ShardI
 		if cause == nil || failure.Code != status.NotLeader { // A follower's redirect would hide the leader's reason.
 			cause = err
 		}
-		if time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, retryCount) {
+		backoff.Max = max(failoverRetryDelay, time.Since(firstFailure)/retryDelayDivisor)
+		if time.Since(firstFailure) > failoverTimeout || !waitBeforeRetry(ctx, &backoff, retryCount) {
 			return status.Errorf(status.Unavailable, "shard %d is unavailable: %v", shard, cause)
 		}
 		retryCounter.WithLabelValues(string(failure.Code)).Inc()
@@ -154,10 +171,10 @@ func (r *Router) getNextReplica(shard model.ShardID, failed model.NodeID) model.
 	return others[rand.N(len(others))]
 }
 
-func waitBeforeRetry(ctx context.Context, retryCount int) bool {
+func waitBeforeRetry(ctx context.Context, backoff *wait.Backoff, retryCount int) bool {
 	defer timeline.RecordStage(ctx, "retry-delay", time.Now())
 	if retryCount >= immediateRetryCount {
-		wait.Sleep(ctx, min(time.Duration(retryCount)*retryDelayStep, maxRetryDelay))
+		backoff.Wait(ctx)
 	}
 	return ctx.Err() == nil
 }

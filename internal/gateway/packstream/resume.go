@@ -14,12 +14,9 @@ import (
 	"gitfleet/internal/support/wait"
 )
 
-// The delays between attempts that send no new byte add up to about five seconds. That exceeds
-// the time for which an owner keeps naming a lost extent in its plans.
-const (
-	initialResumeBackoff = 80 * time.Millisecond
-	maxResumeBackoff     = 3 * time.Second
-)
+// ReplanBackoff spaces the plans of a response that makes no progress. Its budget exceeds the time
+// for which an owner keeps naming a lost extent in its plans.
+var ReplanBackoff = wait.Backoff{Initial: 80 * time.Millisecond, Max: 2 * time.Second, Budget: 5 * time.Second}
 
 var resumeCounter = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "gitfleet_pack_resumes_total", Help: "New plans that replaced one whose extent was lost while its pack was sent.",
@@ -41,13 +38,14 @@ func (s *Stream) Send(w io.Writer, sideBand bool, replan ReplanFunc) error {
 	if s.sendHotPack(out, sideBand) {
 		return out.writer.err
 	}
-	for backoff := initialResumeBackoff; ; backoff *= 2 {
+	backoff := ReplanBackoff
+	for {
 		sentBefore := out.writer.sent
 		err := s.sendPack(out, sideBand)
 		if out.writer.sent != sentBefore {
-			backoff = initialResumeBackoff
+			backoff.Reset()
 		}
-		if err == nil || out.writer.err != nil || replan == nil || backoff > maxResumeBackoff || !wait.Sleep(s.ctx, backoff) {
+		if err == nil || out.writer.err != nil || replan == nil || !backoff.Wait(s.ctx) {
 			return err
 		}
 		if replanErr := s.replacePlan(replan); replanErr != nil {

@@ -43,7 +43,8 @@ func (e *exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall)
 func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) (sentPrefix []byte) {
 	call.OmitsPack = true
 	negotiated, err := e.Backend.Fetch(ctx, call)
-	for err != nil && wait.Sleep(ctx, time.Second) {
+	backoff := wait.Backoff{Initial: time.Second, Max: keepaliveInterval}
+	for err != nil && backoff.Wait(ctx) {
 		negotiated, err = e.Backend.Fetch(ctx, call)
 	}
 	if err != nil || !negotiated.SideBand {

@@ -2,9 +2,9 @@ package smarthttp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
-	"time"
 
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
@@ -12,16 +12,10 @@ import (
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
-	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 )
 
-const (
-	fetchResultType = "application/x-git-upload-pack-result"
-	// The delays between plans add up to about five seconds.
-	initialPlanBackoff = 80 * time.Millisecond
-	maxPlanBackoff     = 3 * time.Second
-)
+const fetchResultType = "application/x-git-upload-pack-result"
 
 func (e *exchange) serveFetch(ctx context.Context) error {
 	body, err := e.readFetchRequest(ctx)
@@ -88,7 +82,8 @@ func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {
 // planFetch returns the owner's response and its pack, if it has one. A plan may name a derived
 // pack on a node that has just died. The owner forgets that location, so a later plan succeeds.
 func (e *exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*actorapi.FetchResponse, *packstream.Stream, error) {
-	for backoff := initialPlanBackoff; ; backoff *= 2 {
+	backoff := packstream.ReplanBackoff
+	for {
 		result, err := e.Backend.Fetch(ctx, call)
 		if err != nil || result.Plan == nil {
 			return result, nil, err
@@ -97,11 +92,8 @@ func (e *exchange) planFetch(ctx context.Context, call shardapi.FetchCall) (*act
 		if err == nil {
 			return result, stream, nil
 		}
-		if backoff > maxPlanBackoff {
-			return nil, nil, status.Errorf(status.Unavailable, "open pack: %v", err)
-		}
-		if !wait.Sleep(ctx, backoff) {
-			return nil, nil, ctx.Err()
+		if !backoff.Wait(ctx) {
+			return nil, nil, cmp.Or(ctx.Err(), status.Errorf(status.Unavailable, "open pack: %v", err))
 		}
 	}
 }

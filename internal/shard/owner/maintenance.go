@@ -35,14 +35,18 @@ const (
 // so a new leader continues where the last one stopped.
 func (s *shard) runLeaderLoop(task string, signal wait.Signal, runRound func(leader) (time.Duration, error)) {
 	ctx, reporter := s.replica.Context(), s.replica.NewTaskReporter(task)
+	backoff := replica.TaskBackoff
 	for interval := maintenanceInterval; signal.WaitWithTimeout(ctx, interval) && wait.Sleep(ctx, maintenanceDelay); {
 		l, err := s.getLeader()
 		if err != nil {
 			interval = maintenanceInterval
 			continue
 		}
-		if interval, err = runRound(l); err != nil {
-			interval = retryInterval
+		interval, err = runRound(l)
+		if err != nil {
+			interval = backoff.NextDelay()
+		} else {
+			backoff.Reset()
 		}
 		if !l.hasTermEnded() {
 			reporter.ReportResult(err)

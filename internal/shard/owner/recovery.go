@@ -82,6 +82,7 @@ func (s *shard) runRecovery() {
 // repeatUntilComplete calls step until it reports completion, and keeps its progress for as long
 // as another shard is unavailable. It fails only when ctx or the leader's term ends.
 func (l leader) repeatUntilComplete(ctx context.Context, step func() (isComplete bool, err error)) error {
+	backoff := replica.TaskBackoff
 	for ctx.Err() == nil {
 		if l.hasTermEnded() {
 			return status.Errorf(status.NotLeader, "term %d of shard %d has ended", l.term, l.shard.id)
@@ -92,7 +93,7 @@ func (l leader) repeatUntilComplete(ctx context.Context, step func() (isComplete
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("a recovered shard is waiting for another shard", "shard", l.shard.id, "error", err)
-			wait.Sleep(ctx, retryInterval)
+			backoff.Wait(ctx)
 		}
 	}
 	return ctx.Err()

@@ -52,13 +52,18 @@ func (r *Replica) retireIfGarbage(key catalog.ExtentKey) (isGarbage bool) {
 	return isGarbage
 }
 
+// TaskBackoff spaces the failed rounds of a background task that calls other nodes.
+var TaskBackoff = wait.Backoff{Initial: retryInterval / 2, Max: 4 * retryInterval}
+
 func (r *Replica) runExtentSync() {
-	reporter := r.NewTaskReporter("extent_sync")
+	reporter, backoff := r.NewTaskReporter("extent_sync"), TaskBackoff
 	for r.extentSignal.Wait(r.ctx) && wait.Sleep(r.ctx, extentSyncDelay) {
 		err := r.syncExtents()
 		if reporter.ReportResult(err); err != nil {
-			wait.Sleep(r.ctx, retryInterval)
+			backoff.Wait(r.ctx)
 			r.extentSignal.Notify()
+		} else {
+			backoff.Reset()
 		}
 	}
 }
