@@ -29,6 +29,8 @@ func (e *environment) GetReplicas(shard model.ShardID) []model.NodeID {
 	return e.config.GetReplicas(shard)
 }
 
+func (e *environment) GetClusterVersion() model.ClusterVersion { return e.config.GetClusterVersion() }
+
 func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

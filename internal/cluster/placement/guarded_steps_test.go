@@ -40,7 +40,7 @@ func TestService_asksForCopiesBeforeAPromotionRemovalOrDestruction(t *testing.T)
 	cluster, guard := &transporttest.Cluster{Replicas: nodes{1}}, new(refusingGuard)
 	network, learner, directory := cluster.StartNetwork(t, 1), cluster.StartNetwork(t, 2), openTestDirectory(t, t.TempDir(), 1)
 	host, err := multiraft.Open(multiraft.Config{
-		Directory: t.TempDir(), Network: network, GetReplicas: cluster.GetReplicas,
+		Directory: t.TempDir(), Network: network, GetReplicas: cluster.GetReplicas, GetClusterVersion: cluster.GetClusterVersion,
 		OpenStateMachine: func(*multiraft.Host, model.ShardID) (multiraft.StateMachine, error) {
 			return NewReceiver(directory, network).OpenStateMachine()
 		},

@@ -34,7 +34,7 @@ func startService(t *testing.T, name string, seeds ...string) *Service {
 			}
 			return receiver.OpenStateMachine()
 		},
-		GetReplicas: directory.GetReplicas, OnLiveness: receiver.RecordLiveness,
+		GetReplicas: directory.GetReplicas, GetClusterVersion: directory.GetClusterVersion, OnLiveness: receiver.RecordLiveness,
 	})
 	require.NoError(t, err)
 	require.NoError(t, host.Start())

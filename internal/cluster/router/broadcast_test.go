@@ -20,16 +20,15 @@ import (
 // staticDirectory has the replicas of shard i at index i-1.
 type staticDirectory struct {
 	model.Directory
-	replicas [][]model.NodeID
+	replicas  [][]model.NodeID
+	liveNodes []model.NodeID
 }
 
 func (d staticDirectory) GetShardCount() int { return len(d.replicas) }
 
 func (d staticDirectory) GetReplicas(shard model.ShardID) []model.NodeID { return d.replicas[shard-1] }
 
-func (d staticDirectory) ListLiveNodes() []model.NodeID {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.replicas...))))
-}
+func (d staticDirectory) ListLiveNodes() []model.NodeID { return d.liveNodes }
 
 func TestBuildTree_reachesEveryShardInFewHopsBetweenReplicaPeers(t *testing.T) {
 	for _, nodeCount := range []int{3, 100, 250, 950, 1000} {
@@ -44,6 +43,7 @@ func TestBuildTree_reachesEveryShardInFewHopsBetweenReplicaPeers(t *testing.T) {
 			for index := range 9 {
 				arePeers[[2]model.NodeID{shard.Replicas[index/3], shard.Replicas[index%3]}] = true
 			}
+			directory.liveNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(directory.replicas...))))
 		}
 		var reached []model.ShardID
 		var visitTree func(*subtree, int)

@@ -29,6 +29,16 @@ func startRouter(t *testing.T) (*Router, *transport.Mux) {
 	return New(network, cluster), network.Mux()
 }
 
+func TestRouter_GetPresumedLeader_skipsNodesThatAreNotLive(t *testing.T) {
+	cluster := &transporttest.Cluster{Replicas: []model.NodeID{3, 2, 1}}
+	router := New(cluster.StartNetwork(t, 1), cluster)
+	cluster.StartNetwork(t, 2)
+	for last, expected := range map[uint64]model.NodeID{0: 2, 1: 1, 3: 2} {
+		router.getRoute(1).leader.Store(last)
+		require.Equal(t, expected, router.getPresumedLeader(1, router.getRoute(1)))
+	}
+}
+
 func TestDelete_renewsMissingOrExpiredBaseIndex(t *testing.T) {
 	router, mux := startRouter(t)
 	var baseIndexes []uint64

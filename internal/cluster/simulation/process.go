@@ -184,3 +184,6 @@ func (f *reportForger) Send(_ model.NodeID, batch []byte) {
 	batch = bytes.Clone(batch)
 	f.scheduleTask(0, func() { f.receiveBatch(f.peer, batch) })
 }
+
+// GetClusterVersion implements core.Environment.
+func (*process) GetClusterVersion() model.ClusterVersion { return model.SupportedClusterVersion }

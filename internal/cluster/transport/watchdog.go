@@ -53,6 +53,8 @@ type watchdog struct {
 	streamCount    int
 	expectsTraffic bool
 	wasSilent      bool
+	// hasReceivedSinceMessage keeps what the timer has cleared from Conn.received.
+	hasReceivedSinceMessage bool
 }
 
 // startWatched starts a connection to another node.
@@ -77,6 +79,8 @@ func (c *Conn) expectTrafficLocked() {
 	w := c.watchdog
 	switch {
 	case w == nil:
+	case w.hasReceivedSinceMessage:
+		w.hasReceivedSinceMessage = false
 	case w.armed:
 		w.expectsTraffic = true
 	case c.received.Swap(false):
@@ -116,7 +120,7 @@ func (c *Conn) advanceWatchdog() (failed bool) {
 	// Unread bytes mean that this process is slow, not the peer.
 	received := c.received.Swap(false) || c.watchdog.socket.HasUnreadBytes()
 	w := c.watchdog
-	w.expectsTraffic = w.expectsTraffic && !received
+	w.expectsTraffic, w.hasReceivedSinceMessage = w.expectsTraffic && !received, received
 	// The peer's Raft heartbeats are less than two intervals apart, and make a ping unnecessary.
 	isExempted := !received && !isInUse && !w.wasSilent
 	if w.wasSilent = !received; !isExempted && w.recordTick(received) {

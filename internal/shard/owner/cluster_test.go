@@ -111,7 +111,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	// The log is in memory, because a stalled disk would move the leadership.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")
 	require.NoError(t, err)
-	n.host, err = multiraft.Open(multiraft.Config{Directory: logDirectory, Network: n.network, OpenStateMachine: n.OpenShard, GetReplicas: c.GetReplicas})
+	n.host, err = multiraft.Open(multiraft.Config{Directory: logDirectory, Network: n.network, OpenStateMachine: n.OpenShard, GetReplicas: c.GetReplicas, GetClusterVersion: c.GetClusterVersion})
 	require.NoError(t, err)
 	n.stop = sync.OnceFunc(func() {
 		n.network.Close()

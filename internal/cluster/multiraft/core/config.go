@@ -89,6 +89,8 @@ type Environment interface {
 	// GetReplicas returns the presumed replicas of shard, preferred leader first.
 	// The result may be outdated; it affects only progress.
 	GetReplicas(shard model.ShardID) []model.NodeID
+	// GetClusterVersion returns the version that every node is known to support.
+	GetClusterVersion() model.ClusterVersion
 	// ReportLiveness is told when a node that shares a group starts or stops being heard and healthy.
 	ReportLiveness(node model.NodeID, isLive bool)
 	// ReportDemotion is told when this node has demoted a lost voter. Unlike the other methods, it

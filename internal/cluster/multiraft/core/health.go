@@ -4,6 +4,8 @@ package core
 const (
 	heartbeatUnhealthy = 1 << iota
 	heartbeatSlowLog
+	// heartbeatOmitsNext is sent from cluster version 3; see canOmitHeartbeat.
+	heartbeatOmitsNext
 )
 
 // A log counts as slow for slowLogTicks after a sync has taken slowSyncTicks.
@@ -13,7 +15,8 @@ const (
 )
 
 func (n *Node) getHeartbeatFlags() uint64 {
-	return encodeBool(!n.isHealthy())*heartbeatUnhealthy | encodeBool(n.isLogSlow())*heartbeatSlowLog
+	return encodeBool(!n.isHealthy())*heartbeatUnhealthy | encodeBool(n.isLogSlow())*heartbeatSlowLog |
+		encodeBool(n.hasAnnouncedOmission)*heartbeatOmitsNext
 }
 
 // SetHealthy declares whether the node can serve. An unhealthy node transfers its leaderships and

@@ -11,7 +11,7 @@ import (
 // node leads and a support for every group in which it follows that peer. A claim or support that
 // changes nothing does not reach Raft, so an idle group sleeps without a protocol for it.
 func (n *Node) sendHeartbeats() {
-	n.nextHeartbeatTick = n.now + HeartbeatTicks
+	n.nextHeartbeatTick, n.hasAnnouncedOmission = n.now+HeartbeatTicks, n.canOmitHeartbeat()
 	for _, r := range n.replicas {
 		for _, members := range [][]model.NodeID{r.dispatched.Voters, r.dispatched.Learners} {
 			for _, member := range members {
@@ -51,6 +51,7 @@ func (r *Replica) sendClaims() {
 // handleHeartbeat starts elections in the groups that from has stopped claiming.
 func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canLead bool) {
 	from.rejectsLeadership, from.isLogSlow = !canLead, flags&heartbeatSlowLog != 0
+	from.hasAnnouncedOmission = flags&heartbeatOmitsNext != 0
 	// A fault that this node shares, such as a stall of a common disk, is no reason to replace from.
 	if from.isUnhealthy = flags&heartbeatUnhealthy != 0; !from.isUnhealthy || !n.isHealthy() {
 		from.lastHealthyTick = n.now

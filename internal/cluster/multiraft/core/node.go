@@ -34,6 +34,8 @@ type Node struct {
 	lastSyncTick      uint64
 	lastSlowSyncTick  uint64
 	nextHeartbeatTick uint64
+	// hasAnnouncedOmission is set if the last heartbeats had heartbeatOmitsNext.
+	hasAnnouncedOmission bool
 	// leadershipTransferTick is the tick of StartLeadershipTransfer, or 0.
 	leadershipTransferTick uint64
 	isDeclaredUnhealthy    bool
@@ -106,6 +108,7 @@ func (n *Node) Close() {
 func (n *Node) Tick() {
 	n.advanceReplicas()
 	n.now++
+	n.creditOmittedHeartbeats()
 	if !n.HasUnsyncedRecords() {
 		n.lastSyncTick = n.now
 	} else if n.now-n.lastSyncTick >= slowSyncTicks {
@@ -117,7 +120,7 @@ func (n *Node) Tick() {
 	}
 	n.advanceReplicas()
 	if n.now >= n.nextHeartbeatTick {
-		n.sendHeartbeats()
+		n.sendOrOmitHeartbeats()
 	}
 	n.reportLiveness()
 	n.scheduleCheckpoints()

@@ -32,6 +32,8 @@ type peer struct {
 	// node was unhealthy too.
 	lastHeardTick, lastHealthyTick            uint64
 	rejectsLeadership, isUnhealthy, isLogSlow bool
+	// hasAnnouncedOmission is set until the heartbeat that the peer omits has been credited.
+	hasAnnouncedOmission bool
 	// sharedSinceTick is the tick since which the peer shares a group with this node, or 0.
 	sharedSinceTick uint64
 	isShared        bool

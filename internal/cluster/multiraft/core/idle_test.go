@@ -1,0 +1,37 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+func TestIdleNode_omitsEverySecondHeartbeatFromClusterVersion3(t *testing.T) {
+	const intervalCount = 20
+	for version, expectedCount := range map[model.ClusterVersion]int{model.ClusterVersion2: intervalCount, model.ClusterVersion3: intervalCount / 2} {
+		g, leader, second, _ := startThreeVoters(t)
+		g.clusterVersion = version
+		term := leader.getServingTerm()
+		g.runTicks(idleTicks + longTicks)
+		firstSequence := leader.node.getPeer(second.id).sentSequence
+		for range intervalCount * HeartbeatTicks {
+			g.runTicks(1)
+			require.Len(t, leader.GetStatus().CaughtUp, 2)
+		}
+		require.EqualValues(t, expectedCount, leader.node.getPeer(second.id).sentSequence-firstSequence)
+		require.Equal(t, term, leader.getServingTerm())
+	}
+}
+
+func TestIdleNode_keepsTheMarginOfItsTimeouts(t *testing.T) {
+	for phase := range 2 * HeartbeatTicks {
+		g, leader, second, third := startThreeVoters(t)
+		g.runTicks(idleTicks + longTicks + phase)
+		g.runTicks(peerTimeoutTicks-HeartbeatTicks, second, third)
+		require.Equal(t, leader.id, second.leader, "phase %d", phase)
+		g.runTicks(2*HeartbeatTicks, second, third)
+		require.NotEqual(t, leader.id, second.leader, "phase %d", phase)
+	}
+}
