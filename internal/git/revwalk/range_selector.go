@@ -174,11 +174,23 @@ func (s *rangeSelector) addDistantCommit(commit odb.Location, relatives []odb.Lo
 		}
 	}
 	start := s.walker.spent
-	s.measureDelta = s.selection.MeasureDelta
+	if s.selection.MeasureDelta != nil {
+		s.measureDelta = s.measureDistantDelta
+	}
 	err := s.addCommit(commit, bases.list())
 	s.measureDelta = nil
 	s.distantCost += s.walker.spent - start
 	return err
+}
+
+// measureDistantDelta replaces the cost of the measurement, which depends on caches, by one that
+// depends on the object. A request that is planned again must yield the same bytes.
+func (s *rangeSelector) measureDistantDelta(selected, base odb.Location) int64 {
+	const measuredByteCost = 8
+	start := s.walker.spent
+	deltaBytes := s.selection.MeasureDelta(selected, base)
+	s.distantCost += treeCost + measuredByteCost*Cost(s.walker.store.GetEntry(selected).Size) - (s.walker.spent - start)
+	return deltaBytes
 }
 
 func (s *rangeSelector) indexExcludes() {
