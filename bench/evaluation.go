@@ -15,6 +15,7 @@ func newEvaluationCommand() *cobra.Command {
 		flags.StringVar(&s.RepositoryPath, "repository", "", "path of a local repository; the history of its HEAD is the baseline")
 		flags.StringSliceVar(&s.Cases, "cases", scenario.ListEvaluationCases(), "cases to measure")
 		addCountFlag(flags, &s.SampleCount, "samples", 10, "repetitions of an operation that is timed alone")
+		flags.StringSliceVar(&s.CloneKinds, "clones", scenario.ListCloneKinds(), "kinds of clone of the session case")
 		addCountFlag(flags, &s.RoundCount, "rounds", 3, "rounds of git commands in each clone of the session case")
 		addCountFlag(flags, &s.DiffForkCount, "diff-forks", 100, "forks of the sparse-diff case")
 		addCountFlag(flags, &s.AdvertisedForkCount, "listed-forks", 450, "forks of the ls-remote and clone-flood cases")

@@ -25,6 +25,8 @@ type Evaluation struct {
 	SampleCount int
 	// AdvertisedForkCount is the number of forks of the ls-remote and clone-flood cases.
 	AdvertisedForkCount int
+	// CloneKinds selects the sessions of the session case from ListCloneKinds.
+	CloneKinds []string
 	// RoundCount is the length of each session of the session case, and DiffForkCount the number of forks of the sparse-diff case.
 	RoundCount, DiffForkCount int
 	// IdleDuration precedes the pushes of the idle-push case.

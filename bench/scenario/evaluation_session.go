@@ -38,6 +38,14 @@ var sparseClone = cloneKind{name: "sparse", depth: roundDepth, isBlobless: true,
 // cloneKinds starts with the clone that warms the fewest caches.
 var cloneKinds = []cloneKind{sparseClone, {name: "shallow", depth: 1}, {name: "blobless", isBlobless: true}, {name: "full"}}
 
+// ListCloneKinds returns the valid elements of Evaluation.CloneKinds.
+func ListCloneKinds() (names []string) {
+	for _, kind := range cloneKinds {
+		names = append(names, kind.name)
+	}
+	return names
+}
+
 func (k cloneKind) buildArguments(template, directory string) []string {
 	arguments := []string{"clone", "--template=" + template, placeholderURL, directory}
 	if k.depth > 0 {
@@ -72,7 +80,12 @@ func (r *evaluationRun) runSessions(ctx context.Context) error {
 	if err := os.CopyFS(template, fstest.MapFS{"info/attributes": {Data: []byte("* -text !eol\n")}}); err != nil {
 		return err
 	}
-	for _, kind := range cloneKinds {
+	for _, name := range r.CloneKinds {
+		index := slices.Index(ListCloneKinds(), name)
+		if index < 0 {
+			return fmt.Errorf("clone kind %q is not one of %q", name, ListCloneKinds())
+		}
+		kind := cloneKinds[index]
 		forkPoint := r.history.SampleCommits(1, r.random)[0]
 		fork, err := r.forkAtCommit(r.allocateNames(1)[0], forkPoint)
 		if err != nil {
@@ -99,6 +112,8 @@ func (s *gitSession) runAllSteps() error {
 		file := s.inspectHistory(round)
 		s.changeFile(file)
 		s.rollBack(file)
+		// Each lazy fetch adds a pack, and timed commands start no maintenance.
+		s.runLocalGit("-c", "gc.autoDetach=false", "-c", "gc.autoPackLimit=500", "-c", "pack.window=0", "gc", "--auto")
 		if s.kind.depth > 0 {
 			s.timeGit("fetch --deepen", "fetch", fmt.Sprint("--deepen=", roundDepth))
 		}
