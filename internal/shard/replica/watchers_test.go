@@ -7,13 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 )
 
 func TestWaitForChange_keepsWatcherOnlyWhileRequestsWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newTestReplica(t, Config{}, catalog.MemoryStore{})
+		r := newTestReplica(t, Config{Directory: new(transporttest.Cluster)}, catalog.MemoryStore{})
 		repository := &model.Repository{Name: "a/b"}
 		require.NoError(t, r.catalog.Apply(1, &catalog.Command{Create: repository}).Err)
 		r.WaitForChange(t.Context(), &repository.State)
