@@ -123,13 +123,13 @@ func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
 	return l.payFamilyDebt(ctx, key, now)
 }
 
-// TryAdmitLongCall is AdmitLongCall for a caller that cannot wait.
-func (l *Limiter) TryAdmitLongCall(key scheduler.Key) bool {
+// TryAdmitCostlyCall reports whether a running call that cannot wait may become costly.
+func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 	now := l.lock()
 	defer l.mutex.Unlock()
 	_, family := l.accounts.getAccounts(key)
 	if family.balance >= longCallCost {
-		family.addBalance(-longCallCost)
+		family.addBalance(-quantum)
 		return true
 	}
 	return l.cpu.takeSpareTokens(quantum, now) == quantum

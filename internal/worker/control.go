@@ -53,8 +53,8 @@ type costReport struct {
 
 // Methods that a shared worker calls on the pool.
 var (
-	chargeMethod   = transport.NewMethod[costReport, actorapi.Empty](213)
-	longCallMethod = transport.NewMethod[costReport, actorapi.Empty](214)
+	chargeMethod     = transport.NewMethod[costReport, actorapi.Empty](213)
+	costlyCallMethod = transport.NewMethod[costReport, actorapi.Empty](214)
 )
 
 // Methods that only the pool calls.

@@ -59,9 +59,9 @@ func (r *costReport) getKey() scheduler.Key {
 	return scheduler.Key{Namespace: r.Namespace, Family: r.Family, Repository: r.Repository}
 }
 
-// requestLongCall is the quota.Pool.AdmitLongCall of a shared worker.
-func requestLongCall(node *transport.Conn, key scheduler.Key) error {
-	_, err := longCallMethod.Call(context.Background(), node, new(newCostReport(key, 0)))
+// requestCostlyCall is the quota.Pool.AdmitCostlyCall of a shared worker.
+func requestCostlyCall(node *transport.Conn, key scheduler.Key) error {
+	_, err := costlyCallMethod.Call(context.Background(), node, new(newCostReport(key, 0)))
 	return err
 }
 
@@ -73,8 +73,8 @@ func registerCostMethods(mux *transport.Mux) {
 		return nil, nil
 	})
 	// A call cannot wait in a shared worker, where it holds memory and locks that others need.
-	longCallMethod.Handle(mux, func(_ context.Context, report *costReport) (*actorapi.Empty, error) {
-		if !limiter.Get().TryAdmitLongCall(report.getKey()) {
+	costlyCallMethod.Handle(mux, func(_ context.Context, report *costReport) (*actorapi.Empty, error) {
+		if !limiter.Get().TryAdmitCostlyCall(report.getKey()) {
 			return nil, errElastic
 		}
 		return nil, nil

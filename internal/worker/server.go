@@ -58,7 +58,7 @@ func Run() error {
 			}
 			threads.addCalls(delta, 0)
 		})
-		calls.AdmitLongCall = func(key scheduler.Key) error { return requestLongCall(node, key) }
+		calls.AdmitCostlyCall = func(key scheduler.Key) error { return requestCostlyCall(node, key) }
 	}
 	host := actor.NewHost(actor.Config{
 		DataDirectory:     config.DataDirectory,

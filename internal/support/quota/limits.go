@@ -53,6 +53,8 @@ const (
 	shortCallBytes = 1 << 20
 	maxWorkBytes   = 16 << 20
 	maxLongCalls   = 2
+	// cheapWorkBytes takes about as long as the limiter lets any call run.
+	cheapWorkBytes = shortCallBytes / 2
 )
 
 // SumBudgets returns the memory of a shared worker whose budgets are all used up.

@@ -26,9 +26,9 @@ var (
 
 // Pool holds the budgets of the calls of one shared worker. It is safe for concurrent use.
 type Pool struct {
-	// AdmitLongCall, if set, decides whether a call with a Key may continue once it has become long.
-	AdmitLongCall func(scheduler.Key) error
-	addLongCalls  func(delta int)
+	// AdmitCostlyCall, if set, decides whether a call with a Key may exceed cheapWorkBytes or become long.
+	AdmitCostlyCall func(scheduler.Key) error
+	addLongCalls    func(delta int)
 
 	mutex                 sync.Mutex
 	shortBytes, longBytes int64
@@ -51,7 +51,7 @@ type Account struct {
 
 	// pool.mutex guards these fields.
 	memoryBytes, peakBytes, workBytes int64
-	isLong, hasThread, isClosed       bool
+	isCostly, isLong, isClosed        bool
 	refusal                           error
 }
 
@@ -90,6 +90,7 @@ func (a *Account) addUsage(memoryBytes, workBytes int64) error {
 	if !a.IsLimited() {
 		return nil
 	}
+	a.requestAdmission(memoryBytes, workBytes)
 	a.pool.mutex.Lock()
 	wasLong := a.isLong
 	if a.refusal == nil && !a.isClosed {
@@ -98,28 +99,27 @@ func (a *Account) addUsage(memoryBytes, workBytes int64) error {
 	becameLong, refusal := a.isLong != wasLong, a.refusal
 	a.pool.mutex.Unlock()
 	if becameLong {
-		return a.beginLongCall()
+		a.pool.addLongCalls(1)
 	}
 	return refusal
 }
 
-func (a *Account) beginLongCall() error {
+// requestAdmission calls Pool.AdmitCostlyCall if the given usage is the first to make the call costly.
+func (a *Account) requestAdmission(memoryBytes, workBytes int64) {
 	p := a.pool
-	var refusal error
-	if p.AdmitLongCall != nil && a.Key != (scheduler.Key{}) {
-		refusal = p.AdmitLongCall(a.Key)
-	}
 	p.mutex.Lock()
-	a.hasThread = refusal == nil && !a.isClosed
-	hasThread := a.hasThread
-	if refusal != nil && !a.isClosed {
-		a.refusal = refusal
+	defer p.mutex.Unlock()
+	isCostly := a.memoryBytes+memoryBytes > shortCallBytes || a.workBytes+workBytes > cheapWorkBytes
+	if !isCostly || a.isCostly || a.isClosed || p.AdmitCostlyCall == nil || a.Key == (scheduler.Key{}) {
+		return
 	}
+	a.isCostly = true
 	p.mutex.Unlock()
-	if hasThread {
-		p.addLongCalls(1)
+	err := p.AdmitCostlyCall(a.Key)
+	p.mutex.Lock()
+	if a.refusal == nil && !a.isClosed {
+		a.refusal = err
 	}
-	return refusal
 }
 
 func (a *Account) setUsage(memoryBytes, workBytes int64) error {
@@ -162,8 +162,8 @@ func (a *Account) Close() error {
 	}
 	p := a.pool
 	p.mutex.Lock()
-	refusal, hadThread := a.refusal, a.hasThread
-	if a.isLong {
+	refusal, wasLong := a.refusal, a.isLong
+	if wasLong {
 		p.longBytes -= a.memoryBytes
 		p.longCallCount--
 	} else {
@@ -171,7 +171,7 @@ func (a *Account) Close() error {
 	}
 	a.isClosed, a.refusal = true, nil
 	p.mutex.Unlock()
-	if hadThread {
+	if wasLong {
 		p.addLongCalls(-1)
 	}
 	return refusal

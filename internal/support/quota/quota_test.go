@@ -39,13 +39,13 @@ func TestAccount_Charge_leavesRoomForShortCalls(t *testing.T) {
 	require.NoError(t, FromContext(ctx).Charge(shortCallBytes))
 }
 
-func TestAccount_Spend_asksBeforeCallBecomesLong(t *testing.T) {
+func TestAccount_Spend_asksBeforeCallBecomesCostly(t *testing.T) {
 	threadCount := 0
 	pool := NewPool(func(delta int) { threadCount += delta })
-	pool.AdmitLongCall = func(scheduler.Key) error { return errExhausted }
+	pool.AdmitCostlyCall = func(scheduler.Key) error { return errExhausted }
 	refused, anonymous := pool.OpenAccount(t.Context()), pool.OpenAccount(t.Context())
 	refused.Key = scheduler.NewKey("a/b")
-	require.NoError(t, refused.Spend(shortCallBytes))
+	require.NoError(t, refused.Spend(cheapWorkBytes))
 	require.Equal(t, errExhausted, refused.Spend(1))
 	require.NoError(t, anonymous.Spend(shortCallBytes+1))
 	require.Equal(t, 1, threadCount)
