@@ -18,6 +18,9 @@ type account struct {
 	solventAt time.Duration
 	// elasticAt is when the account last had elastic work.
 	elasticAt time.Duration
+	// requests and surgeAt describe a family to detectSurge.
+	requests activity
+	surgeAt  time.Duration
 	// pushCount counts the repository's running interactive pushes.
 	pushCount int
 	// backlogKey is the key under which pushBacklog counts the repository, or zero.
@@ -95,6 +98,9 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		repository.endClaim(repositoryClaim)
 		family.endClaim(familyClaim)
 		return err
+	case l.detectSurge(key, family, now):
+		family.elasticAt = now
+		return l.cpu.waitForTokens(ctx, key, quantum, now)
 	case solventAt > now+2*window:
 		repository.elasticAt = now
 		return l.cpu.waitForTokens(ctx, getOwnFlowKey(key), cost, now)

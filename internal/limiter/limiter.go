@@ -38,6 +38,7 @@ type Limiter struct {
 	accounts   accountTable
 	clients    clientTable
 	cpu, disk  bucket
+	requests   activity
 	controller controller
 	operations operationBacklog
 	pushes     pushBacklog

@@ -206,6 +206,29 @@ func TestLimiter_delayedClientsStayInteractive(t *testing.T) {
 	})
 }
 
+func TestLimiter_onlyNewFamilySurges(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		established, added := listKeys("a", 1, 100), listKeys("a", 2, 200)
+		for _, key := range established {
+			require.Zero(t, s.measureWait(t, key, RequestCost))
+			s.BeginPush(key)
+			time.Sleep(window)
+		}
+		for _, key := range added {
+			s.measureWait(t, key, RequestCost)
+			s.BeginPush(key)
+		}
+		require.True(t, s.IsInteractive(established[0]))
+		require.False(t, s.IsInteractive(added[0]))
+		for range 3 * horizon / window {
+			time.Sleep(window)
+			s.measureWait(t, added[0], RequestCost)
+		}
+		require.True(t, s.IsInteractive(added[0]))
+	})
+}
+
 func TestLimiter_AdmitAtOwner_refusesOnlyStandingBacklogOfManyRepositories(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.startInteractiveLoad(func() time.Duration { return quantum })
