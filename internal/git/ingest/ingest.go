@@ -41,8 +41,26 @@ const (
 // IndexSmallPack admits a pack that is in memory. It returns the pack's encoded index, and store
 // with the pack. It caches the pack's trees and blobs, the likely bases of the next push.
 func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
-	candidates := cacheCandidates{objects: make([]cacheCandidate, 0, usualObjectCount)}
-	input := packInput{stream: bytes.NewReader(data), stored: pack.Bytes(data), admitted: admitted, threadCount: 1, candidates: &candidates}
+	encodedIndex, extended, err = addSmallPack(ctx, store, data, admitted, &cacheCandidates{includesBlobs: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	index := extended.GetNewestIndex()
+	if revwalk.IsCommitDiff(extended) {
+		index.MarkCommitDiff(encodedIndex)
+	}
+	store.EvictBases(index)
+	return encodedIndex, extended, nil
+}
+
+// IndexLandingPack is IndexSmallPack for the input or result of a merge. It caches only trees, and prepares nothing for fetches.
+func IndexLandingPack(ctx context.Context, store *odb.Store, data []byte, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
+	return addSmallPack(ctx, store, data, admitted, new(cacheCandidates))
+}
+
+func addSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted []object.ID, candidates *cacheCandidates) (encodedIndex []byte, extended *odb.Store, err error) {
+	candidates.objects = make([]cacheCandidate, 0, usualObjectCount)
+	input := packInput{stream: bytes.NewReader(data), stored: pack.Bytes(data), admitted: admitted, threadCount: 1, candidates: candidates}
 	err = checkPack(ctx, store, input, func(index *pack.Index) error {
 		if err := store.GetAccount().Charge(int64(index.Len()) * indexEntryBytes); err != nil {
 			return err
@@ -53,25 +71,14 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted
 	if err != nil {
 		return nil, nil, classifyError(err)
 	}
-	extended, err = addSmallPack(store, data, encodedIndex, candidates.objects)
-	return encodedIndex, extended, err
-}
-
-// addSmallPack returns store with an accepted pack. It sets the flags of encodedIndex that depend on store.
-func addSmallPack(store *odb.Store, data, encodedIndex []byte, candidates []cacheCandidate) (*odb.Store, error) {
 	index, err := pack.ParseIndex(encodedIndex)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for _, candidate := range candidates {
+	for _, candidate := range candidates.objects {
 		store.GetCache().Add(index.GetKey(), candidate.position, candidate.content)
 	}
-	extended := store.WithPack(odb.NewPack(index, pack.Bytes(data)))
-	if revwalk.IsCommitDiff(extended) {
-		index.MarkCommitDiff(encodedIndex)
-	}
-	store.EvictBases(index)
-	return extended, nil
+	return encodedIndex, store.WithPack(odb.NewPack(index, pack.Bytes(data))), nil
 }
 
 // IndexLargePack admits a pack of any size in bounded memory and writes its index. It reads
@@ -129,8 +136,9 @@ func classifyError(err error) error {
 
 // cacheCandidates holds copies of objects until their pack has been accepted.
 type cacheCandidates struct {
-	objects   []cacheCandidate
-	byteCount int
+	includesBlobs bool
+	objects       []cacheCandidate
+	byteCount     int
 }
 
 type cacheCandidate struct {
@@ -139,7 +147,7 @@ type cacheCandidate struct {
 }
 
 func (c *cacheCandidates) collectObject(visited *pack.Object) {
-	isLikelyBase := visited.Type == object.TypeTree || visited.Type == object.TypeBlob
+	isLikelyBase := visited.Type == object.TypeTree || visited.Type == object.TypeBlob && c.includesBlobs
 	if isLikelyBase && c.byteCount+len(visited.Content) <= maxCachedBytes {
 		c.byteCount += len(visited.Content)
 		c.objects = append(c.objects, cacheCandidate{visited.Position, bytes.Clone(visited.Content)})

@@ -17,6 +17,9 @@ var ErrPackTooLarge = errors.New("the pack of the merged objects is too large")
 // deflateSlowdown is the work of compressing a byte, in the unit of quota.Account.Spend.
 const deflateSlowdown = 4
 
+// minDeflatedBytes is above the usual commit and tree delta, which are mostly ids. Compressing them saves little.
+const minDeflatedBytes = 400
+
 type packBuilder struct {
 	*Workspace
 	stored   *odb.Store
@@ -130,10 +133,14 @@ func (b *packBuilder) addEntry(objectType object.Type, id object.ID, content []b
 			header, content = pack.EntryHeader{Kind: pack.RefDelta, BaseID: baseID}, delta
 		}
 	}
+	appendEntry := pack.AppendUncompressedEntry
+	if len(content) >= minDeflatedBytes {
+		appendEntry = pack.AppendEntry
+	}
 	if err := b.store.GetAccount().Spend(deflateSlowdown * int64(len(content))); err != nil {
 		return err
 	}
-	b.data, b.packed[id] = pack.AppendEntry(b.data, header, content), true
+	b.data, b.packed[id] = appendEntry(b.data, header, content), true
 	if len(b.data) > b.maxBytes {
 		return ErrPackTooLarge
 	}

@@ -3,6 +3,7 @@ package object
 import (
 	"bytes"
 	"fmt"
+	"strconv"
 )
 
 // Mode is the file mode of a tree entry.
@@ -132,5 +133,6 @@ func (f Format) MeasureCommonEntries(first, second []byte) (size int) {
 
 // AppendTreeEntry encodes one entry. The caller orders entries by TreeEntry.Compare.
 func AppendTreeEntry(tree []byte, mode Mode, name []byte, id ID) []byte {
-	return append(fmt.Appendf(tree, "%o %s\x00", uint32(mode), name), id.Bytes()...)
+	tree = append(append(strconv.AppendUint(tree, uint64(mode), 8), ' '), name...)
+	return append(append(tree, 0), id.Bytes()...)
 }

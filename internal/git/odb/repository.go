@@ -61,3 +61,14 @@ func (s *Store) EvictBases(index *pack.Index) {
 		}
 	}
 }
+
+// GetNewestIndex returns the index of the last pack, which must exist.
+func (s *Store) GetNewestIndex() *pack.Index { return s.packs[len(s.packs)-1].Index }
+
+// EvictNewestPack removes from the cache the objects of a last pack that will not be stored.
+func (s *Store) EvictNewestPack() {
+	index := s.GetNewestIndex()
+	for position := range min(index.Len(), maxFilteredObjects) {
+		s.cache.removeObject(index.GetKey(), position)
+	}
+}

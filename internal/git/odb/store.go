@@ -70,6 +70,7 @@ type Store struct {
 	isVisible   func(Location) bool
 	restriction *Restriction
 	account     *quota.Account
+	lookups     *lookupCache
 }
 
 // NewStore returns a view of packs, oldest first. The caller must not modify packs afterwards.
@@ -103,7 +104,7 @@ func (s *Store) WithVisibility(isVisible func(Location) bool) *Store {
 // WithAccount returns a view whose reads and spaces are charged to account, which may be nil.
 func (s *Store) WithAccount(account *quota.Account) *Store {
 	charged := *s
-	charged.account = account
+	charged.account, charged.lookups = account, nil
 	return &charged
 }
 
@@ -133,7 +134,12 @@ func (s *Store) IsVisible(location Location) bool {
 func (s *Store) Find(id object.ID) (Location, bool) { return s.FindHash(id[:s.format.Size()]) }
 
 // FindHash is Find for a binary id.
-func (s *Store) FindHash(hash []byte) (Location, bool) { return s.findOldestFrom(0, hash, s.isVisible) }
+func (s *Store) FindHash(hash []byte) (Location, bool) {
+	if s.lookups != nil && s.isVisible == nil {
+		return s.findWithCache(hash)
+	}
+	return s.findOldestFrom(0, hash, s.isVisible)
+}
 
 // Locate is Find with an error that wraps ErrNotFound.
 func (s *Store) Locate(id object.ID) (Location, error) {

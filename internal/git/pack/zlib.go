@@ -2,7 +2,9 @@ package pack
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/adler32"
 	"io"
 	"sync"
 
@@ -147,6 +149,15 @@ func AppendEntry(buffer []byte, header EntryHeader, data []byte) []byte {
 	output := bytes.NewBuffer(AppendEntryHeader(buffer, header))
 	_ = Deflate(output, bytes.NewReader(data)) // Neither side can fail.
 	return output.Bytes()
+}
+
+// AppendUncompressedEntry is AppendEntry for less than 64 KiB of data, which it puts in one stored block.
+func AppendUncompressedEntry(buffer []byte, header EntryHeader, data []byte) []byte {
+	const streamHeader, finalStoredBlock = "\x78\x01", "\x01"
+	header.DataSize = int64(len(data))
+	buffer = append(AppendEntryHeader(buffer, header), streamHeader+finalStoredBlock...)
+	buffer = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buffer, uint16(len(data))), ^uint16(len(data)))
+	return binary.BigEndian.AppendUint32(append(buffer, data...), adler32.Checksum(data))
 }
 
 // AppendObject encodes an object as an entry that is not a delta.

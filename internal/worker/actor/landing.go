@@ -36,6 +36,8 @@ func (p *push) resolveLandings() {
 	if !slices.ContainsFunc(p.mutation.Updates, protocol.IsLanding) {
 		return
 	}
+	p.store = p.store.WithLookupCache()
+	p.effectBuilder.store = p.store
 	p.mutation = new(*p.mutation)
 	p.mutation.Updates = slices.Clone(p.mutation.Updates)
 	p.mutation.Landing = cmp.Or(p.mutation.Landing, new(model.LandingOptions))
@@ -118,10 +120,10 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	if options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash {
 		return workspace.CommitMerge(tip, source, options.Strategy == model.StrategySquash, options.Signature, options.Message)
 	}
-	isFastForward, err := walker.HasAncestor(source, tip)
-	isOneAhead := p.store.GetCommit(source).Generation == p.store.GetCommit(tip).Generation+1
-	if err != nil || isFastForward && (isOneAhead || !options.RequiresUnchangedPaths) {
-		return p.store.GetID(source), err
+	if distance := int(p.store.GetCommit(source).Generation) - int(p.store.GetCommit(tip).Generation); distance == 1 || distance > 1 && !options.RequiresUnchangedPaths {
+		if isFastForward, err := walker.HasAncestor(source, tip); isFastForward || err != nil {
+			return p.store.GetID(source), err
+		}
 	}
 	if options.Strategy == model.StrategyFastForward {
 		if isMerged, err := walker.HasAncestor(tip, source); isMerged || err != nil {
@@ -158,7 +160,7 @@ func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) er
 	if err := stored.GetAccount().Charge(3 * int64(len(data))); err != nil {
 		return err
 	}
-	index, extended, err := ingest.IndexSmallPack(ctx, stored, data, p.mutation.AdmittedObjects...)
+	index, extended, err := ingest.IndexLandingPack(ctx, stored, data, p.mutation.AdmittedObjects...)
 	if errors.Is(err, pack.ErrInvalid) {
 		reason, _, _ := strings.Cut(err.Error(), "\n")
 		return &merge.Refusal{Reason: "the merged result was refused: " + reason}
@@ -169,6 +171,10 @@ func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) er
 	p.landedPacks = append(p.landedPacks, &layer.Pack{Data: data, Index: index})
 	p.landedBytes += len(data)
 	p.replacesPushedPack = len(stored.ListPacks()) < len(p.store.ListPacks())
+	if p.replacesPushedPack {
+		p.store.EvictNewestPack()
+	}
+	stored.EvictBases(extended.GetNewestIndex())
 	p.store = extended
 	return nil
 }

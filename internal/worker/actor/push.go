@@ -98,7 +98,11 @@ func (p *push) indexSmallPack(ctx context.Context, data []byte) (*pendingPack, e
 	if len(data) == 0 {
 		return &pendingPack{}, nil
 	}
-	index, extended, err := ingest.IndexSmallPack(ctx, p.store, data, p.mutation.AdmittedObjects...)
+	indexPack := ingest.IndexSmallPack
+	if len(p.landings) > 0 {
+		indexPack = ingest.IndexLandingPack
+	}
+	index, extended, err := indexPack(ctx, p.store, data, p.mutation.AdmittedObjects...)
 	switch {
 	case errors.Is(err, pack.ErrInvalid):
 		return newRejectedPack(err), nil
@@ -173,8 +177,7 @@ func (p *push) needsPushedPack(ctx context.Context, changes []layer.RefChange) (
 
 // recordCommitDiff lets the node answer fetches with the accepted pack, if that is possible.
 func (p *push) recordCommitDiff(pushed *layer.Pack) {
-	packs := p.store.ListPacks()
-	index := packs[len(packs)-1].Index
+	index := p.store.GetNewestIndex()
 	if !index.IsCommitDiff() || !pushed.IsInline() {
 		return
 	}
