@@ -202,9 +202,13 @@ func testMergeFromParentSharesLayers(f *fixture, namespace string) {
 		upstream.RunGit("reset", "--hard", "HEAD~")
 		upstream.RunGit("push", "origin", "main", fmt.Sprintf("%s:refs/heads/secret-%d", secret, round))
 		for _, fork := range forks {
+			if round >= 2 {
+				f.getNode(0).Call(http.MethodPost, "/v1/repos/"+fork.Name+"/gc", `{"prune": "now"}`, nil)
+			}
+			sizeBefore := f.getSizeBytes(fork.Name)
 			f.createMerge(fork.Name, api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: strategy})
 			f.appendFile(fork.Name, "own", fmt.Append(nil, round))
-			require.Less(t, f.getSizeBytes(fork.Name), int64(8<<10), "%s after %s", fork.Name, strategy)
+			require.Less(t, f.getSizeBytes(fork.Name)-sizeBefore, int64(4<<10), "%s after %s", fork.Name, strategy)
 			if round == 1 {
 				names = append(names, fork.Name, f.getNode(0).ForkRepository(fork.Name, fork.Name+"-child").Name)
 			}

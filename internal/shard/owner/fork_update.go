@@ -11,8 +11,11 @@ import (
 )
 
 // pinParentVersion returns the current version of the parent of fork, which stays readable until the
-// fork is released. It returns nil if the parent has refused a further pin.
+// fork is released. It returns nil if the fork may not have a further pin.
 func (l leader) pinParentVersion(ctx context.Context, fork *model.Repository) (*actorapi.ParentVersion, error) {
+	if fork.IsLineageFrozen {
+		return nil, nil
+	}
 	pinned, err := router.Call(ctx, l.service.router, pinUpdateMethod, &pinCall{Key: catalog.PinKey{Parent: fork.ParentID, Fork: fork.State.ID}})
 	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "pin the current version of the parent: %v", err)
