@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"io"
-	"slices"
 
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/object"
@@ -15,6 +14,9 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
+// maxCopiedCommits is the most commits that a fork copies from its parent although it could share them.
+const maxCopiedCommits = 32
+
 // negotiationSizes has the number of source commits that each round of a negotiation offers to the target.
 var negotiationSizes = []int{64, 512, 4096, 4096, 16384, 16384, 16384, 16384}
 
@@ -23,26 +25,29 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	if source.target.ID == record.State.ID {
 		return s.backend.Push(c.ctx, request)
 	}
-	common, err := s.findCommonCommits(c, source, request.Target)
+	common, missingCount, err := s.findCommonCommits(c, source, request.Target)
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(common, source.commit) {
+	if missingCount == 0 {
 		return s.backend.Push(c.ctx, request)
+	}
+	// A small pack costs a fork less than a longer lineage and a further pin. That of many commits is not worth planning.
+	isParent := source.target.ID == record.ParentID
+	if isParent && missingCount > maxCopiedCommits {
+		if result, err := s.pushSharingParent(c, source, *request); result != nil || err != nil {
+			return result, err
+		}
 	}
 	stream, err := s.openMissingObjects(c, source, record.State.Format, common)
 	if err != nil {
 		return nil, err
 	}
 	defer stream.Close()
-	// A small pack costs a fork less than a longer lineage and a further pin.
-	if source.target.ID == record.ParentID && stream.Size(false) > model.MaxInlinePackBytes {
-		request.Landing.ParentRef = source.ref
-		result, err := s.backend.Push(c.ctx, request)
-		if err != nil || cmp.Or(result.Rejections...) != protocol.CannotShareReason {
+	if isParent && missingCount <= maxCopiedCommits && stream.Size(false) > model.MaxInlinePackBytes {
+		if result, err := s.pushSharingParent(c, source, *request); result != nil || err != nil {
 			return result, err
 		}
-		request.Landing.ParentRef = ""
 	}
 	if stream.Size(false) > model.MaxSmallPushBytes {
 		if err := c.reservation.EnterUpload(c.ctx, false); err != nil {
@@ -52,21 +57,33 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	return s.git.PushStream(c.ctx, request, stream.Size(false), func(output io.Writer) error { return stream.Send(output, false, nil) })
 }
 
-// findCommonCommits returns commits of both repositories, behind which lies the history of source that target has.
-func (s *Server) findCommonCommits(c *call, source mergeSource, target shardapi.Target) ([]string, error) {
+// pushSharingParent pushes request without a pack. It returns nil if the fork cannot share the layers of its parent, source.
+func (s *Server) pushSharingParent(c *call, source mergeSource, request shardapi.PushRequest) (*model.PushResult, error) {
+	request.Landing = new(*request.Landing)
+	request.Landing.ParentRef = source.ref
+	result, err := s.backend.Push(c.ctx, &request)
+	if err != nil || cmp.Or(result.Rejections...) == protocol.CannotShareReason {
+		return nil, err
+	}
+	return result, nil
+}
+
+// findCommonCommits returns commits of both repositories, behind which lies the history of source that target
+// has, and a lower bound of the number of other commits.
+func (s *Server) findCommonCommits(c *call, source mergeSource, target shardapi.Target) (common []string, missingCount int, err error) {
 	query := actorapi.AncestorsQuery{Tip: source.commit}
 	for _, query.Limit = range negotiationSizes {
 		offered, err := readContent[[]string](s, c, source.target, "/ancestors", query)
 		if len(offered) == 0 {
-			return query.Excluded, err
+			return query.Excluded, query.Skip, err
 		}
 		known, err := readContent[[]string](s, c, target, "/known-commits", offered)
 		query.Excluded, query.Skip = append(query.Excluded, known...), query.Skip+len(offered)-len(known)
 		if err != nil || len(offered) < query.Limit {
-			return query.Excluded, err
+			return query.Excluded, query.Skip, err
 		}
 	}
-	return query.Excluded, nil
+	return query.Excluded, query.Skip, nil
 }
 
 // openMissingObjects fetches source like a Git client that has the commits haves.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/test/testcluster"
@@ -81,6 +82,7 @@ func TestLanding(t *testing.T) {
 		"sizes":       testLandingAcceptsEveryPackSize,
 		"combination": testLandingCombinesWithOtherUpdates,
 		"restricted":  testLandingRevealsNoHiddenCommit,
+		"limits":      testLandingMergesFilesUpToTheLimit,
 		"random":      testLandingMatchesGitRebase,
 	})
 }
@@ -297,4 +299,29 @@ func testLandingMatchesGitRebase(f *fixture, namespace string) {
 	}
 	require.Greater(t, landedCount, historyCount/3)
 	f.cloneRepository(name, "--mirror").RunGit("fsck")
+}
+
+func testLandingMergesFilesUpToTheLimit(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	// The lines from start up to end are rewritten, so that the three versions have many different lines.
+	formatFile := func(lineCount, start, end int) (content []byte) {
+		for line := range lineCount {
+			content = fmt.Appendf(content, "%020d %t\n", line, start <= line && line < end && line != diff.MaxLineCount/2)
+		}
+		return content
+	}
+	f.createWithLines(name)
+	for _, lineCount := range []int{diff.MaxLineCount, diff.MaxLineCount + 1} {
+		f.appendFile(name, "large", formatFile(lineCount, 0, 0))
+		w := f.cloneRepository(name, "--depth=1")
+		f.appendFile(name, "large", formatFile(lineCount, 0, lineCount/2))
+		w.CommitFile("large", formatFile(lineCount, lineCount/2, lineCount))
+		_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+		if lineCount > diff.MaxLineCount {
+			require.ErrorContains(t, err, "very large file")
+			continue
+		}
+		require.NoError(t, err)
+		require.True(t, string(formatFile(lineCount, 0, lineCount)) == string(f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/raw?path=large", nil)))
+	}
 }

@@ -89,6 +89,18 @@ func compareMerges(t *testing.T, repository *gittest.Repository, pairs []string,
 	}
 }
 
+// listPairs returns the two tips of each history of AddDivergences.
+func listPairs(repository *gittest.Repository, firstSeed, count int) (pairs []string) {
+	var names []byte
+	for seed := firstSeed; seed < firstSeed+count; seed++ {
+		names = fmt.Appendf(names, "ours-%d\ntheirs-%[1]d\n", seed)
+	}
+	for ids := range slices.Chunk(strings.Fields(string(repository.RunGitWithInput(names, "cat-file", "--batch-check=%(objectname)"))), 2) {
+		pairs = append(pairs, strings.Join(ids, " "))
+	}
+	return pairs
+}
+
 func logOutcomes(t *testing.T, outcomes map[string]int) {
 	for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
 		t.Logf("%6d %s", outcomes[outcome], outcome)
@@ -104,20 +116,32 @@ func TestMergeCommits_matchesGitOnRandomHistories(t *testing.T) {
 			count := min(batchSize, *historyCount-firstSeed)
 			repository := gittest.NewRepository(t, object.SHA1)
 			repository.AddDivergences(firstSeed, count)
-			var names []byte
-			for seed := firstSeed; seed < firstSeed+count; seed++ {
-				names = fmt.Appendf(names, "ours-%d\ntheirs-%[1]d\n", seed)
-			}
-			var pairs []string
-			for ids := range slices.Chunk(strings.Fields(string(repository.RunGitWithInput(names, "cat-file", "--batch-check=%(objectname)"))), 2) {
-				pairs = append(pairs, strings.Join(ids, " "))
-			}
-			compareMerges(t, repository, pairs, outcomes)
+			compareMerges(t, repository, listPairs(repository, firstSeed, count), outcomes)
 		})
 	}
 	logOutcomes(t, outcomes)
 	require.Greater(t, outcomes["conflict"], *historyCount/10)
 	require.Greater(t, outcomes["clean"], (*historyCount-outcomes["conflict"])*95/100)
+}
+
+func TestMergeCommits_matchesGitWithTwoMergeBases(t *testing.T) {
+	t.Parallel()
+	count := min(*historyCount/5, 5000)
+	repository := gittest.NewRepository(t, object.SHA1)
+	repository.AddDivergences(0, count)
+	// Each side merges the other and keeps its own tree.
+	var stream []byte
+	for seed, pair := range listPairs(repository, 0, count) {
+		for index, side := range []string{"ours", "theirs"} {
+			ids := strings.Fields(pair)
+			stream = fmt.Appendf(stream, "commit refs/heads/%s-%d\ncommitter Test <test@example.com> 1700000001 +0000\ndata 0\nfrom %s\nmerge %s\n", side, seed, ids[index], ids[1-index])
+		}
+	}
+	repository.RunGitWithInput(stream, "fast-import", "--quiet")
+	outcomes := map[string]int{}
+	compareMerges(t, repository, listPairs(repository, 0, count), outcomes)
+	logOutcomes(t, outcomes)
+	require.Greater(t, outcomes["clean"], count/3)
 }
 
 func TestMergeCommits_matchesGitOnRealMerges(t *testing.T) {
@@ -128,7 +152,7 @@ func TestMergeCommits_matchesGitOnRealMerges(t *testing.T) {
 	// Git writes its results to a temporary repository that borrows the objects.
 	repository := gittest.NewRepository(t, object.SHA1)
 	require.NoError(t, os.WriteFile(filepath.Join(repository.Directory, "objects/info/alternates"), []byte(filepath.Join(*realRepository, "objects")), 0o600))
-	repository.RunGitWithInput(repository.RunGitWithInput(nil, "--git-dir", *realRepository, "for-each-ref", "--format=create %(refname) %(objectname)", "refs/heads"), "update-ref", "--stdin")
+	repository.RunGitWithInput(repository.RunGitWithInput(nil, "--git-dir", *realRepository, "for-each-ref", "--format=create %(refname) %(objectname)"), "update-ref", "--stdin")
 	pairs := strings.Split(repository.RunGit("log", "--all", "--min-parents=2", "--max-parents=2", "--format=%P"), "\n")
 	outcomes := map[string]int{}
 	compareMerges(t, repository, pairs, outcomes)

@@ -24,6 +24,8 @@ const (
 	maxLandings = 16
 	// maxLandedBytes bounds the packs that the landings of one push build. They travel inside the effect.
 	maxLandedBytes = model.MaxRowPackBytes
+	// maxBatchLandedBytes keeps the effect of many such pushes well below the limit of a log entry.
+	maxBatchLandedBytes = 8 * maxLandedBytes
 )
 
 var reasonLandedBytes = fmt.Sprintf("limit exceeded: the merged files, directories and commits need more than %d compressed bytes; merge with git and push", maxLandedBytes)
@@ -141,6 +143,9 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 // addLandedPack packs the commits of workspace and validates them like a pushed pack. Where it can, it
 // copies what they need of the pushed pack, so that the commits that were replaced are not stored.
 func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) error {
+	if p.effectBuilder.landedBytes > maxBatchLandedBytes {
+		return &merge.Refusal{Reason: "limit exceeded: too many large landings arrived at once; try again"}
+	}
 	var data []byte
 	stored, err := p.effectBuilder.store, merge.ErrPackTooLarge
 	if len(p.mutation.Updates) == 1 && p.mutation.Landing.Strategy != model.StrategyMerge {
@@ -170,6 +175,7 @@ func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) er
 	}
 	p.landedPacks = append(p.landedPacks, &layer.Pack{Data: data, Index: index})
 	p.landedBytes += len(data)
+	p.effectBuilder.landedBytes += len(data)
 	p.replacesPushedPack = len(stored.ListPacks()) < len(p.store.ListPacks())
 	if p.replacesPushedPack {
 		p.store.EvictNewestPack()

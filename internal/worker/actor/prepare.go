@@ -31,6 +31,7 @@ type effectBuilder struct {
 	change       model.Change
 	commitDiffs  []actorapi.CommitDiff
 	rowMutations []int
+	landedBytes  int
 }
 
 func (h *Host) newEffectBuilder(state *model.RepoState, committed *version) *effectBuilder {
