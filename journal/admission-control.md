@@ -1,5 +1,7 @@
 # Admission control
 
+[One limiter](limiter.md) has replaced the controllers of this entry.
+
 ## Problem
 
 At three times capacity, goodput should stay above 80% of the peak, with bounded memory. Git does not retry, so a

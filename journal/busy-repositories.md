@@ -1,5 +1,7 @@
 # Busy repositories
 
+[One limiter](limiter.md) has replaced the controllers of this entry.
+
 ## Problem
 
 [Equal shares](scheduler.md) protect a namespace, but not a repository among hundreds of busy ones in its own namespace.

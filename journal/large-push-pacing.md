@@ -1,5 +1,7 @@
 # Large pushes beside small ones
 
+[One limiter](limiter.md) has replaced the controllers of this entry.
+
 ## Problem
 
 Eight simultaneous pushes of 150 MiB raised the small-push p99 of other repositories from 10 ms to 217 ms,
