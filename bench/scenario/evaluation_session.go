@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,7 +96,7 @@ func (r *evaluationRun) runSessions(ctx context.Context) error {
 			evaluationRun: r, kind: kind, fork: fork.repository, template: template, workTree: filepath.Join(r.directory, kind.name),
 			ancestors: r.history.ListAncestors(forkPoint), upstream: forkPoint,
 		}
-		if err := session.runAllSteps(); err != nil {
+		if err := session.runAllSteps(ctx); err != nil {
 			return err
 		}
 	}
@@ -103,12 +104,13 @@ func (r *evaluationRun) runSessions(ctx context.Context) error {
 	return r.timeSteps("one idle second", func() error { return sleepUntil(ctx, time.Now().Add(time.Second)) })
 }
 
-func (s *gitSession) runAllSteps() error {
+func (s *gitSession) runAllSteps(ctx context.Context) error {
 	s.cloneFork("clone")
 	if s.kind.depth > 0 && s.kind.depth < roundDepth {
 		s.timeGit("fetch --deepen", "fetch", fmt.Sprint("--deepen=", roundDepth-s.kind.depth))
 	}
 	for round := range s.RoundCount {
+		s.err = cmp.Or(s.err, ctx.Err())
 		file := s.inspectHistory(round)
 		s.changeFile(file)
 		s.rollBack(file)
