@@ -1,0 +1,54 @@
+# Old objects, shallow fetches and the agent session
+
+## Problem
+
+In a restricted fork, one blob of `HEAD~3` needed the [change table](restricted-forks.md) of the whole history. A deepening
+compared its first commit with whichever commit of the client had the nearest generation, even on another branch.
+All times below are single runs on a busy machine.
+
+## Visibility
+
+| Option | Outcome |
+| --- | --- |
+| Store for each object a commit that has it | Not built. That commit may be on a branch that the fork does not reach, and older packs have none, so the table stays. |
+| Search outwards, anew for each request | Not built. `git blame` sends one request for each version. |
+| **Search outwards, and cache the state of the search** | Chosen. It ends at about an eighth of the table's cost. |
+
+The first order was by generation. A blame in a depth-30 clone of sympy then cost 7 times stock git's CPU, because merged branches
+have old generations. Breadth first, it cost 0.3 times in a longer session. The nearest ten first parents come first, since a second
+parent may differ in most files. `git diff HEAD~3` in a sparse clone of matplotlib fell from 3,670 ms to 85 (stock git: 217).
+
+## Sizes
+
+240 random shallow fetches from astropy and git/git were planned in one process and compared with `git upload-pack`.
+
+| Change, cumulative | Above 1.25 times git's bytes | CPU for git/git, s (git: 208) |
+| --- | --: | --: |
+| None | 52 | 47 |
+| Compare with the child or nearest complete ancestor; remove what any named commit has | 10 | 38 |
+| Choose among the bases by size | 6 | 45 |
+| For distant commits, try each base, for up to 150 ms | 3, at most 1.42 | 56 |
+
+Comparing a merge's second parent only with the merge made a depth-50 clone 11% larger, so it is also compared with the previous
+commit. In generated histories, 100 of 329 fetches exceeded 1.25 before, and 43 of 1,287 with other seeds afterwards, by up to 4 times. The total is 0.98
+of git's. The inspected ones lack a delta between different paths, or are an `--unshallow` whose shared part repeats objects.
+
+Blobs that are wanted by id have no path. Pairing those whose stored deltas end in the same object took their packs from 1.3 to 1.9
+times git's size to 1.0 to 1.1.
+
+## CPU
+
+| Change | Gain by itself |
+| --- | --- |
+| Cache the 4 KiB blocks of small deltas | A walk of astropy's trees makes 18,000 reads instead of 130,000 |
+| Skip equal runs of tree entries by comparing bytes | Within noise. The wrong guess was that parsing dominates; memory traffic does |
+| A clone at an old commit uses the change table | Selection takes 10 to 30 ms instead of 0.7 to 2.4 s. The first one pays 1.0 to 4.5 s for the table |
+| Remove the selection of commit diffs as whole packs | A loss: 25 µs instead of 19 for a fetch that reaches the actor, and 142 instead of 18 with an empty cache |
+
+The last row and the separate traversal for clones were removed for simplicity. Stored pushes answer nearly all small fetches.
+
+## Left open
+
+Change tables and derived packs expire after 3 idle minutes, so a later clone or a fetch of a very old object builds them again.
+After 25 deepenings of sympy, the client had about twice as much on disk as stock git's, for similar bytes received. The probable
+cause is that more entries are thin, and git appends their bases.
