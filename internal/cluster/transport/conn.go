@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
+	"gitfleet/internal/support/wait"
 )
 
 // maxQueuedBytes of unsent frames make a connection refuse requests, drop one-way
@@ -21,15 +21,15 @@ import (
 const maxQueuedBytes = 64 << 20
 
 // Conn is a symmetric connection: both ends call and serve methods. Frames of all
-// callers are encoded into one queue, which a single goroutine writes in batches.
+// callers are encoded into one queue, which one goroutine at a time writes (send.go).
 type Conn struct {
 	mux       *Mux
 	executor  *executor
 	onMessage func(payload []byte)
 	// lifetime ends, with the reason as its cause, when the connection closes.
-	lifetime    context.Context
-	endLifetime context.CancelCauseFunc
-	queueFilled chan struct{}
+	lifetime     context.Context
+	endLifetime  context.CancelCauseFunc
+	writerSignal wait.Signal
 	// received is set by every read and cleared by the watchdog.
 	received atomic.Bool
 
@@ -44,6 +44,7 @@ type Conn struct {
 	incoming        map[uint64]context.CancelFunc
 	watchdog        *watchdog // nil if silence is not a failure
 	checksDeadlines bool
+	sendState
 }
 
 // outgoingCall is completed by whoever removes it from Conn.outgoing.
@@ -72,12 +73,13 @@ func NewConn(conn net.Conn, mux *Mux) *Conn {
 // newUnstartedConn returns a connection that queues frames until start.
 func newUnstartedConn(mux *Mux, handlers *executor) *Conn {
 	c := &Conn{
-		mux:         mux,
-		executor:    handlers,
-		onMessage:   func([]byte) {},
-		queueFilled: make(chan struct{}, 1),
-		outgoing:    map[uint64]*outgoingCall{},
-		incoming:    map[uint64]context.CancelFunc{},
+		mux:          mux,
+		executor:     handlers,
+		onMessage:    func([]byte) {},
+		writerSignal: wait.NewSignal(),
+		sendState:    sendState{isWriting: true},
+		outgoing:     map[uint64]*outgoingCall{},
+		incoming:     map[uint64]context.CancelFunc{},
 	}
 	c.queueEmptied.L = &c.mutex
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
@@ -94,6 +96,7 @@ func (c *Conn) start(stream net.Conn) {
 		return
 	}
 	c.stream = stream
+	c.writerSignal.Notify()
 	go func() { c.closeWithCause(c.readFrames()) }()
 	go func() { c.closeWithCause(c.writeFrames()) }()
 }
@@ -153,7 +156,7 @@ func (c *Conn) call(ctx context.Context, method methodSpec, request message, new
 
 func (c *Conn) enqueueRequest(method methodSpec, request message, call *outgoingCall) (uint64, error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.flushAndUnlock()
 	if c.closed {
 		return 0, status.Errorf(status.Unavailable, "connection is closed: %v", context.Cause(c.lifetime))
 	}
@@ -189,7 +192,7 @@ func (c *Conn) removeOutgoing(callID uint64) *outgoingCall {
 // enqueueResponse answers an incoming call. It blocks while the queue is full.
 func (c *Conn) enqueueResponse(callID uint64, response message, stages timeline.Stages, err error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.flushAndUnlock()
 	for c.isQueueFullLocked() {
 		c.queueEmptied.Wait()
 	}
@@ -219,7 +222,7 @@ func (c *Conn) WaitForQueue(maxBytes int) {
 // frames is bounded by the number of calls and by the ping interval.
 func (c *Conn) enqueueControl(header frameHeader, body msgp.Marshaler) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.flushAndUnlock()
 	if !c.closed {
 		_ = c.enqueueLocked(header, body) // A small frame always encodes.
 	}
@@ -227,7 +230,7 @@ func (c *Conn) enqueueControl(header frameHeader, body msgp.Marshaler) {
 
 func (c *Conn) enqueueMessage(payload []byte) (accepted bool) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.flushAndUnlock()
 	if c.closed || c.isQueueFullLocked() || len(payload) > MaxPayloadBytes {
 		return false
 	}
@@ -243,43 +246,11 @@ func (c *Conn) enqueueLocked(header frameHeader, body msgp.Marshaler) (err error
 	return err
 }
 
-// openQueueLocked signals the writer exactly once for each batch.
 func (c *Conn) openQueueLocked() *buffer {
 	if c.queue == nil {
 		c.queue = acquireBuffer()
-		c.queueFilled <- struct{}{}
 	}
 	return c.queue
 }
 
 func (c *Conn) isQueueFullLocked() bool { return c.queue != nil && len(c.queue.data) >= maxQueuedBytes }
-
-func (c *Conn) writeFrames() error {
-	for {
-		select {
-		case <-c.queueFilled:
-		case <-c.Done():
-			return net.ErrClosed
-		}
-		// Runnable goroutines add their frames to this batch first.
-		runtime.Gosched()
-		c.mutex.Lock()
-		batch := c.queue
-		c.queue = nil
-		c.queueEmptied.Broadcast()
-		c.mutex.Unlock()
-		if batch == nil {
-			return net.ErrClosed
-		}
-		writtenBatches.Inc()
-		writtenBytes.Add(float64(len(batch.data)))
-		if c.watchdog != nil {
-			peerWrittenBytes.Add(float64(len(batch.data)))
-		}
-		_, err := c.stream.Write(batch.data)
-		releaseBuffer(batch)
-		if err != nil {
-			return err
-		}
-	}
-}

@@ -111,7 +111,7 @@ func (c *Conn) checkLiveness() {
 
 func (c *Conn) advanceWatchdog() (failed bool) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.flushAndUnlock()
 	isInUse := len(c.outgoing)+c.watchdog.streamCount > 0
 	if c.closed || !isInUse && !c.watchdog.expectsTraffic {
 		c.watchdog.armed = false

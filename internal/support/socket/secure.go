@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -28,6 +29,9 @@ func Secure(conn *Conn, config *tls.Config, newSide func(net.Conn, *tls.Config) 
 }
 
 func (c *SecureConn) Write(data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, c.writeBatch(nil, false) // TryWrite may have left bytes.
+	}
 	written := 0
 	for part := range slices.Chunk(data, recordBatchBytes) {
 		if err := c.writeBatch(part, false); err != nil {
@@ -47,10 +51,14 @@ func (c *SecureConn) writeBatch(data []byte, isLast bool) error {
 	if isLast && err == nil {
 		err = c.CloseWrite()
 	}
-	if flushErr := c.records.flushBatch(isLast); err == nil {
-		err = flushErr
-	}
-	return err
+	flushErr := c.records.flushBatch(func(conn *Conn, records []byte) error {
+		if isLast {
+			return conn.WriteLast(records)
+		}
+		_, err := conn.Write(records)
+		return err
+	})
+	return cmp.Or(err, flushErr)
 }
 
 // Close omits the close_notify alert, which could block. Frames and HTTP detect truncation.
@@ -92,14 +100,10 @@ func (w *recordWriter) beginBatch() {
 	w.batch = recordBatches.Get().(*[]byte)
 }
 
-func (w *recordWriter) flushBatch(isLast bool) (err error) {
+func (w *recordWriter) flushBatch(send func(conn *Conn, records []byte) error) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if isLast {
-		err = w.WriteLast(*w.batch)
-	} else {
-		_, err = w.Conn.Write(*w.batch)
-	}
+	err := send(w.Conn, *w.batch)
 	*w.batch = (*w.batch)[:0]
 	recordBatches.Put(w.batch)
 	w.batch = nil

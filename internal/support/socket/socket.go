@@ -4,6 +4,7 @@
 package socket
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"os"
@@ -41,6 +42,9 @@ type Conn struct {
 	isLastOutput bool
 	writeErr     error
 	hasStalled   bool
+	// unsent holds the bytes that TryWrite, which sets keepsUnsent, has left to the next Write.
+	unsent      []byte
+	keepsUnsent bool
 	// The method values are stored to avoid an allocation per call.
 	readCallback, writeCallback func(descriptor uintptr) bool
 }
@@ -126,6 +130,12 @@ func (s *Conn) Reset() {
 }
 
 func (s *Conn) Write(data []byte) (int, error) {
+	if unsent := s.unsent; unsent != nil {
+		s.unsent = nil
+		if _, err := s.Write(unsent); err != nil {
+			return 0, err
+		}
+	}
 	s.hasUnansweredInput.Store(false)
 	s.output = data
 	err := s.raw.Write(s.writeCallback)
@@ -145,6 +155,10 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 	}
 	for len(s.output) > 0 {
 		count, errno := transferBytes(unix.SYS_SENDTO, descriptor, s.output[:min(len(s.output), maxWriteBytes)], flags)
+		if errno == unix.EAGAIN && s.keepsUnsent {
+			s.unsent = bytes.Clone(s.output)
+			break
+		}
 		if errno == unix.EAGAIN {
 			s.beginStall()
 			return false
