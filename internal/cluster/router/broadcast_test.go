@@ -89,6 +89,8 @@ func TestRevokeToken_reachesEveryShardThroughPeers(t *testing.T) {
 			directory.replicas = directory.replicas[:shardCount]
 			breakCluster(cluster, networks)
 			require.NoError(t, New(networks[0], directory).RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1))
+			mutex.Lock()
+			defer mutex.Unlock()
 			require.ElementsMatch(t, listDataShards(directory), revokedShards)
 		})
 	}
