@@ -66,8 +66,9 @@ type Host struct {
 	storedShards []model.ShardID
 	environment  *environment
 
-	syncSignal, releaseSignal wait.Signal
-	isLogFailing              atomic.Bool
+	syncTrigger   *syncTrigger
+	releaseSignal wait.Signal
+	isLogFailing  atomic.Bool
 
 	executor executor
 	// node and isActive belong to the executor. isActive is set between Start and Close.
@@ -100,7 +101,7 @@ func Open(config Config) (*Host, error) {
 		return nil, fmt.Errorf("open Raft log: %w", err)
 	}
 	h := &Host{config: config, log: log, storedShards: replay.ListShards(),
-		environment: newEnvironment(config), syncSignal: wait.NewSignal(), releaseSignal: wait.NewSignal()}
+		environment: newEnvironment(config), syncTrigger: newSyncTrigger(), releaseSignal: wait.NewSignal()}
 	_, endOffset := log.GetRange()
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,

@@ -22,9 +22,7 @@ const (
 
 func (h *Host) flushNode() {
 	h.node.Flush()
-	if h.node.HasUnsyncedRecords() {
-		h.syncSignal.Notify()
-	}
+	h.syncTrigger.scheduleSync(h.node.GetEndOffset())
 }
 
 func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
@@ -32,6 +30,7 @@ func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
 		if !h.isActive {
 			return
 		}
+		h.syncTrigger.recordTask(false)
 		if err := h.node.Receive(from, batch); err != nil {
 			slog.Warn("dropping invalid Raft batch", "from", from, "error", err)
 		}
@@ -69,7 +68,8 @@ func (h *Host) runTickLoop() {
 // runSyncLoop commits the log in groups. It outlasts a full or failing disk by retrying;
 // meanwhile the core acknowledges nothing, bounds the backlog and gives up its leaderships.
 func (h *Host) runSyncLoop() {
-	for h.syncSignal.Wait(h.ctx) {
+	for h.syncTrigger.signal.Wait(h.ctx) {
+		h.syncTrigger.beginSync()
 		startTime, groupCount := time.Now(), 0
 		offset, err := h.log.Sync()
 		if err != nil {
@@ -77,7 +77,6 @@ func (h *Host) runSyncLoop() {
 				slog.Error("cannot write the Raft log; retrying", "error", err)
 			}
 			wait.Sleep(h.ctx, syncRetryInterval)
-			h.syncSignal.Notify()
 		} else {
 			duration := time.Since(startTime)
 			if syncSeconds.Observe(duration.Seconds()); duration > slowSyncDuration {
@@ -88,7 +87,11 @@ func (h *Host) runSyncLoop() {
 				h.node.ReportSynced(offset)
 			})
 		}
-		if h.isLogFailing.Store(err != nil); groupCount >= minPacedGroupCount {
+		wasFailing := h.isLogFailing.Swap(err != nil)
+		if err != nil || wasFailing { // A retry writes only the batch that failed.
+			h.syncTrigger.signal.Notify()
+		}
+		if groupCount >= minPacedGroupCount {
 			time.Sleep(pacedSyncInterval - time.Since(startTime))
 		}
 	}
