@@ -38,6 +38,21 @@ func TestTruncation_keepsEntriesUntilTheirCheckpointIsDurable(t *testing.T) {
 	}
 }
 
+func TestTruncation_shrinksIdleLogThatEndsWithCopiedStates(t *testing.T) {
+	g := startGroup(t, 1)
+	n := g.nodes[0]
+	n.proposeValue("a").requireSuccess()
+	n.runCheckpoint().requireSuccess()
+	n.proposeValue("b").requireSuccess()
+	entriesEnd := n.disk.endOffset
+	g.runTicks(2 * idleTicks)
+	require.GreaterOrEqual(t, n.shrinkOffset, entriesEnd)
+
+	idleEnd := n.disk.endOffset
+	g.runTicks(idleTicks)
+	require.Equal(t, idleEnd, n.disk.endOffset, "an idle node appended records")
+}
+
 func TestTruncation_keepsADurableCopyOfTermAndVote(t *testing.T) {
 	for _, isSyncPaused := range []bool{false, true} {
 		g, _, candidate, voter := startThreeVoters(t)

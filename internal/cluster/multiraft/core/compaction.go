@@ -21,6 +21,8 @@ type compactionState struct {
 	lastCheckpointOffset, lastCheckpointTick uint64
 	// The offsets [statesStart, statesEnd) hold the last copy of all states and tombstones.
 	statesStart, statesEnd uint64
+	// isShrinkPending is set if that copy shares its file with older entries.
+	isShrinkPending bool
 }
 
 // getOffsetAfter returns the offset from which the replica's entries after index are stored.
@@ -93,10 +95,12 @@ func (n *Node) truncateLog() {
 	for _, r := range n.replicas {
 		r.log.dropEntriesBefore(start)
 	}
-	if offset > n.compaction.statesEnd {
-		if offset == n.log.endOffset {
+	canShrink := offset == n.log.endOffset
+	if offset > n.compaction.statesEnd || canShrink && n.compaction.isShrinkPending && n.isIdle() {
+		if canShrink {
 			n.log.Shrink()
 		}
+		n.compaction.isShrinkPending = !canShrink
 		n.copyStates()
 	}
 }

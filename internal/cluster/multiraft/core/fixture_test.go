@@ -60,6 +60,8 @@ type testNode struct {
 	group *testGroup
 	id    model.NodeID
 	disk  testDisk
+	// shrinkOffset is where the log ended at the last call of Shrink.
+	shrinkOffset uint64
 
 	values  []string
 	fetched testState
@@ -261,7 +263,7 @@ func (n *testNode) Truncate(offset uint64) uint64 {
 	return offset
 }
 
-func (n *testNode) Shrink() {}
+func (n *testNode) Shrink() { n.shrinkOffset = n.disk.endOffset }
 
 func (n *testNode) Send(to model.NodeID, batch []byte) {
 	n.group.queue = append(n.group.queue, testBatch{n.id, to, slices.Clone(batch)})
