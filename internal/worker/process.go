@@ -58,11 +58,12 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 		return nil, errors.Join(err, callSocket.Close())
 	}
 	defer acceptFile.Close()
+	variables := []string{settingsVariable + "=" + string(encodedSettings), "SQLITE_TMPDIR=" + config.SpillDirectory}
 	command := &exec.Cmd{
 		// This path names the running binary even after an upgrade has replaced the file.
 		Path:       "/proc/self/exe",
 		Args:       []string{os.Args[0], "worker"},
-		Env:        slices.Concat(os.Environ(), getBudget(config.Exclusive).listVariables(), []string{settingsVariable + "=" + string(encodedSettings)}),
+		Env:        slices.Concat(os.Environ(), getBudget(config.Exclusive).listVariables(), variables),
 		Stderr:     os.Stderr,
 		ExtraFiles: []*os.File{callFile, acceptFile},
 	}
