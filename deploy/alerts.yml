@@ -60,3 +60,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is refusing requests; add nodes or reduce the load."
+      - alert: GitfleetDiskFilling
+        expr: gitfleet_disk_free_bytes < 10 * 2^30 or predict_linear(gitfleet_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 10 GiB free, or will be full within 6 hours."
+      - alert: GitfleetCheckpointsFailing
+        expr: increase(gitfleet_raft_checkpoint_errors_total[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Checkpoints fail on {{ $labels.instance }}, so its Raft log grows; its log names the cause."
+      - alert: GitfleetCertificateExpiring
+        expr: (gitfleet_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within 14 days."

@@ -7,8 +7,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -86,7 +84,7 @@ type Server struct {
 func New(config Config) (*Server, error) {
 	config.PublicURL = strings.TrimRight(config.PublicURL, "/")
 	s := &Server{config: config, backend: config.Backend, authority: auth.NewAuthority(config.Secret), admission: admission.NewController(config.TemporaryDirectory)}
-	tlsConfig, err := loadTLSConfig(config.TLSCertificateFile, config.TLSKeyFile)
+	tlsConfig, err := newTLSConfig(config.TLSCertificateFile, config.TLSKeyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -100,25 +98,6 @@ func New(config Config) (*Server, error) {
 	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
 	getTrafficMethod.Handle(config.Network.Mux(), encodeLocalTraffic)
 	return s, nil
-}
-
-// loadTLSConfig returns nil if neither file is named.
-func loadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
-	if certificateFile == "" && keyFile == "" {
-		return nil, nil
-	}
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load TLS certificate %q and key %q: %w", certificateFile, keyFile, err)
-	}
-	return &tls.Config{
-		Certificates: []tls.Certificate{certificate},
-		// HTTP/2 is not offered: a push relies on the order of the requests in a connection.
-		NextProtos: []string{"http/1.1", "http/1.0"},
-		// No git process can use the session ticket of another.
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true,
-	}, nil
 }
 
 // Serve accepts the connections of a result of httpserver.Listen until Shutdown.

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func writeCertificate(t *testing.T, certificatePath, keyPath string, expiry time.Time) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{NotAfter: expiry}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	require.NoError(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600))
+	require.NoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+}
+
+func TestNewTLSConfig_servesNewestUsableCertificate(t *testing.T) {
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	synctest.Test(t, func(t *testing.T) {
+		expired, renewed := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+		writeCertificate(t, certificatePath, keyPath, expired)
+		config, err := newTLSConfig(certificatePath, keyPath)
+		require.NoError(t, err)
+		readServedExpiry := func() time.Time {
+			clientSide, serverSide := net.Pipe()
+			defer synctest.Wait()
+			defer clientSide.Close()
+			go func() { _ = tls.Server(serverSide, config).Handshake() }() // The client sees a failure too.
+			client := tls.Client(clientSide, &tls.Config{InsecureSkipVerify: true})
+			require.NoError(t, client.Handshake())
+			return client.ConnectionState().PeerCertificates[0].NotAfter
+		}
+		require.WithinDuration(t, expired, readServedExpiry(), 0)
+		for _, changeFiles := range []func(){
+			func() { writeCertificate(t, certificatePath, keyPath, renewed) },
+			func() { writeCertificate(t, certificatePath, keyPath+".other", renewed.Add(time.Hour)) },
+			func() { writeCertificate(t, certificatePath, keyPath, expired) },
+		} {
+			changeFiles()
+			time.Sleep(2 * certificateReloadInterval) // In virtual time.
+			readServedExpiry()
+			require.WithinDuration(t, renewed, readServedExpiry(), 0)
+		}
+	})
+}
