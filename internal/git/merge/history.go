@@ -19,6 +19,8 @@ const (
 	historyKeyBytes = 24
 )
 
+var errTooFarBehind = newRefusal("limit exceeded: the commits are more than %d commits behind the branch; pull first", MaxCommitsBehind)
+
 // The keys of a History are 64-bit hashes with secret seeds, so a client cannot construct a collision.
 var commitSeed, originSeed = maphash.MakeSeed(), maphash.MakeSeed()
 
@@ -153,7 +155,7 @@ func (h *History) deepen(store *odb.Store, walker *revwalk.Walker, minGeneration
 // indexCommit adds a commit to h.keys and its parents to h.frontier.
 func (h *History) indexCommit(store *odb.Store, walker *revwalk.Walker, id object.ID) error {
 	if h.commitCount >= MaxCommitsBehind {
-		return newRefusal("limit exceeded: the commits are more than %d commits behind the branch; pull first", MaxCommitsBehind)
+		return errTooFarBehind
 	}
 	commit, err := store.Locate(id)
 	if err != nil {

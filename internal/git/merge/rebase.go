@@ -57,7 +57,11 @@ func (w *Workspace) listUnlandedCommits(history *History, tip, source odb.Locati
 		commit := next[0]
 		commits = append(commits, commit)
 		generation := w.store.GetCommit(commit).Generation
-		history.recordSearch(int(w.store.GetCommit(tip).Generation) - int(generation))
+		depth := int(w.store.GetCommit(tip).Generation) - int(generation)
+		if depth >= MaxCommitsBehind {
+			return nil, parent, errTooFarBehind
+		}
+		history.recordSearch(depth)
 		if err := history.deepen(w.store, walker, generation); err != nil {
 			return nil, parent, err
 		}

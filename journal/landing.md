@@ -1,0 +1,59 @@
+# Landing without retries
+
+## Problem
+
+Twenty agents that edited disjoint files with `pull --rebase` needed 9.8 attempts for a commit, and a branch took about 180 commits a second,
+because each winner must first fetch.
+
+## Where the rebase runs
+
+In a content request, a rebase would still race with other writers. It therefore runs inside `Prepare`, where the tip cannot move. A landing
+is rewritten into an ordinary update of its branch, and its new objects pass the same validation as a pushed pack. Merges and landing REST commits are the same
+mutation with options, so there is one write path.
+
+The pushed commits are not stored if the result fits in 64 KiB: its pack copies the entries that it needs. Keeping both packs would double
+the pack count and store an unpulled chain again with each landing. A larger pushed pack is kept, and garbage collection removes the replaced commits.
+
+## Never landing twice
+
+| Option | Why not |
+|---|---|
+| Rely on the merge becoming empty | The change lands again after a revert, and conflicts after a later edit |
+| Patch ids, as `git rebase` | A tree diff for every commit since the base, and the id changes with the context lines |
+| A table of landed ids | New stored state, which forks and mirrors would lack |
+| **A header `landed-from` in the replayed commit** | Chosen. It follows the history through forks, and disappears with a forced push |
+
+Finding the header means reading every commit since the base, which is 120,000 after a minute at the target rate. The actor keeps an index of
+hashed ids for each branch. It advances only to committed tips, keeps its progress when a call is refused, and is dropped when it is four times
+deeper than any search needed. One case remains: a commit that was dropped as empty leaves no header, so it is merged again by the next landing.
+
+## Small uploads
+
+Git omits only what is behind an advertised id that it has, and a depth-1 clone has one. Advertising the last 1,000 commits would add 51 KB to
+every push and still cover only half a second of a busy branch. `push.negotiate` is off by default. The owner instead remembers the commits at which
+a repository was cloned. This is memory only, because a durable record would make every clone a write. A depth-1 clone of libgit2 that was
+300 first-parent commits behind uploaded 376 bytes.
+
+The report does not use `option refname`, because git would move its tracking ref to a commit that it lacks.
+
+## Speed
+
+`bench landing --server-cpus 0-11 --warmup 2s --duration 25s` on an idle 32-core machine, three runs each, alternately:
+
+| Version | Commits a second | p99, ms |
+|---|---|---|
+| First | 1,657, 1,734, 1,846 | 63 to 65 |
+| With the changes below | 2,130, 2,259, 2,423 | 48 to 51 |
+
+The worker's one thread is the limit, and its profile was flat. The changes were timed only together; these are their shares of the worker's
+samples before and after, on a busy machine:
+
+| Change | Before | After |
+|---|---|---|
+| Entries below 400 bytes are not compressed | 6.0% | below 2.4% |
+| No check whether a pack can be sent verbatim | 5.9% | 0 |
+| Lookups are cached within a batch | 13.0% | 9.1% |
+| Blobs and the replaced pack stay out of the object cache (garbage collector) | 6.0% | 3.8% |
+
+The last one was also expected to shrink `MoveObjects` after a compaction, which stayed at 6%. Not tried: one pack for a whole batch, which would save
+most of the second indexing and of the compactions, and preparing a batch while the previous one replicates.
