@@ -57,3 +57,6 @@ samples before and after, on a busy machine:
 
 The last one was also expected to shrink `MoveObjects` after a compaction, which stayed at 6%. Not tried: one pack for a whole batch, which would save
 most of the second indexing and of the compactions, and preparing a batch while the previous one replicates.
+
+With all files in one directory, parsing its three versions took half of the time. Skipping the entries that the commit left alone raised the average
+of a 15 s run from 367 to 447 a second, in one run each on a busy machine. Packing and validation still parse the directory once more each.

@@ -29,7 +29,7 @@ The first version refused every rename whose source the other side had changed. 
 |---|---|---|
 | 100,000 random histories | 7.5% | 2.2% |
 | libgit2, 6,246 merges | 8 | 7 |
-| git, 21,985 merges | 492 | GITWITH |
+| git, 21,985 merges | 492 | 273 |
 
 Half of the first figure for git's own history had several merge bases that conflict, or more than two. Those are not supported: git merges
 conflict markers into the base, in an order that depends on dates.

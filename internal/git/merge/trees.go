@@ -84,37 +84,34 @@ type treeCursor struct {
 
 func (c *treeCursor) advance() { c.isDone = !c.Next() }
 
-// popFirstEntry advances cursors past the first name. It returns one of its entries, whose Raw is nil
-// at the end, and its nodes, unless the three trees have the same entry.
-func popFirstEntry(cursors *[3]treeCursor, nodes *[3]diff.Node) (first object.TreeEntry, isUnchanged bool) {
-	isUnchanged = true
+func (c *treeCursor) precedes(other *treeCursor) bool {
+	return !c.isDone && (other.isDone || c.Entry.Compare(&other.Entry) < 0)
+}
+
+// keepsOurEntry reports whether the next entry is one of ours that theirs has left as it is in the base.
+func keepsOurEntry(cursors *[3]treeCursor) bool {
+	for !cursors[base].isDone && !cursors[theirs].isDone && bytes.Equal(cursors[base].Entry.Raw, cursors[theirs].Entry.Raw) {
+		cursors[base].advance()
+		cursors[theirs].advance()
+	}
+	return cursors[ours].precedes(&cursors[base]) && cursors[ours].precedes(&cursors[theirs])
+}
+
+// popFirstEntry advances cursors past the first name and sets its nodes. It returns one of its entries, whose Raw is nil at the end.
+func popFirstEntry(cursors *[3]treeCursor, nodes *[3]diff.Node) (first object.TreeEntry) {
 	for version := range cursors {
-		cursor := &cursors[version]
-		switch {
-		case cursor.isDone:
-			isUnchanged = false
-		case first.Raw == nil:
+		if cursor := &cursors[version]; !cursor.isDone && (first.Raw == nil || cursor.Entry.Compare(&first) < 0) {
 			first = cursor.Entry
-		case !bytes.Equal(cursor.Entry.Raw, first.Raw):
-			isUnchanged = false
-			if cursor.Entry.Compare(&first) < 0 {
-				first = cursor.Entry
-			}
 		}
 	}
 	for version := range cursors {
-		cursor := &cursors[version]
-		switch {
-		case isUnchanged:
-			cursor.advance()
-		case !cursor.isDone && cursor.Entry.Compare(&first) == 0:
+		nodes[version] = diff.Node{}
+		if cursor := &cursors[version]; !cursor.isDone && cursor.Entry.Compare(&first) == 0 {
 			nodes[version] = diff.NewNode(&cursor.Entry)
 			cursor.advance()
-		default:
-			nodes[version] = diff.Node{}
 		}
 	}
-	return first, isUnchanged
+	return first
 }
 
 // mergeDirectory merges three trees at directory, which is empty or ends with a slash. The zero id
@@ -151,7 +148,12 @@ func (m *treeMerge) appendMergedEntries(merged []byte, directory string, cursors
 	// fileNames has the merged files whose name is a prefix of the current one. A directory sorts after a file of its name.
 	fileNames := make([][]byte, 0, 8)
 	for {
-		entry, isUnchanged := popFirstEntry(cursors, &nodes)
+		entry, isUnchanged := cursors[ours].Entry, len(m.renames.targets) == 0 && keepsOurEntry(cursors)
+		if isUnchanged {
+			cursors[ours].advance()
+		} else {
+			entry = popFirstEntry(cursors, &nodes)
+		}
 		if entry.Raw == nil {
 			return merged, nil
 		}
