@@ -195,9 +195,9 @@ func (l *Limiter) WaitForCPU(ctx context.Context, key scheduler.Key, cost time.D
 	return l.cpu.waitForTokens(ctx, key, cost, now)
 }
 
-// WaitForDisk precedes a write of byteCount bytes of a large file.
+// WaitForDisk precedes a write of byteCount bytes of a large file. It also charges receiving them.
 func (l *Limiter) WaitForDisk(ctx context.Context, key scheduler.Key, byteCount int64) error {
 	now := l.lock()
 	defer l.mutex.Unlock()
-	return l.disk.waitForTokens(ctx, key, EstimateStreamCost(byteCount), now)
+	return l.disk.waitForTokens(ctx, key, 2*EstimateStreamCost(byteCount), now)
 }

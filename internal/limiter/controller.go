@@ -28,7 +28,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	_, waitingCount := l.Slots.GetUsage()
 	rate := l.computeRate(now, isSaturated && waitingCount > 0)
 	l.cpu.setRate(rate, now)
-	l.disk.setRate(rate+l.getMinRate(), now) // A node may write a pack both as its gateway and as a replica.
+	l.disk.setRate(rate, now)
 	rateGauge.Set(rate)
 
 	l.pushes.endWindow(now, l.getMaxPushes())
