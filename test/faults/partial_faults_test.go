@@ -38,10 +38,8 @@ func (h *harness) requireNoFailures(inject func(), faulty ...*testcluster.Node) 
 		if operation.Start < start || slices.ContainsFunc(faulty, func(node *testcluster.Node) bool { return node.URL == operation.URL }) {
 			continue
 		}
-		losesReportOnPurpose := operation.Kind == history.SwapRegister && !slices.Contains(h.listURLs(), operation.URL)
-		// Two probes can name one commit.
-		lostRaceToSameUpdate := operation.Kind == history.Probe && strings.Contains(operation.Error, "this exact ref update was made recently")
-		if operation.IsTransient() && !losesReportOnPurpose && !lostRaceToSameUpdate && !unrelatedFailurePattern.MatchString(operation.Error) {
+		isUnknownByDesign := operation.Outcome == history.Unknown && operation.IsReportWithheld || operation.IsRepeatedProbe()
+		if operation.IsTransient() && !isUnknownByDesign && !unrelatedFailurePattern.MatchString(operation.Error) {
 			h.t.Errorf("a request through a healthy node failed: %s", operation)
 		}
 		if operation.Kind != history.Feed { // A subscription stays open on purpose.

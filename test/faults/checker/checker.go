@@ -60,7 +60,7 @@ func CheckHistory(operations []*history.Operation) (violations []Violation) {
 			violations = append(violations, checkBranch(cutHistory(operations, operation))...)
 		}
 	}
-	return append(violations, checkBranch(operations)...)
+	return slices.Concat(violations, checkBranch(operations), checkRepeatedProbes(operations))
 }
 
 // checkBranch checks the operations that none of the rollbacks among them has dropped.

@@ -78,6 +78,7 @@ var (
 	tokenDeletion  = operation{Kind: history.Delete, Outcome: history.OK, Name: "base", Repo: "base"}
 	restoration    = operation{Kind: history.Restore, Outcome: history.OK, Name: "base", Repo: "base"}
 	recreation     = operation{Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second", Key: "second", TTL: 5 * time.Second}
+	repeatedProbe  = operation{Kind: history.Probe, Outcome: history.Unknown, Name: "base", Repo: "base", Commit: "a", Error: "this exact ref update was made recently"}
 	failedLookup   = operation{Kind: history.Lookup, Outcome: history.NotFound, Name: "base"}
 	revocation     = operation{Kind: history.Revoke, Outcome: history.OK, TokenID: "token"}
 	rollback       = operation{Kind: history.Rollback, Outcome: history.OK, Names: []string{"base"}}
@@ -94,6 +95,7 @@ func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 		"unanswered fork is applied early": {unansweredFork, pushB, forkOfShared, newSnapshot("a")},
 		"unanswered fork is applied late":  {unansweredFork, pushB, forkOfShared, newSnapshot("b"), newProbe("fork", "a")},
 		"repository is restored":           {pushB, tokenDeletion, failedLookup, restoration, newRead("base", "b")},
+		"probe is repeated":                {newProbe("base", "a"), repeatedProbe},
 		"repository expires":               {deletion, recreation, deletion, deletion, failedLookup},
 		"complete feed":                    {pushB, newFeed(history.Update{New: "a"}, history.Update{Old: "a", New: "b"})},
 		"recovery drops a push":            {pushB, newRead("base", "b"), rollback, newRead("base", "a"), newPush("base", history.OK, "a", "c")},
@@ -141,6 +143,7 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"restored repository is absent", Linearizability, []operation{tokenDeletion, restoration, failedLookup}},
 		{"early expiry", Linearizability, []operation{deletion, recreation, failedLookup}},
 		{"replay takes effect", Linearizability, []operation{deletion, {Kind: history.Create, Outcome: history.OK, Name: "base", Repo: "second"}, deletion, failedLookup}},
+		{"first probe is taken for a copy", AtMostOnce, []operation{repeatedProbe}},
 		{"two winners", SingleWinner, []operation{pushB, newPush("base", history.OK, "a", "c")}},
 		{"refused push is applied", NeverApplied, []operation{newPush("base", history.Failed, "a", "b"), newRead("base", "b")}},
 		{"rejected push leaves objects", NeverApplied, []operation{pushB, newPush("base", history.Stale, "a", "c"), newProbe("base", "c")}},

@@ -50,3 +50,18 @@ func accessRegister(operation *history.Operation) transition {
 		return s, value == access.Old || value == access.New
 	}
 }
+
+// checkRepeatedProbes requires another probe of the same commit for each that the owner took for a resent push.
+// It needs the whole history, because that probe may end later.
+func checkRepeatedProbes(operations []*history.Operation) []Violation {
+	var c checker
+	for _, probe := range operations {
+		mayBeOriginal := func(other *history.Operation) bool {
+			return other.Kind == history.Probe && other.Repo == probe.Repo && other.Commit == probe.Commit && other.Start < probe.End && !other.IsRepeatedProbe()
+		}
+		if probe.IsRepeatedProbe() && !slices.ContainsFunc(operations, mayBeOriginal) {
+			c.reportf(AtMostOnce, "the first push of a commit was taken for a copy: %s", probe)
+		}
+	}
+	return c.violations
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -126,6 +127,8 @@ type Operation struct {
 	Messages []string       `json:",omitempty"`
 	TokenID  string         `json:",omitempty"`
 	Error    string         `json:",omitempty"`
+	// IsReportWithheld is set if the workload dropped the response of the node at URL on purpose.
+	IsReportWithheld bool `json:",omitempty"`
 	// Defect describes a response that is wrong in any state, such as an incomplete pack.
 	Defect string `json:",omitempty"`
 }
@@ -136,6 +139,11 @@ func (o *Operation) MayBeApplied() bool { return o.Outcome == OK || o.Outcome ==
 // IsWrite reports whether the request changes the state that the history describes.
 func (o *Operation) IsWrite() bool {
 	return slices.Contains([]Kind{Create, Fork, Delete, Restore, Push, Revoke, SwapRegister}, o.Kind)
+}
+
+// IsRepeatedProbe reports whether the owner took a Probe for a resent push. The checker requires a cause for that.
+func (o *Operation) IsRepeatedProbe() bool {
+	return o.Kind == Probe && strings.Contains(o.Error, "this exact ref update was made recently")
 }
 
 // IsTransient reports whether the response says nothing about the state of the cluster.

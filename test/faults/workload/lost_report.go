@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"gitfleet/test/faults/history"
 	"gitfleet/test/lossyproxy"
@@ -23,7 +24,8 @@ type register struct {
 // loseReport has git update, create or delete a new ref, and closes its connection instead of
 // delivering the report. Before that, another client reads the ref and usually restores its old value.
 func (s *session) loseReport(local gitRepository) error {
-	target, err := url.Parse(s.pickEndpoint().URL)
+	nodeURL := s.pickEndpoint().URL
+	target, err := url.Parse(nodeURL)
 	if err != nil || target.Scheme != "http" {
 		return err
 	}
@@ -51,12 +53,17 @@ func (s *session) loseReport(local gitRepository) error {
 		return err
 	}
 	otherURL := s.pickEndpoint().URL
+	var isWithheld atomic.Bool
 	lossy.LoseNextReport(func() {
+		isWithheld.Store(true)
 		if value, isKnown := r.readValue(otherURL); isKnown && value == newID && restoresValue {
 			r.swapValue(otherURL, newID, oldID)
 		}
 	})
-	r.swapValue("http://"+lossy.Address, oldID, newID)
+	swap := r.beginOperation(history.SwapRegister, nodeURL, oldID, newID)
+	swap.Outcome, err = local.pushRef(s.registers.getGitURL("http://"+lossy.Address), r.name, oldID, newID)
+	swap.IsReportWithheld = isWithheld.Load()
+	s.recordOperation(swap, err)
 	lossy.Close()
 	// The deletion keeps the advertisement short.
 	if value, _ := r.readValue(s.pickEndpoint().URL); value != "" {
