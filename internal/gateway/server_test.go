@@ -56,8 +56,25 @@ func sendAsAdmin(server *Server, method, path, body string) *httptest.ResponseRe
 	return response
 }
 
+var deletionBody = string(pktline.AppendFlush(pktline.AppendLine(nil, fmt.Sprintf("%040d %040d refs/heads/a\x00report-status", 1, 0))))
+
+// Git resends a push through a proxy, so the original of a refused request may have been applied.
+func TestServer_neverRefusesAPushThatCameThroughAProxy(t *testing.T) {
+	for _, refusal := range []error{status.Errorf(status.Unavailable, "reason"), status.Errorf(status.Overloaded, "reason"), limiter.ErrOverloaded} {
+		server := newTestServer(t, failingBackend{err: refusal})
+		for name, value := range map[string]string{"Forwarded": "for=192.0.2.1", "X-Forwarded-For": "192.0.2.1"} {
+			request := httptest.NewRequest("POST", "/a/b.git/git-receive-pack", strings.NewReader(deletionBody))
+			request.Header.Set("Authorization", "Bearer "+adminToken)
+			request.Header.Set(name, value)
+			response := httptest.NewRecorder()
+			server.ServeHTTP(response, request)
+			require.Equal(t, http.StatusGatewayTimeout, response.Code, "%s, %v", name, refusal)
+			require.Empty(t, response.Header().Get("Retry-After"))
+		}
+	}
+}
+
 func TestServer_distinguishesRefusalFromUnknownOutcome(t *testing.T) {
-	deletion := pktline.AppendFlush(pktline.AppendLine(nil, fmt.Sprintf("%040d %040d refs/heads/a\x00report-status", 1, 0)))
 	for code, expectedStatus := range map[status.Code]int{
 		status.Overloaded:     http.StatusTooManyRequests,
 		status.Unavailable:    http.StatusServiceUnavailable,
@@ -68,7 +85,7 @@ func TestServer_distinguishesRefusalFromUnknownOutcome(t *testing.T) {
 		isRefusal := code == status.Overloaded || code == status.Unavailable
 		create := sendAsAdmin(server, "POST", "/v1/repos", `{"name": "a/b"}`)
 		require.Contains(t, create.Body.String(), fmt.Sprintf(`"retryable":%t`, isRefusal))
-		push := sendAsAdmin(server, "POST", "/a/b.git/git-receive-pack", string(deletion))
+		push := sendAsAdmin(server, "POST", "/a/b.git/git-receive-pack", deletionBody)
 		require.Contains(t, push.Header().Get("Content-Type"), "text/plain")
 		for _, response := range []*httptest.ResponseRecorder{create, push} {
 			require.Equal(t, expectedStatus, response.Code)

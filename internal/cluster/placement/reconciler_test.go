@@ -106,3 +106,62 @@ const testDiskBytes = 10 << 30
 func (*noDataShards) ListStoredShards() []model.ShardID { return nil }
 
 func (s *noDataShards) GetFreeBytes() int64 { return testDiskBytes - s.usedBytes.Load() }
+
+// A leader that was cut off does not know that its successor has made the caller a voter.
+func TestService_ConfirmRemoval_needsAQuorum(t *testing.T) {
+	services := startSystemShard(t)
+	request := &replicaRequest{Shard: model.SystemShard, Caller: model.NewNodeID("former")}
+	var leader *Service
+	require.Eventually(t, func() bool {
+		for _, leader = range services {
+			if _, err := leader.handleConfirmRemoval(t.Context(), request); err == nil {
+				return true
+			}
+		}
+		return false
+	}, time.Minute, time.Millisecond)
+	leader.Network.Close()
+	_, err := leader.handleConfirmRemoval(t.Context(), request)
+	require.Error(t, err)
+}
+
+// The lock is held from the confirmation of a removal until the destruction, and a promotion needs this answer.
+func TestService_PrepareReplica_failsWhileTheReplicaMayBeDestroyed(t *testing.T) {
+	s := startSystemShard(t)[0]
+	prepareReplica := func(shard model.ShardID) error {
+		_, err := s.handlePrepareReplica(t.Context(), &replicaRequest{Shard: shard})
+		return err
+	}
+	var unlock func()
+	require.Eventually(t, func() bool {
+		unlock, _ = s.lockShard(model.SystemShard)
+		return unlock != nil
+	}, time.Minute, time.Millisecond)
+	require.Error(t, prepareReplica(model.SystemShard))
+	unlock()
+	require.Eventually(t, func() bool { return prepareReplica(model.SystemShard) == nil }, time.Minute, time.Millisecond)
+	require.Equal(t, status.Conflict, status.GetCode(prepareReplica(1)), "the map does not assign shard 1 to the node")
+}
+
+func TestExemptRemovedVoters_exemptsOnlyHoldersThatTheOperatorHasRemoved(t *testing.T) {
+	view := &mapView{Map: &plan.Map{Nodes: []plan.Node{
+		{ID: 1, Draining: true}, {ID: 2, Liveness: plan.Down}, {ID: 3, Liveness: plan.Dead}, {ID: 4, Removed: true}, {ID: 5, Removed: true},
+	}}}
+	var exempted []model.NodeID
+	shard := &plan.Shard{Replicas: []model.NodeID{1, 2, 3}, Leaving: []model.NodeID{4}}
+	exemptRemovedVoters(view, shard, func(node model.NodeID) { exempted = append(exempted, node) })
+	require.Equal(t, []model.NodeID{4}, exempted)
+}
+
+func TestService_RecreateShard_refusesIfAnyHolderHasData(t *testing.T) {
+	running := startSystemShard(t)[0]
+	require.Eventually(t, func() bool { return running.Host.GetGroup(model.SystemShard).GetStatus().Applied > 0 }, time.Minute, time.Millisecond)
+	holders := []model.NodeID{running.self}
+	for _, shard := range []plan.Shard{{Replicas: holders}, {Leaving: holders}} {
+		changed := *running.getMap().Map
+		changed.Shards = []plan.Shard{shard}
+		s := &Service{Config: Config{Network: running.Network, Directory: openTestDirectory(t, t.TempDir(), running.self)}}
+		s.Directory.view.Store(&mapView{Map: &changed})
+		require.ErrorContains(t, s.RecreateShard(t.Context(), model.SystemShard), "has data of shard")
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
@@ -66,10 +65,10 @@ func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*
 // from the placement leader in this round: an old disk has an old map, and a removed node may have
 // joined again. A node that has left the shard is not exempted, because only its tombstone tells a
 // rolled-back replica that its membership is outdated.
-func exemptRemovedVoters(view *mapView, shard *plan.Shard, group *multiraft.Group) {
+func exemptRemovedVoters(view *mapView, shard *plan.Shard, exemptVoter func(model.NodeID)) {
 	for _, holder := range shard.ListHolders() {
 		if view.GetNode(holder).Removed {
-			group.ExemptVoter(holder)
+			exemptVoter(holder)
 		}
 	}
 }

@@ -67,3 +67,25 @@ func TestList_omitsUnavailableShardOnlyOnRequest(t *testing.T) {
 		require.Len(t, page.Repositories, router.directory.GetShardCount()-1)
 	})
 }
+
+func TestList_reportsAShardThatFailedInAnEarlierRound(t *testing.T) {
+	router, mux := startRouter(t)
+	router.directory = shardedDirectory{router.directory}
+	const fullShard, lostShard, limit = 1, 3, 100
+	shardapi.List.Handle(mux, func(_ context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
+		if slices.Contains(call.Shards, lostShard) {
+			return nil, status.Errorf(status.NotLeader, "no leader")
+		}
+		var part shardapi.Repositories
+		for slices.Contains(call.Shards, fullShard) && len(part) < call.Limit {
+			part = append(part, &model.Repository{Name: fmt.Sprintf("a/%03d", len(part)), State: model.RepoState{ID: model.NewRepoID(fullShard)}})
+		}
+		return &part, nil
+	})
+	synctest.Test(t, func(t *testing.T) {
+		page, err := router.List(t.Context(), shardapi.ListRequest{Limit: limit, AllowsIncomplete: true})
+		require.NoError(t, err)
+		require.Len(t, page.Repositories, limit)
+		require.Equal(t, []model.ShardID{lostShard}, page.UnavailableShards)
+	})
+}

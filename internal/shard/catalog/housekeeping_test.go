@@ -51,6 +51,7 @@ func TestFrozenLineage_onlyLosesLayers(t *testing.T) {
 	applyNext(t, c, Command{Version: model.ClusterVersion3, FreezeLineage: &id})
 	require.NoError(t, setAncestors(first))
 	require.ErrorIs(t, setAncestors(first, second), ErrStale)
+	require.ErrorIs(t, setAncestors(model.Snapshot{Repo: first.Repo, Seq: 2}), ErrStale, "a later version of a kept ancestor")
 
 	task := c.ListHousekeepingTasks(HousekeepingTask{}, 0, 10)[0]
 	applyNext(t, c, Command{Version: model.ClusterVersion3, ReviewLineage: &id})

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"errors"
 	"math"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -64,4 +66,27 @@ func TestAcceptExtentLoss_marksOnlyExtentsThatNoReplicaHas(t *testing.T) {
 	}
 	require.Zero(t, countLostExtents(owner))
 	waitUntil(t, func() bool { return countLostExtents(follower, owner) == 1 }) // A repair may still be running.
+}
+
+func TestCheckRedundant_keepsAFormerReplicaUntilEveryVoterHasItsLostExtents(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1, 2})
+	owner, follower, former := c.startNode(1), c.startNode(2), c.startNode(3)
+	l := owner.takeLeadership(follower)
+	requireCall(owner, shardapi.Push, owner.uploadPack(owner.createTarget("a/b")))
+	published := queryCatalog(t, l, func(c *catalog.Catalog) []catalog.PublishedExtent { return c.ListExtents(catalog.ExtentKey{}, 2) })
+	require.Len(t, published, 1)
+	extent := published[0].Extent
+	require.NoError(t, former.extents.Pull(t.Context(), extent.ID, extent))
+	waitUntil(t, func() bool { // A repair may still be running.
+		assert.NoError(t, errors.Join(follower.extents.RemoveShard(1), owner.extents.RemoveShard(1)))
+		lostCount, err := owner.AcceptExtentLoss(t.Context(), 1)
+		return err == nil && lostCount == 1
+	})
+	waitUntil(t, func() bool { return l.checkCopies(t.Context(), c.voters[0]) == nil })
+
+	require.Error(t, owner.CheckRedundant(t.Context(), 1, 3), "only the owner has the restored extent")
+	waitUntil(t, func() bool { return owner.CheckRedundant(t.Context(), 1, 3) == nil })
+	require.True(t, owner.extents.Has(extent.ID))
+	require.True(t, follower.extents.Has(extent.ID))
 }

@@ -160,3 +160,19 @@ func TestReplica_servesNoDataOfAnotherEffectWithTheSameSeq(t *testing.T) {
 		require.NoError(t, n.runCheckpoint(n))
 	}
 }
+
+func TestCheckpoint_storesEveryBatchOfEffects(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	target := n.createTarget("a/b")
+	var tip object.ID
+	for packBytes := 0; packBytes <= 4<<20; { // With their indexes, these packs fill several batches.
+		push := newPushCall(target, tip, 1000)
+		require.LessOrEqual(t, len(push.Request.Pack), model.MaxInlinePackBytes)
+		require.Empty(t, requireCall(n, shardapi.Push, push).Result)
+		tip, packBytes = push.Request.Updates[0].New, packBytes+len(push.Request.Pack)
+	}
+	version := n.getState(target).GetSnapshot()
+	require.NoError(t, n.runCheckpoint(n))
+	require.NoError(t, repodb.Verify(n.directory, version))
+}

@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func TestPush_copyIsNeitherAppliedAgainNorReportedAsRejected(t *testing.T) {
@@ -33,4 +34,37 @@ func TestPush_copyIsNeitherAppliedAgainNorReportedAsRejected(t *testing.T) {
 		require.Contains(t, sendPush(request), protocol.PossibleCopyReason)
 		require.Equal(t, base, n.readTip(target))
 	}
+}
+
+// Each batch has a push, its reversal by another client, and a copy of the push.
+func TestPush_copyInTheBatchOfItsOriginalIsNotApplied(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	for name, idempotency := range map[string]*model.Idempotency{"a/git": nil, "a/rest": {Key: [16]byte{1}}} {
+		target := n.createTarget(name)
+		base := n.pushCommit(target, object.ID{})
+		original := newPushCall(target, base, 0).Request
+		original.FollowsAdvertisement, original.Idempotency = idempotency == nil, idempotency
+		update := original.Updates[0]
+		reversal := shardapi.PushRequest{Target: target, Updates: []model.RefUpdate{{Name: update.Name, Old: update.New, New: base}}}
+		var batch []*queuedWrite
+		for _, request := range []shardapi.PushRequest{original, reversal, original} {
+			call := &shardapi.PushCall{Attempt: newAttempt(), Request: request}
+			batch = append(batch, &queuedWrite{call: call, mutation: actorapi.Mutation{Updates: request.Updates, Pack: request.Pack}})
+		}
+		require.NoError(t, n.waitForLeader(1).commitBatch(target.ID, batch))
+		require.Empty(t, batch[0].response.Result)
+		require.Empty(t, batch[1].response.Result)
+		require.Contains(t, string(batch[2].response.Result), protocol.PossibleCopyReason)
+		require.Equal(t, base, n.readTip(target))
+	}
+}
+
+func TestPush_isNotAppliedIfTheSearchForItsOriginalFails(t *testing.T) {
+	t.Parallel()
+	write := &queuedWrite{call: newPushCall(shardapi.Target{}, object.ID{}, 0)}
+	write.call.Request.FollowsAdvertisement = true
+	withoutEvents := &model.RepoState{ID: model.NewRepoID(1), Seq: 2}
+	require.Empty(t, startSingleOwner(t).waitForLeader(1).dropCopies(withoutEvents, []*queuedWrite{write}))
+	require.Error(t, write.err)
 }

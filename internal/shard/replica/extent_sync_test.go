@@ -134,3 +134,30 @@ func TestScanExtents_findsMissingExtentsAndGarbageOnEveryPage(t *testing.T) {
 	f.applyCommand(catalog.Command{MarkLost: []catalog.ExtentKey{{Extent: missing}}})
 	require.True(t, f.store.IsComplete(f.id))
 }
+
+func TestSyncExtents_keepsAMissingExtentPendingAfterAnyNumberOfFailures(t *testing.T) {
+	f := newExtentFixture(t)
+	stage := f.openStage()
+	f.commitChange(model.Change{AddedExtents: []model.Extent{{ID: stage.NewExtentID(0)}}}, stage.Index)
+	for failureCount := 1; failureCount <= stalledCopyCount+2; failureCount++ {
+		require.Error(t, f.syncExtents(), "no other replica has the extent")
+		report, err := f.store.getReplicaStatus(t.Context(), &f.id)
+		require.NoError(t, err)
+		require.False(t, report.Complete, "after %d failures", failureCount)
+		require.Equal(t, failureCount >= stalledCopyCount, report.IsStalled)
+		unavailable, err := f.ListUnavailableExtents()
+		require.NoError(t, err)
+		require.Equal(t, report.IsStalled, len(unavailable) == 1)
+	}
+	f.writeFile(stage.NewExtentID(0))
+	require.NoError(t, f.syncExtents())
+	require.True(t, f.store.IsComplete(f.id))
+}
+
+func TestSyncExtents_keepsAnExtentPendingThatExceedsTheFreeSpace(t *testing.T) {
+	f := newExtentFixture(t)
+	stage := f.openStage()
+	f.commitChange(model.Change{AddedExtents: []model.Extent{{ID: stage.NewExtentID(0), Size: 1 << 60}}}, stage.Index)
+	require.ErrorContains(t, f.syncExtents(), "nearly full")
+	require.False(t, f.store.IsComplete(f.id))
+}

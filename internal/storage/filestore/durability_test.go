@@ -54,3 +54,21 @@ func TestOpen_syncsTheDirectoriesOfStoredExtents(t *testing.T) {
 		}
 	})
 }
+
+func TestPull_doesNotCountTheFileThatAFailedPullLeft(t *testing.T) {
+	cluster := new(transporttest.Cluster)
+	store, err := Open(t.TempDir(), cluster.StartNetwork(t, 1), cluster)
+	require.NoError(t, err)
+	defer store.Close()
+	spool := createSpool(t, store, []byte("content"))
+	spool.Finish(nil)
+	require.NoError(t, store.createShardDirectory(1))
+	restoreSyncs := durabletest.FailSyncs(t, store.getShardDirectory(1))
+	for range 2 {
+		require.Error(t, store.Pull(t.Context(), testID, spool.Extent()))
+		require.FileExists(t, store.getPath(testID))
+	}
+	restoreSyncs()
+	require.NoError(t, store.Pull(t.Context(), testID, spool.Extent()))
+	require.True(t, store.Has(testID))
+}

@@ -183,3 +183,14 @@ func TestCheckpoint_erasesCollectedObjectsOnceUnpinned(t *testing.T) {
 		require.NoError(t, h.verify(collectionSeq))
 	}
 }
+
+func TestCheckpoint_failureLeavesEveryStoredByte(t *testing.T) {
+	h := newHistory(t, 1, 60, 100_000, 1000)
+	for _, seq := range []uint64{40, 50} { // The second time, the database has a map.
+		require.NoError(t, h.checkpoint(1, seq))
+		before := h.readFile()
+		failRead := func(model.Extent) ([]byte, error) { return nil, status.Errorf(status.Unavailable, "the log is unreadable") }
+		require.ErrorContains(t, Checkpoint(h.directory, h.newRequest(seq+1, seq+10), failRead), "the log is unreadable")
+		require.True(t, bytes.Equal(before, h.readFile()), "the file at seq %d has changed", seq)
+	}
+}

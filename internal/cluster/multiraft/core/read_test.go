@@ -140,3 +140,24 @@ func TestTermReport_changesBeforeAVoteAndIsZeroOutsideRaft(t *testing.T) {
 	second.node.StopReplica(second.Replica)
 	require.Zero(t, second.GetTermReport().Term, "the replica is stopped")
 }
+
+func TestRead_isNotReleasedByTheApplicationOfAnEarlierEntry(t *testing.T) {
+	g, leader, second, _ := startThreeVoters(t)
+	leader.isApplyPaused = true
+	leader.proposeValue("a")
+	leader.proposeValue("b")
+	earlierRead := leader.startRead(noTermReport)
+	applyFirstEntry := leader.tasks[0]
+	leader.tasks = leader.tasks[1:]
+	applyFirstEntry()
+	require.Equal(t, []string{"a"}, leader.values)
+	reads := []*testOutcome{earlierRead, leader.startRead(noTermReport), leader.startRead(second.GetTermReport())}
+	for _, read := range reads {
+		read.requirePending("the second committed entry is not applied")
+	}
+	leader.isApplyPaused = false
+	g.runUntilIdle()
+	for _, read := range reads {
+		read.requireSuccess()
+	}
+}

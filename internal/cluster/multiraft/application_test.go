@@ -1,0 +1,45 @@
+package multiraft
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"gitfleet/internal/cluster/wal"
+)
+
+// slowSavingMachine finishes a checkpoint after an hour, even if that is canceled.
+type slowSavingMachine struct {
+	StateMachine
+	isSaving atomic.Bool
+}
+
+func (m *slowSavingMachine) BeginCheckpoint(Position) func(context.Context) error {
+	m.isSaving.Store(true)
+	return func(context.Context) error {
+		time.Sleep(time.Hour)
+		m.isSaving.Store(false)
+		return nil
+	}
+}
+
+func TestApplication_StartInstall_waitsForTheCheckpointOfTheReplacedState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host, machine := &Host{ctx: t.Context(), log: new(wal.Log)}, new(slowSavingMachine)
+		host.executor.isRunning = true // The reports stay queued, because there is no replica.
+		a := newApplication(host, machine, 0)
+		a.install = func() error {
+			assert.False(t, machine.isSaving.Load(), "the checkpoint could overwrite the snapshot")
+			return nil
+		}
+		a.goroutines.Go(a.runTasks)
+		a.StartCheckpoint(Position{})
+		a.StartInstall()
+		a.stop()
+		assert.Nil(t, a.install, "the snapshot was not installed")
+	})
+}

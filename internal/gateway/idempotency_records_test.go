@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"context"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
+)
+
+// recordBackend answers each read of an idempotency record with record and err.
+type recordBackend struct {
+	shardapi.Backend
+	record []byte
+	err    error
+}
+
+func (*recordBackend) Get(context.Context, shardapi.Target) (*model.Repository, error) {
+	return new(model.Repository), nil
+}
+
+func (b *recordBackend) GetIdempotencyRecord(context.Context, string, model.Idempotency) ([]byte, error) {
+	return b.record, b.err
+}
+
+func TestPushOnce_refusesOnlyIfNoRequestWithItsKeyWasApplied(t *testing.T) {
+	record, err := encodeIdempotencyRecord("first")
+	require.NoError(t, err)
+	rejection, unavailable := status.Errorf(status.Conflict, "the ref has moved"), status.Errorf(status.Unavailable, "no leader")
+	for _, test := range []struct {
+		pushErr        error
+		afterPush      recordBackend
+		expectedCode   status.Code
+		expectedResult string
+	}{
+		{nil, recordBackend{err: unavailable}, status.OutcomeUnknown, ""},
+		{rejection, recordBackend{err: unavailable}, status.OutcomeUnknown, ""},
+		{rejection, recordBackend{record: record}, "", "first"},
+		{rejection, recordBackend{}, status.Conflict, ""},
+	} {
+		backend, c := new(recordBackend), &call{ctx: t.Context(), request: httptest.NewRequest("PUT", "/v1/repos/a/b/refs/heads/main", nil)}
+		c.request.Header.Set(api.IdempotencyKeyHeader, "key")
+		result, err := pushOnce(newTestServer(t, backend), c, decodeIdempotencyRecord[string], func(*model.Repository) (string, error) {
+			*backend = test.afterPush
+			return "", test.pushErr
+		})
+		require.Equal(t, test.expectedCode, status.GetCode(err))
+		require.Equal(t, test.expectedResult, result)
+	}
+}

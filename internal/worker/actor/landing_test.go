@@ -1,0 +1,116 @@
+package actor
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+)
+
+var strategies = []model.Strategy{model.StrategyRebase, model.StrategyFastForward, model.StrategyMerge, model.StrategySquash}
+
+// newLanding returns a landing of source on mainBranch.
+func newLanding(strategy model.Strategy, source object.ID, data []byte) actorapi.Mutation {
+	mutation := newMutation(data, model.RefUpdate{Name: protocol.LandingPrefix + "main", New: source})
+	mutation.Landing = &model.LandingOptions{Strategy: strategy, Signature: "A <a@example.com> 1 +0000", Message: "Merge\n", RequiresBranch: true}
+	return mutation
+}
+
+func TestHost_Prepare_landsOnlyOnTheExpectedTip(t *testing.T) {
+	node := newTestNode(t)
+	for _, strategy := range strategies {
+		r := node.createRepository()
+		formerTip, tip := r.pushCommit(mainBranch), r.pushCommit(mainBranch)
+		source, data := node.newCommit(tip)
+		landing := newLanding(strategy, source, data)
+		landing.Landing.ExpectedTip = formerTip
+		require.Equal(t, []string{reasonStale}, r.push(landing).Results[0].Rejections)
+		landing.Landing.ExpectedTip = tip
+		results := r.push(landing, landing).Results
+		require.Empty(t, results[0].Rejections)
+		require.Equal(t, []string{reasonStale}, results[1].Rejections)
+		require.Equal(t, results[0].Landings[0].New, collectRefs(r.openView())[mainBranch])
+	}
+}
+
+func TestHost_Prepare_storesNothingOfAConflictingOrHiddenLanding(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	base, tip, hidden := parent.pushCommit(mainBranch), parent.pushCommit(mainBranch), parent.pushCommit(mainBranch)
+	fork := parent.forkAt(mainBranch, tip.String())
+	conflicting, data := parent.node.newCommit(base)
+	for _, strategy := range strategies {
+		for _, landing := range []actorapi.Mutation{newLanding(strategy, conflicting, data), newLanding(strategy, hidden, nil)} {
+			response := fork.push(landing)
+			require.NotEmpty(t, response.Results[0].Rejections)
+			require.Nil(t, response.Effect)
+		}
+		rejections := fork.push(newLanding(strategy, hidden, nil)).Results[0].Rejections
+		require.Equal(t, []string{reasonMissingObject}, rejections, "another reason reveals that the commit is stored")
+	}
+}
+
+func TestHost_Prepare_updateFromTheParentRevealsOnlyItsSourceAndHidesNothing(t *testing.T) {
+	const otherBranch = "refs/heads/other"
+	parent := newTestNode(t).createRepository()
+	base := parent.pushCommit(mainBranch)
+	parent.pushCommit(mainBranch)
+	fork := parent.forkAt(mainBranch, "")
+	source, later, unrelated := parent.pushCommit(mainBranch), parent.pushCommit(mainBranch), parent.pushCommit(otherBranch)
+	updateFork := func(parentRef, branch string, source object.ID) (rejections []string) {
+		landing := newMutation(nil, model.RefUpdate{Name: protocol.LandingPrefix + branch, New: source})
+		landing.Landing = &model.LandingOptions{Strategy: model.StrategyFastForward, ParentRef: parentRef}
+		landing.Parent = &actorapi.ParentVersion{Lineage: parent.fork().state.Lineage}
+		return fork.push(landing).Results[0].Rejections
+	}
+	require.Equal(t, []string{protocol.CannotShareReason}, updateFork(otherBranch, "main", source), "the parent's ref does not reach the source")
+	require.Equal(t, []string{protocol.CannotShareReason}, updateFork(mainBranch, "old", base), "the source does not reach the fork's root")
+	require.Empty(t, updateFork(mainBranch, "main", source))
+	view := fork.openView()
+	for id, expected := range map[object.ID]bool{base: true, source: true, later: false, unrelated: false} {
+		_, isVisible, err := view.Visibility.Find(id)
+		require.NoError(t, err)
+		require.Equal(t, expected, isVisible)
+	}
+}
+
+func TestHost_Prepare_landingsOfOneBatchKeepEachOthersFiles(t *testing.T) {
+	// Each file has its name as its content.
+	addTree := func(builder *gittest.PackBuilder, names ...string) object.ID {
+		var tree []byte
+		for _, name := range names {
+			blob := builder.AddObject(object.TypeBlob, []byte(name))
+			tree = slices.Concat(tree, []byte("100644 "+name+"\x00"), blob.Bytes())
+		}
+		return builder.AddObject(object.TypeTree, tree)
+	}
+	newCommit := func(parent object.ID, names ...string) (object.ID, []byte) {
+		var builder gittest.PackBuilder
+		id := builder.AddCommitOfTree(addTree(&builder, names...), parent)
+		return id, builder.Encode()
+	}
+	node := newTestNode(t)
+	base, baseData := newCommit(object.ID{}, "a")
+	first, firstData := newCommit(base, "a", "b")
+	second, secondData := newCommit(base, "a", "c")
+	for _, strategy := range []model.Strategy{model.StrategyRebase, model.StrategyMerge, model.StrategySquash} {
+		r := node.createRepository()
+		r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: mainBranch, New: base}))
+		r.push(newLanding(strategy, first, firstData), newLanding(strategy, second, secondData))
+		r.checkpoint()
+		node.restartHosts()
+		view := r.openView()
+		_, tip, err := view.Store.ReadObject(collectRefs(view)[mainBranch])
+		require.NoError(t, err)
+		expectedTree := addTree(new(gittest.PackBuilder), "a", "b", "c")
+		require.Contains(t, string(tip), "tree "+expectedTree.String())
+		for _, id := range []object.ID{expectedTree, gittest.ComputeID(object.TypeBlob, []byte("b")), gittest.ComputeID(object.TypeBlob, []byte("c"))} {
+			require.True(t, hasObject(view, id))
+		}
+	}
+}
