@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -43,7 +44,7 @@ func TestPushOnce_refusesOnlyIfNoRequestWithItsKeyWasApplied(t *testing.T) {
 		{rejection, recordBackend{record: record}, "", "first"},
 		{rejection, recordBackend{}, status.Conflict, ""},
 	} {
-		backend, c := new(recordBackend), &call{ctx: t.Context(), request: httptest.NewRequest("PUT", "/v1/repos/a/b/refs/heads/main", nil)}
+		backend, c := new(recordBackend), &call{ctx: t.Context(), request: httptest.NewRequest(http.MethodPut, "/v1/repos/a/b/refs/heads/main", nil)}
 		c.request.Header.Set(api.IdempotencyKeyHeader, "key")
 		result, err := pushOnce(newTestServer(t, backend), c, decodeIdempotencyRecord[string], func(*model.Repository) (string, error) {
 			*backend = test.afterPush

@@ -63,7 +63,7 @@ func TestServer_neverRefusesAPushThatCameThroughAProxy(t *testing.T) {
 	for _, refusal := range []error{status.Errorf(status.Unavailable, "reason"), status.Errorf(status.Overloaded, "reason"), limiter.ErrOverloaded} {
 		server := newTestServer(t, failingBackend{err: refusal})
 		for name, value := range map[string]string{"Forwarded": "for=192.0.2.1", "X-Forwarded-For": "192.0.2.1"} {
-			request := httptest.NewRequest("POST", "/a/b.git/git-receive-pack", strings.NewReader(deletionBody))
+			request := httptest.NewRequest(http.MethodPost, "/a/b.git/git-receive-pack", strings.NewReader(deletionBody))
 			request.Header.Set("Authorization", "Bearer "+adminToken)
 			request.Header.Set(name, value)
 			response := httptest.NewRecorder()

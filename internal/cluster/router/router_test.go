@@ -141,3 +141,15 @@ func TestTryLeader_retriesAfterBoundedNumberOfLongUploads(t *testing.T) {
 		}
 	}
 }
+
+func TestRevokeToken_refusalDoesNotHideAnUnansweredTry(t *testing.T) {
+	router, mux := startRouter(t)
+	codes := []status.Code{status.OutcomeUnknown, status.Overloaded}
+	shardapi.RevokeToken.Handle(mux, func(context.Context, *shardapi.RevokeCall) (*actorapi.Empty, error) {
+		code := codes[0]
+		codes = codes[1:]
+		return nil, status.Errorf(code, "the owner failed")
+	})
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(router.RevokeToken(t.Context(), model.NewTokenID(1), 1)))
+	require.Empty(t, codes)
+}

@@ -214,3 +214,19 @@ func TestDelete_refusesRepositoryTokenOnceProtected(t *testing.T) {
 	require.Equal(t, status.Forbidden, status.GetCode(applyNext(t, c, Command{Delete: &id, ByRepositoryToken: true}).Err))
 	require.NoError(t, applyNext(t, c, Command{Delete: &id}).Err)
 }
+
+func TestResolve_neverReportsAbortedDirectlyAfterTheRecordIsDropped(t *testing.T) {
+	c, id := newCatalogWithRepository(t)
+	var attempts []model.Attempt
+	for seq := range uint64(5) {
+		attempt := model.Attempt{Nonce: seq + 1, BaseIndex: c.GetAppliedIndex()}
+		commit := &Commit{Repo: id, ExpectedSeq: seq, Pushes: []Push{{Result: make([]byte, maxAttemptResultBytes/2)}}}
+		require.NoError(t, applyNext(t, c, Command{Attempts: []model.Attempt{attempt}, Commit: commit}).Err)
+		attempts = append(attempts, attempt)
+		for _, applied := range attempts {
+			require.Error(t, c.CheckAttempt(applied))
+			resolved := applyNext(t, c, Command{Resolve: &applied})
+			require.True(t, resolved.Repeated || resolved.Err != nil, "attempt %d at seq %d", applied.Nonce, seq)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +68,24 @@ func TestPush_isNotAppliedIfTheSearchForItsOriginalFails(t *testing.T) {
 	withoutEvents := &model.RepoState{ID: model.NewRepoID(1), Seq: 2}
 	require.Empty(t, startSingleOwner(t).waitForLeader(1).dropCopies(withoutEvents, []*queuedWrite{write}))
 	require.Error(t, write.err)
+}
+
+func TestPush_copyOfAnyAtomicPushIsRecognizedAfterAFetchByItsToken(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	for _, updateCount := range []int{1, maxHistoryLength + 1} {
+		target := n.createTarget(fmt.Sprint("a/", updateCount))
+		tip := n.pushCommit(target, object.ID{})
+		request := shardapi.PushRequest{Target: target, Atomic: true, FollowsAdvertisement: true}
+		for index := range updateCount {
+			request.Updates = append(request.Updates, model.RefUpdate{Name: fmt.Sprint("refs/tags/", index), New: tip})
+		}
+		sendPush := func(request shardapi.PushRequest) string {
+			return string(requireCall(n, shardapi.Push, &shardapi.PushCall{Attempt: newAttempt(), Request: request}).Result)
+		}
+		require.Empty(t, sendPush(request))
+		require.Empty(t, sendPush(shardapi.PushRequest{Target: target, Updates: []model.RefUpdate{{Name: request.Updates[0].Name, Old: tip}}}))
+		requireCall(n, shardapi.Advertise, &shardapi.AdvertiseCall{Target: target})
+		require.Contains(t, sendPush(request), protocol.PossibleCopyReason)
+	}
 }

@@ -250,3 +250,12 @@ func BenchmarkPull_threeReplicas(b *testing.B) {
 		b.StartTimer()
 	}
 }
+
+func TestRetire_isCancelledByAPullDuringTheSweep(t *testing.T) {
+	store := startStores(t)[0]
+	replicateContent(t, testContent, store)
+	store.Retire(testID) // A sweep lists the extent now.
+	require.NoError(t, store.Pull(t.Context(), testID, testExtent))
+	store.removeIfExpired(testID, time.Now().Add(time.Hour))
+	require.True(t, store.Has(testID))
+}

@@ -189,7 +189,9 @@ func TestCheckpoint_failureLeavesEveryStoredByte(t *testing.T) {
 	for _, seq := range []uint64{40, 50} { // The second time, the database has a map.
 		require.NoError(t, h.checkpoint(1, seq))
 		before := h.readFile()
-		failRead := func(model.Extent) ([]byte, error) { return nil, status.Errorf(status.Unavailable, "the log is unreadable") }
+		failRead := func(model.Extent) ([]byte, error) {
+			return nil, status.Errorf(status.Unavailable, "the log is unreadable")
+		}
 		require.ErrorContains(t, Checkpoint(h.directory, h.newRequest(seq+1, seq+10), failRead), "the log is unreadable")
 		require.True(t, bytes.Equal(before, h.readFile()), "the file at seq %d has changed", seq)
 	}

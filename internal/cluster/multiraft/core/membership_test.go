@@ -72,3 +72,16 @@ func TestChangeMembership_toTwoVotersDoesNotCountADepartingLeader(t *testing.T) 
 	g.runUntil(func() bool { return departing.leadership != nil }, second, departing)
 	require.Len(t, departing.GetStatus().Voters, 3, "the first voter has not stored the change")
 }
+
+func TestChangeMembership_toTwoVotersNeedsTheOneThatIsNotExempted(t *testing.T) {
+	g, leader, exempted, departing := startThreeVoters(t)
+	leader.isSyncPaused, departing.isSyncPaused = true, true
+	change := leader.changeRole(RemoveReplica, departing)
+	leader.leadership.exemptedVoter = exempted.id // It was lost after it had stored the change.
+	departing.isSyncPaused = false
+	g.runUntilIdle()
+	change.requirePending("the only remaining voter has not synced")
+	leader.isSyncPaused = false
+	g.runUntilIdle()
+	change.requireSuccess()
+}

@@ -1,0 +1,103 @@
+# Fifty bugs planted by someone who wrote neither the code nor its tests
+
+## Problem
+
+All 358 changes in `test/rules` were caught, but their author had also written the tests. The target was that an independent
+reader plants ten new safety bugs and CI catches them all. **No round met it: 22 of 50 bugs were caught at the first try.**
+
+## Method
+
+Each round was written down before it ran. Rounds 1 and 2 were chosen together, before any test or rule was read. Nine of those
+twenty repeated a change in `test/rules` and were replaced, and later rounds avoided that list too. The score therefore measures
+what the list omits, and understates the share of all plausible bugs that is caught. Rounds 3 to 5 each followed the new tests of the one before.
+
+A bug was applied with `go test -overlay`. The tests of its package and its nearest users ran first, and then any end-to-end tests
+of its feature. The whole CI did not run for each bug, and one that only a random fault run might catch counts as a survivor.
+
+| Round | Caught by package tests | Caught only end to end | Survived |
+| --- | --- | --- | --- |
+| 1 | 6 | 0 | 4 |
+| 2 | 2 | 2 | 6 |
+| 3 | 4 | 2 | 4 |
+| 4 | 4 | 0 | 6 |
+| 5 | 2 | 0 | 8 |
+
+## The bugs
+
+| Round | Bug | Sequence that breaks a promise | Caught |
+| --- | --- | --- | --- |
+| 1 | Advertisements are not recorded by token | A report is lost, another client rewinds and lists the ref, and the resent push applies again (P2) | Yes |
+| 1 | A snapshot does not send its index with a request for a database | The source loses its disk and reports every repository as released, so a copy has no databases (P8) | **No** |
+| 1 | Ending a restore window ignores the phase | It races with a restore and deletes the live repository (P1) | Yes |
+| 1 | One applied entry marks all dispatched ones as applied | A new leader with a backlog answers a read from old state (P3) | **No** |
+| 1 | A log segment whose first batch failed stays listed | Its release deletes its successor of the same name (P1) | Yes |
+| 1 | A broadcast omits a leader that no peer reaches | A revocation is acknowledged without that shard (P8) | Yes |
+| 1 | A removal is confirmed although no quorum stored it | A cut-off leader lets a new voter destroy its replica (P1) | **No** |
+| 1 | Appended pages overwrite the journal | A crash before the header is written loses the journal (P1) | Yes |
+| 1 | A large pack is not checked against a collection in its batch | The push is acknowledged without its parent commit (P1) | **No** |
+| 1 | The key of a history search omits its root | A fork at an old commit reads the blobs of a later one (P4) | Yes |
+| 2 | Idempotency keys are not compared within a batch | A write, its reversal and its retry share a batch (P2) | **No** |
+| 2 | A frozen lineage accepts a later version of a kept ancestor | A merge adds a layer that the release of pins has not counted (P5) | **No** |
+| 2 | An extent is forgotten after four failed copies | A replica without the pack replaces its last holder (P1) | End to end |
+| 2 | A repeated pull accepts the file of a failed sync | The second copy of a push vanishes in a power loss (P1) | **No** |
+| 2 | A push through a proxy is refused with 429 | Its original was applied (P6) | **No** |
+| 2 | A failed checkpoint truncates the journal | The log no longer has those effects (P1) | **No** |
+| 2 | A landing ignores its expected tip | Two merges on one tip both win (P2) | End to end |
+| 2 | A collection ignores the delta bases of blobs | A concurrent thin push becomes unreadable (P1) | Yes |
+| 2 | A voter that is merely down is exempted | An old disk votes without the only current report (P8) | **No** |
+| 2 | The update history accepts a gap | A resent push is not recognized (P2) | Yes |
+| 3 | A former replica is redundant once the owner has restored its pack | It is destroyed, and one copy remains (P1) | **No** |
+| 3 | Replicas do not learn that a pack is no longer lost | They count as copies without it (P1) | End to end |
+| 3 | A checkpoint stores only the first 4 MiB of effects | The log is truncated (P1) | End to end |
+| 3 | A slow push with an unknown outcome is "not applied" | It commits (P6) | Yes |
+| 3 | A failed read of the idempotency record is a refusal | The write before it was applied (P6) | **No** |
+| 3 | A single effect of a dropped history is kept | It hides the push that has its sequence number (P1) | Yes |
+| 3 | A node agrees to a promotion without the shard's lock | It is promoted while it destroys the replica (P1) | **No** |
+| 3 | A collection does not check the refs again | A ref names removed garbage (P1) | Yes |
+| 3 | A listing forgets the failed shards of its first round | A partial page claims to be complete (P8) | **No** |
+| 3 | A parent inside a pushed pack counts as visible | A push that includes a hidden commit gains its tree (P4) | Yes |
+| 4 | Refs are cached although their proposal failed | An aborted push is advertised (P6) | **No** |
+| 4 | A push is applied if the search for its original fails | A worker dies during a resend (P2) | **No** |
+| 4 | A restore does not check that the name is free | It displaces a live repository (P1) | Yes |
+| 4 | A copy that does not fit on the disk counts as done | The full replica replaces a holder (P1) | **No** |
+| 4 | A snapshot is installed during a checkpoint | The checkpoint overwrites the snapshot's catalog (P8) | **No** |
+| 4 | Verification skips row extents | A damaged database is copied as intact (P1) | Yes |
+| 4 | Concurrent loads of a layer ignore its version | A fork gets a later version of its parent (P4) | Yes |
+| 4 | Any push with a landing skips the check for copies | Its other updates apply twice (P2) | **No** |
+| 4 | Ref runs are exported in the wrong order | A fork advertises inherited values instead of its own (P3) | Yes |
+| 4 | Recreating a shard ignores a leaving replica | The only remaining data is discarded (P1) | **No** |
+| 5 | A fetch counts as the advertisement of a push | The same token fetches between a rewind and a resend (P2) | **No** |
+| 5 | An atomic push must be in the history completely | A resend of more than 4,096 updates is reported as rejected (P2) | **No** |
+| 5 | The floor of the attempt records is one too low | An applied attempt is resolved as aborted, and repeated (P2) | **No** |
+| 5 | A snapshot skips a damaged database if another replica is unreachable | The new copy lacks a database that still exists (P8) | **No** |
+| 5 | One exempted voter exempts both | A change to two voters commits without the only one that remains (P8) | **No** |
+| 5 | Pruning follows a collection that is later than the checkpoint | The newest version is removed (P1) | Yes |
+| 5 | A revocation reports only its last try | It is refused after an unanswered try applied it (P6) | **No** |
+| 5 | A rejected update from the parent changes the lineage | The parent's later commits become readable (P4) | Yes |
+| 5 | A merge falls back to a pack after any error | It is sent again after an unknown outcome (P2) | **No** |
+| 5 | A sweep does not check again that an extent is retired | It removes the copy that a pull has just confirmed (P1) | **No** |
+
+## Results
+
+Each of the 28 survivors, and each bug that only an end-to-end test caught, now has a direct test and a change in `test/rules`.
+The score did not rise from round to round, so further gaps are likely. Most survivors were in the branch for a failed call, or
+needed two operations in one batch. The model tests, such as `TestHost_collectionsMatchModel`, caught bugs that nobody had listed.
+The next step is therefore a test that fails each call of the owner, the replica and the gateway in turn, as `durabletest` does for syncs.
+
+One end-to-end failure first looked like a catch, but was a fault of the unchanged code. If the log was truncated between two
+checkpoints, an idle node never dropped its last segment, which kept collected objects on its disk. Commit ef605c5 fixes that.
+
+## Changes to existing fault tests since 679e562
+
+| Change | Verdict |
+| --- | --- |
+| `requireNoFailures` exempted every push through the lossy proxy | Too wide, because it also hid refusals by healthy nodes. Now only an unknown outcome after a withheld report is exempt |
+| It exempted every probe that was taken for a resent push | Too wide. The checker now requires another probe of that commit in that repository |
+| Four loops and two actions were added to the workload | The older actions lost 1.6% of their rate, which the default of 122 per second restores. A seed now gives another sequence |
+| `dropWrites` first commits a write that needs the survivor | As strict. A forced recovery never promised to keep what only the lost replicas had synced, and no assertion changed |
+| Test clusters have no restore window | As strict. It is the behavior that those tests were written for; with a window, a deleted parent would never be collected |
+| The fault harness has a restore window of 3 s | Collection starts 3 s later, and the run still requires it to finish. The checker accepts any `NotFound` for a restore, which only direct tests cover |
+| Waits count unknown shards; the liveness check also fetches | Stricter |
+| `TestDatabase_shrinksOnceItsPinsAreGone` uses 34 larger pushes | The assertions are unchanged |
+| A stall that most nodes share never makes one faulty, and a first fault ends with its stall | Changed behavior, asserted as exactly as before |
+| The client reports an unknown outcome for a rejection after an unanswered try | Changed behavior, and the test has six cases instead of three |
