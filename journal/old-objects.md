@@ -43,7 +43,7 @@ times git's size to 1.0 to 1.1.
 | Cache the 4 KiB blocks of small deltas | A walk of astropy's trees makes 18,000 reads instead of 130,000 |
 | Skip equal runs of tree entries by comparing bytes | Within noise. The wrong guess was that parsing dominates; memory traffic does |
 | A clone at an old commit uses the change table | Selection takes 10 to 30 ms instead of 0.7 to 2.4 s. The first one pays 1.0 to 4.5 s for the table |
-| Remove the selection of commit diffs as whole packs | A loss: 25 µs instead of 19 for a fetch that reaches the actor, and 142 instead of 18 with an empty cache |
+| Remove the selection of commit diffs as whole packs | A loss: 25 µs instead of 19 for a fetch that reaches the actor, and 142 instead of 18 with an empty cache. It also failed two tests that require such a fetch to read no pack, so the selection was restored |
 
 The last row and the separate traversal for clones were removed for simplicity. Stored pushes answer nearly all small fetches.
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
 )
 
 const (
@@ -119,6 +120,10 @@ func (s *rangeSelector) addCommitAfterAncestors(commit odb.Location) error {
 		return err
 	}
 	if len(bases) > 0 && !s.commits.Grafts.Contains(commit) {
+		if s.filter.Kind == protocol.NoFilter && s.walker.isCanonicalCommitDiff(commit.Pack) {
+			s.recordBases(commit, bases)
+			return s.addCommitDiff(commit.Pack)
+		}
 		return s.addCommit(commit, bases)
 	}
 	if bases, err = s.findCompleteAncestors(bases); err != nil {
@@ -128,13 +133,17 @@ func (s *rangeSelector) addCommitAfterAncestors(commit odb.Location) error {
 }
 
 func (s *rangeSelector) addCommit(commit odb.Location, bases []odb.Location) error {
+	s.recordBases(commit, bases)
+	return s.addCommitTree(commit, bases)
+}
+
+func (s *rangeSelector) recordBases(commit odb.Location, bases []odb.Location) {
 	s.previous, s.hasPrevious = commit, true
 	for _, base := range bases {
 		if !s.isClone && s.replaced.Add(base) && !s.objects.Contains(base) {
 			s.edges = append(s.edges, base)
 		}
 	}
-	return s.addCommitTree(commit, bases)
 }
 
 // findCompleteAncestors returns the nearest complete commits among parents and their ancestors, if a bounded search finds any.

@@ -36,7 +36,7 @@ func TestServe_fullCloneStartsWithOneRange(t *testing.T) {
 	require.Zero(t, s.readCount)
 	require.Equal(t, segments[0], s.requireClone("main", "ofs-delta", "want "+tip).Segments[0])
 	require.Len(t, s.derived, 1)
-	require.LessOrEqual(t, s.readCount, 12, "only the trees that the last commit changed are read")
+	require.Zero(t, s.readCount)
 }
 
 func TestServe_cloneOmitsTreeThatOnlyATagNames(t *testing.T) {
@@ -98,7 +98,7 @@ func TestServe_shallowCloneKeepsObjectThatAnotherPathNames(t *testing.T) {
 	s.requireClone("main -1", "ofs-delta", "deepen 1", "want "+s.pushMain())
 }
 
-func TestServe_incrementalFetchReadsOnlyChangedTrees(t *testing.T) {
+func TestServe_incrementalFetchReadsNoPack(t *testing.T) {
 	t.Parallel()
 	s := newServer(t)
 	s.source.AddCommits(5, 100, 100)
@@ -112,7 +112,7 @@ func TestServe_incrementalFetchReadsOnlyChangedTrees(t *testing.T) {
 	}
 	s.clearObjectCache()
 	s.fetchInto(client, "thin-pack", "ofs-delta", "want "+tip, "have "+boundary, "shallow "+boundary)
-	require.LessOrEqual(t, s.readCount, 30, "each commit changes three trees and a blob")
+	require.Zero(t, s.readCount)
 	require.Equal(t, s.listExpectedObjects("main -4"), listStoredObjects(client))
 }
 
