@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/replica"
@@ -166,11 +168,14 @@ func TestCheckpoint_storesEveryBatchOfEffects(t *testing.T) {
 	n := startSingleOwner(t)
 	target := n.createTarget("a/b")
 	var tip object.ID
-	for packBytes := 0; packBytes <= 4<<20; { // With their indexes, these packs fill several batches.
-		push := newPushCall(target, tip, 1000)
-		require.LessOrEqual(t, len(push.Request.Pack), model.MaxInlinePackBytes)
+	content := make([]byte, model.MaxInlinePackBytes-1024)
+	for range (5 << 20) / len(content) { // A batch has 4 MiB.
+		_, _ = rand.Read(content)
+		var builder gittest.PackBuilder
+		push := newPushCall(target, tip, 0)
+		tip = builder.AddCommit(content, tip)
+		push.Request.Updates[0].New, push.Request.Pack = tip, builder.Encode()
 		require.Empty(t, requireCall(n, shardapi.Push, push).Result)
-		tip, packBytes = push.Request.Updates[0].New, packBytes+len(push.Request.Pack)
 	}
 	version := n.getState(target).GetSnapshot()
 	require.NoError(t, n.runCheckpoint(n))
