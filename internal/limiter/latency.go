@@ -4,6 +4,8 @@ import (
 	"runtime/metrics"
 	"slices"
 	"time"
+
+	"gitfleet/internal/support/threads"
 )
 
 // minSampleCount puts two samples above the quantile that a latencyMeter reports.
@@ -83,5 +85,11 @@ func (m *schedulingDelayMeter) readMean() time.Duration {
 		m.count += float64(count)
 		m.seconds += float64(count) * max(histogram.Buckets[index], 0)
 	}
-	return time.Duration((m.seconds - previous.seconds) / max(m.count-previous.count, 1) * float64(time.Second))
+	mean := time.Duration((m.seconds - previous.seconds) / max(m.count-previous.count, 1) * float64(time.Second))
+	if mean > quantum && !threads.IsAtLimit() {
+		// A node with unused CPUs is not saturated.
+		threads.RequestAll()
+		return quantum
+	}
+	return mean
 }

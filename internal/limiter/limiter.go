@@ -11,12 +11,12 @@
 package limiter
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 )
 
 // ErrOverloaded refuses an operation before anything of it is applied.
@@ -45,7 +45,7 @@ type Limiter struct {
 }
 
 // Get returns the limiter of this process. It is first called after the node has set GOMAXPROCS.
-var Get = sync.OnceValue(func() *Limiter { return New(runtime.GOMAXPROCS(0), new(schedulingDelayMeter).readMean) })
+var Get = sync.OnceValue(func() *Limiter { return New(threads.GetLimit(), new(schedulingDelayMeter).readMean) })
 
 // New returns the limiter of an idle node. Only simulations need another than that of Get.
 func New(cpuCount int, readSchedulingDelay func() time.Duration) *Limiter {

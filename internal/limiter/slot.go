@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/threads"
 )
 
 // EstimatePrepaidCost returns the part of the cost of sending a pack that its owner charges before the
@@ -57,6 +58,9 @@ func (s *Slot) Acquire(byteCount int) {
 		s.chargedCost += unpaidCost
 	}
 	permit, _ := Get().streamSlots.Acquire(context.Background(), scheduler.Request{Key: s.key, IsLong: s.chargedCost > 0}) // The queue refuses nothing.
+	if s.cost > quantum {
+		threads.RequestAll()
+	}
 	s.acquiredAt = time.Now()
 	s.permit.Store(&permit)
 }

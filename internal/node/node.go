@@ -85,6 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	slog.Info("node started", "url", n.identity.URL, "peer_address", n.identity.Address, "zone", config.Zone,
 		"data_directory", config.DataDirectory, "replica_count", len(n.host.ListGroups()), "cgroups", config.UseCgroups)
+	n.startThreadGovernor()
 	select {
 	case <-ctx.Done():
 	case err = <-n.failures:

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"gitfleet/internal/support/threads"
 )
 
 const (
@@ -29,4 +32,11 @@ func configureRuntime(cpuCount int, heapBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapBytes)
 	}
+}
+
+// startThreadGovernor follows the start of every component, because those size themselves by GOMAXPROCS.
+func (n *node) startThreadGovernor() {
+	ctx, cancel := context.WithCancel(context.Background())
+	n.addCloser(cancel)
+	go threads.Govern(ctx)
 }

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,9 +90,10 @@ func Open(config Config) (*Host, error) {
 	checkpointBytes := uint64(cmp.Or(config.CheckpointBytes, DefaultCheckpointBytes))
 	replay := core.NewReplay()
 	log, err := wal.Open(wal.Config{
-		Directory:    config.Directory,
-		SegmentBytes: checkpointBytes / segmentsPerCheckpoint,
-		OnRecord:     replay.AddRecord,
+		Directory:      config.Directory,
+		SegmentBytes:   checkpointBytes / segmentsPerCheckpoint,
+		NeedsAsyncSync: func() bool { return runtime.GOMAXPROCS(0) == 1 },
+		OnRecord:       replay.AddRecord,
 		OnCorruption: func(offset uint64) {
 			corruptionsTotal.Inc()
 			slog.Error("skipping corrupt log records", "directory", config.Directory, "offset", offset)

@@ -41,8 +41,11 @@ func (l Location) GetEnd() uint64 { return l.Offset + uint64(l.Size) }
 
 // Log is safe for concurrent use, except that calls to Sync and Close must not overlap.
 type Log struct {
-	directory    string
-	segmentBytes uint64
+	directory      string
+	segmentBytes   uint64
+	needsAsyncSync func() bool
+	// asyncSyncer is nil until Sync first needs it.
+	asyncSyncer *asyncSyncer
 
 	mutex    sync.Mutex
 	segments []*segment
@@ -83,7 +86,11 @@ func (l *Log) Sync() (uint64, error) {
 		}
 	}
 	target.sealBatch(batch)
-	if err := target.writeBatch(batch, offset); err != nil {
+	err := target.writeBatch(batch, offset)
+	if err == nil {
+		err = l.syncBatch(target.file)
+	}
+	if err != nil {
 		return offset, fmt.Errorf("write %d bytes to %s: %w", len(batch), target.path, err)
 	}
 	l.mutex.Lock()
@@ -230,6 +237,9 @@ func (l *Log) Close() (err error) {
 	for _, s := range slices.Concat(l.truncated, l.segments) {
 		err = errors.Join(err, s.file.Close())
 	}
-	l.truncated, l.segments, l.active = nil, nil, nil
+	if l.asyncSyncer != nil {
+		err = errors.Join(err, l.asyncSyncer.close())
+	}
+	l.truncated, l.segments, l.active, l.asyncSyncer = nil, nil, nil, nil
 	return err
 }

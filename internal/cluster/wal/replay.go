@@ -24,6 +24,8 @@ type Config struct {
 	// OnCorruption is told that records which had been durable are missing from offset on.
 	// A torn last batch was never durable and is dropped without a call.
 	OnCorruption func(offset uint64)
+	// NeedsAsyncSync, if not nil, reports whether the process has no thread to spare for a sync.
+	NeedsAsyncSync func() bool
 }
 
 // Open replays the log in config.Directory, creating it if necessary. Replay continues after
@@ -37,7 +39,7 @@ func Open(config Config) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{directory: config.Directory, segmentBytes: config.SegmentBytes}
+	l := &Log{directory: config.Directory, segmentBytes: config.SegmentBytes, needsAsyncSync: config.NeedsAsyncSync}
 	starts = append(starts, math.MaxUint64)
 	var content bytes.Buffer
 	for index, path := range paths {

@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"gitfleet/internal/storage/durable"
 )
 
@@ -103,7 +101,7 @@ func (s *segment) getFileOffset(offset uint64) int64 {
 // zeros extends a file ahead of its frames, because a sync that changes the file's size also writes its inode.
 var zeros = make([]byte, 512<<10)
 
-// writeBatch makes batch durable at the log offset. It may use the spare capacity of batch.
+// writeBatch writes batch at the log offset, without a sync. It may use the spare capacity of batch.
 func (s *segment) writeBatch(batch []byte, offset uint64) error {
 	// Filling the last page keeps the kernel from reading it from a recycled file first.
 	fileOffset := s.getFileOffset(offset)
@@ -113,14 +111,15 @@ func (s *segment) writeBatch(batch []byte, offset uint64) error {
 		count, _ := s.file.WriteAt(zeros[:min(end-pageSize, int64(len(zeros)))], end) // On a full disk, batch alone may fit later.
 		s.fileSize = end + int64(count)
 	}
-	return s.writeDurably(batch, fileOffset)
+	_, err := s.file.WriteAt(batch, fileOffset)
+	return err
 }
 
 func (s *segment) writeDurably(data []byte, fileOffset int64) error {
 	if _, err := s.file.WriteAt(data, fileOffset); err != nil {
 		return err
 	}
-	return os.NewSyscallError("fdatasync", unix.Fdatasync(int(s.file.Fd())))
+	return syncData(s.file)
 }
 
 // sealBatch completes the frame headers of batch, which so far hold only lengths.

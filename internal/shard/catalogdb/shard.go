@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/threads"
 )
 
 // positionKey holds catalog.FormatVersion and the Raft position of the stored rows.
@@ -105,6 +106,7 @@ func (s *Shard) Write(position multiraft.Position, rows iter.Seq2[string, []byte
 		return err
 	}
 	defer s.shardList.invalidate()
+	threads.RequestAll()
 	return batch.Commit(pebble.Sync)
 }
 

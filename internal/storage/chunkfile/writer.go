@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/threads"
 )
 
 const (
@@ -132,6 +134,7 @@ func (w *Writer) startWriteback() error {
 
 // syncRange only paces writeback, so a kernel without the system call is not an error.
 func syncRange(file *os.File, offset, length int64, flags int) error {
+	threads.RequestAll()
 	connection, err := file.SyscallConn()
 	if err != nil {
 		return err

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+
+	"gitfleet/internal/support/threads"
 )
 
 // WriteFile atomically replaces path with data, with mode 0600. Calls for one path must not
 // run concurrently.
 func WriteFile(path string, data []byte) error {
+	threads.RequestAll()
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -29,6 +32,7 @@ func SyncDirectory(path string) error { return SyncFile(path) }
 
 // SyncFile makes the content of the file at path durable.
 func SyncFile(path string) error {
+	threads.RequestAll()
 	file, err := os.Open(path)
 	if err != nil {
 		return err

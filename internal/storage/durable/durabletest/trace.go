@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const tracedCalls = `/^(openat|mkdirat|renameat2?|unlinkat|p?writev?(64|2)?|ftruncate|sendfile|copy_file_range|f(data)?sync)$`
+const tracedCalls = `/^(openat|mkdirat|renameat2?|unlinkat|p?writev?(64|2)?|ftruncate|sendfile|copy_file_range|f(data)?sync|io_submit|io_getevents)$`
 
 var (
 	callPattern = regexp.MustCompile(`(?m)^\d+ +(\w+)\((.*)\) += (.*)$`)
@@ -40,7 +40,7 @@ func (c *systemCall) isSync() bool { return strings.HasSuffix(c.name, "sync") }
 func startTrace(t testing.TB, options ...string) (stop func() []systemCall) {
 	t.Helper()
 	outputPath := filepath.Join(t.TempDir(), "trace")
-	command := exec.Command("strace", append(options, "--follow-forks", "--decode-fds=path", "--string-limit=0", "--signal=none",
+	command := exec.Command("strace", append(options, "--follow-forks", "--decode-fds=path", "--string-limit=0", "--signal=none", "--abbrev=!io_submit",
 		"--status=successful,failed", "--trace="+tracedCalls, "--output="+outputPath, "--attach="+strconv.Itoa(os.Getpid()))...)
 	diagnostics, err := command.StderrPipe()
 	require.NoError(t, err)
@@ -62,10 +62,18 @@ func startTrace(t testing.TB, options ...string) (stop func() []systemCall) {
 }
 
 func parseTrace(output string) (calls []systemCall) {
+	var submittedPaths []string
 	for _, match := range callPattern.FindAllStringSubmatch(output, -1) {
 		call := systemCall{name: match[1], arguments: match[2], result: match[3]}
 		for _, path := range pathPattern.FindAllStringSubmatch(call.arguments, -1) {
 			call.paths = append(call.paths, path[1])
+		}
+		// An asynchronous sync takes effect when its result has been received.
+		switch {
+		case call.name == "io_submit" && call.result == "1" && strings.Contains(call.arguments, "IOCB_CMD_FDSYNC"):
+			submittedPaths, call.paths = call.paths, nil
+		case call.name == "io_getevents" && call.result == "1":
+			call.name, call.paths, submittedPaths = "aio_fsync", submittedPaths, nil
 		}
 		if len(call.paths) > 0 {
 			calls = append(calls, call)

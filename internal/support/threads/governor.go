@@ -1,0 +1,152 @@
+// Package threads keeps GOMAXPROCS as low as the load of the process allows.
+//
+// While the Go runtime has an idle processor, it wakes a thread for every goroutine that becomes
+// runnable, although the running thread is usually about to be free. Without one, the thread that
+// reads a message also runs its handler and writes the result. See journal/thread-count.md.
+package threads
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/wait"
+)
+
+const (
+	// samplePeriod is that of Raft's ticks, so that both share a wake-up.
+	samplePeriod = 100 * time.Millisecond
+	// A process that uses less than idleUsage CPUs gains nothing from fewer threads. It keeps all of
+	// them for the next burst, and is sampled less often.
+	idleUsage = 0.05
+	// Up to maxSingleThreadUsage CPUs, one thread saves every wake-up. Several threads wake each other
+	// anyway, so a higher usage gets threadsPerCPU, at which goroutines rarely wait.
+	maxSingleThreadUsage = 0.7
+	threadsPerCPU        = 2
+	// Threads are saturated above saturatedUsage CPUs each.
+	saturatedUsage = 0.9
+	// usageGain is the weight of one sample in the average usage.
+	usageGain = 0.25
+	// stallDelay is the lateness of a timer that shows that a goroutine has kept its thread for too long.
+	stallDelay = 8 * time.Millisecond
+)
+
+var changesTotal = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "gitfleet_thread_count_changes_total", Help: "Changes of GOMAXPROCS.",
+})
+
+// GetLimit returns the value that GOMAXPROCS had at the first call, which Govern never exceeds.
+var GetLimit = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
+
+var (
+	hasLongWork    atomic.Bool
+	longWorkSignal = wait.NewSignal()
+)
+
+// IsAtLimit reports whether the process may use all of its CPUs.
+func IsAtLimit() bool { return runtime.GOMAXPROCS(0) >= GetLimit() }
+
+// RequestAll raises GOMAXPROCS to the limit until the next sample. It precedes work that computes or
+// waits for a disk for milliseconds, which would otherwise delay every request. It does not block.
+func RequestAll() {
+	if !hasLongWork.Load() && !hasLongWork.Swap(true) && !IsAtLimit() {
+		longWorkSignal.Notify()
+		runtime.Gosched()
+	}
+}
+
+// sample describes one period.
+type sample struct {
+	// usage is the CPU time of the process divided by the length of the period.
+	usage float64
+	// timerDelay is how late the period ended.
+	timerDelay  time.Duration
+	hasLongWork bool
+}
+
+// policy chooses the number of threads.
+type policy struct {
+	limit        int
+	averageUsage float64
+	hadLongWork  bool
+}
+
+func (p *policy) computeThreadCount(latest sample, currentCount int) int {
+	p.averageUsage += (latest.usage - p.averageUsage) * usageGain
+	isLongWorkLasting := latest.hasLongWork && p.hadLongWork
+	p.hadLongWork = latest.hasLongWork
+	isSaturated := latest.usage > float64(currentCount)*saturatedUsage
+	if isSaturated {
+		p.averageUsage = max(p.averageUsage, latest.usage)
+	}
+	if isSaturated || isLongWorkLasting || latest.timerDelay > stallDelay || p.isIdle() {
+		return p.limit
+	}
+	if p.averageUsage <= maxSingleThreadUsage {
+		return 1
+	}
+	return min(int(math.Ceil(p.averageUsage*threadsPerCPU)), p.limit)
+}
+
+func (p *policy) isIdle() bool { return p.averageUsage < idleUsage }
+
+// Govern sets GOMAXPROCS until ctx ends. A process calls it once.
+func Govern(ctx context.Context) {
+	p := policy{limit: GetLimit()}
+	defer setThreadCount(p.limit)
+	startTime, startCPUTime := time.Now(), readCPUTime()
+	for {
+		period := samplePeriod
+		if p.isIdle() {
+			period = wait.IdlePeriod
+		}
+		deadline := time.Now().Add(wait.GetAlignedDelay(period))
+		if !serveRequestsUntil(ctx, deadline) {
+			return
+		}
+		endTime, endCPUTime := time.Now(), readCPUTime()
+		latest := sample{
+			usage:      (endCPUTime - startCPUTime).Seconds() / endTime.Sub(startTime).Seconds(),
+			timerDelay: endTime.Sub(deadline), hasLongWork: hasLongWork.Swap(false),
+		}
+		startTime, startCPUTime = endTime, endCPUTime
+		setThreadCount(p.computeThreadCount(latest, runtime.GOMAXPROCS(0)))
+		if hasLongWork.Load() { // A RequestAll may have seen the previous count.
+			setThreadCount(p.limit)
+		}
+	}
+}
+
+// serveRequestsUntil carries out RequestAll. It returns false if ctx ends before deadline.
+func serveRequestsUntil(ctx context.Context, deadline time.Time) bool {
+	timeout := time.After(time.Until(deadline))
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-timeout:
+			return true
+		case <-longWorkSignal:
+			setThreadCount(GetLimit())
+		}
+	}
+}
+
+func setThreadCount(count int) {
+	if runtime.GOMAXPROCS(count) != count {
+		changesTotal.Inc()
+	}
+}
+
+func readCPUTime() time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // It fails only for an unknown clock.
+	return time.Duration(value.Nano())
+}
