@@ -34,6 +34,8 @@ type runner struct {
 	echoPort        int
 	jsonPath        string
 	printsTimeline  bool
+
+	isPostQuantum, poolsConnections bool
 }
 
 const tokenVariable = "GITFLEET_TOKEN"
@@ -53,6 +55,8 @@ func newScenarioCommand(name, summary string, s scenario.Scenario, addScenarioFl
 	flags.StringSliceVar(&r.urls, "urls", nil, "use the running cluster with these node URLs and the admin token in $"+tokenVariable)
 	flags.StringVar(&r.certificateFile, "ca-file", "", "absolute path of the certificate authorities of a running cluster")
 	flags.DurationVar(&r.timeout, "timeout", 2*time.Minute, "timeout of one operation")
+	flags.BoolVar(&r.isPostQuantum, "post-quantum", false, "negotiate X25519MLKEM768 instead of X25519")
+	flags.BoolVar(&r.poolsConnections, "pool-connections", false, "reuse connections between operations, as a proxy does")
 	flags.Uint64Var(&r.seed, "seed", 0, "seed of all content (default: random)")
 	flags.Int64Var(&r.startAt, "start-at", 0, "Unix time at which load starts, for runs from several machines")
 	flags.IntVar(&r.echoPort, "echo-port", 0, "also time eight bare round trips to the echo command on this port of the nodes' machines")
@@ -106,6 +110,14 @@ func (r *runner) runTarget(ctx context.Context, t target) error {
 	}
 	if err := t.deployment.Resolve(r.timeout, roots); err != nil {
 		return err
+	}
+	for _, node := range t.deployment.Nodes {
+		if r.isPostQuantum {
+			node.Endpoint.UsePostQuantumKeyExchange()
+		}
+		if r.poolsConnections {
+			node.Endpoint.PoolConnections()
+		}
 	}
 	run := scenario.Run{
 		Deployment: t.deployment, Recorder: report.NewRecorder(r.name, t.name), Seed: r.seed,

@@ -98,6 +98,31 @@ func addGroupCPU(groups map[int]*time.Duration) {
 	}
 }
 
+// MeasureKernelThreads returns a function that returns the CPU time of this machine's kernel threads
+// since this call. It omits those that have exited, and all in a container that hides them.
+func MeasureKernelThreads() (readUsed func() time.Duration) {
+	start := readKernelThreadCPU()
+	return func() (total time.Duration) {
+		for pid, reading := range readKernelThreadCPU() {
+			total += max(reading-start[pid], 0)
+		}
+		return total
+	}
+}
+
+func readKernelThreadCPU() map[int]time.Duration {
+	const kernelThreadFlag = 0x200000
+	readings := map[int]time.Duration{}
+	processes, _ := procfs.AllProcs() // Without /proc, the result is empty.
+	for _, process := range processes {
+		stat, err := process.Stat()
+		if err == nil && stat.Flags&kernelThreadFlag != 0 {
+			readings[process.PID] = ReadProcessCPU(process.PID)
+		}
+	}
+	return readings
+}
+
 // ReadProcessCPU returns the CPU time of a process with nanosecond resolution, or 0 if it has exited.
 func ReadProcessCPU(pid int) time.Duration {
 	// This is the clock id that clock_getcpuclockid(3) computes.

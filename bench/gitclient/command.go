@@ -70,6 +70,10 @@ func beginCommand(remote Remote, service *service) *command {
 }
 
 func (c *command) close() {
+	if c.endpoint.idleSockets != nil && c.isAnswered && !c.mustClose && c.discardBody() == nil {
+		c.endpoint.releaseSocket(c.socket)
+		c.socket = nil
+	}
 	c.disconnect()
 	if cap(c.request) <= postBufferSize {
 		commandPool.Put(c)

@@ -27,6 +27,8 @@ type connection struct {
 	// hasChallenge is set if the response offers Basic authentication.
 	hasChallenge bool
 	mustClose    bool
+	// isAnswered is set if the header of the last request's response has been read from socket.
+	isAnswered bool
 	// chunks is nil unless the rest of the body is chunked.
 	chunks io.Reader
 	// remaining counts the unread bytes of the body; -1 means up to the end of the connection.
@@ -51,11 +53,12 @@ func (c *connection) disconnect() {
 	if c.socket != nil {
 		c.socket.Close()
 	}
-	c.socket, c.chunks, c.remaining, c.mustClose = nil, nil, 0, false
+	c.socket, c.chunks, c.remaining, c.mustClose, c.isAnswered = nil, nil, 0, false, false
 }
 
 // roundTrip sends a complete request and reads the response's header.
 func (c *connection) roundTrip(request []byte) error {
+	c.isAnswered = false
 	if err := c.connect(); err != nil {
 		return err
 	}
@@ -64,6 +67,7 @@ func (c *connection) roundTrip(request []byte) error {
 	if err := c.readHeader(); err != nil {
 		return errors.Join(writeErr, convertEOF(err))
 	}
+	c.isAnswered = writeErr == nil
 	return nil
 }
 

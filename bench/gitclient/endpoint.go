@@ -33,6 +33,8 @@ type Endpoint struct {
 
 	host    string
 	address string
+	// idleSockets is nil unless connections are pooled.
+	idleSockets chan net.Conn
 }
 
 // NewEndpoint resolves a URL such as http://127.0.0.1:8400.
@@ -57,7 +59,34 @@ func NewEndpoint(baseURL string) (*Endpoint, error) {
 	return endpoint, nil
 }
 
+// PoolConnections makes later commands reuse the connections of earlier ones, as a proxy does.
+func (e *Endpoint) PoolConnections() {
+	const maxIdleCount = 64
+	e.idleSockets = make(chan net.Conn, maxIdleCount)
+}
+
+// UsePostQuantumKeyExchange makes later connections negotiate X25519MLKEM768, as git 2.56 does.
+func (e *Endpoint) UsePostQuantumKeyExchange() {
+	if e.TLS != nil {
+		e.TLS.CurvePreferences = []tls.CurveID{tls.X25519MLKEM768, tls.X25519}
+	}
+}
+
+// releaseSocket takes over a socket that can carry another request.
+func (e *Endpoint) releaseSocket(socket net.Conn) {
+	select {
+	case e.idleSockets <- socket:
+	default:
+		socket.Close()
+	}
+}
+
 func (e *Endpoint) dial(deadline time.Time) (net.Conn, error) {
+	select {
+	case socket := <-e.idleSockets:
+		return socket, socket.SetDeadline(deadline)
+	default:
+	}
 	dialer := net.Dialer{Deadline: deadline, KeepAlive: -1, Control: disableTimeWait}
 	// DialTCP would call bind, which reserves the local port for all destinations and searches
 	// thousands of ports once half of the range is in use.

@@ -56,6 +56,9 @@ func (r *Report) Print(output io.Writer) {
 	}
 	fmt.Fprintf(output, "throughput: %.0f operations/s; generator CPU %.0f us/operation\n",
 		throughput, r.GeneratorCPUSeconds/r.GetSeconds()/throughput*1e6)
+	if r.KernelThreadCPUSeconds > 0 {
+		fmt.Fprintf(output, "kernel threads of this machine: %.0f us/operation\n", r.KernelThreadCPUSeconds/r.GetSeconds()/throughput*1e6)
+	}
 	if cores := r.SumServerCores(); cores > 0 {
 		nodes := slices.Sorted(maps.Values(r.ServerCores))
 		fmt.Fprintf(output, "server CPU: %.2f cores (median node %.2f, busiest %.2f), %.0f us/operation, %.1f operations/s per core\n",

@@ -35,6 +35,13 @@ func (r *Recorder) EndWindow(end time.Time, serverCPU map[string]time.Duration, 
 	}
 }
 
+// SetKernelThreadCPU records what the kernel threads of the generator's machine used in the window.
+func (r *Recorder) SetKernelThreadCPU(used time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.KernelThreadCPUSeconds = used.Seconds()
+}
+
 // AddRequest records a finished request.
 func (r *Recorder) AddRequest(request Request) {
 	r.mutex.Lock()

@@ -93,10 +93,11 @@ type Report struct {
 	// Timeline is keyed by the Unix second in which a request finished.
 	Timeline map[int64]*Series `json:"timeline"`
 	// ServerCores is the mean CPU use of each node, its child processes included.
-	ServerCores         map[string]float64 `json:"server_cores"`
-	GeneratorCPUSeconds float64            `json:"generator_cpu_seconds"`
-	Slowest             []Request          `json:"slowest"`
-	Actors              *Actors            `json:"actors,omitempty"`
+	ServerCores            map[string]float64 `json:"server_cores"`
+	GeneratorCPUSeconds    float64            `json:"generator_cpu_seconds"`
+	KernelThreadCPUSeconds float64            `json:"kernel_thread_cpu_seconds,omitempty"`
+	Slowest                []Request          `json:"slowest"`
+	Actors                 *Actors            `json:"actors,omitempty"`
 
 	// The remaining fields also cover setup, warm-up and the final checks.
 	RunOutcomes  map[Outcome]int64 `json:"run_outcomes"`

@@ -104,6 +104,7 @@ func (r *Run) waitForStart(ctx context.Context) error {
 
 // measureWindow runs load as the measured window.
 func (r *Run) measureWindow(load func() error) error {
+	readKernelThreadCPU := deployment.MeasureKernelThreads()
 	meter, generatorCPU := r.Deployment.NewCPUMeter(), deployment.ReadProcessCPU(os.Getpid())
 	r.Recorder.BeginWindow(time.Now())
 	result := make(chan error)
@@ -114,6 +115,7 @@ func (r *Run) measureWindow(load func() error) error {
 			meter.Update()
 		case err := <-result:
 			r.Recorder.EndWindow(time.Now(), meter.Update(), deployment.ReadProcessCPU(os.Getpid())-generatorCPU)
+			r.Recorder.SetKernelThreadCPU(readKernelThreadCPU())
 			return err
 		}
 	}
