@@ -161,7 +161,8 @@ func (h *harness) delaySyncs() {
 // startSyncDelay delays each fsync of nodes and their workers with strace, until endDelay is called.
 func (h *harness) startSyncDelay(delay string, nodes ...*testcluster.Node) (endDelay func()) {
 	command := exec.CommandContext(h.t.Context(), "strace", "-f", "-qq", "-o", os.DevNull,
-		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter="+delay)
+		"-e", "trace=fsync,fdatasync,io_submit", "-e", "inject=fsync,fdatasync:delay_enter="+delay,
+		"-e", "inject=io_submit:error=EAGAIN") // strace cannot delay an asynchronous sync, so the log must use fdatasync.
 	for _, node := range nodes {
 		for _, pid := range append(listWorkers(node), node.PID) {
 			command.Args = append(command.Args, "-p", strconv.Itoa(pid))

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/threads"
 )
 
 // These mirror linux/aio_abi.h.
@@ -105,9 +107,10 @@ func (l *Log) syncBatch(file *os.File) error {
 		return os.NewSyscallError("sync_file_range", err)
 	}
 	if l.asyncSyncer == nil {
-		l.asyncSyncer, _ = openAsyncSyncer() // A failure costs only latency.
+		l.asyncSyncer, _ = openAsyncSyncer() // A failure costs only CPU time.
 	}
 	if l.asyncSyncer == nil || l.asyncSyncer.startSync(file) != nil {
+		threads.RequestAll()
 		return syncData(file)
 	}
 	return l.asyncSyncer.waitForSync()
