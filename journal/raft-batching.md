@@ -45,3 +45,18 @@ Three more were tried at saturation, [time-sliced](main-job.md#method), and not 
 
 A proposal still costs twice its budget with 256 callers, and makes 130 to 200 allocations. Everything
 costs more CPU when the guest is quiet, presumably because threads then wake idle virtual CPUs.
+
+## Deferring the leader's sync
+
+At half load a node appends an entry every 3 ms, so nearly each had a sync of its own. Two followers commit an entry
+without the leader's disk. These runs used [the method of the thread count](thread-count.md#method), with one thread a node.
+
+| Option | CPU per operation, µs | Kernel threads | Push p50, ms | Push p99 |
+| --- | --- | --- | --- | --- |
+| Every entry starts a sync | 1,592, 1,593 | 24, 25 | 8.1, 7.6 | 25.3, 17.9 |
+| Always 4 ms between syncs | 1,550, 1,552 | 18, 19 | 9.5, 9.6 | 19.7, 19.7 |
+| **A leader's entry waits for the next sync of a follower's** | 1,500, 1,548 | 18, 19 | 8.3, 8.2 | 17.9, 18.7 |
+
+The measured prototype waited for up to a tick. The kept form waits for at most 10 ms, and only if the responsive
+followers are a quorum and the node has needed another sync in the last 10 ms. So a lone writer and a group with a lost
+voter do not wait. A follower with a slow disk adds up to 10 ms to a push, where the leader's disk used to hide it.
