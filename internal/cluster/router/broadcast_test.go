@@ -43,8 +43,8 @@ func TestBuildTree_reachesEveryShardInFewHopsBetweenReplicaPeers(t *testing.T) {
 			for index := range 9 {
 				arePeers[[2]model.NodeID{shard.Replicas[index/3], shard.Replicas[index%3]}] = true
 			}
-			directory.liveNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(directory.replicas...))))
 		}
+		directory.liveNodes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(directory.replicas...))))
 		var reached []model.ShardID
 		var visitTree func(*subtree, int)
 		visitTree = func(tree *subtree, hopCount int) {
