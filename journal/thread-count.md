@@ -1,0 +1,74 @@
+# The number of threads of a node
+
+## Problem
+
+At half of its saturation rate, the fleet scenario cost 679e562 half as much again for each operation as at saturation.
+While the Go runtime has an idle processor, it wakes a thread for each goroutine that becomes runnable. The target was 1.5
+times the operations per core at half load, with no worse p99. **It is missed**;
+[performance.md](../docs/performance.md) has the result.
+
+## Method
+
+`fleet --sessions 1500 --commits 50 --warmup 2s --duration 6s` ran on 12 of the 32 vCPUs of an otherwise idle guest,
+with 12 nodes at 4,500 operations/s, or with three nodes of four vCPUs each at 6,000. The variants alternated. Cells list
+every run. The first run of the series, marked *, was also slow in its workers, which no variant changes.
+
+## Each change by itself
+
+| 12 nodes | Server CPU, µs | Kernel threads, µs | Context switches | Push p50, ms | Push p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1. Start, with two connections a push and three requests a fetch | 1,885*, 1,740 | 25, 25 | 15.8, 17.5 | 8.2*, 6.8 | 26.4*, 15.1 |
+| 2. Row 1, and **a sender writes its own frame** | 1,721, 1,713 | 25, 25 | 16.4, 16.9 | 6.3, 6.1 | 14.0, 12.9 |
+| 3. Row 2 with one thread, which is handed over before each `fdatasync` | 1,592, 1,593 | 24, 25 | 11.7, 12.2 | 8.1, 7.6 | 25.3, 17.9 |
+| 4. Row 2 with **one thread and an asynchronous sync** | 1,442, 1,489 | 101, 103 | 11.4, 11.3 | 6.7, 6.7 | 18.7, 15.5 |
+| 5. Row 3, and [**the leader defers its sync**](raft-batching.md#deferring-the-leaders-sync) | 1,500, 1,548 | 18, 19 | 11.6, 11.4 | 8.3, 8.2 | 17.9, 18.7 |
+| 6. Row 3 with huge pages for the heap | 1,551, 1,513 | 26, 25 | 12.5, 12.5 | 7.6, 7.3 | 19.2, 19.2 |
+
+| Three nodes | Row 1 | 2 | 3 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- |
+| Server CPU and kernel threads, µs | 1,180, 1,227 | 1,203 | 1,173 | 1,167 | 1,163 |
+| Push p99, ms | 19.5, 19.5 | 17.9 | 21.8 | 23.3 | 17.9 |
+
+- **Frames.** A sender writes a queue of up to 32 KiB itself, and leaves what the socket does not take to the writer
+  goroutine. If frames follow each other within 200 µs on average, that goroutine writes all of them, in batches.
+- **Row 3** called the runtime's `entersyscallblock` through `go:linkname`. Its latency is worse, probably because
+  the serving role moves to another thread and CPU 300 times a second. It was not committed.
+- **Row 4** submits `IOCB_CMD_FDSYNC` and waits in the poller. Of its 250 µs, 77 only moved into kernel threads. The kept
+  form starts the writeback itself, with `sync_file_range`, and the benchmark now reports kernel threads. `O_DIRECT`
+  was not tried, because fetches and checkpoints read entries from the log and would lose the page cache.
+- **Row 6** gains 4%, but makes the whole heap resident and has to find it in `/proc/self/maps`. It was not committed.
+
+## Choosing the count
+
+The measured variants gave a usage of u CPUs u + 0.3√u threads. That left the larger nodes three threads of four, which
+saved 3% and raised their p99. So only a node below 0.7 CPUs now gets one thread, and a busier one gets 2u.
+
+One thread must not be held by one request. Long streams, the syncs of files and the commits of the catalog ask for all
+threads first. For other work the governor sees a saturated thread or a late timer within 100 ms, and the limiter a run
+queue within 50 ms. Until then, the runtime preempts such work after 10 to 20 ms. `GOMAXPROCS` cannot change while the
+collector marks. The effect of that on a heap of a gigabyte was not measured.
+
+## Why the target is out of reach
+
+These are the shares of a profile of row 3, with four nodes on three vCPUs of a busy guest.
+
+| Work | Share |
+| --- | --- |
+| TLS handshakes, 1.28 for each operation | 27% |
+| Validating pushes | 12% |
+| Writing and syncing the log | 6% |
+| Accepting, closing and the last write of a connection | 8% |
+| Reading frames from sockets | 4% |
+| The runtime's scheduler, poller and monitor | 8% |
+| Everything else: HTTP, tokens, limiter, routing, writes to peers, owner, Raft, applying, collection | 35% |
+
+The skeleton without Git, Raft and clones needed 922 to 1,162 µs on one thread, where 679e562 needed about 2,000. The
+target would have left 170 to 410 µs for those three, and validation alone takes about 200.
+
+Two planned changes were not built, because the profile bounds their gain. `http.ReadRequest` is 1.3%. Starting a
+handler's goroutine, with the decoding of its request, is 1.8%, and wakes no thread while there is only one; a handler on
+the reader could also stall Raft's messages behind the catalog's lock. Allocation is 8.6%, of which crypto/tls has 3.1 and
+no function of ours more than 0.4.
+
+Wrong guess: that the handoff to the writer goroutine caused many of the context switches. Removing it did not change their
+number, because the second thread had already been woken for the handler.
