@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"gitfleet/api"
@@ -90,7 +91,11 @@ func (s *Server) pushLandingCommit(c *call, record *model.Repository, input api.
 	}
 	request := c.newPushRequest(record)
 	request.Updates = []model.RefUpdate{{Name: protocol.LandingPrefix + update.Name}}
-	request.Landing = &model.LandingOptions{RequiresBranch: true, RequiresUnchangedPaths: true}
+	request.Landing = &model.LandingOptions{RequiresBranch: true, OverwritesPaths: input.ExpectedParent == ""}
+	for _, change := range input.Changes {
+		request.Landing.CopiedPaths = append(request.Landing.CopiedPaths, cmp.Or(change.Path, string(change.PathBase64)))
+	}
+	slices.Sort(request.Landing.CopiedPaths)
 	input.ExpectedParent = cmp.Or(input.ExpectedParent, update.Name)
 	_, result, err := s.buildAndPush(c, record, request, &input)
 	if err != nil {

@@ -23,8 +23,10 @@ type LandingOptions struct {
 	Signature, Message string
 	// RequiresBranch rejects the landing if it would create the branch. StrategyMerge and StrategySquash need it.
 	RequiresBranch bool
-	// RequiresUnchangedPaths lands only one commit, and makes every file a conflict that the branch has changed too.
-	RequiresUnchangedPaths bool
+	// CopiedPaths is sorted. Unless it is empty, only one commit lands, by copying these files of it to the tip.
+	// One that the branch has changed is a conflict, unless OverwritesPaths is set.
+	CopiedPaths     []string
+	OverwritesPaths bool
 	// ParentRef is set if the push has no pack because the commit is behind this ref of the repository's
 	// parent, whose layers are then shared.
 	ParentRef string

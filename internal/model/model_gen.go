@@ -1427,9 +1427,9 @@ func (z *Landing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Strategy"
-	o = append(o, 0x87, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
+	o = append(o, 0x88, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
 	o = msgp.AppendUint8(o, uint8(z.Strategy))
 	// string "ExpectedTip"
 	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x65, 0x63, 0x74, 0x65, 0x64, 0x54, 0x69, 0x70)
@@ -1447,9 +1447,15 @@ func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RequiresBranch"
 	o = append(o, 0xae, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
 	o = msgp.AppendBool(o, z.RequiresBranch)
-	// string "RequiresUnchangedPaths"
-	o = append(o, 0xb6, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x55, 0x6e, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64, 0x50, 0x61, 0x74, 0x68, 0x73)
-	o = msgp.AppendBool(o, z.RequiresUnchangedPaths)
+	// string "CopiedPaths"
+	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x50, 0x61, 0x74, 0x68, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedPaths)))
+	for za0001 := range z.CopiedPaths {
+		o = msgp.AppendString(o, z.CopiedPaths[za0001])
+	}
+	// string "OverwritesPaths"
+	o = append(o, 0xaf, 0x4f, 0x76, 0x65, 0x72, 0x77, 0x72, 0x69, 0x74, 0x65, 0x73, 0x50, 0x61, 0x74, 0x68, 0x73)
+	o = msgp.AppendBool(o, z.OverwritesPaths)
 	// string "ParentRef"
 	o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74, 0x52, 0x65, 0x66)
 	o = msgp.AppendString(o, z.ParentRef)
@@ -1508,10 +1514,29 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RequiresBranch")
 				return
 			}
-		case "RequiresUnchangedPaths":
-			z.RequiresUnchangedPaths, bts, err = msgp.ReadBoolBytes(bts)
+		case "CopiedPaths":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "RequiresUnchangedPaths")
+				err = msgp.WrapError(err, "CopiedPaths")
+				return
+			}
+			if cap(z.CopiedPaths) >= int(zb0003) {
+				z.CopiedPaths = (z.CopiedPaths)[:zb0003]
+			} else {
+				z.CopiedPaths = make([]string, zb0003)
+			}
+			for za0001 := range z.CopiedPaths {
+				z.CopiedPaths[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "CopiedPaths", za0001)
+					return
+				}
+			}
+		case "OverwritesPaths":
+			z.OverwritesPaths, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverwritesPaths")
 				return
 			}
 		case "ParentRef":
@@ -1534,7 +1559,11 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LandingOptions) Msgsize() (s int) {
-	s = 1 + 9 + msgp.Uint8Size + 12 + z.ExpectedTip.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Signature) + 8 + msgp.StringPrefixSize + len(z.Message) + 15 + msgp.BoolSize + 23 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.ParentRef)
+	s = 1 + 9 + msgp.Uint8Size + 12 + z.ExpectedTip.Msgsize() + 10 + msgp.StringPrefixSize + len(z.Signature) + 8 + msgp.StringPrefixSize + len(z.Message) + 15 + msgp.BoolSize + 12 + msgp.ArrayHeaderSize
+	for za0001 := range z.CopiedPaths {
+		s += msgp.StringPrefixSize + len(z.CopiedPaths[za0001])
+	}
+	s += 16 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.ParentRef)
 	return
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
 	"gitfleet/client"
@@ -24,6 +25,8 @@ func TestMerges(t *testing.T) {
 		"copying":     testMergeFromParentCopiesUnrelatedRoot,
 		"sha256":      testMergeWithSHA256,
 		"commits":     testCommitLandsOnCurrentTip,
+		"paths":       testCommitLandingChecksExactlyItsPaths,
+		"overwrite":   testCommitLandingWithoutParentNeverConflicts,
 		"refs":        testRefChanges,
 		"cli":         testCommandLineMergesAndReads,
 		"forks":       testForkListing,
@@ -278,6 +281,47 @@ func testCommitLandsOnCurrentTip(f *fixture, namespace string) {
 	side.CreateBranch = true
 	input.ExpectedParent = f.createCommit(name, side)
 	require.Contains(t, f.requireError(409, "POST", name+"/commits", input).Message, "not on the branch")
+}
+
+func testCommitLandingChecksExactlyItsPaths(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	base := f.appendFile(name, "old/file", []byte("file\n"))
+	w := f.cloneRepository(name)
+	w.RunGit("mv", "old", "new")
+	w.CommitFile("lines", []byte(formatNumberedLines(1)))
+	w.RunGit("push")
+	// The first two write the content that the file has in base.
+	for path, content := range map[string]string{"lines": formatNumberedLines(), "old/file": "file\n", "new": "not a directory\n"} {
+		input := newCommitRequest("main", base, path, content)
+		input.Land = true
+		require.Equal(t, []string{path}, f.requireError(409, "POST", name+"/commits", input).Paths)
+	}
+	input := newCommitRequest("main", base, "", "added\n")
+	input.Land, input.Changes[0].PathBase64 = true, []byte("old/\xff")
+	f.createCommit(name, input)
+	require.Equal(t, "lines\nnew/file\n\"old/\\377\"", f.requireIntact(name).RunGit("ls-files"))
+}
+
+func testCommitLandingWithoutParentNeverConflicts(f *fixture, namespace string) {
+	const writerCount = 16
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	var writers errgroup.Group
+	var commits [writerCount]*api.Commit
+	for writer := range commits {
+		writers.Go(func() (err error) {
+			input := newCommitRequest("main", "", "status/latest", fmt.Sprint(writer))
+			input.Land = true
+			commits[writer], err = f.admin.CreateCommit(t.Context(), name, input)
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
+	clone := f.requireIntact(name)
+	for writer, commit := range commits {
+		require.Equal(t, fmt.Sprint(writer), clone.RunGit("show", commit.ID+":status/latest"))
+	}
 }
 
 func testRefChanges(f *fixture, namespace string) {

@@ -27,7 +27,7 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	if err != nil {
 		return object.ID{}, err
 	}
-	if len(commits) > 1 && !w.MergesContent {
+	if len(commits) > 1 && w.copiesPaths() {
 		return object.ID{}, newRefusal("the parent of the commit is not on the branch")
 	}
 	tipID, tipTree, parentTree := w.store.GetID(tip), w.getTreeID(tip), w.getTreeID(parent)
@@ -37,7 +37,7 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && len(commits) > 1 {
 			return object.ID{}, &Refusal{Reason: fmt.Sprintf("commit %.12s: %s", w.store.GetID(commit), refusal.Reason), Conflicts: refusal.Conflicts}
 		}
-		if err == nil && (merged != tipTree || commitTree == parentTree) {
+		if err == nil && (merged != tipTree || commitTree == parentTree || w.copiesPaths()) {
 			tipID, err = w.replayCommit(w.store.GetID(commit), createdCommit{tree: merged, parentTree: tipTree}, tipID, now)
 		}
 		if err != nil {

@@ -40,7 +40,7 @@ func (w *Workspace) MergeTrees(baseID, oursID, theirsID object.ID) (object.ID, e
 	switch {
 	case baseID == oursID:
 		return theirsID, nil
-	case baseID == theirsID || oursID == theirsID && w.MergesContent:
+	case !w.copiesPaths() && (baseID == theirsID || oursID == theirsID):
 		return oursID, nil
 	}
 	roots := [3]object.ID{baseID, oursID, theirsID}
@@ -148,7 +148,7 @@ func (m *treeMerge) appendMergedEntries(merged []byte, directory string, cursors
 	// fileNames has the merged files whose name is a prefix of the current one. A directory sorts after a file of its name.
 	fileNames := make([][]byte, 0, 8)
 	for {
-		entry, isUnchanged := cursors[ours].Entry, len(m.renames.targets) == 0 && keepsOurEntry(cursors)
+		entry, isUnchanged := cursors[ours].Entry, len(m.renames.targets) == 0 && !m.copiesPaths() && keepsOurEntry(cursors)
 		if isUnchanged {
 			cursors[ours].advance()
 		} else {
@@ -192,6 +192,8 @@ func (m *treeMerge) appendMergedEntries(merged []byte, directory string, cursors
 func (m *treeMerge) mergeNodes(path string, nodes [3]diff.Node) (diff.Node, error) {
 	isTree := cmp.Or(nodes[:]...).IsTree()
 	switch renamed, isTarget := m.renames.targets[path]; {
+	case m.copiesPaths():
+		return m.copyPaths(path, nodes)
 	case isTarget && (isTree || nodes[ours].Exists() && nodes[theirs].Exists()):
 		m.addConflict(path, "one side renamed a file to a path that the other side uses")
 		return nodes[ours], nil
@@ -202,7 +204,7 @@ func (m *treeMerge) mergeNodes(path string, nodes [3]diff.Node) (diff.Node, erro
 		return nodes[theirs], nil
 	case nodes[base] == nodes[theirs]:
 		return nodes[ours], nil
-	case nodes[ours] == nodes[theirs] && m.MergesContent:
+	case nodes[ours] == nodes[theirs]:
 		return nodes[ours], m.collectDeletions(&m.renames.deletedByBoth, path, nodes[base], nodes[ours])
 	case !isTree:
 		return m.mergeFile(path, nodes)
@@ -227,8 +229,6 @@ func (m *treeMerge) mergeFile(path string, nodes [3]diff.Node) (merged diff.Node
 	}
 	var conflict string
 	switch {
-	case !m.MergesContent:
-		conflict = "changed on both sides"
 	case !nodes[base].Exists():
 		conflict = "added on both sides"
 	case !nodes[ours].Exists() || !nodes[theirs].Exists():

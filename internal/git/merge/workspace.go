@@ -41,8 +41,11 @@ func newRefusal(format string, arguments ...any) error {
 
 // Workspace is a store together with the objects that merges have created. It stores nothing.
 type Workspace struct {
-	// MergesContent allows a file to be changed on both sides, and a rebase of several commits.
-	MergesContent bool
+	// CopiedPaths is sorted. Unless it is empty, the result of a merge is our tree with their version of
+	// these files, and a rebase takes only one commit.
+	CopiedPaths []string
+	// OverwritesPaths allows our version of CopiedPaths to differ from that of the base.
+	OverwritesPaths bool
 
 	ctx                     context.Context
 	store                   *odb.Store
@@ -58,7 +61,7 @@ type createdCommit struct{ id, tree, parentTree object.ID }
 
 // NewWorkspace returns a workspace that reads store and charges its account.
 func NewWorkspace(ctx context.Context, store *odb.Store) *Workspace {
-	return &Workspace{MergesContent: true, ctx: ctx, store: store, format: store.GetFormat(), created: map[object.ID][]byte{}}
+	return &Workspace{ctx: ctx, store: store, format: store.GetFormat(), created: map[object.ID][]byte{}}
 }
 
 // Release refunds the memory of the objects that the workspace has read and created.

@@ -108,7 +108,7 @@ func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate) (err
 	}
 	workspace := merge.NewWorkspace(ctx, p.store)
 	defer workspace.Release()
-	workspace.MergesContent = !p.mutation.Landing.RequiresUnchangedPaths
+	workspace.CopiedPaths, workspace.OverwritesPaths = p.mutation.Landing.CopiedPaths, p.mutation.Landing.OverwritesPaths
 	update.New, err = p.applyStrategy(ctx, workspace, update.Name, tip, source)
 	if err != nil {
 		return err
@@ -122,7 +122,7 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	if options.Strategy == model.StrategyMerge || options.Strategy == model.StrategySquash {
 		return workspace.CommitMerge(tip, source, options.Strategy == model.StrategySquash, options.Signature, options.Message)
 	}
-	if distance := int(p.store.GetCommit(source).Generation) - int(p.store.GetCommit(tip).Generation); distance == 1 || distance > 1 && !options.RequiresUnchangedPaths {
+	if distance := int(p.store.GetCommit(source).Generation) - int(p.store.GetCommit(tip).Generation); distance == 1 || distance > 1 && len(options.CopiedPaths) == 0 {
 		if isFastForward, err := walker.HasAncestor(source, tip); isFastForward || err != nil {
 			return p.store.GetID(source), err
 		}
