@@ -19,6 +19,7 @@ import (
 func TestDiffsAndSearches(t *testing.T) {
 	startFixture(t).runSubtests(map[string]func(*fixture, string){
 		"patches":    testDiffAppliesWithGit,
+		"headers":    testDiffAppliesWhereThatOfGitDoesNot,
 		"fork-point": testDiffStartsAtForkPoint,
 		"comparison": testComparisonMatchesGit,
 		"files":      testRecursiveTreeAndSearchMatchGit,
@@ -50,6 +51,21 @@ func testDiffAppliesWithGit(f *fixture, namespace string) {
 	for seed := 1000; seed < 1000+historyCount; seed++ {
 		f.requirePatchApplies(name, local, fmt.Sprint("ours-", seed), fmt.Sprint("theirs-", seed))
 	}
+}
+
+func testDiffAppliesWhereThatOfGitDoesNot(f *fixture, namespace string) {
+	name, local := namespace+"/app", gittest.NewRepository(f.t, object.SHA1)
+	for branch, files := range map[string]string{
+		"base":    "M 120000 inline link\ndata 6\ntarget\n",
+		"renamed": "M 120000 inline moved\ndata 6\ntarget\nM 100644 inline link/file\ndata 0\n",
+		"space":   "M 120000 inline link\ndata 6\ntarget\nM 100644 inline trailing /empty\ndata 0\n",
+	} {
+		local.RunGitWithInput(fmt.Appendf(nil, "commit refs/heads/%s\ncommitter A <a@example.com> 1 +0000\ndata 0\n%s", branch, files), "fast-import", "--quiet")
+	}
+	f.getNode(0).CreateRepository(name)
+	local.RunGit("push", "--all", f.getNode(0).GetRemote(name))
+	f.requirePatchApplies(name, local, "base", "renamed")
+	f.requirePatchApplies(name, local, "base", "space")
 }
 
 func testDiffStartsAtForkPoint(f *fixture, namespace string) {

@@ -51,7 +51,8 @@ func (p *FilePatch) WriteHeader(output *bufio.Writer, format object.Format) {
 	}
 }
 
-// quotePath quotes a path with control characters or bytes outside ASCII, as Git does.
+// quotePath quotes a path with control characters or bytes outside ASCII, as Git does. It also quotes one
+// with a space before a slash, which `git apply` would take for the start of the second name of a header.
 func quotePath(path string) string {
 	const escaped, escapeLetters = "\a\b\t\n\v\f\r\"\\", "abtnvfr\"\\"
 	var quoted []byte
@@ -65,7 +66,7 @@ func quotePath(path string) string {
 			quoted = append(quoted, character)
 		}
 	}
-	if len(quoted) == len(path) {
+	if len(quoted) == len(path) && !strings.Contains(path, " /") {
 		return path
 	}
 	return `"` + string(quoted) + `"`

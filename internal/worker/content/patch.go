@@ -57,6 +57,10 @@ func (c *comparison) writePatch(writer io.Writer) error {
 
 func (c *comparison) writeChange(output *bufio.Writer, change diff.Change) error {
 	other, err := c.findRename(change)
+	if !cmp.Or(change.Old, change.New).IsRegular() {
+		// A rename has no mode, so `git apply` would refuse a directory that replaces the symbolic link.
+		other = rename{}
+	}
 	switch {
 	case err != nil || other.New.Exists():
 		return err
