@@ -27,6 +27,16 @@ Finding the header means reading every commit since the base, which is 120,000 a
 hashed ids for each branch. It advances only to committed tips, keeps its progress when a call is refused, and is dropped when it is four times
 deeper than any search needed. One case remains: a commit that was dropped as empty leaves no header, so it is merged again by the next landing.
 
+The first version looked only for the id of each source commit. When a parent rebased a fork's commit and the fork then rebased from its parent,
+the copy came back and undid a later revert. The headers of the source commit must count too, but `git commit --amend` keeps them, so trusting
+them would silently drop the amendment. The header `landed-tree` tells a copy from an amended commit.
+
+## REST commits
+
+A landing REST commit was first a three-way merge that refused every file changed on both sides. That cannot see a change that repeats the parent's
+content, which got 201 although the tip kept another version. Of 32 concurrent writes to one file without `expected_parent`, it refused 26.
+The landing now carries the request's paths, and copies exactly those.
+
 ## Small uploads
 
 Git omits only what is behind an advertised id that it has, and a depth-1 clone has one. Advertising the last 1,000 commits would add 51 KB to

@@ -77,6 +77,7 @@ func TestLanding(t *testing.T) {
 		"replays":     testLandingReplaysCommits,
 		"conflict":    testLandingRejectsConflicts,
 		"repetition":  testLandingNeverLandsTwice,
+		"copies":      testLandingSkipsReplayedCopies,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
@@ -168,6 +169,26 @@ func testLandingNeverLandsTwice(f *fixture, namespace string) {
 	w.RunGit("push", "--force", "origin", other+":main")
 	landHead(w)
 	require.Equal(t, "4", f.cloneRepository(name).RunGit("rev-list", "--count", "HEAD"))
+}
+
+func testLandingSkipsReplayedCopies(f *fixture, namespace string) {
+	t, name, fork := f.t, namespace+"/app", namespace+"/fork"
+	f.createWithLines(name)
+	f.getNode(0).ForkRepository(name, fork)
+	f.appendFile(name, "other", []byte("other\n"))
+	f.appendFile(fork, "lines", []byte(formatNumberedLines(5)))
+	f.createMerge(name, api.MergeRequest{SourceRepo: fork, SourceRef: "main", Strategy: api.StrategyRebase})
+	f.appendFile(fork, "lines", []byte(formatNumberedLines()))
+	f.createMerge(fork, api.MergeRequest{SourceRepo: name, SourceRef: "main", Strategy: api.StrategyRebase})
+	require.Equal(t, formatNumberedLines()+"other", f.cloneRepository(fork).RunGit("show", "HEAD:lines", "HEAD:other"))
+
+	// An amended commit keeps the headers of the copy, but is a new change, also after a further replay.
+	w := f.cloneRepository(name)
+	w.RunGit("mv", "other", "amended")
+	w.RunGit("commit", "--amend", "--no-edit")
+	landHead(w)
+	f.createMerge(fork, api.MergeRequest{SourceRepo: name, SourceRef: "main", Strategy: api.StrategyRebase})
+	require.Equal(t, formatNumberedLines()+"other", f.cloneRepository(fork).RunGit("show", "HEAD:lines", "HEAD:amended"))
 }
 
 func testLandingAcceptsParallelWriters(f *fixture, namespace string) {

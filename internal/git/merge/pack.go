@@ -18,7 +18,7 @@ var ErrPackTooLarge = errors.New("the pack of the merged objects is too large")
 const deflateSlowdown = 4
 
 // minDeflatedBytes is above the usual commit and tree delta, which are mostly ids. Compressing them saves little.
-const minDeflatedBytes = 400
+const minDeflatedBytes = 450
 
 type packBuilder struct {
 	*Workspace

@@ -18,6 +18,9 @@ const (
 	// replayed again keeps the newest maxOriginCount of these headers.
 	originHeader   = "landed-from "
 	maxOriginCount = 2
+	// treeHeader repeats the tree of a replayed commit. Git keeps unknown headers when it amends a
+	// commit, so only one that still has this tree is a copy of its origins.
+	treeHeader = "landed-tree "
 )
 
 // Rebase replays onto tip the commits up to source that have not landed there, as `git cherry-pick`
@@ -30,22 +33,41 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	if len(commits) > 1 && w.copiesPaths() {
 		return object.ID{}, newRefusal("the parent of the commit is not on the branch")
 	}
-	tipID, tipTree, parentTree := w.store.GetID(tip), w.getTreeID(tip), w.getTreeID(parent)
+	newTip := createdCommit{id: w.store.GetID(tip), tree: w.getTreeID(tip)}
 	for _, commit := range slices.Backward(commits) {
-		commitTree := w.getTreeID(commit)
-		merged, err := w.MergeTrees(parentTree, tipTree, commitTree)
+		newTip, err = w.pickCommit(history, newTip, commit, parent, now)
 		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && len(commits) > 1 {
 			return object.ID{}, &Refusal{Reason: fmt.Sprintf("commit %.12s: %s", w.store.GetID(commit), refusal.Reason), Conflicts: refusal.Conflicts}
-		}
-		if err == nil && (merged != tipTree || commitTree == parentTree || w.copiesPaths()) {
-			tipID, err = w.replayCommit(w.store.GetID(commit), createdCommit{tree: merged, parentTree: tipTree}, tipID, now)
 		}
 		if err != nil {
 			return object.ID{}, err
 		}
-		tipTree, parentTree = merged, commitTree
+		parent = commit
 	}
-	return tipID, nil
+	return newTip.id, nil
+}
+
+// pickCommit replays commit on tip. It returns tip if history has an origin of commit, or tip has its changes.
+func (w *Workspace) pickCommit(history *History, tip createdCommit, commit, parent odb.Location, now time.Time) (createdCommit, error) {
+	id, tree, parentTree := w.store.GetID(commit), w.getTreeID(commit), w.getTreeID(parent)
+	original, err := w.readObject(id)
+	if err != nil {
+		return tip, err
+	}
+	origins := []object.ID{id}
+	if bytes.Contains(original, []byte("\n"+treeHeader+tree.String()+"\n")) {
+		origins = append(origins, parseOrigins(w.format, original)...)
+	}
+	if slices.ContainsFunc(origins[1:], history.contains) {
+		return tip, nil
+	}
+	created := createdCommit{parentTree: tip.tree}
+	created.tree, err = w.MergeTrees(parentTree, tip.tree, tree)
+	if err != nil || created.tree == tip.tree && tree != parentTree && !w.copiesPaths() {
+		return tip, err
+	}
+	created.id, err = w.replayCommit(original, origins, created, tip.id, now)
+	return created, err
 }
 
 // listUnlandedCommits returns, newest first, the commits from source down to but excluding parent, the
@@ -90,12 +112,8 @@ func (w *Workspace) listUnlandedCommits(history *History, tip, source odb.Locati
 	return commits[:count], commits[count], nil
 }
 
-// replayCommit copies the commit origin with another tree, parent and committer time. It omits signatures, which would not verify.
-func (w *Workspace) replayCommit(origin object.ID, created createdCommit, parent object.ID, now time.Time) (object.ID, error) {
-	original, err := w.readObject(origin)
-	if err != nil {
-		return object.ID{}, err
-	}
+// replayCommit copies the commit original with another tree, parent and committer time. It omits signatures, which would not verify.
+func (w *Workspace) replayCommit(original []byte, origins []object.ID, created createdCommit, parent object.ID, now time.Time) (object.ID, error) {
 	parsed, err := w.format.ParseCommit(original)
 	if err != nil {
 		return object.ID{}, err
@@ -108,9 +126,8 @@ func (w *Workspace) replayCommit(origin object.ID, created createdCommit, parent
 			content = fmt.Appendf(content, "%s\n", bytes.TrimSuffix(line, []byte("\n")))
 		}
 	}
-	origins := append([]object.ID{origin}, parseOrigins(w.format, original)...)
 	for _, id := range origins[:min(len(origins), maxOriginCount)] {
 		content = fmt.Appendf(content, "%s%s\n", originHeader, id)
 	}
-	return w.addCommit(created, append(append(content, '\n'), parsed.Message...))
+	return w.addCommit(created, fmt.Appendf(content, "%s%s\n\n%s", treeHeader, created.tree, parsed.Message))
 }
