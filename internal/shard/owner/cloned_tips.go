@@ -11,7 +11,8 @@ import (
 )
 
 // maxClonedTips bounds the `.have` lines that clones add to an advertisement, at 51 bytes each.
-const maxClonedTips = 256
+// It covers a clone that is 500 commits behind, even if each of those was cloned too.
+const maxClonedTips = 512
 
 // clonedTipCache remembers at which commits each repository was cloned, newest first. A Git client leaves
 // out of a push only what is behind an advertised commit that it has, and a shallow clone has no other.
