@@ -127,6 +127,7 @@ func (h *harness) fillDisk() {
 	lost := h.pickLostNode()
 	full := h.pickNode(lost)
 	h.logf("  fill the disk of %s", full.ID)
+	h.load.SetRestoreWindow(0) // Disk pressure ends restore windows, and reports of it outlast the fault.
 	defer h.setFailpoint(full, failpoint.LowDiskSpace)()
 	if h.random.IntN(2) == 0 {
 		h.checkLiveness()

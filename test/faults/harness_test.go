@@ -29,6 +29,8 @@ import (
 // gracePeriod is the default of -grace-period. The durations of faults derive from it.
 const gracePeriod = 4 * time.Second
 
+const restoreWindow = 3 * time.Second
+
 // harness is a cluster under load. Its methods run on the test's goroutine.
 type harness struct {
 	t       *testing.T
@@ -55,7 +57,7 @@ func startHarness(t *testing.T, seed uint64) *harness {
 	}
 	h.cluster = testcluster.Start(t, testcluster.Options{
 		NodeCount: *nodeCount, ConfigureNode: h.configureNode,
-		NodeFlags: []string{"--checkpoint-bytes=2MiB", "--restore-window=3s", "--grace-period=" + nodeGracePeriod.String(), fmt.Sprint("--cache-bytes=", cacheBytes)},
+		NodeFlags: []string{"--checkpoint-bytes=2MiB", "--restore-window=" + restoreWindow.String(), "--grace-period=" + nodeGracePeriod.String(), fmt.Sprint("--cache-bytes=", cacheBytes)},
 	})
 	h.members = slices.Clone(h.cluster.Nodes)
 	h.registerProcesses()
@@ -69,6 +71,7 @@ func startHarness(t *testing.T, seed uint64) *harness {
 func (h *harness) startLoad(seed uint64) {
 	load, err := workload.New(h.t.Context(), workload.Config{URLs: h.listURLs(), AdminToken: h.cluster.AdminToken, Seed: seed, ActionsPerSecond: *actionRate})
 	require.NoError(h.t, err)
+	load.SetRestoreWindow(restoreWindow)
 	ctx, cancel := context.WithCancel(h.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { load.Run(ctx) })

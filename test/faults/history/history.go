@@ -43,6 +43,8 @@ const (
 	// Land adds the commit with Message to a shared branch, whose commits ListLanded returns as Messages.
 	Land       Kind = "land"
 	ListLanded Kind = "list_landed"
+	// ReadLanded reads the file that an acknowledged Land with Message has added.
+	ReadLanded Kind = "read_landed"
 	// Follow merges that branch into a fork, whose commits ListFollowed returns after the last Follow.
 	Follow       Kind = "follow"
 	ListFollowed Kind = "list_followed"

@@ -1,9 +1,11 @@
 package workload
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"gitfleet/api"
@@ -16,7 +18,7 @@ const rootCommit = "commit refs/heads/main\ncommitter Client <client@example.com
 
 // landingTargets are outside the workload's namespace, because the checker's model of refs needs commit
 // ids that clients choose. Each landing on shared adds one commit with a unique message. follower is a
-// fork of shared that merges from it.
+// fork of shared that merges from it. The checker does not model their rollback, so nothing lands during a Rollback.
 type landingTargets struct{ shared, follower *repository }
 
 func (w *Workload) getLandingNamespace() string { return w.namespace + "-landing" }
@@ -38,6 +40,9 @@ func (s *session) createLandingTargets(local gitRepository) error {
 
 // landWithGit lands a child of the root commit up to three times, whatever the answers are.
 func (s *session) landWithGit(local gitRepository) error {
+	if s.isDroppingWrites.Load() {
+		return nil
+	}
 	message := fmt.Sprint("git-", s.serial.Add(1))
 	stream := fmt.Sprintf("%s%sdata %d\n%s\nM 100644 inline %[4]s\ndata 0\n", rootCommit, strings.TrimSuffix(rootCommit, "data 0\n\n"), len(message), message)
 	if _, err := local.runGit([]byte(stream), "fast-import", "--quiet"); err != nil {
@@ -51,23 +56,41 @@ func (s *session) landWithGit(local gitRepository) error {
 			landing.Defect = "a landing without a conflict was rejected"
 		}
 		s.recordOperation(landing, err)
+		if landing.Outcome == history.OK {
+			s.checkLandedFile(s.landing.shared, message, nil)
+		}
 	}
 	return nil
 }
 
+// checkLandedFile reads path, whose landing on target was acknowledged, through a random node. The final
+// listing would miss a stale read, and a lost landing that a repetition has replaced.
+func (s *session) checkLandedFile(target *repository, path string, expected []byte) {
+	endpoint := s.pickEndpoint()
+	read := history.Operation{Kind: history.ReadLanded, Start: s.getTime(), URL: endpoint.URL, Message: path}
+	content, err := gitclient.API{Endpoint: endpoint, Token: target.token}.Call(http.MethodGet, "/v1/repos/"+target.name+"/raw?path="+path, nil)
+	if gitclient.GetStatus(err) == http.StatusNotFound || err == nil && !bytes.Equal(content, expected) {
+		read.Defect = "the file of an acknowledged landing is missing or different in " + target.name
+	}
+	s.recordOperation(read, err)
+}
+
 // sendLandingRequest sends one POST and records it as operation.
-func (s *session) sendLandingRequest(operation history.Operation, path string, body any) {
+func (s *session) sendLandingRequest(operation history.Operation, path string, body any) (isAcknowledged bool) {
 	endpoint := s.pickEndpoint()
 	operation.Start, operation.URL = s.getTime(), endpoint.URL
 	_, err := gitclient.API{Endpoint: endpoint, Token: s.config.AdminToken}.Call(http.MethodPost, "/v1/repos/"+path, body)
 	if status := gitclient.GetStatus(err); status/100 == 4 && !gitclient.IsRefusal(err) && status != http.StatusRequestTimeout {
 		operation.Outcome, operation.Defect = history.Failed, "a valid merge or commit was rejected"
 	}
-	s.recordOperation(operation, err)
+	return s.recordOperation(operation, err).Outcome == history.OK
 }
 
 // landOverREST commits to the shared branch, directly or by merging a fork that it then deletes, and updates the follower.
 func (s *session) landOverREST(gitRepository) error {
+	if s.isDroppingWrites.Load() {
+		return nil
+	}
 	landing := history.Operation{Kind: history.Land, Message: fmt.Sprint("rest-", s.serial.Add(1))}
 	content := make([]byte, []int{smallFileBytes, smallFileBytes, smallFileBytes, rowFileBytes}[s.random.IntN(4)])
 	if s.random.IntN(40) == 0 {
@@ -81,31 +104,37 @@ func (s *session) landOverREST(gitRepository) error {
 		Land: true, Message: landing.Message, Author: api.Signature{Name: authorName, Email: authorEmail},
 		Changes: []api.FileChange{{Path: landing.Message, ContentBase64: content}},
 	}
-	if strategy := []string{"", api.StrategyMerge, api.StrategySquash, api.StrategyRebase}[s.random.IntN(4)]; strategy == "" {
-		s.sendLandingRequest(landing, shared+"/commits", commit)
+	strategy := []string{"", api.StrategyMerge, api.StrategySquash, api.StrategyRebase}[s.random.IntN(4)]
+	var isLanded bool
+	if strategy == "" {
+		isLanded = s.sendLandingRequest(landing, shared+"/commits", commit)
 	} else {
-		s.mergeNewFork(landing, commit, strategy)
+		isLanded = s.mergeNewFork(landing, commit, strategy)
 	}
 	update := api.MergeRequest{SourceRepo: shared, SourceRef: "main", Strategy: api.StrategyFastForward}
-	s.sendLandingRequest(history.Operation{Kind: history.Follow}, s.landing.follower.name+"/merges", update)
+	isFollowed := s.sendLandingRequest(history.Operation{Kind: history.Follow}, s.landing.follower.name+"/merges", update)
+	if isLanded && isFollowed {
+		s.checkLandedFile(s.landing.follower, landing.Message, content)
+	}
 	return nil
 }
 
 // mergeNewFork records nothing if it cannot prepare the fork.
-func (s *session) mergeNewFork(landing history.Operation, commit api.CommitRequest, strategy string) {
+func (s *session) mergeNewFork(landing history.Operation, commit api.CommitRequest, strategy string) (isAcknowledged bool) {
 	caller, fork := gitclient.API{Endpoint: s.pickEndpoint(), Token: s.config.AdminToken}, s.getLandingNamespace()+"/"+landing.Message
 	defer func() { _ = caller.DeleteRepository(fork) }() // A remaining fork is harmless.
 	if _, err := caller.ForkRepository(s.landing.follower.name, fork); err != nil {
-		return
+		return false
 	}
 	if _, err := caller.Call(http.MethodPost, "/v1/repos/"+fork+"/commits", commit); err != nil {
-		return
+		return false
 	}
 	input := api.MergeRequest{SourceRepo: fork, SourceRef: "main", Strategy: strategy, Message: landing.Message}
-	s.sendLandingRequest(landing, s.landing.shared.name+"/merges", input)
+	return s.sendLandingRequest(landing, s.landing.shared.name+"/merges", input)
 }
 
-// auditLandings records the messages of the commits with one parent in both targets, which must pass fsck.
+// auditLandings records the messages of the commits with one parent in both targets, which must pass fsck
+// and have one file for each of those commits.
 func (s *session) auditLandings() error {
 	var errs []error
 	for kind, target := range map[history.Kind]*repository{history.ListLanded: s.landing.shared, history.ListFollowed: s.landing.follower} {
@@ -114,8 +143,13 @@ func (s *session) auditLandings() error {
 			if _, err := local.runGit(nil, "fetch", "--quiet", target.getGitURL(s.pickEndpoint().URL), "main:main"); err != nil {
 				return fmt.Errorf("fetch %s: %w", target.name, err)
 			}
-			messages, err := local.runGit(nil, "log", "--min-parents=1", "--max-parents=1", "--format=%s", "main")
+			messages, logErr := local.runGit(nil, "log", "--min-parents=1", "--max-parents=1", "--format=%s", "main")
+			paths, treeErr := local.runGit(nil, "ls-tree", "--name-only", "main")
+			err := errors.Join(logErr, treeErr)
 			listing.Messages = strings.Fields(messages)
+			if !slices.Equal(strings.Fields(paths), slices.Sorted(slices.Values(listing.Messages))) {
+				listing.Defect = fmt.Sprintf("the tip has the files %v instead of one for each commit", strings.Fields(paths))
+			}
 			s.recordOperation(listing, err)
 			return err
 		}))

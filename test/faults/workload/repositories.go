@@ -233,24 +233,33 @@ func (s *session) useSharedName() {
 	s.lookUpName(name)
 }
 
-// revokeToken uses a new token before and after its revocation, and again in later replays.
+// revokeToken uses a new token before and after its revocation, and again in later replays. The uses
+// of a token that is derived from a namespace token are recorded under the id of the latter.
 func (s *session) revokeToken() {
 	target := s.pickRepository()
 	input := api.TokenRequest{Repo: target.name, Access: api.AccessRead}
 	if s.random.IntN(4) == 0 {
-		input.Repo, input.Namespace = "", s.namespace
+		input = api.TokenRequest{Namespace: s.namespace, Access: api.AccessWrite}
 	}
-	var token api.Token
-	body, err := gitclient.API{Endpoint: s.pickEndpoint(), Token: s.config.AdminToken}.Call(http.MethodPost, "/v1/tokens", input)
-	if err != nil || json.Unmarshal(body, &token) != nil {
+	token, err := s.mintToken(s.config.AdminToken, input)
+	if err != nil {
 		return
 	}
+	secrets := []string{token.Token}
+	if input.Namespace != "" {
+		derived, err := s.mintToken(token.Token, api.TokenRequest{Repo: target.name, Access: api.AccessRead})
+		if err == nil {
+			secrets = append(secrets, derived.Token)
+		}
+	}
 	useToken := func(current *session) {
-		endpoint := current.pickEndpoint()
-		operation := current.beginOperation(history.UseToken, target, endpoint)
-		operation.TokenID = token.ID
-		_, err := gitclient.Remote{Endpoint: endpoint, Name: target.name, Token: token.Token}.ListRefs()
-		current.recordOperation(operation, err)
+		for _, secret := range secrets {
+			endpoint := current.pickEndpoint()
+			operation := current.beginOperation(history.UseToken, target, endpoint)
+			operation.TokenID = token.ID
+			_, err := gitclient.Remote{Endpoint: endpoint, Name: target.name, Token: secret}.ListRefs()
+			current.recordOperation(operation, err)
+		}
 	}
 	useToken(s)
 	revocation := request{history.Operation{Kind: history.Revoke, Name: input.Repo, TokenID: token.ID}, http.MethodDelete, "/v1/tokens/" + token.ID, s.config.AdminToken, nil}
@@ -259,4 +268,12 @@ func (s *session) revokeToken() {
 		return s.sendRequest(revocation, nil)
 	})
 	s.replays.addItem(useToken)
+}
+
+func (s *session) mintToken(callerToken string, input api.TokenRequest) (token api.Token, err error) {
+	body, err := gitclient.API{Endpoint: s.pickEndpoint(), Token: callerToken}.Call(http.MethodPost, "/v1/tokens", input)
+	if err == nil {
+		err = json.Unmarshal(body, &token)
+	}
+	return token, err
 }

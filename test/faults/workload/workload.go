@@ -64,6 +64,8 @@ type Workload struct {
 	// writeMutex is read-locked by each running action that may write.
 	writeMutex       sync.RWMutex
 	isDroppingWrites atomic.Bool
+	// restoreWindow is the time.Duration of SetRestoreWindow.
+	restoreWindow atomic.Int64
 
 	clockMutex sync.Mutex
 	suspension time.Duration
