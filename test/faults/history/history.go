@@ -144,8 +144,11 @@ func (o *Operation) IsWrite() bool {
 }
 
 // IsRepeatedProbe reports whether the owner took a Probe for a resent push. The checker requires a cause for that.
-func (o *Operation) IsRepeatedProbe() bool {
-	return o.Kind == Probe && strings.Contains(o.Error, "this exact ref update was made recently")
+func (o *Operation) IsRepeatedProbe() bool { return o.Kind == Probe && o.IsPossibleCopy() }
+
+// IsPossibleCopy reports whether the owner took the request for a resent push.
+func (o *Operation) IsPossibleCopy() bool {
+	return strings.Contains(o.Error, "this exact ref update was made recently")
 }
 
 // IsTransient reports whether the response says nothing about the state of the cluster.
