@@ -51,7 +51,9 @@ func TestReconcilePins_releasesOnlyPinsThatNoForkCanNeed(t *testing.T) {
 	pending := addRecord(t, forks, model.Repository{ParentID: parent, Phase: model.PendingFork})
 	deleted := addRecord(t, forks, model.Repository{ParentID: parent})
 	addPins(t, parents, parent, live, pending, deleted, model.NewRepoID(2))
-	addPins(t, forks, deleted, addRecord(t, forks, model.Repository{ParentID: deleted}))
+	// A fork that reads no layer of its deleted parent would release it.
+	state := model.RepoState{Lineage: model.Lineage{Ancestors: []model.Snapshot{addEmptyEffect(t, forks, deleted, 1)}}}
+	addPins(t, forks, deleted, addRecord(t, forks, model.Repository{ParentID: deleted, State: state}))
 	requireCommand(t, forks, catalog.Command{Delete: &deleted})
 	require.NoError(t, forks.finalizeRepositories())
 	require.NoError(t, parents.reconcilePins(new(catalog.PinKey)))
