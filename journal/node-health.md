@@ -88,3 +88,33 @@ disk was expected to stall small pushes to that node's repositories until it han
 two followers commit without the leader's copy. On one machine at 500 operations/s the slowest took 0.3 s. With reads and writes
 both throttled to 2 bytes/s and the node's files evicted from the page cache, it was unready after 2.9 s, the slowest
 request took 2.8 s, and none failed.
+
+## Shared symptoms
+
+The rules above fenced whole clusters. When new connections failed everywhere, every node's self-dial stalled, the limit of 30 s
+applied regardless of the peers, and each fault closed connections that could not be replaced.
+
+| Rule | Change |
+| --- | --- |
+| A fault after 30 s in any case | Deleted. Most replica peers must answer and be healthy |
+| Five random peers at each tick | The replica peers. Repeated random samples eventually draw a healthy majority from an unhealthy cluster |
+| A fault closes the connections | It answers the running calls with an error and closes only streams |
+| Self-dial once a second | After a failed or slow dial between connected nodes, four peers dial the node and each other. The node is at fault only if most of the latter succeed |
+| A fault ends 5 s after its stall | It ends with the stall, unless it began within 5 s of the previous one. The 5 s kept a demoted voter out, so a second failure in that time needed an operator |
+
+Deleting the connection probe altogether was considered. Streams would then have to run over frame connections, and a gateway without
+a connection would still not reach the node. The price of probing on demand is time: a node whose inbound connections hang is unready
+after 6.3 s instead of 3.6 s.
+
+Five nodes under load on four cores of a busy machine, two runs each, with faults of up to 35 s. No node became unready during the first three.
+
+| Fault | Until three copies and accepted pushes, s |
+| --- | --- |
+| Every dial fails | 0.03, 2.7 |
+| Every dial is slow | 0.04, 0.7 |
+| Every disk stalls | 0.75, 0.8 |
+| All nodes pause | 1.5, 1.7 |
+| Half of the nodes restart | 0.75, 1.6 |
+
+A cut-off node was unready after 4.5 s. The first test of its status failed, because it repeated `dead` from its cached map for a node
+that had returned. The map's liveness now counts only while a placement leader is observed.

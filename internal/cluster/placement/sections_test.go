@@ -1,0 +1,27 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+)
+
+// Release 679e562 does not serve the methods of a delegate.
+func TestService_ListDelegates_boundsConnectionsFromClusterVersion3(t *testing.T) {
+	m := createMap(1000)
+	s := &Service{Config: Config{Directory: openTestDirectory(t, t.TempDir(), m.Nodes[0].ID)}}
+	s.Directory.applyUpdate(m.GetChanges(0))
+	require.Empty(t, s.listDelegates(s.getMap(), m.Nodes[0].ID))
+
+	require.NoError(t, s.Directory.RaiseClusterVersion(model.ClusterVersion3))
+	callerCounts := map[model.NodeID]int{}
+	for _, node := range m.Nodes {
+		for _, delegate := range s.listDelegates(s.getMap(), node.ID) {
+			callerCounts[delegate]++
+			require.LessOrEqual(t, callerCounts[delegate], 2*sectionNodeCount)
+		}
+	}
+	require.Len(t, callerCounts, 64)
+}
