@@ -46,6 +46,15 @@ This is a mitigation, not a proof. A copy passes if another command with the sam
 the copy, or if 4,096 updates lie between the two. The requests are identical in that case, so no server can do better
 without refusing deliberate repetitions.
 
+## Landings
+
+A landing has no old id. It was first exempt from this check, because the actor recognizes its commits on the branch.
+That fails once another client has rewound or deleted the branch: the copy landed again, and git exited with 0. A landing is
+now a possible copy if, since its token's last advertisement, that token has updated the branch and the branch was then
+rewound or deleted. Both conditions are needed, so that writers that share a token and landings that merely race with a
+forced push still succeed. A copy also passes if it is in the same batch as the rewind, because only the actor knows which
+updates are forced.
+
 ## REST
 
 - net/http resends a request that has an `Idempotency-Key` if it can rewind the body or has none. The client now gives

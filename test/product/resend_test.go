@@ -133,6 +133,37 @@ func TestPush_copyIsRecognizedByNextOwner(t *testing.T) {
 	require.Empty(t, workTree.RunGit("ls-remote", direct))
 }
 
+func TestLanding_resentAfterARewindIsNotAppliedAgain(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	created := node.CreateRepository("team/app")
+	address, lossy := lossyPaths["nginx"](t, getAddress(node))
+	direct, remote := node.GetRemote(created.Name), fmt.Sprintf("http://git:%s@%s/team/app.git", created.Token, address)
+	workTree := testcluster.NewWorkTree(t)
+	base, sibling := workTree.CommitFile("base", nil), workTree.CommitFile("sibling", nil)
+	workTree.RunGit("reset", "--hard", base)
+	workTree.CommitFile("landed", nil)
+	for branch, values := range map[string]struct{ old, final string }{
+		"fast-forward": {base, base}, "replayed": {sibling, sibling}, "further": {sibling, base}, "created": {"", ""},
+	} {
+		t.Run(branch, func(t *testing.T) {
+			destination, refspec := ":refs/heads/"+branch, "HEAD:refs/land/"+branch
+			workTree.RunGit("push", direct, values.old+destination)
+			requireUnknownOutcome(t, workTree, lossy, remote, refspec, func() {
+				_, err := workTree.TryGit("push", "--force", direct, values.final+destination)
+				assert.NoError(t, err)
+			})
+			tip, _, _ := strings.Cut(workTree.RunGit("ls-remote", direct, branch), "\t")
+			require.Equal(t, values.final, tip)
+
+			// A new command lands again, and without a rewind its copy reports success.
+			lossy.LoseNextReport(func() {})
+			workTree.RunGit("push", remote, refspec)
+			tip, _, _ = strings.Cut(workTree.RunGit("ls-remote", direct, branch), "\t")
+			require.NotEqual(t, values.final, tip)
+		})
+	}
+}
+
 func TestPush_faultyGatewayDoesNotRefuseAppliedPush(t *testing.T) {
 	t.Parallel()
 	probePath := filepath.Join(t.TempDir(), string(failpoint.DiskProbe))

@@ -81,7 +81,7 @@ func parsePush(body []byte) (commands *protocol.PushRequest, rest []byte, err er
 }
 
 func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
-	// The actor recognizes the copy of a landing by its commits, and answers it with success.
+	// The actor recognizes the copy of a landing by its commits, and answers it with success. The owner checks only for a rewind.
 	isOnlyLanding := len(commands.Updates) == 1 && protocol.IsLanding(commands.Updates[0])
 	return &shardapi.PushRequest{
 		Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow,

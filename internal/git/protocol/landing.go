@@ -19,6 +19,15 @@ func IsLanding(update model.RefUpdate) bool {
 	return strings.HasPrefix(update.Name, LandingPrefix) && !update.New.IsZero()
 }
 
+// ResolveLandingBranch returns the full name of the branch that the landing update targets.
+func ResolveLandingBranch(update model.RefUpdate, defaultBranch string) string {
+	branch := strings.TrimPrefix(strings.TrimPrefix(update.Name, LandingPrefix), BranchPrefix)
+	if branch == "HEAD" {
+		branch = defaultBranch
+	}
+	return BranchPrefix + branch
+}
+
 // CheckLandingVersion refuses landings until no owner would store them as refs.
 func CheckLandingVersion(updates []model.RefUpdate, version model.ClusterVersion) error {
 	if version < model.ClusterVersion3 && slices.ContainsFunc(updates, IsLanding) {

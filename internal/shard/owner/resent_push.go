@@ -41,7 +41,7 @@ type resendCaches struct {
 }
 
 func newResendCaches() resendCaches {
-	const entryBytes, pastUpdateBytes = 160, 48
+	const entryBytes, pastUpdateBytes = 160, 80
 	maxBytes := quota.ResendCache.GetBytes() / 2
 	advertisedSeqs, _ := lru.New[advertisementKey, uint64](int(maxBytes/entryBytes) + 1) // Fails only for a size below 1.
 	return resendCaches{
@@ -103,10 +103,11 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 		})
 		return record != nil || slices.Contains(earlier.idempotencyKeys, request.Idempotency.Key), err
 	}
-	if !request.FollowsAdvertisement {
-		return false, nil
-	}
 	observedSeq, _ := l.service.resends.advertisedSeqs.Peek(advertisementKey{termRepository{l.term, state.ID}, request.Target.TokenID})
+	isCopy, err := l.mayRepeatLanding(state, request, observedSeq)
+	if isCopy || err != nil || !request.FollowsAdvertisement {
+		return isCopy, err
+	}
 	// Only an update whose ref has returned to its old id can pass its compare-and-swap twice.
 	var reverted []model.RefUpdate
 	if observedSeq < state.Seq {
@@ -127,6 +128,28 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 		}
 	}
 	return l.mayHaveApplied(l.ctx, state, request, reverted)
+}
+
+// mayRepeatLanding reports whether a Git client's landing may have been applied and rewound after
+// observedSeq. The actor recognizes a copy only while the branch has its commits.
+func (l leader) mayRepeatLanding(state *model.RepoState, request *shardapi.PushRequest, observedSeq uint64) (isRewound bool, err error) {
+	if request.Landing != nil || observedSeq >= state.Seq {
+		return false, nil
+	}
+	for _, update := range request.Updates {
+		if !protocol.IsLanding(update) {
+			continue
+		}
+		branch := protocol.ResolveLandingBranch(update, state.DefaultBranch)
+		err = l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
+			isRewound, err = history.hasRewoundUpdate(branch, request.Target.TokenID, observedSeq, state.Seq, readEvents)
+			return err
+		})
+		if isRewound || err != nil {
+			break
+		}
+	}
+	return isRewound, err
 }
 
 // batchPrefix describes the pushes that precede one in its batch.
@@ -211,16 +234,10 @@ func (l leader) extendHistory(request *actorapi.PrepareRequest, prepared *actora
 	if !found {
 		return
 	}
-	event := model.RefEvent{Seq: request.Repo.Seq + 1}
-	for mutationIndex, result := range prepared.Results {
-		if result.Landings != nil {
-			return // The worker chose its updates.
-		}
-		for index, update := range request.Mutations[mutationIndex].Updates {
-			if result.UnpackError == "" && (len(result.Rejections) == 0 || result.Rejections[index] == "") && update.Old != update.New {
-				event.Updates = append(event.Updates, update)
-			}
-		}
+	var event model.RefEvent
+	_, err := event.UnmarshalMsg(prepared.Event)
+	if err != nil || len(event.Updates) == 0 {
+		return // The event is absent or has too many updates for the feed, so the history reads it on demand.
 	}
 	history.addEvent(&event)
 	l.service.resends.histories.Set(key, history) // This updates its weight.

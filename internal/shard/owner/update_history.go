@@ -18,7 +18,12 @@ const maxHistoryLength = 4096
 var updateSeed = maphash.MakeSeed()
 
 // pastUpdate is a ref update of the effect at seq. A hash collision makes the outcome of a push unknown.
-type pastUpdate struct{ seq, newValueHash, updateHash uint64 }
+type pastUpdate struct {
+	seq, nameHash, newValueHash, updateHash uint64
+	tokenHash                               uint32
+	// isRewind is set for a forced update and for a deletion.
+	isRewind bool
+}
 
 // eventReader returns the first ref events in (afterSeq, untilSeq]. It fails with status.Invalid if some have expired.
 type eventReader func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error)
@@ -51,6 +56,25 @@ func (h *updateHistory) listReverted(updates []model.RefUpdate, observedSeq, seq
 		}
 	}
 	return reverted, nil
+}
+
+// hasRewoundUpdate reports whether (observedSeq, seq] has an update of the ref name by token, and a later rewind of that ref.
+func (h *updateHistory) hasRewoundUpdate(name string, token model.TokenID, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err := h.loadRange(observedSeq, seq, readEvents); err != nil {
+		return false, err
+	}
+	nameHash, tokenHash, isRewound := maphash.String(updateSeed, name), hashToken(token), false
+	for index := len(h.updates) - 1; index >= 0 && h.updates[index].seq > observedSeq; index-- {
+		if past := &h.updates[index]; past.nameHash == nameHash {
+			if isRewound && past.tokenHash == tokenHash {
+				return true, nil
+			}
+			isRewound = isRewound || past.isRewind
+		}
+	}
+	return false, nil
 }
 
 // countApplied returns how many of updates were made up to seq.
@@ -88,6 +112,8 @@ func (h *updateHistory) addEvent(event *model.RefEvent) {
 func hashRefValue(name string, id object.ID) uint64 {
 	return maphash.Comparable(updateSeed, model.Ref{Name: name, ID: id})
 }
+
+func hashToken(token model.TokenID) uint32 { return uint32(maphash.Comparable(updateSeed, token)) }
 
 // loadRange extends the history to the effects in (afterSeq, untilSeq].
 func (h *updateHistory) loadRange(afterSeq, untilSeq uint64, readEvents eventReader) error {
@@ -146,8 +172,25 @@ func readUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader
 
 // appendEvent appends the last maxCount updates of event.
 func appendEvent(updates []pastUpdate, event *model.RefEvent, maxCount int) []pastUpdate {
+	firstAppended := len(updates)
 	for _, update := range keepNewest(event.Updates, maxCount) {
-		updates = append(updates, pastUpdate{event.Seq, hashRefValue(update.Name, update.New), maphash.Comparable(updateSeed, update)})
+		updates = append(updates, pastUpdate{
+			seq: event.Seq, nameHash: maphash.String(updateSeed, update.Name), newValueHash: hashRefValue(update.Name, update.New),
+			updateHash: maphash.Comparable(updateSeed, update), isRewind: update.New.IsZero(),
+		})
+	}
+	// start is the index that the first update of push would have if none were omitted.
+	start := len(updates) - len(event.Updates)
+	for _, push := range event.Attributions {
+		for index := max(start, firstAppended); index < start+push.UpdateCount; index++ {
+			updates[index].tokenHash = hashToken(push.Pusher.Token)
+		}
+		for _, forced := range push.ForcedIndexes {
+			if start+forced >= firstAppended {
+				updates[start+forced].isRewind = true
+			}
+		}
+		start += push.UpdateCount
 	}
 	return updates
 }

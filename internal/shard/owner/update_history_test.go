@@ -100,3 +100,31 @@ func TestUpdateHistory_countApplied_readsBoundedRetainedEvents(t *testing.T) {
 		require.Less(t, log.readCount, 2*maxHistoryLength)
 	}
 }
+
+func TestUpdateHistory_findsOnlyRewindsAfterAnUpdateByTheToken(t *testing.T) {
+	lander, other := model.NewTokenID(1), model.NewTokenID(1)
+	var log eventLog
+	// The history omits the first updates of this event, one of which is forced.
+	log.addEvent(append(slices.Repeat([]model.RefUpdate{newUpdate(9, 1, 2)}, maxHistoryLength), newUpdate(0, 1, 2), newUpdate(1, 1, 2))...)
+	log.events[0].Attributions = model.Attributions{{UpdateCount: maxHistoryLength, ForcedIndexes: []int{0}}, {Pusher: model.Pusher{Token: lander}, UpdateCount: 2}}
+	seq := log.addEvent(newUpdate(1, 2, 3), newUpdate(2, 2, 1), newUpdate(0, 2, 1), newUpdate(2, 1, 3))
+	log.events[1].Attributions = model.Attributions{
+		{UpdateCount: 1}, {Pusher: model.Pusher{Token: other}, UpdateCount: 2, ForcedIndexes: []int{0, 1}}, {Pusher: model.Pusher{Token: lander}, UpdateCount: 1},
+	}
+	for name, input := range map[string]struct {
+		ref         string
+		token       model.TokenID
+		observedSeq uint64
+		expected    bool
+	}{
+		"rewound":                     {"refs/heads/0", lander, 0, true},
+		"advertised after the update": {"refs/heads/0", lander, 1, false},
+		"token of the rewind":         {"refs/heads/0", other, 0, false},
+		"fast-forwarded":              {"refs/heads/1", lander, 0, false},
+		"rewound before the update":   {"refs/heads/2", lander, 0, false},
+	} {
+		actual, err := new(updateHistory).hasRewoundUpdate(input.ref, input.token, input.observedSeq, seq, log.readEvents)
+		require.NoError(t, err)
+		require.Equal(t, input.expected, actual, name)
+	}
+}

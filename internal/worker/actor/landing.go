@@ -52,12 +52,9 @@ func (p *push) resolveLandings() {
 		case len(p.landings) == maxLandings:
 			p.rejectUpdate(index, fmt.Sprintf("limit exceeded: a push has at most %d landings", maxLandings))
 		default:
-			branch := strings.TrimPrefix(strings.TrimPrefix(update.Name, protocol.LandingPrefix), protocol.BranchPrefix)
-			if branch == "HEAD" {
-				branch = p.effectBuilder.state.DefaultBranch
-			}
-			tip, _ := p.effectBuilder.refs.Find(protocol.BranchPrefix + branch)
-			update.Name, update.Old = protocol.BranchPrefix+branch, cmp.Or(p.mutation.Landing.ExpectedTip, tip.ID)
+			branch := protocol.ResolveLandingBranch(*update, p.effectBuilder.state.DefaultBranch)
+			tip, _ := p.effectBuilder.refs.Find(branch)
+			update.Name, update.Old = branch, cmp.Or(p.mutation.Landing.ExpectedTip, tip.ID)
 			p.landings = append(p.landings, model.Landing{UpdateIndex: index, Old: tip.ID, New: tip.ID})
 		}
 	}
