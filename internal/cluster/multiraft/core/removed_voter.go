@@ -58,6 +58,7 @@ func (r *Replica) proceedWithout(exempted model.NodeID, newest report, floor ent
 		return node == self && r.log.getLast().index == 0 || node != self && node != exempted && r.recovery.reports[node].last.index == 0
 	}
 	switch {
+	case r.recovery.isDiskStale && !r.recovery.isAdmitted:
 	case r.recovery.isAdmitted:
 		r.admitReplica(floor)
 	case !slices.Contains(newest.voters, self) || slices.ContainsFunc(newest.voters, isEmpty) || r.snapshot.isInstalling || !r.log.isDurable():
