@@ -14,8 +14,8 @@ import (
 type account struct {
 	// balance is negative for a debt. claimed is the part of that for which requests wait in the bucket.
 	balance, claimed time.Duration
-	// solventAt is when the repository's cheap requests so far fit in maxRepositoryShare.
-	solventAt time.Duration
+	// withinShareAt is when the repository's cheap requests so far fit in maxRepositoryShare.
+	withinShareAt time.Duration
 	// elasticAt is when the account last had elastic work.
 	elasticAt time.Duration
 	// requests and surgeAt describe a family to detectSurge.
@@ -81,7 +81,7 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	now := l.lock()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
-	solventAt := max(repository.solventAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
+	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
 	switch {
 	case !IsCheap(cost):
 		repository.addBalance(-cost)
@@ -101,11 +101,11 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	case l.detectSurge(key, family, now):
 		family.elasticAt = now
 		return l.cpu.waitForTokens(ctx, key, quantum, now)
-	case solventAt > now+2*window:
+	case withinShareAt > now+2*window:
 		repository.elasticAt = now
 		return l.cpu.waitForTokens(ctx, getOwnFlowKey(key), cost, now)
 	}
-	repository.solventAt = solventAt
+	repository.withinShareAt = withinShareAt
 	repository.addBalance(quantum)
 	family.addBalance(quantum)
 	return nil

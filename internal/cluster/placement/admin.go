@@ -84,7 +84,7 @@ func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) err
 
 // ForceRecover makes the reachable replicas of a leaderless shard continue without the others,
 // and returns once they have a leader. Writes that only the unreachable replicas had are lost.
-// Of a shard that has a leader, it gives up the extents that no reachable replica holds. It refuses
+// Of a shard that has a leader, it marks the extents that no reachable replica holds as lost. It refuses
 // if there is none, or if the shard will elect a leader because every replica answers.
 func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	ctx = context.WithoutCancel(ctx)

@@ -120,7 +120,7 @@ func (run *broadcastRun[Request, Response]) callTree(ctx context.Context, tree *
 	}
 }
 
-// startChildCalls calls the children of a child that fails in its place.
+// startChildCalls calls each child of parent. If that call fails, it calls the children of that child directly.
 func (run *broadcastRun[Request, Response]) startChildCalls(ctx context.Context, parent *subtree) {
 	for _, child := range parent.Children {
 		run.calls.Go(func() {
