@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"strconv"
 	"strings"
 )
@@ -100,4 +101,15 @@ func ParseLimit(text string) (int, error) {
 		return 0, fmt.Errorf("limit is %.40q: expected an integer from 1 to %d", text, MaxPageSize)
 	}
 	return limit, nil
+}
+
+// ParseFlag returns the Boolean parameter name, or false if query lacks it. An empty or repeated
+// parameter is an error, because its sender may have meant true.
+func ParseFlag(query url.Values, name string) (bool, error) {
+	text := strings.Join(query[name], ",")
+	value, err := strconv.ParseBool(text)
+	if err != nil && query.Has(name) {
+		return false, fmt.Errorf("%s is %.40q: expected true or false", name, text)
+	}
+	return value, nil
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -186,11 +185,8 @@ func (c *call) parseQuery(parameters string) (err error) {
 
 // parseFlag returns the value of a Boolean query parameter, which defaults to false.
 func (c *call) parseFlag(name string) (bool, error) {
-	value, err := strconv.ParseBool(cmp.Or(c.query.Get(name), "false"))
-	if err != nil {
-		return false, status.Errorf(status.Invalid, "%s is %.40q, expected true or false", name, c.query.Get(name))
-	}
-	return value, nil
+	value, err := api.ParseFlag(c.query, name)
+	return value, markInvalid(err)
 }
 
 // getTarget returns the repository in the path.

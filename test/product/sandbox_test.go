@@ -74,6 +74,24 @@ func TestRevocationEndsDerivedTokensUnlessKept(t *testing.T) {
 	f.requireOwnTokenStatus(200, unrelated)
 }
 
+func TestAmbiguousBooleanParameterChangesNothing(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	f.createWithReadme("team/base")
+	manager := f.mintToken(api.TokenRequest{Namespace: "team", Access: api.AccessWrite})
+	task := f.forkWithToken(manager.Token, "team/base", api.ForkRequest{Name: "team/task"})
+	for method, paths := range map[string][]string{
+		"DELETE": {"tokens/self?keep_derived", "tokens/self?keep_derived=", "repos/team/task?purge", "repos/team/task?purge=true&purge=false", "namespaces/team?force"},
+		"GET":    {"repos/team/task/tree?recursive", "repos/team/task/search?q=a&ignore_case"},
+	} {
+		for _, path := range paths {
+			response := f.Nodes[0].WithToken(manager.Token).Send(method, "/v1/"+path, nil)
+			require.Equal(t, 400, response.StatusCode, path)
+			require.ErrorContains(t, response, "expected true or false")
+		}
+	}
+	f.requireOwnTokenStatus(200, task)
+}
+
 func TestTenantForksSharedBaselineAndGrantsOnlyWhatItReads(t *testing.T) {
 	f := startFixture(t)
 	for _, name := range []string{"shared/app", "shared/lib", "shared/secret"} {

@@ -6,14 +6,12 @@
 package content
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 	"unicode/utf8"
 
 	"gitfleet/api"
@@ -96,9 +94,9 @@ func (r *request) chargeItem(textBytes int) error {
 
 // parseFlag returns the value of a boolean query parameter, which defaults to false.
 func (r *request) parseFlag(name string) (bool, error) {
-	value, err := strconv.ParseBool(cmp.Or(r.query.Get(name), "false"))
+	value, err := api.ParseFlag(r.query, name)
 	if err != nil {
-		return false, status.Errorf(status.Invalid, "%s is %.40q: expected true or false", name, r.query.Get(name))
+		return false, status.Errorf(status.Invalid, "%v", err)
 	}
 	return value, nil
 }
