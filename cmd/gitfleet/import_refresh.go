@@ -35,12 +35,20 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	case source.defaultBranch != existing.DefaultBranch:
 		update.DefaultBranch = &source.defaultBranch
 	}
-	if err := s.pushRefs(source, strings.TrimSpace(s.config.Token), options); err != nil {
+	// A push cannot delete the default branch, so pruning the previous one follows the change of that setting.
+	defersPruning := options.prunes && source.refs[branchPrefix+existing.DefaultBranch] == ""
+	options.prunes = options.prunes && !defersPruning
+	token := strings.TrimSpace(s.config.Token)
+	if err := s.pushRefs(source, token, options); err != nil {
 		return nil, err
 	}
 	refreshed, err := s.verifyImport(s.client, source, existing.Name)
-	if err != nil || update.TTLSeconds == nil && update.DefaultBranch == nil && update.Labels == nil {
+	if err == nil && (update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil) {
+		refreshed, err = s.client.UpdateRepository(s.ctx, existing.Name, update)
+	}
+	if err != nil || !defersPruning {
 		return refreshed, err
 	}
-	return s.client.UpdateRepository(s.ctx, existing.Name, update)
+	options.prunes = true
+	return refreshed, s.pushRefs(source, token, options)
 }

@@ -40,6 +40,10 @@ func TestImportRefreshesExistingRepository(t *testing.T) {
 	cli.runCommand("repo", "import", source.Directory, "team/app", "--force", "--prune")
 	require.Equal(t, listRefs("."), listRefs(baseline.GetAuthenticatedRemote()))
 	require.Equal(t, firstRefs, listRefs(fork.GetAuthenticatedRemote()))
+
+	source.RunGit("branch", "--move", "main", "trunk")
+	cli.runCommand("repo", "import", source.Directory, "team/app", "--force", "--prune", "--default-branch=trunk")
+	require.Equal(t, listRefs("."), listRefs(baseline.GetAuthenticatedRemote()))
 	cli.runCommand("repo", "update", "team/app", "--read-only")
 	cli.requireFailure("--read-only=false", "repo", "import", source.Directory, "team/app")
 }
