@@ -31,8 +31,15 @@ JsonObject = dict[str, Any]
 # The repositories expire even if this program is killed.
 TTL_SECONDS = 4 * 3600
 MAX_BYTES = 100_000_000
+MAX_TOKEN_LABEL_BYTES = 100
+RESULT_REF = "refs/heads/result"
 RETRY_TIMEOUT_SECONDS = 60
 SOCKET_TIMEOUT_SECONDS = 30
+
+
+def get_server_url() -> str:
+    """Returns the first URL in GITFLEET_URL, which may be a list as for the gitfleet command."""
+    return os.environ["GITFLEET_URL"].split(",")[0].strip().rstrip("/")
 
 
 class NotFoundError(RuntimeError):
@@ -43,7 +50,7 @@ class Client:
     """Calls the REST API."""
 
     def __init__(self, url: str, token: str) -> None:
-        self.url = url.rstrip("/")
+        self.url = url
         self.token = token.strip()
 
     def open_request(self, method: str, path: str, body: JsonObject | None = None) -> http.client.HTTPResponse:
@@ -122,7 +129,7 @@ def run_git(directory: str, token: str, *arguments: str) -> bytes:
         "GIT_CONFIG_NOSYSTEM": "1",
         "GIT_TERMINAL_PROMPT": "0",
         "GIT_CONFIG_COUNT": "1",
-        "GIT_CONFIG_KEY_0": f"http.{os.environ['GITFLEET_URL']}.extraHeader",
+        "GIT_CONFIG_KEY_0": f"http.{get_server_url()}.extraHeader",
         "GIT_CONFIG_VALUE_0": f"Authorization: Bearer {token}",
     }
     command = ["git", "-c", "user.name=Agent", "-c", "user.email=agent@example.com", *arguments]
@@ -170,13 +177,14 @@ class Batch:
         return forks
 
     def create_sandbox(self, task_id: str, commit: str, submodule_forks: dict[str, str]) -> Sandbox:
+        label = task_id.encode()[:MAX_TOKEN_LABEL_BYTES].decode(errors="ignore")
         repository = self.fork_at_commit(
-            self.baseline, commit, access="push", read_repos=list(submodule_forks.values()), token_label=task_id, max_bytes=MAX_BYTES
+            self.baseline, commit, access="push", read_repos=list(submodule_forks.values()), token_label=label, max_bytes=MAX_BYTES
         )
         return Sandbox(task_id, commit, repository, {name: self.get_remote(fork) for name, fork in submodule_forks.items()})
 
     def run_agent(self, sandbox: Sandbox) -> None:
-        """Replace this with the start of your agent. It needs only the remotes and the sandbox's token."""
+        """Replace this with a run of your agent, which pushes to RESULT_REF. It needs only the remotes and the sandbox's token."""
         token = sandbox.repository["token"]
         options = [f"--config=submodule.{name}.url={remote}" for name, remote in sandbox.submodule_remotes.items()]
         with tempfile.TemporaryDirectory() as directory:
@@ -186,22 +194,29 @@ class Batch:
             Path(directory, "answer.txt").write_text(f"{sandbox.task_id} saw {len(visible_commits.split())} commits\n", encoding="utf-8")
             run_git(directory, token, "add", "answer.txt")
             run_git(directory, token, "commit", "--message=Add the answer")
-            run_git(directory, token, "push", "origin", "HEAD:refs/heads/result")
+            run_git(directory, token, "push", "origin", f"HEAD:{RESULT_REF}")
 
-    def export_patch(self, sandbox: Sandbox, commit: str, output_directory: Path) -> None:
+    def run_task(self, sandbox: Sandbox, output_directory: Path) -> str:
+        """Runs the agent, writes the patch of the commit that it left in RESULT_REF, and returns that commit."""
+        self.run_agent(sandbox)
+        commit: str = self.client.exchange_json("GET", f"repos/{sandbox.repository['name']}/commits/{RESULT_REF}")["id"]
         path = f"repos/{sandbox.repository['name']}/diff?base={sandbox.base_commit}&head={commit}"
         with self.client.open_request("GET", path) as response:
             (output_directory / f"{urllib.parse.quote(sandbox.task_id, safe='')}.patch").write_bytes(response.read())
+        return commit
 
-    def iterate_results(self, sandboxes: list[Sandbox], cursor: str) -> Iterator[tuple[Sandbox, str]]:
-        """Yields each sandbox with the first commit that was pushed to its branch `result` after cursor."""
-        pending = {sandbox.repository["id"]: sandbox for sandbox in sandboxes}
+    def iterate_updates(self, results: dict[str, str], cursor: str) -> Iterator[JsonObject]:
+        """Yields each repository's ref updates from cursor to its result. results maps repository ids to commits."""
+        pending = dict(results)
         events = self.client.follow_feed(self.namespace, cursor)
         while pending:
             event = next(events)
-            for update in event.get("updates", []):
-                if update["ref"] == "refs/heads/result" and event["repo_id"] in pending:
-                    yield pending.pop(event["repo_id"]), update["new"]
+            if event.get("repo_id") in pending:
+                updates = event.get("updates", [])
+                yield from updates
+                tips = [update["new"] for update in updates if update["ref"] == RESULT_REF]
+                if event.get("truncated") or pending[event["repo_id"]] in tips:
+                    del pending[event["repo_id"]]
 
     def delete_repositories(self, pool: ThreadPoolExecutor) -> int:
         repositories = list(self.client.list_items("repos", "repos", namespace=self.namespace, label=f"run={self.run_id}"))
@@ -221,21 +236,19 @@ def run_batch(batch: Batch, tasks: dict[str, str], output_directory: Path, pool:
     report_progress(f"created {len(sandboxes)} sandboxes with the label run={batch.run_id}")
 
     cursor = next(batch.client.follow_feed(batch.namespace))["cursor"]
-    agents = [pool.submit(batch.run_agent, sandbox) for sandbox in sandboxes]
-    finished = []
-    for sandbox, agent in zip(sandboxes, agents):
-        if agent.exception():
-            print(f"task {sandbox.task_id} failed: {agent.exception()}", file=sys.stderr)
+    runs = [pool.submit(batch.run_task, sandbox, output_directory) for sandbox in sandboxes]
+    results = {}
+    for sandbox, run in zip(sandboxes, runs):
+        if run.exception():
+            print(f"task {sandbox.task_id} failed in {sandbox.repository['name']}: {run.exception()}", file=sys.stderr)
         else:
-            finished.append(sandbox)
-    report_progress(f"{len(finished)} agents finished")
+            results[sandbox.repository["id"]] = run.result()
+    report_progress(f"wrote {len(results)} patches to {output_directory}")
 
-    exports = [pool.submit(batch.export_patch, sandbox, commit, output_directory) for sandbox, commit in batch.iterate_results(finished, cursor)]
-    for export in exports:
-        export.result()
-    report_progress(f"wrote {len(exports)} patches to {output_directory}")
+    updates = list(batch.iterate_updates(results, cursor))
+    report_progress(f"the feed reported {len(updates)} ref updates, of which {sum(update['forced'] for update in updates)} were forced")
     report_progress(f"deleted {batch.delete_repositories(pool)} repositories")
-    return len(sandboxes) - len(finished)
+    return len(sandboxes) - len(results)
 
 
 def main() -> None:
@@ -248,7 +261,7 @@ def main() -> None:
     if not {"GITFLEET_URL", "GITFLEET_TOKEN"} <= os.environ.keys():
         parser.error("the variables GITFLEET_URL and GITFLEET_TOKEN are required")
     manifest = json.loads(arguments.manifest.read_bytes())
-    batch = Batch(Client(os.environ["GITFLEET_URL"], os.environ["GITFLEET_TOKEN"]), arguments.namespace, manifest)
+    batch = Batch(Client(get_server_url(), os.environ["GITFLEET_TOKEN"]), arguments.namespace, manifest)
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(arguments.jobs) as pool:
         try:

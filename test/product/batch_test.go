@@ -58,3 +58,49 @@ func TestBatchExample(t *testing.T) {
 	app.RunGit("apply", filepath.Join(outputDirectory, "task-0.patch"))
 	require.Empty(t, runJSON[[]api.Repository](harness, "repo", "list"))
 }
+
+// customAgentProgram runs the example with an agent that pushes twice, or never in the task "idle".
+const customAgentProgram = `
+import signal, sys, tempfile
+from pathlib import Path
+sys.path.insert(0, "../../examples/batch")
+import batch
+
+def run_agent(self: batch.Batch, sandbox: batch.Sandbox) -> None:
+    token = sandbox.repository["token"]
+    with tempfile.TemporaryDirectory() as directory:
+        batch.run_git(directory, token, "clone", self.get_remote(sandbox.repository["name"]), ".")
+        for content in [] if sandbox.task_id == "idle" else ["draft", "final"]:
+            Path(directory, "answer.txt").write_text(content)
+            batch.run_git(directory, token, "add", "answer.txt")
+            batch.run_git(directory, token, "commit", "--message=Answer")
+            batch.run_git(directory, token, "push", "origin", "HEAD:refs/heads/result")
+
+signal.alarm(120)
+batch.Batch.run_agent = run_agent
+batch.main()
+`
+
+func TestBatchExampleCollectsLastPushAndReportsAgentWithoutResult(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	source := testcluster.NewWorkTree(t)
+	commit := source.CommitFile("a", nil)
+	f.newCommandLine().runCommand("repo", "import", source.Directory, "eval/app")
+	outputDirectory := t.TempDir()
+	runTask := func(urls, taskID string) error {
+		harness := commandLine{t, []string{"GITFLEET_URL=" + urls, "GITFLEET_TOKEN=" + f.AdminToken}}
+		manifest := fmt.Sprintf(`{"baseline": "eval/app", "tasks": {%q: %q}}`, taskID, commit)
+		_, err := harness.tryProgram(manifest, "python3", "-B", "-c", customAgentProgram, "/dev/stdin", "eval", outputDirectory)
+		return err
+	}
+	url := f.Nodes[0].URL
+	for taskID, urls := range map[string]string{"short": url, strings.Repeat("x", api.MaxTokenLabelBytes+1): url, "url-list": url + "/," + url} {
+		t.Run(taskID, func(t *testing.T) {
+			require.NoError(t, runTask(urls, taskID))
+			patch, err := os.ReadFile(filepath.Join(outputDirectory, taskID+".patch"))
+			require.NoError(t, err)
+			require.Contains(t, string(patch), "+final")
+		})
+	}
+	require.ErrorContains(t, runTask(url, "idle"), "task idle failed")
+}
