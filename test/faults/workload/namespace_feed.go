@@ -10,13 +10,14 @@ import (
 )
 
 // auditNamespaceFeed reads the namespace's feed until it has reported every acknowledged push, also to
-// deleted repositories, and records each repository's events for the checker.
+// deleted repositories, and records each repository's events for the checker. Of a repository that was used
+// before a forced recovery, it requires only that each later push is reported.
 func (s *session) auditNamespaceFeed() error {
 	type pushedCommit struct{ repo, commit string }
 	missing := map[pushedCommit]bool{}
-	isExcluded := findReposBeforeRollback(s.ListOperations())
+	isExcluded, rollbackEnd := findReposBeforeRollback(s.ListOperations())
 	for _, operation := range s.ListOperations() {
-		if isExcluded[operation.Repo] {
+		if operation.Start < rollbackEnd {
 			continue
 		}
 		for _, update := range operation.Updates {
@@ -37,11 +38,10 @@ func (s *session) auditNamespaceFeed() error {
 		if err != nil {
 			return fmt.Errorf("the feed of namespace %s lacks %d acknowledged commits: %w", s.namespace, len(missing), err)
 		}
-		if isExcluded[event.RepoID] {
-			continue
+		if !isExcluded[event.RepoID] {
+			key := [2]string{event.Repo, event.RepoID}
+			events[key] = append(events[key], convertEvent(event))
 		}
-		key := [2]string{event.Repo, event.RepoID}
-		events[key] = append(events[key], convertEvent(event))
 		for _, update := range event.Updates {
 			delete(missing, pushedCommit{event.RepoID, string(update.New)})
 		}
@@ -56,19 +56,18 @@ func (s *session) auditNamespaceFeed() error {
 }
 
 // findReposBeforeRollback returns the repositories of which a forced recovery may have dropped
-// events, or kept the events of dropped pushes.
-func findReposBeforeRollback(operations []*history.Operation) map[string]bool {
-	var rollbackEnd time.Duration
+// events, or kept the events of dropped pushes, and the end of the last history.Rollback.
+func findReposBeforeRollback(operations []*history.Operation) (repos map[string]bool, rollbackEnd time.Duration) {
 	for _, operation := range operations {
 		if operation.Kind == history.Rollback {
 			rollbackEnd = max(rollbackEnd, operation.End)
 		}
 	}
-	repos := map[string]bool{}
+	repos = map[string]bool{}
 	for _, operation := range operations {
 		if operation.Start < rollbackEnd {
 			repos[operation.Repo] = true
 		}
 	}
-	return repos
+	return repos, rollbackEnd
 }
