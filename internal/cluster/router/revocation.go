@@ -30,11 +30,7 @@ func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt
 		mayBeApplied = len(shards) > 0
 		_, err = revokeBroadcast.callShards(ctx, r, shards, call)
 	} else {
-		err = r.tryLeader(ctx, call.FindShard, func(_ model.ShardID, node model.NodeID) error {
-			_, err := shardapi.RevokeToken.Call(ctx, r.network.Peer(node), call)
-			mayBeApplied = mayBeApplied || status.GetCode(err) == status.OutcomeUnknown
-			return err
-		})
+		_, mayBeApplied, err = callRepeatableWrite(ctx, r, shardapi.RevokeToken, call)
 	}
 	if err != nil && mayBeApplied {
 		return status.Errorf(status.OutcomeUnknown, "token %s may be revoked for some repositories only; repeat the request: %v", token, err)

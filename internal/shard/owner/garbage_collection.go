@@ -151,6 +151,9 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, running *ru
 	if collectedSeq > 0 && current.GarbageMark != nil {
 		_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: id, Seq: collectedSeq}})
 	}
+	if err != nil && len(removed.PendingPack) > 0 {
+		return nil, status.Errorf(status.OutcomeUnknown, "the collection was committed, but its garbage mark may not be cleared: %v", err)
+	}
 	return removed, err
 }
 
