@@ -193,10 +193,10 @@ func (n *node) openShards() (err error) {
 		Network: n.network, Directory: n.directory, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})
-	snapshot.Serve(snapshot.Config{
+	n.addCloser(snapshot.Serve(snapshot.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,
 		ExportLayer: n.owner.ExportRetainedLayer,
-	})
+	}))
 	return nil
 }
 

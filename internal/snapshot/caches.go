@@ -43,7 +43,8 @@ type Config struct {
 }
 
 // Serve creates the node's caches and serves them to its workers and to other nodes.
-func Serve(config Config) {
+// stopExpiry ends the goroutines that remove their expired entries.
+func Serve(config Config) (stopExpiry func()) {
 	sources := &layerSources{config: config, exports: newLayerCache(config.ExportLayer)}
 	layers := newLayerCache(sources.fetchLayer)
 	actorapi.GetLayer.Handle(config.WorkerMux, layers.encodeBoundedDelta)
@@ -53,4 +54,10 @@ func Serve(config Config) {
 	derived := &derivedService{config: config, caches: newDerivedCaches()}
 	actorapi.Derive.Handle(config.WorkerMux, derived.locateDerived)
 	buildDerivedMethod.Handle(config.Network.Mux(), derived.buildDerived)
+	return func() {
+		sources.exports.repositories.StopAllGoroutines()
+		layers.repositories.StopAllGoroutines()
+		derived.caches.built.StopAllGoroutines()
+		derived.caches.located.StopAllGoroutines()
+	}
 }

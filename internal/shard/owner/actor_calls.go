@@ -20,7 +20,7 @@ func callActor[Q, R any](ctx context.Context, l leader, id model.RepoID, method 
 // runOnWorker calls use, which needs the repository's database and its inherited layers.
 func runOnWorker[R any](ctx context.Context, l leader, id model.RepoID, use func() (*R, error)) (*R, error) {
 	defer timeline.RecordStage(ctx, "worker", time.Now())
-	result, err := replica.RunWithRepair(ctx, l.replica, id, use)
+	result, err := runStep(l.service, workerStep, nil, func() (*R, error) { return replica.RunWithRepair(ctx, l.replica, id, use) })
 	if status.GetCode(err) == status.SnapshotLost {
 		return nil, l.shard.classifyLostSnapshot(ctx, id, err)
 	}

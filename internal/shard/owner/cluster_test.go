@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,6 +36,9 @@ type testCluster struct {
 	t *testing.T
 	// voters has the voters of shard 1, shard 2 and so on.
 	voters [][]model.NodeID
+	// stepHook is that of every node, and retention its RestoreWindow and UnreachableRetention.
+	stepHook  stepHook
+	retention time.Duration
 }
 
 func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
@@ -107,7 +111,10 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	disk := diskspace.NewMonitor(n.directory)
 	replicas, err := replica.Open(replica.Config{DataDirectory: n.directory, Network: n.network, Directory: c, Workers: workers, Extents: n.extents, Disk: disk})
 	require.NoError(t, err)
-	n.Service = NewService(Config{MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk})
+	n.Service = NewService(Config{
+		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk,
+		RestoreWindow: c.retention, UnreachableRetention: c.retention, stepHook: c.stepHook,
+	})
 	// The log is in memory, because a stalled disk would move the leadership.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")
 	require.NoError(t, err)

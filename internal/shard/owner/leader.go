@@ -42,7 +42,8 @@ func (s *shard) getLeader() (leader, error) {
 
 // viewConfirmedCatalog calls read with a state that contains every write acknowledged before the call.
 func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Catalog) error) error {
-	if _, err := l.group.ConfirmWithTermReport(ctx, l.termReport); err != nil {
+	_, err := runStep(l.service, confirmationStep, nil, func() (uint64, error) { return l.group.ConfirmWithTermReport(ctx, l.termReport) })
+	if err != nil {
 		return err
 	}
 	return l.replica.ViewCatalog(read)
@@ -61,7 +62,8 @@ func (l leader) propose(command *catalog.Command) (catalog.Outcome, error) {
 	if err := command.SetVersion(l.service.config.Directory.GetClusterVersion()); err != nil {
 		return catalog.Outcome{}, err
 	}
-	result, err := l.group.Propose(l.term, command.Encode())
+	entry := command.Encode()
+	result, err := runStep(l.service, proposalStep, entry, func() (any, error) { return l.group.Propose(l.term, entry) })
 	if err != nil {
 		return catalog.Outcome{}, err
 	}

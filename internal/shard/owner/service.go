@@ -55,6 +55,9 @@ type Config struct {
 	UnreachableRetention time.Duration
 	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
 	MaxRepositoryBytes int64
+
+	// stepHook is nil outside tests.
+	stepHook stepHook
 }
 
 // Service holds what the shards that one node leads have in common.
