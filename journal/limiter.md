@@ -61,3 +61,25 @@ left, and an interval without progress is followed by one at nice 10.
 Of 400 simultaneous blobless clones at distinct commits of matplotlib, 139 and one of five depth-1 clones were cut off after 181 s:
 the 60 s timeout of the queue for derivations, at each of three builders. That queue now refuses on arrival by its expected wait and has no
 timeout, and derivations of a history go in its long lane. All 400 then finished within 268 s on 3 busy vCPUs, and the depth-1 clones within 5 s.
+
+## The large push against the p99
+
+A 600 MB push takes 2.5 s alone, so three times that needs 80 MB/s. Each row is one mixed run on a quiet machine, with different code between rows.
+
+| Floor of disk writes | Large push, s | Session push p99, ms |
+| --- | --: | --: |
+| 679e562, with a burst of 20 s | 35 | 128 |
+| 35 MB/s, with a burst of 20 s | 14 | 36 |
+| 100 MB/s | 9.7 | 141 |
+| 25 MB/s (chosen), two runs | 23, 24 | 63, 125 |
+
+At 100 MB/s, system time was 4.3 to 4.7 of 12 CPUs against 2.8 later, half a CPU was idle, and slow requests waited mostly for one node. The p99 limits
+were preferred. Only the last row used the 1.5 GB baseline; the others used a short history with the same tip.
+
+## What remains
+
+- **The first second or two.** Hundreds of clients that start together each send a request before anything is known about them. Timelines showed
+  this for `ref-churn`, `mid-sized-pushes`, `mid-sized-actors` and the mixed scenario. The other misses were not profiled.
+- **Some work is not charged:** accepting connections, handshakes, reading and parsing bodies at a gateway, filling chunk caches, and followers' checkpoints.
+- **`fork-chains` is only cheap requests for ever new repositories.** Its profile looks like that of the main job, and nothing is charged.
+- **In a run in which the host withheld CPU time, the floor was too much** for the mixed scenario, or the sessions alone were: they queued for 4 s and were refused.
