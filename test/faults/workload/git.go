@@ -2,7 +2,6 @@ package workload
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"regexp"
@@ -148,41 +147,6 @@ func (g gitRepository) resolveRef(name string) (object.ID, error) {
 		return object.ID{}, err
 	}
 	return object.SHA1.ParseID([]byte(text))
-}
-
-// GitClient pushes with the installed git to a repository of its own, which is never deleted.
-// The audit clones that repository, and the checker requires every acknowledged push in it.
-type GitClient struct {
-	// Name is that of the repository.
-	Name    string
-	session *session
-	target  *repository
-	local   gitRepository
-}
-
-// NewGitClient creates a repository, and its local copy in the empty directory.
-func (w *Workload) NewGitClient(ctx context.Context, directory string) (*GitClient, error) {
-	s := w.newSession(ctx)
-	target, err := s.createRetainedRepository("git")
-	if err != nil {
-		return nil, err
-	}
-	local, err := initGitRepository(directory)
-	return &GitClient{target.name, s, target, local}, err
-}
-
-// Push sends one commit with fileBytes of incompressible data through the node at url. It returns
-// an error unless git exits with status 0.
-func (c *GitClient) Push(url string, fileBytes int) error {
-	endpoint, err := gitclient.NewEndpoint(url)
-	if err != nil {
-		return err
-	}
-	last, err := c.session.fetchAndPush(c.local, c.target, endpoint, pushOptions{refs: []int{mainRef}, fileBytes: fileBytes})
-	if err == nil && last.Outcome != history.OK {
-		return fmt.Errorf("the push was not acknowledged: %s", last)
-	}
-	return err
 }
 
 func (s *session) createRetainedRepository(prefix string) (*repository, error) {
