@@ -3,8 +3,8 @@
 ## Problem
 
 The user's shape has TLS, many nodes and more sessions than two workers hold. There 0b2bdf3 needed about 1,450 µs of
-CPU for an operation, against 330 on three plain nodes. The target was half of that. **It is missed**;
-[performance.md](../docs/performance.md#the-main-job) has the result.
+CPU for an operation, against 330 on three plain nodes. The target was half of that. **It is missed**:
+in windows of 330 s, 29e59e8 served 811, 730 and 890 operations/s per core, and 0b2bdf3 630, 692 and 634.
 
 ## Method
 

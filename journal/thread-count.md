@@ -48,6 +48,22 @@ threads first. For other work the governor sees a saturated thread or a late tim
 queue within 50 ms. Until then, the runtime preempts such work after 10 to 20 ms. `GOMAXPROCS` cannot change while the
 collector marks. The effect of that on a heap of a gigabyte was not measured.
 
+## The kept form
+
+Three alternating runs of commit 9501969, on 12 nodes at 4,500 operations/s:
+
+| | Server CPU, µs | Kernel threads | Context switches | Fetch p99, ms | Push p99 |
+| --- | --- | --- | --- | --- | --- |
+| 679e562 | 1,689, 1,503, 1,448 | 27, 25, 24 | 15.1, 16.3, 16.4 | 11.5, 8.1, 7.9 | 15.4, 10.9, 10.5 |
+| Without the governor | 1,757, 1,625, 1,679 | 21, 20, 21 | 15.9, 16.6, 16.7 | 12.0, 8.8, 9.3 | 15.6, 13.1, 14.0 |
+| **With it** | 1,631, 1,413, 1,413 | 60, 53, 52 | 10.1, 11.2, 11.1 | 13.6, 13.1, 14.3 | 17.9, 17.9, 19.2 |
+
+The governor saves 5, 11 and 14%, and adds 2 to 5 ms to the p99. It is kept because that stays far below the limit of 50 ms.
+The cause of the tail is unknown; collections, the disk probe and the start of a clone all hold the one thread.
+
+At saturation this commit needs 30% more CPU than 679e562. That was not divided between the added requests, the other new
+work and the changes above, none of which was measured alone at saturation.
+
 ## Why the target is out of reach
 
 These are the shares of a profile of row 3, with four nodes on three vCPUs of a busy guest.
