@@ -98,7 +98,7 @@ func (r *Replica) hasPendingVoterChange() bool {
 			liveCount += int(encodeBool(n.isLive(node)))
 			// The first tick's heartbeats may predate the hand-over. A peer that stops together with
 			// this node is part of a shutdown of the cluster.
-			hasSuspect = hasSuspect || p.lastHealthyTick <= n.leadershipTransferTick+1 ||
+			hasSuspect = hasSuspect || p.lastHealthyArrivalTick <= n.leadershipTransferTick+1 ||
 				n.now-p.lastHealthyTick > 2*HeartbeatTicks && !p.rejectsLeadership
 		}
 	}

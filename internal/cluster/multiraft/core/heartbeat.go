@@ -54,7 +54,7 @@ func (n *Node) handleHeartbeat(from *peer, flags uint64, expectsHeartbeats, canL
 	from.hasAnnouncedOmission = flags&heartbeatOmitsNext != 0
 	// A fault that this node shares, such as a stall of a common disk, is no reason to replace from.
 	if from.isUnhealthy = flags&heartbeatUnhealthy != 0; !from.isUnhealthy || !n.isHealthy() {
-		from.lastHealthyTick = n.now
+		from.lastHealthyTick, from.lastHealthyArrivalTick = n.now, n.now
 	}
 	if expectsHeartbeats {
 		from.lastRequestTick = n.now

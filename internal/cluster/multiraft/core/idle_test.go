@@ -35,3 +35,15 @@ func TestIdleNode_keepsTheMarginOfItsTimeouts(t *testing.T) {
 		require.NotEqual(t, leader.id, second.leader, "phase %d", phase)
 	}
 }
+
+func TestIdleNode_doesNotStopOnTheOmittedHeartbeatOfALostVoter(t *testing.T) {
+	for phase := range 2 * HeartbeatTicks {
+		g, _, second, third := startThreeVoters(t)
+		g.runTicks(idleTicks + longTicks + phase)
+		second.node.StartLeadershipTransfer()
+		for range peerTimeoutTicks {
+			g.runTicks(1, second, third)
+			require.True(t, second.node.HasPendingVoterChanges(), "phase %d", phase)
+		}
+	}
+}

@@ -34,6 +34,8 @@ type peer struct {
 	rejectsLeadership, isUnhealthy, isLogSlow bool
 	// hasAnnouncedOmission is set until the heartbeat that the peer omits has been credited.
 	hasAnnouncedOmission bool
+	// lastHealthyArrivalTick is lastHealthyTick without that credit, so it proves that the peer was running.
+	lastHealthyArrivalTick uint64
 	// sharedSinceTick is the tick since which the peer shares a group with this node, or 0.
 	sharedSinceTick uint64
 	isShared        bool
