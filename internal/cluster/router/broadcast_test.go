@@ -86,7 +86,7 @@ func TestRevokeToken_reachesEveryShardThroughPeers(t *testing.T) {
 					return nil, nil
 				})
 			}
-			directory.replicas = directory.replicas[:shardCount]
+			directory.replicas, directory.liveNodes = directory.replicas[:shardCount], cluster.ListLiveNodes()
 			breakCluster(cluster, networks)
 			require.NoError(t, New(networks[0], directory).RevokeToken(t.Context(), model.NewTokenID(model.SystemShard), 1))
 			mutex.Lock()
