@@ -45,7 +45,7 @@ func TestServer_filtersBeforeTheHandshake(t *testing.T) {
 	server := startServer(t, "https", Config{ConnectionFilter: connectionFilter})
 	require.Equal(t, "200 a <nil>", server.connectClient(formatRequest("/", "a")).readResponse())
 	connectionFilter.refusesHandshakes.Store(true)
-	require.NotContains(t, server.connectClient(formatRequest("/", "a")).readResponse(), "200")
+	require.NotRegexp(t, `^\d`, server.connectClient(formatRequest("/", "a")).readResponse())
 }
 
 func TestServer_idleConnectionsYieldToNewOnesAndBusyOnesDoNot(t *testing.T) {
