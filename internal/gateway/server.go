@@ -29,6 +29,8 @@ import (
 const (
 	// stallTimeout ends a connection whose client neither sends nor receives.
 	stallTimeout = time.Minute
+	// MinIdleTimeout is the smallest Config.IdleTimeout.
+	MinIdleTimeout = stallTimeout
 )
 
 // Cluster is the node's view of cluster membership.
@@ -62,6 +64,8 @@ type Config struct {
 	MaxRepositoryBytes int64
 	// SlowRequestThreshold is the duration from which a successful request is logged.
 	SlowRequestThreshold time.Duration
+	// IdleTimeout ends a connection on which no further request starts. It is at least MinIdleTimeout.
+	IdleTimeout time.Duration
 	// TLSCertificateFile and TLSKeyFile are PEM files that enable HTTPS.
 	TLSCertificateFile, TLSKeyFile string
 }
@@ -92,7 +96,7 @@ func New(config Config) (*Server, error) {
 	s.git.MaxRepositoryBytes = config.MaxRepositoryBytes
 	s.mux = s.newMux()
 	s.http = httpserver.New(httpserver.Config{
-		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout,
+		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, IdleTimeout: config.IdleTimeout,
 		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.admission},
 	})
 	s.stopping, s.stopFeeds = context.WithCancel(context.Background())

@@ -9,6 +9,8 @@ import (
 	"os"
 	"regexp"
 	"time"
+
+	"gitfleet/internal/gateway"
 )
 
 // minSecretBytes makes a hexadecimal secret carry at least 128 bits.
@@ -34,7 +36,7 @@ type Config struct {
 	MaxRepositoryBytes                     int64
 	CacheBytes, CheckpointBytes            int64
 	MaxMoves                               int
-	SlowRequestThreshold                   time.Duration
+	SlowRequestThreshold, IdleTimeout      time.Duration
 	UnreachableRetention                   time.Duration
 	GracePeriod, RestoreWindow             time.Duration
 	ShutdownDelay, ShutdownTimeout         time.Duration
@@ -54,6 +56,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--unreachable-retention (%s) must not be negative", c.UnreachableRetention)
 	case c.RestoreWindow < 0:
 		return fmt.Errorf("--restore-window (%s) must not be negative", c.RestoreWindow)
+	case c.IdleTimeout < gateway.MinIdleTimeout:
+		return fmt.Errorf("--idle-timeout is %s, expected at least %s", c.IdleTimeout, gateway.MinIdleTimeout)
 	case c.ShutdownDelay < 0:
 		return fmt.Errorf("--shutdown-delay (%s) must not be negative", c.ShutdownDelay)
 	}

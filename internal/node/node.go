@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	slog.Info("node started", "url", n.identity.URL, "peer_address", n.identity.Address, "zone", config.Zone,
+	slog.Info("node started", "url", n.identity.URL, "status_page", n.identity.URL+"/status/", "peer_address", n.identity.Address, "zone", config.Zone,
 		"data_directory", config.DataDirectory, "replica_count", len(n.host.ListGroups()), "cgroups", config.UseCgroups)
 	n.startThreadGovernor()
 	select {
@@ -239,7 +239,7 @@ func (n *node) startGateway() (err error) {
 		Backend: router.New(n.network, n.directory), Secret: n.secret, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
 		Network: n.network, Directory: n.directory, Cluster: n.placement, SlowRequestThreshold: n.config.SlowRequestThreshold, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
-		TrustedProxies: n.config.TrustedProxies, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
+		TrustedProxies: n.config.TrustedProxies, IdleTimeout: n.config.IdleTimeout, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
 	})
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -92,7 +93,7 @@ func (c *connection) serve() {
 	c.buffers = bufferPool.Get().(*buffers)
 	c.scanner.source, c.input.R = c.stream, &c.scanner
 	c.reader.Reset(&c.input)
-	for c.serveRequest() {
+	for c.serveRequest() && c.waitForInput() {
 		c.extendReadDeadline()
 	}
 	c.scanner.source, c.response.state = nil, responseState{}
@@ -121,6 +122,19 @@ func (c *connection) performHandshake() (ok bool) {
 	}
 	c.stream, c.tlsState = secure, new(secure.ConnectionState())
 	return true
+}
+
+// waitForInput reports whether input arrives within IdleTimeout. It waits for StallTimeout first,
+// so that a request that follows at once costs no timer update.
+func (c *connection) waitForInput() bool {
+	idleDeadline := time.Now().Add(c.server.config.IdleTimeout)
+	c.extendReadDeadline()
+	_, err := c.reader.Peek(1)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = c.setReadDeadline(idleDeadline) // The next read fails too if this does.
+		_, err = c.reader.Peek(1)
+	}
+	return err == nil
 }
 
 // extendReadDeadline leaves a deadline that is nearly right, which saves a timer update a request.

@@ -38,7 +38,10 @@ type responseState struct {
 	isHeadSent, isChunked       bool
 	// isLast ends the connection after this response. With isCloseDelimited, only that ends the body.
 	isLast, isCloseDelimited bool
-	err                      error
+	// resetsOnClose is set while a close-delimited body is incomplete, because an orderly close
+	// would end it. The kernel keeps that promise if the process dies.
+	resetsOnClose bool
+	err           error
 }
 
 func (r *response) reset(conn *connection, request *http.Request, cancelRequest context.CancelFunc) {
@@ -116,6 +119,8 @@ func (r *response) endHead() {
 	case s.sendsBody() && s.request.ProtoMinor > 0:
 		s.isChunked = true
 		r.output = append(r.output, "\r\nTransfer-Encoding: chunked"...)
+	case s.sendsBody():
+		s.isCloseDelimited = true
 	}
 	if s.isLast = s.isLast || s.conn.server.isClosing.Load() || !s.requestBody.canSkip(); s.isLast {
 		r.output = append(r.output, "\r\nConnection: close"...)
@@ -168,6 +173,10 @@ func (r *response) endChunk() {
 }
 
 func (r *response) sendOutput() {
+	if s := &r.state; s.isCloseDelimited && !s.resetsOnClose {
+		s.resetsOnClose = true
+		s.conn.socket.SetResetOnClose(true)
+	}
 	r.send(r.output)
 	r.output = r.output[:0]
 }
@@ -210,10 +219,13 @@ func (r *response) finish(isComplete bool) (isReusable bool) {
 	switch {
 	case isComplete && s.isChunked:
 		r.output = append(r.output, "0\r\n\r\n"...)
-	case !isComplete && !s.isChunked && (s.contentLength < 0 || s.isCloseDelimited) && s.statusCode != 0:
-		// An orderly close is the end of such a body.
-		s.conn.socket.Reset()
+	case !isComplete && s.isCloseDelimited:
+		s.conn.socket.SetResetOnClose(true)
 		s.err = http.ErrAbortHandler
+	case s.resetsOnClose:
+		// A close after a failed write of the last bytes must not end the body either.
+		r.sendOutput()
+		s.conn.socket.SetResetOnClose(s.err != nil)
 	}
 	if s.isLast && s.err == nil {
 		s.err = s.conn.stream.WriteLast(r.output)

@@ -45,8 +45,10 @@ type Config struct {
 	Handler http.Handler
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// StallTimeout limits the wait for a request, for its body, and for room to write.
+	// StallTimeout limits the wait for the first request, for the rest of any request, and for room to write.
 	StallTimeout time.Duration
+	// IdleTimeout limits the wait for each further request. It is at least StallTimeout.
+	IdleTimeout time.Duration
 	// MaxConnections are open at a time. A further one replaces one that the handler has not marked
 	// as busy, through the connlimit.Entry in the context of its request.
 	MaxConnections int

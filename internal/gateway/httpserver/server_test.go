@@ -136,6 +136,44 @@ func TestServer_timesOutSilentClient(t *testing.T) {
 	})
 }
 
+func TestServer_keepsIdleConnectionBeyondStallTimeout(t *testing.T) {
+	runOnPlainAndTLS(t, Config{StallTimeout: time.Second, IdleTimeout: time.Hour}, func(t *testing.T, server testServer) {
+		t.Parallel()
+		idle := server.connectClient(formatRequest("/", "1"))
+		// A client that is delayed before its first request is closed, and tries again.
+		for idle.readResponse() != "200 1 <nil>" {
+			idle = server.connectClient(formatRequest("/", "1"))
+		}
+		_, err := io.ReadAll(server.connectClient("GET / HT").reader)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+
+		fmt.Fprint(idle, formatRequest("/", "2")+"GET / HT")
+		require.Equal(t, "200 2 <nil>", idle.readResponse())
+		_, err = io.ReadAll(idle.reader)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "a started request gets StallTimeout")
+	})
+}
+
+// Closing the socket is all that the kernel does when the process dies.
+func TestServer_closeDelimitedBodyEndsCleanlyOnlyIfComplete(t *testing.T) {
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		fmt.Fprint(writer, "start")
+		assert.NoError(t, http.NewResponseController(writer).Flush())
+		if request.URL.Path == "/hang" {
+			<-request.Context().Done()
+		}
+		fmt.Fprint(writer, " end")
+	})
+	runOnPlainAndTLS(t, Config{Handler: handler}, func(t *testing.T, server testServer) {
+		require.Equal(t, "200 start end", server.connectClient("GET / HTTP/1.0\r\n\r\n").readResponse())
+		client := server.connectClient("GET /hang HTTP/1.0\r\n\r\n")
+		_, err := client.reader.Peek(1)
+		require.NoError(t, err)
+		server.AbortRequests()
+		require.Contains(t, client.readResponse(), "connection reset")
+	})
+}
+
 const largeResponseBytes = 32 << 20
 
 // newLargeResponder returns a handler whose response exceeds the socket buffers.

@@ -121,12 +121,16 @@ func (s *Conn) WriteLast(data []byte) error {
 	return err
 }
 
-// Reset closes the connection so that the peer sees an error instead of EOF.
-func (s *Conn) Reset() {
+// SetResetOnClose selects whether the peer sees an error instead of EOF after Close, or after
+// the death of this process.
+func (s *Conn) SetResetOnClose(isEnabled bool) {
+	var linger unix.Linger
+	if isEnabled {
+		linger.Onoff = 1
+	}
 	_ = s.raw.Control(func(descriptor uintptr) { // Both calls fail only after Close.
-		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &linger)
 	})
-	s.Close()
 }
 
 func (s *Conn) Write(data []byte) (int, error) {
