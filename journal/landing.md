@@ -12,7 +12,25 @@ is rewritten into an ordinary update of its branch, and its new objects pass the
 mutation with options, so there is one write path.
 
 The pushed commits are not stored if the result fits in 64 KiB: its pack copies the entries that it needs. Keeping both packs would double
-the pack count and store an unpulled chain again with each landing. A larger pushed pack is kept, and garbage collection removes the replaced commits.
+the pack count and store an unpulled chain again with each landing. A larger pack of a Git client is kept, like any pushed object, and garbage
+collection removes the replaced commits.
+
+## Commits of another repository
+
+Keeping the pack was wrong for a merge: a squash is how one drops a secret from a history, and every reader of the target could fetch that history by id.
+
+| Option | Why not |
+|---|---|
+| Mark entries of a stored pack as hidden | Every reader that sends or merges whole packs would need the mark, and the bytes would stay |
+| Transfer only the files of the source's tip | The merge needs the commits, and the source's version of a merged file would stay readable |
+| Commit the result of `Ingest`, and rebase it if the tip has moved | Two places decide a landing, and the intermediate commits stay |
+| **`Ingest` tries the merge and stages the objects that the result needs** | Chosen. `Prepare` repeats the merge with both packs, and publishes only the reduced one |
+
+If `Prepare` needs more than 64 KiB of a pack that was not reduced, it refuses and the gateway sends the pack again as a spool. That covers packs that
+travel in the log, and a rebase that would still have fast-forwarded during its upload. If the branch changes the same directory or file between the two merges,
+the source's version of it stays until a collection. It is a version that the merge would have published a moment earlier, never a commit or a file of the squashed history.
+
+Sharing a parent's layers makes the source's history readable for good, so a squash or a replaying rebase from the parent now copies.
 
 ## Never landing twice
 
@@ -25,7 +43,8 @@ the pack count and store an unpulled chain again with each landing. A larger pus
 
 Finding the header means reading every commit since the base, which is 120,000 after a minute at the target rate. The actor keeps an index of
 hashed ids for each branch. It advances only to committed tips, keeps its progress when a call is refused, and is dropped when it is four times
-deeper than any search needed. One case remains: a commit that was dropped as empty leaves no header, so it is merged again by the next landing.
+deeper than any search needed. A commit that became empty was first dropped, as `git rebase` does. It then left no header, and
+landed again after a revert. It is now kept as an empty commit, which needs no other record.
 
 The first version looked only for the id of each source commit. When a parent rebased a fork's commit and the fork then rebased from its parent,
 the copy came back and undid a later revert. The headers of the source commit must count too, but `git commit --amend` keeps them, so trusting

@@ -116,7 +116,7 @@ func (s *Server) buildAndPush(c *call, record *model.Repository, request *sharda
 	if err != nil {
 		return commit, nil, err
 	}
-	result, err := s.git.PushStream(c.ctx, request, int64(len(pack)), func(output io.Writer) error {
+	result, err := s.git.PushStream(c.ctx, request, int64(len(pack)), false, func(output io.Writer) error {
 		_, err := output.Write(pack)
 		return err
 	})

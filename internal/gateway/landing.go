@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"strings"
 
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
@@ -44,7 +43,7 @@ func convertLandingResult(branch string, result *model.PushResult) (landing mode
 		failure.error = status.Errorf(status.Conflict, "%s is not at expected_tip", update.Name)
 	case reason == protocol.NonFastForwardReason:
 		failure.error = status.Errorf(status.Conflict, "%s has commits that the source lacks: use the strategy merge, squash or rebase", update.Name)
-	case !landing.IsUnmergeable || strings.HasPrefix(reason, "limit exceeded"):
+	case !landing.IsUnmergeable:
 		failure.error = convertPushResult(update, result)
 	default:
 		if len(landing.Conflicts) > 0 {

@@ -17,6 +17,9 @@ import (
 // maxCopiedCommits is the most commits that a fork copies from its parent although it could share them.
 const maxCopiedCommits = 32
 
+// maxSpooledAttempts bounds the pushes that follow a protocol.UnreducedPackReason.
+const maxSpooledAttempts = 3
+
 // negotiationSizes has the number of source commits that each round of a negotiation offers to the target.
 var negotiationSizes = []int{64, 512, 4096, 4096, 16384, 16384, 16384, 16384}
 
@@ -33,8 +36,9 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 		return s.backend.Push(c.ctx, request)
 	}
 	// A small pack costs a fork less than a longer lineage and a further pin. That of many commits is not worth planning.
-	isParent := source.target.ID == record.ParentID
-	if isParent && missingCount > maxCopiedCommits {
+	strategy := request.Landing.Strategy
+	mayShare := source.target.ID == record.ParentID && strategy != model.StrategySquash
+	if mayShare && missingCount > maxCopiedCommits {
 		if result, err := s.pushSharingParent(c, source, *request); result != nil || err != nil {
 			return result, err
 		}
@@ -44,17 +48,36 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 		return nil, err
 	}
 	defer stream.Close()
-	if isParent && missingCount <= maxCopiedCommits && stream.Size(false) > model.MaxInlinePackBytes {
+	if mayShare && missingCount <= maxCopiedCommits && stream.Size(false) > model.MaxInlinePackBytes {
 		if result, err := s.pushSharingParent(c, source, *request); result != nil || err != nil {
 			return result, err
 		}
 	}
+	request.Landing.HidesReplacedCommits = strategy == model.StrategySquash || strategy == model.StrategyRebase
 	if stream.Size(false) > model.MaxSmallPushBytes {
 		if err := c.reservation.EnterUpload(c.ctx, false); err != nil {
 			return nil, err
 		}
 	}
-	return s.git.PushStream(c.ctx, request, stream.Size(false), func(output io.Writer) error { return stream.Send(output, false, nil) })
+	result, err := s.pushStream(c, *request, stream, false)
+	// Only a spooled pack is reduced, and only if its commits would be replaced on the tip of that moment.
+	for count := 0; count < maxSpooledAttempts && err == nil && cmp.Or(result.Rejections...) == protocol.UnreducedPackReason; count++ {
+		result, err = s.pushSpooledObjects(c, *request, source, record.State.Format, common)
+	}
+	return result, err
+}
+
+func (s *Server) pushSpooledObjects(c *call, request shardapi.PushRequest, source mergeSource, format object.Format, haves []string) (*model.PushResult, error) {
+	stream, err := s.openMissingObjects(c, source, format, haves)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	return s.pushStream(c, request, stream, true)
+}
+
+func (s *Server) pushStream(c *call, request shardapi.PushRequest, stream *packstream.Stream, requiresSpool bool) (*model.PushResult, error) {
+	return s.git.PushStream(c.ctx, &request, stream.Size(false), requiresSpool, func(output io.Writer) error { return stream.Send(output, false, nil) })
 }
 
 // pushSharingParent pushes request without a pack. It returns nil if the fork cannot share the layers of its parent, source.

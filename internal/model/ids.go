@@ -102,7 +102,7 @@ type Stage struct {
 type ExtentID [20]byte
 
 // StageExtentCount bounds the ordinals of a stage's extents.
-const StageExtentCount = 3
+const StageExtentCount = 4
 
 // NewExtentID returns the id of the stage's extent with the given ordinal.
 func (s Stage) NewExtentID(ordinal uint64) (id ExtentID) {

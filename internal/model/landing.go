@@ -30,6 +30,9 @@ type LandingOptions struct {
 	// ParentRef is set if the push has no pack because the commit is behind this ref of the repository's
 	// parent, whose layers are then shared.
 	ParentRef string
+	// HidesReplacedCommits is set if the commits come from another repository. Unless the branch takes them as they
+	// are, only those of their trees and blobs are stored that the new commits have.
+	HidesReplacedCommits bool
 }
 
 // SharesParent reports whether o, which may be nil, has a ParentRef.

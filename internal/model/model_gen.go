@@ -1427,9 +1427,9 @@ func (z *Landing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Strategy"
-	o = append(o, 0x88, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
+	o = append(o, 0x89, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
 	o = msgp.AppendUint8(o, uint8(z.Strategy))
 	// string "ExpectedTip"
 	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x65, 0x63, 0x74, 0x65, 0x64, 0x54, 0x69, 0x70)
@@ -1459,6 +1459,9 @@ func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "ParentRef"
 	o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74, 0x52, 0x65, 0x66)
 	o = msgp.AppendString(o, z.ParentRef)
+	// string "HidesReplacedCommits"
+	o = append(o, 0xb4, 0x48, 0x69, 0x64, 0x65, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x73)
+	o = msgp.AppendBool(o, z.HidesReplacedCommits)
 	return
 }
 
@@ -1545,6 +1548,12 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ParentRef")
 				return
 			}
+		case "HidesReplacedCommits":
+			z.HidesReplacedCommits, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HidesReplacedCommits")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1563,7 +1572,7 @@ func (z *LandingOptions) Msgsize() (s int) {
 	for za0001 := range z.CopiedPaths {
 		s += msgp.StringPrefixSize + len(z.CopiedPaths[za0001])
 	}
-	s += 16 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.ParentRef)
+	s += 16 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.ParentRef) + 21 + msgp.BoolSize
 	return
 }
 

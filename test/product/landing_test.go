@@ -77,6 +77,7 @@ func TestLanding(t *testing.T) {
 		"replays":     testLandingReplaysCommits,
 		"conflict":    testLandingRejectsConflicts,
 		"repetition":  testLandingNeverLandsTwice,
+		"empty":       testLandingRecordsAnEmptiedCommit,
 		"copies":      testLandingSkipsReplayedCopies,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
@@ -169,6 +170,21 @@ func testLandingNeverLandsTwice(f *fixture, namespace string) {
 	w.RunGit("push", "--force", "origin", other+":main")
 	landHead(w)
 	require.Equal(t, "4", f.cloneRepository(name).RunGit("rev-list", "--count", "HEAD"))
+}
+
+func testLandingRecordsAnEmptiedCommit(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	equal := f.appendFile(name, "lines", []byte(formatNumberedLines(5)))
+	w.CommitFile("lines", []byte(formatNumberedLines(5)))
+	landHead(w)
+	require.Equal(t, f.readCommit(name, equal).Tree, f.readCommit(name, "main").Tree)
+	reverted := f.appendFile(name, "lines", []byte(formatNumberedLines()))
+	require.Contains(t, landHead(w), "Already landed: main is at "+reverted)
+	w.CommitFile("next", []byte("next\n"))
+	landHead(w)
+	require.Equal(t, formatNumberedLines()+"next", f.cloneRepository(name).RunGit("show", "HEAD:lines", "HEAD:next"))
 }
 
 func testLandingSkipsReplayedCopies(f *fixture, namespace string) {

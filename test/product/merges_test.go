@@ -23,6 +23,8 @@ func TestMerges(t *testing.T) {
 		"transfer":    testMergeTransfersOnlyMissingObjects,
 		"sharing":     testMergeFromParentSharesLayers,
 		"copying":     testMergeFromParentCopiesUnrelatedRoot,
+		"replaced":    testMergeHidesReplacedCommits,
+		"concurrent":  testLargeMergesRunConcurrently,
 		"sha256":      testMergeWithSHA256,
 		"commits":     testCommitLandsOnCurrentTip,
 		"paths":       testCommitLandingChecksExactlyItsPaths,
@@ -198,8 +200,8 @@ func testMergeFromParentSharesLayers(f *fixture, namespace string) {
 		f.getNode(0).Call(http.MethodPost, "/v1/repos/"+parent+"/forks", forks[index], nil)
 	}
 	var names, hidden []string
-	for round, strategy := range []string{"fast_forward", "merge", "rebase", "squash"} {
-		upstream.CommitFile(fmt.Sprint("update/", round), testcluster.GenerateBytes(uint64(1+round), 200<<10<<round))
+	for round, strategy := range []string{"fast_forward", "merge", "merge", "merge", "rebase", "squash"} {
+		upstream.CommitFile(fmt.Sprint("update/", round), testcluster.GenerateBytes(uint64(1+round), 200<<10<<(round%4)))
 		secret := upstream.CommitFile("secret", fmt.Append(nil, "secret ", round))
 		hidden = append(hidden, secret, upstream.RunGit("rev-parse", "HEAD:secret"))
 		upstream.RunGit("reset", "--hard", "HEAD~")
@@ -211,7 +213,8 @@ func testMergeFromParentSharesLayers(f *fixture, namespace string) {
 			sizeBefore := f.getSizeBytes(fork.Name)
 			f.createMerge(fork.Name, api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: strategy})
 			f.appendFile(fork.Name, "own", fmt.Append(nil, round))
-			require.Less(t, f.getSizeBytes(fork.Name)-sizeBefore, int64(4<<10), "%s after %s", fork.Name, strategy)
+			copiedBytes := map[string]int64{"rebase": 200 << 10, "squash": 400 << 10}[strategy]
+			require.Less(t, f.getSizeBytes(fork.Name)-sizeBefore, copiedBytes+4<<10, "%s after %s", fork.Name, strategy)
 			if round == 1 {
 				names = append(names, fork.Name, f.getNode(0).ForkRepository(fork.Name, fork.Name+"-child").Name)
 			}
@@ -231,6 +234,61 @@ func testMergeFromParentSharesLayers(f *fixture, namespace string) {
 		f.getNode(0).DeleteRepository(fork.Name)
 	}
 	f.requireIntact(names[1])
+}
+
+func testMergeHidesReplacedCommits(f *fixture, namespace string) {
+	t := f.t
+	for index, size := range []int{10, 100 << 10, 2 << 20} {
+		source := fmt.Sprint(namespace, "/source-", index)
+		f.createWithLines(source)
+		w := f.cloneRepository(source)
+		base := w.RunGit("rev-parse", "HEAD")
+		// The final version of "data" is stored as a delta against a version that only the source's history has.
+		data := testcluster.GenerateBytes(uint64(index), size)
+		first := w.CommitFile("directory/data", append([]byte("password"), data...))
+		intermediateBlob := w.RunGit("rev-parse", "HEAD:directory/data")
+		w.CommitFile("directory/data", data)
+		last := w.CommitFile("lines", []byte(formatNumberedLines(2)))
+		w.RunGit("push")
+		replaced := append(strings.Fields(w.RunGit("rev-parse", "HEAD^{tree}", "HEAD:lines")), first, last)
+		for strategy, hidden := range map[string][]string{"rebase": replaced, "squash": append([]string{intermediateBlob}, replaced...)} {
+			target := source + "-" + strategy
+			f.getNode(0).Call(http.MethodPost, "/v1/repos/"+source+"/forks", api.ForkRequest{Name: target, Commit: base}, nil)
+			f.appendFile(target, "lines", []byte(formatNumberedLines(15)))
+			f.createMerge(target, api.MergeRequest{SourceRepo: source, SourceRef: "main", Strategy: strategy})
+			f.requireHidden(target, hidden...)
+			clone := f.requireIntact(target)
+			require.Equal(t, w.RunGit("rev-parse", "HEAD:directory"), clone.RunGit("rev-parse", "HEAD:directory"))
+			require.Equal(t, formatNumberedLines(2, 15), clone.RunGit("show", "HEAD:lines")+"\n")
+		}
+	}
+}
+
+// Each rebase would fast-forward while its pack is uploaded, but only the first one still can afterwards.
+func testLargeMergesRunConcurrently(f *fixture, namespace string) {
+	t, target := f.t, namespace+"/target"
+	f.createWithLines(target)
+	var inputs []api.MergeRequest
+	for index, strategy := range []string{"rebase", "rebase", "rebase", "squash"} {
+		source := f.getNode(0).ForkRepository(target, fmt.Sprint(namespace, "/source-", index)).Name
+		commit := f.appendFile(source, fmt.Sprint("data/", index), testcluster.GenerateBytes(uint64(index), 1200<<10))
+		inputs = append(inputs, api.MergeRequest{SourceRepo: source, SourceRef: commit, Strategy: strategy})
+	}
+	results := make([]*api.Merge, len(inputs))
+	var merges errgroup.Group
+	for index, input := range inputs {
+		merges.Go(func() (err error) {
+			results[index], err = f.admin.CreateMerge(t.Context(), target, input)
+			return err
+		})
+	}
+	require.NoError(t, merges.Wait())
+	for index, input := range inputs {
+		if results[index].ID != input.SourceRef {
+			f.requireHidden(target, input.SourceRef)
+		}
+	}
+	require.Equal(t, "data/0\ndata/1\ndata/2\ndata/3\nlines", f.requireIntact(target).RunGit("ls-files"))
 }
 
 func testMergeFromParentCopiesUnrelatedRoot(f *fixture, namespace string) {

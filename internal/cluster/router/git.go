@@ -73,7 +73,11 @@ func (r *Router) Push(ctx context.Context, request *shardapi.PushRequest) (*mode
 }
 
 func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardapi.PushRequest) (*shardapi.UploadResponse, error) {
-	response, err := shardapi.Upload.Call(ctx, leader, &shardapi.PushCall{Request: shardapi.PushRequest{Target: request.Target, Spool: request.Spool, AdmittedObjects: request.AdmittedObjects}})
+	upload := shardapi.PushRequest{Target: request.Target, Spool: request.Spool, AdmittedObjects: request.AdmittedObjects}
+	if request.Landing != nil {
+		upload.Updates, upload.Landing = request.Updates, request.Landing
+	}
+	response, err := shardapi.Upload.Call(ctx, leader, &shardapi.PushCall{Request: upload})
 	if status.GetCode(err) == status.OutcomeUnknown {
 		return nil, status.Errorf(status.Unavailable, "upload the pack: %v", err) // An upload publishes nothing.
 	}

@@ -227,9 +227,10 @@ func (e *exchange) sendFatalError(message string) error {
 	return err
 }
 
-// PushStream is Backend.Push for a pack of size bytes, which writePack produces on this node.
-func (s *Service) PushStream(ctx context.Context, request *shardapi.PushRequest, size int64, writePack func(io.Writer) error) (*model.PushResult, error) {
-	if size <= model.MaxRowPackBytes {
+// PushStream is Backend.Push for a pack of size bytes, which writePack produces on this node. With
+// requiresSpool, it takes the path of a large pack at any size.
+func (s *Service) PushStream(ctx context.Context, request *shardapi.PushRequest, size int64, requiresSpool bool, writePack func(io.Writer) error) (*model.PushResult, error) {
+	if size <= model.MaxRowPackBytes && !requiresSpool {
 		buffer := bytes.NewBuffer(make([]byte, 0, size))
 		if err := writePack(buffer); err != nil {
 			return nil, newSpoolError(err)

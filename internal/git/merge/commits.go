@@ -56,7 +56,7 @@ func EncodeCommit(tree object.ID, parents []object.ID, signature, message string
 func (w *Workspace) MergeCommits(ourCommit, theirCommit odb.Location, bases []odb.Location) (object.ID, error) {
 	baseTree, err := w.mergeBases(bases, 0)
 	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && len(bases) > 1 {
-		return object.ID{}, newRefusal("the commits have %d merge bases, which cannot be combined: %s", len(bases), refusal.Reason)
+		return object.ID{}, &Refusal{Reason: fmt.Sprintf("the commits have %d merge bases, which cannot be combined: %s", len(bases), refusal.Reason), IsLimit: refusal.IsLimit}
 	}
 	if err != nil {
 		return object.ID{}, err

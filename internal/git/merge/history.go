@@ -19,7 +19,7 @@ const (
 	historyKeyBytes = 24
 )
 
-var errTooFarBehind = newRefusal("limit exceeded: the commits are more than %d commits behind the branch; pull first", MaxCommitsBehind)
+var errTooFarBehind = NewLimitRefusal("the commits are more than %d commits behind the branch; pull first", MaxCommitsBehind)
 
 // The keys of a History are 64-bit hashes with secret seeds, so a client cannot construct a collision.
 var commitSeed, originSeed = maphash.MakeSeed(), maphash.MakeSeed()

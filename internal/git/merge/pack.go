@@ -9,6 +9,7 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/revwalk"
 )
 
 // ErrPackTooLarge reports that the result of BuildPack would exceed maxBytes.
@@ -26,13 +27,15 @@ type packBuilder struct {
 	maxBytes int
 	data     []byte
 	packed   map[object.ID]bool
+	// selected, unless it is nil, receives the entries of the other packs, and data stays empty.
+	selected *revwalk.Set
 }
 
 // BuildPack returns a thin pack of the commits that the workspace has created and of their trees and
 // blobs that stored lacks, or nil if there is no such commit. The packs of stored are a prefix of those
 // of the workspace, and contain the parents of the commits.
 func (w *Workspace) BuildPack(stored *odb.Store, maxBytes int) ([]byte, error) {
-	if len(w.commits) == 0 {
+	if !w.HasCommits() {
 		return nil, nil
 	}
 	const usualBytes = 2 << 10
@@ -49,6 +52,18 @@ func (w *Workspace) BuildPack(stored *odb.Store, maxBytes int) ([]byte, error) {
 	return slices.Clone(pack.AppendChecksum(b.data, w.format)), nil
 }
 
+// SelectNeededObjects returns the trees and blobs that BuildPack would take from the packs that stored
+// lacks. Each link of one leads to another, or into stored.
+func (w *Workspace) SelectNeededObjects(stored *odb.Store) (selected revwalk.Set, err error) {
+	b := packBuilder{Workspace: w, stored: stored, packed: map[object.ID]bool{}, selected: &selected}
+	for _, commit := range w.commits {
+		if err := b.addNode(diff.Node{Mode: object.ModeTree, ID: commit.tree}, commit.parentTree); err != nil {
+			return selected, err
+		}
+	}
+	return selected, nil
+}
+
 // addNode adds a tree or blob and what it contains, unless it is stored or packed. baseID is zero, or an
 // object of the same type that is stored or packed.
 func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
@@ -56,8 +71,8 @@ func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
 		return nil
 	}
 	_, isCreated := b.created[node.ID]
-	source, entry := b.findUnstoredEntry(node.ID)
-	if !isCreated && source == nil || b.stored.HasUnrestrictedCopy(node.ID.Bytes()) {
+	source, hasSource := b.findUnstoredCopy(node.ID)
+	if !isCreated && !hasSource || b.stored.HasUnrestrictedCopy(node.ID.Bytes()) {
 		return nil
 	}
 	if node.IsTree() {
@@ -65,8 +80,15 @@ func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
 			return err
 		}
 	}
-	if source != nil && (!entry.Kind.IsDelta() || source.Index.IsExternal(entry.Base)) {
-		return b.copyEntry(node.ID, source, entry)
+	if b.selected != nil {
+		b.packed[node.ID] = true
+		if hasSource {
+			b.selected.Add(source)
+		}
+		return nil
+	}
+	if hasSource && !b.hasInternalBase(source) {
+		return b.copyEntry(node.ID, source)
 	}
 	content, isRead, err := b.readSmallObject(node.ID)
 	if !isRead {
@@ -79,14 +101,21 @@ func (b *packBuilder) addNode(node diff.Node, baseID object.ID) error {
 	return b.addEntry(node.Mode.GetType(), node.ID, content, baseID, baseContent)
 }
 
-// findUnstoredEntry looks id up in the packs that b.stored does not have.
-func (b *packBuilder) findUnstoredEntry(id object.ID) (*odb.Pack, pack.Entry) {
-	for _, source := range b.store.ListPacks()[len(b.stored.ListPacks()):] {
-		if position, found := source.Index.Find(id); found {
-			return source, source.Index.GetEntry(position)
+// findUnstoredCopy looks id up in the packs that b.stored does not have.
+func (b *packBuilder) findUnstoredCopy(id object.ID) (odb.Location, bool) {
+	packs := b.store.ListPacks()
+	for index := len(b.stored.ListPacks()); index < len(packs); index++ {
+		if position, found := packs[index].Index.Find(id); found {
+			return odb.Location{Pack: index, Position: position}, true
 		}
 	}
-	return nil, pack.Entry{}
+	return odb.Location{}, false
+}
+
+// hasInternalBase reports whether the entry at location is a delta against an object of its own pack.
+func (b *packBuilder) hasInternalBase(location odb.Location) bool {
+	entry := b.store.GetEntry(location)
+	return entry.Kind.IsDelta() && !b.store.ListPacks()[location.Pack].Index.IsExternal(entry.Base)
 }
 
 func (b *packBuilder) addChildren(id, baseID object.ID) error {
@@ -116,13 +145,14 @@ func (b *packBuilder) addChildren(id, baseID object.ID) error {
 	return err
 }
 
-func (b *packBuilder) copyEntry(id object.ID, source *odb.Pack, entry pack.Entry) error {
+func (b *packBuilder) copyEntry(id object.ID, source odb.Location) error {
+	entry := b.store.GetEntry(source)
 	if entry.Length > int64(b.maxBytes-len(b.data)) {
 		return ErrPackTooLarge
 	}
 	start := len(b.data)
 	b.data, b.packed[id] = append(b.data, make([]byte, entry.Length)...), true
-	_, err := source.Data.ReadAt(b.data[start:], entry.Offset)
+	_, err := b.store.ListPacks()[source.Pack].Data.ReadAt(b.data[start:], entry.Offset)
 	return err
 }
 

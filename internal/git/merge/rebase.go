@@ -24,7 +24,8 @@ const (
 )
 
 // Rebase replays onto tip the commits up to source that have not landed there, as `git cherry-pick`
-// would, and returns the new tip. It drops a commit whose changes tip already has. history must be at tip.
+// would, and returns the new tip. A commit whose changes tip already has becomes an empty commit, whose
+// originHeader is the only record that it has landed. history must be at tip.
 func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.Time) (object.ID, error) {
 	commits, parent, err := w.listUnlandedCommits(history, tip, source)
 	if err != nil {
@@ -37,7 +38,7 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	for _, commit := range slices.Backward(commits) {
 		newTip, err = w.pickCommit(history, newTip, commit, parent, now)
 		if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal && len(commits) > 1 {
-			return object.ID{}, &Refusal{Reason: fmt.Sprintf("commit %.12s: %s", w.store.GetID(commit), refusal.Reason), Conflicts: refusal.Conflicts}
+			return object.ID{}, &Refusal{Reason: fmt.Sprintf("commit %.12s: %s", w.store.GetID(commit), refusal.Reason), Conflicts: refusal.Conflicts, IsLimit: refusal.IsLimit}
 		}
 		if err != nil {
 			return object.ID{}, err
@@ -47,7 +48,7 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	return newTip.id, nil
 }
 
-// pickCommit replays commit on tip. It returns tip if history has an origin of commit, or tip has its changes.
+// pickCommit replays commit on tip. It returns tip if history has an origin of commit.
 func (w *Workspace) pickCommit(history *History, tip createdCommit, commit, parent odb.Location, now time.Time) (createdCommit, error) {
 	id, tree, parentTree := w.store.GetID(commit), w.getTreeID(commit), w.getTreeID(parent)
 	original, err := w.readObject(id)
@@ -63,7 +64,7 @@ func (w *Workspace) pickCommit(history *History, tip createdCommit, commit, pare
 	}
 	created := createdCommit{parentTree: tip.tree}
 	created.tree, err = w.MergeTrees(parentTree, tip.tree, tree)
-	if err != nil || created.tree == tip.tree && tree != parentTree && !w.copiesPaths() {
+	if err != nil {
 		return tip, err
 	}
 	created.id, err = w.replayCommit(original, origins, created, tip.id, now)
@@ -105,7 +106,7 @@ func (w *Workspace) listUnlandedCommits(history *History, tip, source odb.Locati
 	case mergeIndex >= 0:
 		return nil, parent, newRefusal("merge commit %.12s cannot be replayed; rebase it with git, or use the merge strategy", w.store.GetID(commits[mergeIndex]))
 	case count > MaxReplayedCommits:
-		return nil, parent, newRefusal("limit exceeded: more than %d commits would be replayed", MaxReplayedCommits)
+		return nil, parent, NewLimitRefusal("more than %d commits would be replayed", MaxReplayedCommits)
 	case count == len(commits):
 		return nil, parent, errUnrelated
 	}

@@ -43,7 +43,7 @@ func (m *treeMerge) chargeRenameCheck(memoryBytes, workBytes int) error {
 	m.renames.memoryBytes += memoryBytes
 	m.renames.workBytes += workBytes
 	if m.renames.memoryBytes > maxRenameBytes || m.renames.workBytes > maxRenameWorkBytes {
-		return newRefusal("limit exceeded: too many files were deleted and added to rule out a conflicting rename")
+		return NewLimitRefusal("too many files were deleted and added to rule out a conflicting rename")
 	}
 	return cmp.Or(m.store.GetAccount().Charge(int64(memoryBytes)), m.store.GetAccount().Spend(int64(workBytes)))
 }

@@ -127,7 +127,7 @@ func (m *treeMerge) mergeDirectory(directory string, ids [3]object.ID) (_ object
 		}
 		m.openTreeBytes += len(contents[version])
 		if m.openTreeBytes > maxOpenTreeBytes || len(directory) > diff.MaxPathBytes {
-			return object.ID{}, newRefusal("limit exceeded: the directories of path %.100q are too large or too deep to merge", directory)
+			return object.ID{}, NewLimitRefusal("the directories of path %.100q are too large or too deep to merge", directory)
 		}
 		cursors[version].TreeIterator = m.format.IterateTree(contents[version])
 		cursors[version].advance()

@@ -31,12 +31,19 @@ type Refusal struct {
 	Reason string
 	// Conflicts has up to MaxConflicts elements, in path order. It is empty if no path is the cause.
 	Conflicts []model.Conflict
+	// IsLimit is set if the size of the merge is the cause, and not its content.
+	IsLimit bool
 }
 
 func (r *Refusal) Error() string { return r.Reason }
 
 func newRefusal(format string, arguments ...any) error {
 	return &Refusal{Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// NewLimitRefusal returns a Refusal with IsLimit.
+func NewLimitRefusal(format string, arguments ...any) error {
+	return &Refusal{Reason: "limit exceeded: " + fmt.Sprintf(format, arguments...), IsLimit: true}
 }
 
 // Workspace is a store together with the objects that merges have created. It stores nothing.
@@ -67,6 +74,9 @@ func NewWorkspace(ctx context.Context, store *odb.Store) *Workspace {
 // Release refunds the memory of the objects that the workspace has read and created.
 func (w *Workspace) Release() { w.store.GetAccount().Uncharge(w.createdBytes + w.readBytes) }
 
+// HasCommits reports whether the workspace has created a commit.
+func (w *Workspace) HasCommits() bool { return len(w.commits) > 0 }
+
 // getSize returns the size of an object without reading it.
 func (w *Workspace) getSize(id object.ID) (int64, error) {
 	if content, found := w.created[id]; found {
@@ -85,7 +95,7 @@ func (w *Workspace) readObject(id object.ID) ([]byte, error) {
 		return content, nil
 	}
 	if w.readBytes > maxReadBytes {
-		return nil, newRefusal("limit exceeded: the merge reads more than %d bytes of objects", maxReadBytes)
+		return nil, NewLimitRefusal("the merge reads more than %d bytes of objects", maxReadBytes)
 	}
 	location, err := w.store.Locate(id)
 	if err := cmp.Or(err, w.ctx.Err()); err != nil {
@@ -121,7 +131,7 @@ func (w *Workspace) addObject(objectType object.Type, content []byte) (object.ID
 		return object.ID{}, err
 	}
 	if w.createdBytes > maxCreatedBytes {
-		return object.ID{}, newRefusal("limit exceeded: the merge creates more than %d bytes of files, directories and commits", maxCreatedBytes)
+		return object.ID{}, NewLimitRefusal("the merge creates more than %d bytes of files, directories and commits", maxCreatedBytes)
 	}
 	id, err := w.format.ComputeID(objectType, content)
 	if err != nil {

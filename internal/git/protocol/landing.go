@@ -14,6 +14,10 @@ import (
 // LandingPrefix and a branch's short name are the ref name of a landing. No such ref is stored.
 const LandingPrefix = "refs/land/"
 
+// UnreducedPackReason rejects a landing with HidesReplacedCommits that needs too much of its pack to copy it
+// into an effect. The gateway repeats it with a spooled pack, so a client sees it only after several races.
+const UnreducedPackReason = "the branch kept changing while the source's objects were copied; try again"
+
 // IsLanding reports whether update is a landing. A deletion is not: it removes a ref that cluster version 2 stored.
 func IsLanding(update model.RefUpdate) bool {
 	return strings.HasPrefix(update.Name, LandingPrefix) && !update.New.IsZero()

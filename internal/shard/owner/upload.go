@@ -34,6 +34,9 @@ func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shar
 	response, err := s.buildAndReplicate(ctx, request.Spool, func() (*actorapi.StageResponse, error) {
 		stageRequest := s.newRequest(repository)
 		stageRequest.AdmittedObjects = request.AdmittedObjects
+		if request.Landing != nil && request.Landing.HidesReplacedCommits {
+			stageRequest.Merge = &actorapi.Mutation{Updates: request.Updates, Landing: request.Landing}
+		}
 		return l.ingestSpool(ctx, *request.Spool, stageRequest)
 	})
 	if err != nil {

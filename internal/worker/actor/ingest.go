@@ -18,6 +18,8 @@ const (
 	pushedPackOrdinal = iota
 	indexOrdinal
 	mergedPackOrdinal
+	// sourceIndexOrdinal holds the index of the pushed pack if indexOrdinal may be needed for a reduced pack.
+	sourceIndexOrdinal
 )
 
 // Ingest implements actorapi.Ingest.
@@ -35,13 +37,21 @@ func (h *Host) Ingest(ctx context.Context, request *actorapi.StageRequest) (*act
 	case err != nil:
 		return nil, err
 	}
-	return newStageResponse(&pendingPack{Pack: pushed, CollectedSeq: request.Repo.Collected.End}), nil
+	work := &pendingPack{Pack: pushed, CollectedSeq: request.Repo.Collected.End}
+	if request.Merge != nil {
+		if err := h.reduceSourcePack(ctx, request, work); err != nil {
+			return nil, err
+		}
+	}
+	return newStageResponse(work), nil
 }
 
 func newStageResponse(work *pendingPack) *actorapi.StageResponse {
 	response := &actorapi.StageResponse{PendingPack: layer.Encode(work)}
-	if work.Pack != nil {
-		response.Extents = work.Pack.ListFiles()
+	for _, staged := range [...]*layer.Pack{work.Pack, work.ReducedPack} {
+		if staged != nil {
+			response.Extents = append(response.Extents, staged.ListFiles()...)
+		}
 	}
 	return response
 }
@@ -61,7 +71,11 @@ func (h *Host) indexLargePack(ctx context.Context, request *actorapi.StageReques
 	// The indexer reports a pack over the limit; this reader only counts.
 	const readLimit = 2 * pack.MaxPackBytes
 	stream := &io.LimitedReader{R: file, N: readLimit}
-	index := h.newPartWriter(ctx, request.Stage.NewExtentID(indexOrdinal), maxFileIndexBytes)
+	indexID := request.Stage.NewExtentID(indexOrdinal)
+	if request.Merge != nil {
+		indexID = request.Stage.NewExtentID(sourceIndexOrdinal)
+	}
+	index := h.newPartWriter(ctx, indexID, maxFileIndexBytes)
 	defer index.abort()
 	err = ingest.IndexLargePack(ctx, view.Store, stream, file, index, request.AdmittedObjects...)
 	if failpoint.WaitIfHeld(failpoint.Indexing); err != nil {

@@ -28,7 +28,9 @@ const (
 	maxBatchLandedBytes = 8 * maxLandedBytes
 )
 
-var reasonLandedBytes = fmt.Sprintf("limit exceeded: the merged files, directories and commits need more than %d compressed bytes; merge with git and push", maxLandedBytes)
+var errLandedBytes = merge.NewLimitRefusal("the merged files, directories and commits need more than %d compressed bytes; merge with git and push", maxLandedBytes)
+
+type workspaceConsumer func(context.Context, *merge.Workspace) error
 
 // A landing becomes an ordinary update of its branch in two steps, so every rule of a push applies
 // to it: resolveLandings sets its name and old id, and computeLandings its new id.
@@ -60,8 +62,8 @@ func (p *push) resolveLandings() {
 	}
 }
 
-// computeLandings builds the new tip of each remaining landing, or rejects it.
-func (p *push) computeLandings(ctx context.Context) error {
+// computeLandings builds the new tip of each remaining landing, or rejects it. It passes the new objects of each to useObjects.
+func (p *push) computeLandings(ctx context.Context, useObjects workspaceConsumer) error {
 	for index := range p.landings {
 		landing := &p.landings[index]
 		if !p.isRemaining(landing.UpdateIndex) {
@@ -74,10 +76,10 @@ func (p *push) computeLandings(ctx context.Context) error {
 		}
 		p.rejectUpdate(landing.UpdateIndex, reason)
 		if err == nil && reason == "" && !update.Old.IsZero() {
-			err = p.computeLanding(ctx, update)
+			err = p.computeLanding(ctx, update, useObjects)
 		}
 		if refusal, isRefusal := errors.AsType[*merge.Refusal](err); isRefusal {
-			landing.IsUnmergeable, landing.Conflicts = true, refusal.Conflicts
+			landing.IsUnmergeable, landing.Conflicts = !refusal.IsLimit, refusal.Conflicts
 			p.rejectUpdate(landing.UpdateIndex, protocol.DescribeConflicts(refusal.Reason, refusal.Conflicts))
 		} else if err != nil {
 			return err
@@ -96,8 +98,8 @@ func (p *push) listLandings() []model.Landing {
 	return p.landings
 }
 
-// computeLanding replaces update.New, the source commit, by the new tip, and adds its objects to p.store.
-func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate) (err error) {
+// computeLanding replaces update.New, the source commit, by the new tip.
+func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate, useObjects workspaceConsumer) (err error) {
 	tip, tipErr := p.store.Locate(update.Old)
 	source, sourceErr := p.store.Locate(update.New)
 	if err := cmp.Or(tipErr, sourceErr); err != nil {
@@ -110,7 +112,7 @@ func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate) (err
 	if err != nil {
 		return err
 	}
-	return p.addLandedPack(ctx, workspace)
+	return useObjects(ctx, workspace)
 }
 
 // applyStrategy returns the new tip of branch.
@@ -137,26 +139,20 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	return workspace.Rebase(history, tip, source, time.UnixMilli(p.effectBuilder.effect.Time))
 }
 
-// addLandedPack packs the commits of workspace and validates them like a pushed pack. Where it can, it
-// copies what they need of the pushed pack, so that the commits that were replaced are not stored.
+// addLandedPack packs the commits of workspace and validates them like a pushed pack.
 func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) error {
 	if p.effectBuilder.landedBytes > maxBatchLandedBytes {
-		return &merge.Refusal{Reason: "limit exceeded: too many large landings arrived at once; try again"}
+		return merge.NewLimitRefusal("too many large landings arrived at once; try again")
 	}
-	var data []byte
-	stored, err := p.effectBuilder.store, merge.ErrPackTooLarge
-	if len(p.mutation.Updates) == 1 && p.mutation.Landing.Strategy != model.StrategyMerge {
-		data, err = workspace.BuildPack(stored, model.MaxInlinePackBytes)
-	}
+	data, stored, err := p.buildLandedPack(workspace)
 	if errors.Is(err, merge.ErrPackTooLarge) {
-		stored = p.store
-		data, err = workspace.BuildPack(stored, maxLandedBytes-p.landedBytes)
-	}
-	if errors.Is(err, merge.ErrPackTooLarge) {
-		return &merge.Refusal{Reason: reasonLandedBytes}
+		return errLandedBytes
 	}
 	if data == nil || err != nil {
 		return err
+	}
+	if p.mutation.Landing.SharesParent() && p.mutation.Landing.Strategy != model.StrategyMerge {
+		return &merge.Refusal{Reason: protocol.CannotShareReason} // The parent's layers have the replaced commits.
 	}
 	// The copies are in the version, the effect and the response.
 	if err := stored.GetAccount().Charge(3 * int64(len(data))); err != nil {
@@ -180,4 +176,21 @@ func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) er
 	stored.EvictBases(extended.GetNewestIndex())
 	p.store = extended
 	return nil
+}
+
+// buildLandedPack returns the pack of the commits of workspace, and the store that it extends. Where it can, it
+// copies what they need of the pushed pack, so that the commits that were replaced are not stored.
+func (p *push) buildLandedPack(workspace *merge.Workspace) (data []byte, stored *odb.Store, err error) {
+	stored = cmp.Or(p.reducedStore, p.store)
+	if p.reducedStore == nil && len(p.mutation.Updates) == 1 && p.mutation.Landing.Strategy != model.StrategyMerge {
+		data, err = workspace.BuildPack(p.effectBuilder.store, model.MaxInlinePackBytes)
+		if !errors.Is(err, merge.ErrPackTooLarge) {
+			return data, p.effectBuilder.store, err
+		}
+		if p.mutation.Landing.HidesReplacedCommits {
+			return nil, nil, &merge.Refusal{Reason: protocol.UnreducedPackReason, IsLimit: true}
+		}
+	}
+	data, err = workspace.BuildPack(stored, maxLandedBytes-p.landedBytes)
+	return data, stored, err
 }

@@ -22,6 +22,10 @@ type pendingPack struct {
 	CollectedSeq uint64
 	// RowBytes is the size of StageResponse.Rows. Unless it is 0, Pack has only its index.
 	RowBytes int64
+	// IsReduced is set if Ingest has tried the merge that Pack is the source of. ReducedPack then has
+	// the objects of Pack that its result needed, or is nil if there were none.
+	IsReduced   bool
+	ReducedPack *layer.Pack
 	// UnpackError is the reason why a pushed pack is invalid. LacksObjects is set if that
 	// is a link or delta base that the repository does not have.
 	UnpackError  string

@@ -217,9 +217,9 @@ func (z *compaction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pendingPack) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 9
 	// string "Pack"
-	o = append(o, 0x87, 0xa4, 0x50, 0x61, 0x63, 0x6b)
+	o = append(o, 0x89, 0xa4, 0x50, 0x61, 0x63, 0x6b)
 	if z.Pack == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -257,6 +257,20 @@ func (z *pendingPack) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RowBytes"
 	o = append(o, 0xa8, 0x52, 0x6f, 0x77, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.RowBytes)
+	// string "IsReduced"
+	o = append(o, 0xa9, 0x49, 0x73, 0x52, 0x65, 0x64, 0x75, 0x63, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.IsReduced)
+	// string "ReducedPack"
+	o = append(o, 0xab, 0x52, 0x65, 0x64, 0x75, 0x63, 0x65, 0x64, 0x50, 0x61, 0x63, 0x6b)
+	if z.ReducedPack == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ReducedPack.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ReducedPack")
+			return
+		}
+	}
 	// string "UnpackError"
 	o = append(o, 0xab, 0x55, 0x6e, 0x70, 0x61, 0x63, 0x6b, 0x45, 0x72, 0x72, 0x6f, 0x72)
 	o = msgp.AppendString(o, z.UnpackError)
@@ -347,6 +361,29 @@ func (z *pendingPack) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RowBytes")
 				return
 			}
+		case "IsReduced":
+			z.IsReduced, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsReduced")
+				return
+			}
+		case "ReducedPack":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ReducedPack = nil
+			} else {
+				if z.ReducedPack == nil {
+					z.ReducedPack = new(layer.Pack)
+				}
+				bts, err = z.ReducedPack.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ReducedPack")
+					return
+				}
+			}
 		case "UnpackError":
 			z.UnpackError, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -391,6 +428,12 @@ func (z *pendingPack) Msgsize() (s int) {
 	} else {
 		s += z.Collection.Msgsize()
 	}
-	s += 13 + msgp.Uint64Size + 9 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
+	s += 13 + msgp.Uint64Size + 9 + msgp.Int64Size + 10 + msgp.BoolSize + 12
+	if z.ReducedPack == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ReducedPack.Msgsize()
+	}
+	s += 12 + msgp.StringPrefixSize + len(z.UnpackError) + 13 + msgp.BoolSize
 	return
 }

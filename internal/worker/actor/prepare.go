@@ -44,6 +44,18 @@ func (h *Host) newEffectBuilder(state *model.RepoState, committed *version) *eff
 	return d
 }
 
+// beginBatch returns the builder of the effect that follows state. The caller releases its histories.
+func (h *Host) beginBatch(ctx context.Context, state *model.RepoState, clusterVersion model.ClusterVersion) (d *effectBuilder, committed *version, err error) {
+	active, committed, err := h.getVersion(ctx, state)
+	if err != nil {
+		return nil, nil, err
+	}
+	d = h.newEffectBuilder(state, committed)
+	d.store = committed.getStore(ctx)
+	d.clusterVersion, d.histories = clusterVersion, branchHistories{actor: active, committedRefs: committed.refs}
+	return d, committed, nil
+}
+
 func getNextOrdinal(own *layer.Layer) int64 {
 	if len(own.Packs) == 0 {
 		return 0
@@ -54,14 +66,11 @@ func getNextOrdinal(own *layer.Layer) int64 {
 // Prepare implements actorapi.Prepare. A mutation that the client got wrong is rejected
 // alone. An error means that storage failed, and then nothing was decided.
 func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*actorapi.PrepareResponse, error) {
-	active, committed, err := h.getVersion(ctx, &request.Repo)
+	d, committed, err := h.beginBatch(ctx, &request.Repo, request.ClusterVersion)
 	if err != nil {
 		return nil, err
 	}
-	d := h.newEffectBuilder(&request.Repo, committed)
-	d.store = committed.getStore(ctx)
 	defer runtime.KeepAlive(d)
-	d.clusterVersion, d.histories = request.ClusterVersion, branchHistories{actor: active, committedRefs: committed.refs}
 	defer d.histories.release()
 	pendingPacks, err := d.addCompactions(ctx, request.Mutations)
 	if err != nil {
@@ -93,7 +102,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		if result, err = d.buildVersion(ctx); err != nil {
 			return nil, err
 		}
-		if err := h.setPrepared(request.Repo.ID, active, result); err != nil {
+		if err := h.setPrepared(request.Repo.ID, d.histories.actor, result); err != nil {
 			return nil, err
 		}
 		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs

@@ -31,6 +31,8 @@ type push struct {
 	landedPacks        []*layer.Pack
 	landedBytes        int
 	replacesPushedPack bool
+	// reducedStore is nil unless pendingPack.IsReduced. It is store without the pushed pack, and ends with any reduced pack.
+	reducedStore *odb.Store
 }
 
 // addPush decides a mutation. The checks that need no objects come first, so that the
@@ -49,7 +51,7 @@ func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation
 	if work.UnpackError != "" {
 		return p.rejectPack(work), nil
 	}
-	if err := p.computeLandings(ctx); err != nil {
+	if err := p.computeLandings(ctx, p.addLandedPack); err != nil {
 		return model.PushResult{}, err
 	}
 	changes, err := p.checkTargets(ctx)
@@ -60,7 +62,7 @@ func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation
 		return model.PushResult{}, err
 	}
 	if p.checkCreations(changes); !p.isRejected() {
-		err = p.acceptChanges(ctx, changes, work.Pack)
+		err = p.acceptChanges(ctx, changes, work)
 	}
 	return p.getResult(), err
 }
@@ -86,7 +88,21 @@ func (p *push) addPackToStore(ctx context.Context, work *pendingPack) (*pendingP
 	if work.Pack == nil || work.UnpackError != "" {
 		return work, nil
 	}
-	opened, err := p.effectBuilder.host.openPack(ctx, work.Pack)
+	if work.ReducedPack != nil {
+		checked, err := p.addStagedPack(ctx, work.ReducedPack, work)
+		if checked != work {
+			return checked, err
+		}
+	}
+	if work.IsReduced {
+		p.reducedStore = p.store
+	}
+	return p.addStagedPack(ctx, work.Pack, work)
+}
+
+// addStagedPack adds a pack of work to p.store. It returns work if that pack is still valid.
+func (p *push) addStagedPack(ctx context.Context, staged *layer.Pack, work *pendingPack) (*pendingPack, error) {
+	opened, err := p.effectBuilder.host.openPack(ctx, staged)
 	if err != nil {
 		return nil, err
 	}
@@ -125,8 +141,8 @@ func (p *push) rejectPack(work *pendingPack) model.PushResult {
 
 // acceptChanges adds the remaining changes to the effect builder. It keeps the pack only if one of them
 // needs it, so a rejected push stores no object.
-func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pushed *layer.Pack) error {
-	d := p.effectBuilder
+func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, work *pendingPack) error {
+	d, pushed := p.effectBuilder, work.Pack
 	accepted := changes[:0]
 	for index, update := range p.iterateRemaining {
 		if update.New != update.Old {
@@ -149,6 +165,11 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, pus
 		if len(p.landedPacks) == 0 {
 			p.recordCommitDiff(pushed)
 		}
+	}
+	if work.ReducedPack != nil && len(p.landedPacks) > 0 {
+		d.change.MayLeaveGarbage = true // The branch may have moved since the pack was reduced.
+		d.addPack(work.ReducedPack, d.nextOrdinal)
+		d.nextOrdinal++
 	}
 	for _, landed := range p.landedPacks {
 		d.addPack(landed, d.nextOrdinal)

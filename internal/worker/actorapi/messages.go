@@ -144,6 +144,8 @@ type StageRequest struct {
 	Collection *CollectionRequest
 	// AdmittedObjects lists the objects that may fail a check of Ingest.
 	AdmittedObjects []object.ID `msg:",omitempty"`
+	// Merge is the landing that Ingest receives the pack for, if that has HidesReplacedCommits.
+	Merge *Mutation `msg:",omitempty"`
 }
 
 // CollectionRequest selects the unreachable objects to remove.

@@ -2741,12 +2741,16 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Merge == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2806,6 +2810,19 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.AdmittedObjects[za0001].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "AdmittedObjects", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Merge"
+			o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
+			if z.Merge == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Merge.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Merge")
 					return
 				}
 			}
@@ -2915,6 +2932,23 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Merge":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Merge = nil
+			} else {
+				if z.Merge == nil {
+					z.Merge = new(Mutation)
+				}
+				bts, err = z.Merge.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Merge")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2944,6 +2978,12 @@ func (z *StageRequest) Msgsize() (s int) {
 	s += 16 + msgp.ArrayHeaderSize
 	for za0001 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0001].Msgsize()
+	}
+	s += 6
+	if z.Merge == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Merge.Msgsize()
 	}
 	return
 }
