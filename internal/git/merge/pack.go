@@ -15,9 +15,6 @@ import (
 // ErrPackTooLarge reports that the result of BuildPack would exceed maxBytes.
 var ErrPackTooLarge = errors.New("the pack of the merged objects is too large")
 
-// deflateSlowdown is the work of compressing a byte, in the unit of quota.Account.Spend.
-const deflateSlowdown = 4
-
 // minDeflatedBytes is above the usual commit and tree delta, which are mostly ids. Compressing them saves little.
 const minDeflatedBytes = 450
 
@@ -167,7 +164,7 @@ func (b *packBuilder) addEntry(objectType object.Type, id object.ID, content []b
 	if len(content) >= minDeflatedBytes {
 		appendEntry = pack.AppendEntry
 	}
-	if err := b.store.GetAccount().Spend(deflateSlowdown * int64(len(content))); err != nil {
+	if err := b.store.GetAccount().SpendOnDeflate(int64(len(content))); err != nil {
 		return err
 	}
 	b.data, b.packed[id] = appendEntry(b.data, header, content), true

@@ -86,6 +86,12 @@ func (a *Account) Uncharge(size int64) { _ = a.addUsage(-size, 0) }
 // Spend accounts for work that takes about as long as inflating and hashing workBytes.
 func (a *Account) Spend(workBytes int64) error { return a.addUsage(0, workBytes) }
 
+// SpendOnDeflate accounts for the compression of size bytes.
+func (a *Account) SpendOnDeflate(size int64) error {
+	const deflateSlowdown = 4
+	return a.Spend(deflateSlowdown * size)
+}
+
 func (a *Account) addUsage(memoryBytes, workBytes int64) error {
 	if !a.IsLimited() {
 		return nil

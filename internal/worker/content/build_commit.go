@@ -16,8 +16,6 @@ const (
 	packedObjectBytes = 256
 	// maxNewObjectCount bounds the directories that the paths of one request can create.
 	maxNewObjectCount = 200_000
-	// deflateSlowdown is the work of compressing a byte, in the unit of quota.Account.Spend.
-	deflateSlowdown = 4
 )
 
 // commitBuilder collects the objects that the repository lacks. It stores nothing.
@@ -97,7 +95,7 @@ func (b *commitBuilder) addObject(objectType object.Type, content []byte) (objec
 		return object.ID{}, status.Errorf(status.LimitExceeded, "the commit has more than %d new files and directories", maxNewObjectCount)
 	}
 	size := int64(len(content))
-	if err := cmp.Or(b.account.Charge(packedObjectBytes+2*size), b.account.Spend(deflateSlowdown*size)); err != nil {
+	if err := cmp.Or(b.account.Charge(packedObjectBytes+2*size), b.account.SpendOnDeflate(size)); err != nil {
 		return object.ID{}, err
 	}
 	id, err := b.format.ComputeID(objectType, content)

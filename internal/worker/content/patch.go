@@ -102,7 +102,7 @@ func (c *comparison) writeLiteral(output io.Writer, node diff.Node) error {
 		return err
 	}
 	size := c.store.GetEntry(location).Size
-	if err := c.account.Spend(deflateSlowdown * size); err != nil {
+	if err := c.account.SpendOnDeflate(size); err != nil {
 		return err
 	}
 	content, err := c.store.Open(location)
