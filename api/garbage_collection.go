@@ -20,7 +20,7 @@ type GarbageCollection struct {
 	RemovedBytes   int64 `json:"removed_bytes"`
 	// SizeBytes is Repository.SizeBytes afterwards.
 	SizeBytes int64 `json:"size_bytes"`
-	// RetainingForks counts the direct forks whose snapshots have objects that this or an earlier
-	// collection removed. A deleted fork counts for as long as it can be restored or has forks.
+	// RetainingForks counts the forks, and their forks at any depth, whose snapshots have objects that this
+	// or an earlier collection removed, up to 20,000. A deleted fork counts for as long as it can be restored.
 	RetainingForks int `json:"retaining_forks"`
 }

@@ -560,7 +560,7 @@ components:
   schemas:
     NamePart: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$" }
     ObjectID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$" }
-    MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes. In a request, 0 selects the cluster's default." }
+    MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In a request, 0 selects the cluster's default." }
     Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256 } }
     ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
     TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log." }
@@ -670,7 +670,7 @@ components:
         removed_objects: { type: integer, format: int64, description: Without the inherited objects that were only hidden. }
         removed_bytes: { type: integer, format: int64 }
         size_bytes: { type: integer, format: int64, description: The size of the repository's own packs afterwards. }
-        retaining_forks: { type: integer, description: The direct forks whose snapshots have objects that this or an earlier collection removed. }
+        retaining_forks: { type: integer, description: "The forks at any depth whose snapshots have objects that this or an earlier collection removed, up to 20,000." }
     RestoreRequest:
       type: object
       additionalProperties: false

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
@@ -47,6 +48,12 @@ func (b *byteCount) Set(text string) error {
 	value, err := humanize.ParseBytes(text)
 	if err != nil || value > math.MaxInt64 {
 		return errors.New("expected a size, such as 512MiB or 10GB")
+	}
+	// ParseBytes drops commas and rounds down, which would turn 1,5GB into 15GB, and 0.4 into the 0 that selects the default.
+	number := strings.TrimRightFunc(text, func(r rune) bool { return !unicode.IsDigit(r) })
+	hasPrefix := strings.ContainsAny(strings.ToLower(text[len(number):]), "kmgtpe")
+	if strings.Contains(number, ",") || strings.Contains(number, ".") && (value == 0 || !hasPrefix) {
+		return errors.New("expected a whole number of bytes without commas, or a size with a unit, such as 0.4GB")
 	}
 	*b = byteCount(value)
 	return nil

@@ -22,9 +22,12 @@ import (
 
 // Unless it is immediate, a collection absorbs layers only if that frees minAbsorbedGarbageBytes
 // and copies at most copiedBytesPerGarbageByte times as much. So a chain of forks does not copy its history at each step.
+// It assumes that each dependent of a layer copies as much of it. A layer with more than
+// maxImmediateDependents is subject to that rule in an immediate collection too.
 const (
 	minAbsorbedGarbageBytes   = 256 << 10
 	copiedBytesPerGarbageByte = 4
+	maxImmediateDependents    = 16
 )
 
 // Collection is the input of a garbage collection.
@@ -39,6 +42,8 @@ type Collection struct {
 	IsProtected func(odb.Location) bool
 	// The result keeps between MinKeptCount and MaxKeptCount ancestors.
 	MinKeptCount, MaxKeptCount int
+	// DependentCounts has the number of repositories that read each ancestor after MinKeptCount, newest first.
+	DependentCounts []int
 	// IsImmediate makes every unreachable object invisible, whatever that costs.
 	IsImmediate bool
 }
@@ -85,20 +90,23 @@ func (c *Collection) ComputePlan(ctx context.Context) (*Plan, error) {
 // chooseKeptCount takes the plan that keeps MinKeptCount ancestors.
 func (c *Collection) chooseKeptCount(plan *Plan) int {
 	chosen, endPack := c.MaxKeptCount, len(plan.packSizes)
-	var added packSize
+	var copiedBytes, freedBytes int64
 	for keptCount := c.MaxKeptCount - 1; keptCount >= c.MinKeptCount; keptCount-- {
-		var inheritedGarbageBytes int64
+		dependentCount := int64(c.DependentCounts[len(c.Lineage.Ancestors)-1-keptCount])
+		hasGarbage := false
 		for ; endPack > c.FirstPacks[keptCount]; endPack-- {
 			size := plan.packSizes[endPack-1]
-			added.reachableBytes += size.reachableBytes
+			copiedBytes += size.reachableBytes
 			if endPack <= c.getFirstOwnPack() {
-				inheritedGarbageBytes += size.garbageBytes
+				duplicatedBytes := (dependentCount - 1) * size.reachableBytes
+				copiedBytes += duplicatedBytes
+				freedBytes += size.garbageBytes - duplicatedBytes
+				hasGarbage = hasGarbage || size.garbageBytes > 0
 			}
 		}
-		added.garbageBytes += inheritedGarbageBytes
-		isWorthCopying := added.garbageBytes >= max(minAbsorbedGarbageBytes, added.reachableBytes/copiedBytesPerGarbageByte)
-		if inheritedGarbageBytes > 0 && (c.IsImmediate || isWorthCopying) {
-			chosen, added = keptCount, packSize{}
+		isWorthCopying := freedBytes >= max(minAbsorbedGarbageBytes, copiedBytes/copiedBytesPerGarbageByte)
+		if hasGarbage && (isWorthCopying || c.IsImmediate && dependentCount <= maxImmediateDependents) {
+			chosen, copiedBytes, freedBytes = keptCount, 0, 0
 		}
 	}
 	return chosen

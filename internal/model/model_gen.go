@@ -293,13 +293,31 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Collection == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "s"
-				o = append(o, 0x82, 0xa1, 0x73)
-				o = msgp.AppendUint64(o, z.Collection.FirstSeq)
-				// string "y"
-				o = append(o, 0xa1, 0x79)
-				o = msgp.AppendInt64(o, z.Collection.InheritedBytes)
+				// check for omitted fields
+				zb0002Len := uint32(3)
+				var zb0002Mask uint8 /* 3 bits */
+				_ = zb0002Mask
+				if z.Collection.IsImmediate == false {
+					zb0002Len--
+					zb0002Mask |= 0x4
+				}
+				// variable map header, size zb0002Len
+				o = append(o, 0x80|uint8(zb0002Len))
+
+				// skip if no fields are to be emitted
+				if zb0002Len != 0 {
+					// string "s"
+					o = append(o, 0xa1, 0x73)
+					o = msgp.AppendUint64(o, z.Collection.FirstSeq)
+					// string "y"
+					o = append(o, 0xa1, 0x79)
+					o = msgp.AppendInt64(o, z.Collection.InheritedBytes)
+					if (zb0002Mask & 0x4) == 0 { // if not omitted
+						// string "n"
+						o = append(o, 0xa1, 0x6e)
+						o = msgp.AppendBool(o, z.Collection.IsImmediate)
+					}
+				}
 			}
 		}
 	}
@@ -457,6 +475,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Collection", "InheritedBytes")
 							return
 						}
+					case "n":
+						z.Collection.IsImmediate, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Collection", "IsImmediate")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -500,7 +524,7 @@ func (z *Change) Msgsize() (s int) {
 	if z.Collection == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size
+		s += 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize
 	}
 	return
 }
@@ -536,13 +560,31 @@ func (z ClusterVersion) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z CollectionChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "s"
-	o = append(o, 0x82, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.FirstSeq)
-	// string "y"
-	o = append(o, 0xa1, 0x79)
-	o = msgp.AppendInt64(o, z.InheritedBytes)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.IsImmediate == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "s"
+		o = append(o, 0xa1, 0x73)
+		o = msgp.AppendUint64(o, z.FirstSeq)
+		// string "y"
+		o = append(o, 0xa1, 0x79)
+		o = msgp.AppendInt64(o, z.InheritedBytes)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "n"
+			o = append(o, 0xa1, 0x6e)
+			o = msgp.AppendBool(o, z.IsImmediate)
+		}
+	}
 	return
 }
 
@@ -576,6 +618,12 @@ func (z *CollectionChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InheritedBytes")
 				return
 			}
+		case "n":
+			z.IsImmediate, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsImmediate")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -590,7 +638,7 @@ func (z *CollectionChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z CollectionChange) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Int64Size + 2 + msgp.BoolSize
 	return
 }
 

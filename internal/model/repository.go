@@ -106,7 +106,7 @@ type Repository struct {
 	// GarbageMark is nil unless an effect may have left objects unreachable.
 	GarbageMark *GarbageMark `msg:"U,omitempty"`
 	Labels      Labels       `msg:"L,omitempty"`
-	// MaxBytes limits SizeBytes. With 0 the limit is the node's default.
+	// MaxBytes limits SizeBytes plus the size of the repository's own refs. With 0 the limit is the node's default.
 	MaxBytes int64 `msg:"M,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
 	CreatedBy TokenID `msg:"I,omitzero"`
@@ -145,6 +145,8 @@ type CollectionChange struct {
 	FirstSeq uint64 `msg:"s"`
 	// InheritedBytes is Repository.InheritedBytes after the effect.
 	InheritedBytes int64 `msg:"y"`
+	// IsImmediate makes each replica erase its log, which may have the objects.
+	IsImmediate bool `msg:"n,omitempty"`
 }
 
 // GarbageMark pins a version of its repository. Once the mark is older than the retention of unreachable

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,6 +54,113 @@ func waitForStoredBytes(t *testing.T, cluster *testcluster.Cluster, maxBytes int
 	})
 }
 
+// searchDisks fails if a file in one of directories of any node has secret.
+func searchDisks(cluster *testcluster.Cluster, secret []byte, directories ...string) error {
+	for _, node := range cluster.Nodes {
+		for path := range node.ListFiles(directories...) {
+			content, _ := os.ReadFile(path) // The node may have removed the file.
+			if bytes.Contains(content, secret) {
+				return fmt.Errorf("%s has the secret", path)
+			}
+		}
+	}
+	return nil
+}
+
+func TestGC_erasesCachesAndLogsOfBusyNodes(t *testing.T) {
+	t.Parallel()
+	const name = "team/leaked"
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 4, ShardCount: 2})
+	node, source := cluster.Nodes[0], testcluster.NewWorkTree(t)
+	source.RunGit("config", "core.compression", "0")
+	node.CreateRepository(name)
+	base, secret := source.CommitFile("file", []byte("base")), testcluster.GenerateBytes(1, 32)
+	for _, size := range []int{0, 200 << 10, 2 << 20} {
+		source.CommitFile(fmt.Sprint("secret-", size), append(testcluster.GenerateBytes(uint64(size), size), secret...))
+		source.RunGit("push", node.GetRemote(name), "main")
+	}
+	for _, gateway := range cluster.Nodes {
+		testcluster.CloneWorkTree(t, gateway.GetRemote(name), "--depth=1")
+	}
+	source.RunGit("push", "--force", node.GetRemote(name), base+":main")
+	require.Error(t, searchDisks(cluster, secret, "cache"))
+	require.Zero(t, pruneNow(node, name).RetainingForks)
+
+	var writeCount int
+	ticks := time.Tick(time.Second)
+	testcluster.WaitUntil(t, func() error {
+		<-ticks
+		writeCount++
+		node.CreateRepository(fmt.Sprint("team/busy-", writeCount)) // An idle node would empty its log anyway.
+		return searchDisks(cluster, secret, "repos", "blobs", "log", "catalog", "cache")
+	})
+}
+
+func TestGC_countsAndReducesForSeveralDescendants(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 4})
+	node, source := cluster.Nodes[0], testcluster.NewWorkTree(t)
+	source.CommitFile("file", testcluster.GenerateBytes(1, 10_000))
+	source.RunGit("checkout", "-b", "junk")
+	source.CommitFile("junk", testcluster.GenerateBytes(2, 900_000))
+	createParent := func(name string) {
+		node.CreateRepository(name)
+		source.RunGit("push", node.GetRemote(name), "main", "junk")
+	}
+	forkBranch := func(parent, name, branch string) {
+		node.Call(http.MethodPost, "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: name, Ref: branch}, nil)
+	}
+	waitForDeletedAncestors := func(namespace string, expectedCount int) {
+		testcluster.WaitUntil(t, func() error {
+			var usage api.NamespaceUsage
+			node.Call(http.MethodGet, "/v1/namespaces/"+namespace, nil, &usage)
+			if int(usage.DeletedAncestors.RepoCount) != expectedCount {
+				return fmt.Errorf("namespace %s has %d deleted ancestors, expected %d", namespace, usage.DeletedAncestors.RepoCount, expectedCount)
+			}
+			return nil
+		})
+	}
+
+	createParent("counted/parent")
+	for _, pair := range [][2]string{{"parent", "a"}, {"parent", "b"}, {"a", "c"}, {"a", "d"}, {"d", "e"}} {
+		node.ForkRepository("counted/"+pair[0], "counted/"+pair[1])
+	}
+	source.RunGit("push", node.GetRemote("counted/parent"), ":junk")
+	require.Equal(t, 5, pruneNow(node, "counted/parent").RetainingForks)
+	node.ForkRepository("counted/parent", "counted/later")
+	node.ForkRepository("counted/later", "counted/latest")
+	node.DeleteRepository("counted/a")
+	waitForDeletedAncestors("counted", 1)
+	require.Equal(t, 4, pruneNow(node, "counted/parent").RetainingForks)
+
+	// Twenty copies of main are smaller than the parent. One fork needs nearly all of it until that is deleted.
+	createParent("many/parent")
+	forkBranch("many/parent", "many/large", "junk")
+	for index := range 20 {
+		forkBranch("many/parent", fmt.Sprint("many/fork-", index), "main")
+	}
+	node.DeleteRepository("many/parent")
+	waitForDeletedAncestors("many", 1)
+	var unchanged api.GarbageCollection
+	node.Call(http.MethodPost, "/v1/repos/many/large/gc", nil, &unchanged)
+	require.Zero(t, unchanged.SizeBytes)
+	node.DeleteRepository("many/large")
+	waitForDeletedAncestors("many", 0)
+	requireIntactClone(t, node, "many/fork-7", source)
+
+	// The parent is freed when the last fork that inherits it through a live repository is gone.
+	createParent("nested/parent")
+	forkBranch("nested/parent", "nested/child", "main")
+	node.ForkRepository("nested/child", "nested/grandchild")
+	node.DeleteRepository("nested/parent")
+	waitForDeletedAncestors("nested", 1)
+	require.NotZero(t, pruneNow(node, "nested/child").SizeBytes)
+	requireIntactClone(t, node, "nested/grandchild", source)
+	node.DeleteRepository("nested/grandchild")
+	waitForDeletedAncestors("nested", 0)
+	requireIntactClone(t, node, "nested/child", source)
+}
+
 func TestGC_removesSecretsOfEverySizeFromRepositoryAndDisks(t *testing.T) {
 	t.Parallel()
 	const name = "team/leaked"
@@ -95,16 +203,7 @@ func TestGC_removesSecretsOfEverySizeFromRepositoryAndDisks(t *testing.T) {
 	require.Equal(t, api.GarbageCollection{SizeBytes: result.SizeBytes, RetainingForks: 1}, pruneNow(node, name))
 
 	node.DeleteRepository("team/holder")
-	testcluster.WaitUntil(t, func() error {
-		for _, node := range cluster.Nodes {
-			for path := range node.ListFiles("repos", "blobs", "log", "catalog") {
-				if content, _ := os.ReadFile(path); bytes.Contains(content, secret) {
-					return fmt.Errorf("%s has the secret", path)
-				}
-			}
-		}
-		return nil
-	})
+	testcluster.WaitUntil(t, func() error { return searchDisks(cluster, secret, "repos", "blobs", "log", "catalog") })
 	require.Zero(t, pruneNow(node, name).RetainingForks)
 	requireIntactClone(t, node, "team/after", source)
 

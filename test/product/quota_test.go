@@ -45,10 +45,24 @@ func TestQuotaRefusesPushesOfEverySize(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	require.Len(t, decodeJSON[api.RefList](t, f.getContent("/refs?prefix=refs/heads/topic-")).Refs, 3)
+	topics := decodeJSON[api.RefList](t, f.getContent("/refs?prefix=refs/heads/topic-")).Refs
+	require.Len(t, topics, 3)
 
 	f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/team/app", api.UpdateRequest{MaxBytes: new(int64(1))})
-	clone.RunGit("push", "origin", "origin/main:refs/heads/without-objects")
+	_, err := clone.TryGit("push", "origin", "origin/main:refs/heads/without-objects")
+	require.ErrorContains(t, err, "quota exceeded")
+	clone.RunGit("push", "--force", "origin", "origin/main:"+topics[0].Name)
+	clone.RunGit("push", "origin", ":"+topics[1].Name)
+
+	// Each of these refs counts as 76 bytes, and the inherited one as none.
+	refsOnly := f.forkWithToken(base.Token, base.Name, api.ForkRequest{Name: "team/refs", MaxBytes: 160})
+	for index, expectsSuccess := range []bool{true, true, false} {
+		_, err := clone.TryGit("push", refsOnly.GetAuthenticatedRemote(), fmt.Sprint("origin/main:refs/heads/", index))
+		require.Equal(t, expectsSuccess, err == nil, "ref %d: %v", index, err)
+	}
+	for _, size := range []string{"0.4", "1.5", "0.0001kB", "1,5GB"} {
+		f.newCommandLine().requireFailure("whole number of bytes", "repo", "update", fork.Name, "--max-bytes="+size)
+	}
 	f.newCommandLine().runCommand("repo", "update", fork.Name, "--max-bytes=0")
 	require.NoError(t, pushBytes(3<<20))
 	require.ErrorContains(t, pushBytes(2<<20), "quota exceeded")

@@ -53,8 +53,9 @@ type Log struct {
 	active    *segment
 	truncated []*segment
 	spares    []string
-	// isShrinking disables recycling from Shrink until a segment fills up.
-	isShrinking bool
+	// Shrink moves the spares to obsoletePaths. A segment that starts before shrinkOffset is not recycled.
+	obsoletePaths []string
+	shrinkOffset  uint64
 	// The frames from syncedOffset on are in writing, followed by those in buffered.
 	syncedOffset      uint64
 	writing, buffered []byte
@@ -65,12 +66,14 @@ func (l *Log) Append(header, data []byte) Location {
 	length := uint32(len(header) + len(data))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	offset := l.syncedOffset + uint64(len(l.writing)+len(l.buffered))
+	offset := l.getEndOffset()
 	l.buffered = binary.LittleEndian.AppendUint64(l.buffered, 0)
 	l.buffered = binary.LittleEndian.AppendUint32(l.buffered, length)
 	l.buffered = append(append(l.buffered, header...), data...)
 	return Location{Offset: offset, Size: frameHeaderSize + length}
 }
+
+func (l *Log) getEndOffset() uint64 { return l.syncedOffset + uint64(len(l.writing)+len(l.buffered)) }
 
 // Sync writes one batch and returns the offset up to which the log is durable. After an error
 // the next call writes the same batch again, because a failed fdatasync may drop dirty pages.
@@ -100,8 +103,8 @@ func (l *Log) Sync() (uint64, error) {
 	if l.writing = batch[:0]; cap(batch) > maxReusedBufferBytes {
 		l.writing = nil
 	}
-	if target.end-target.start >= l.segmentBytes {
-		l.active, l.isShrinking = nil, false
+	if target.end-target.start >= l.segmentBytes || target.start < l.shrinkOffset {
+		l.active = nil
 	}
 	return l.syncedOffset, nil
 }
@@ -118,7 +121,7 @@ func (l *Log) takeBatch() (batch []byte, offset uint64, target *segment) {
 func (l *Log) startSegment(offset uint64) (*segment, error) {
 	var sparePath string
 	l.mutex.Lock()
-	if len(l.spares) > 0 && !l.isShrinking {
+	if len(l.spares) > 0 {
 		sparePath, l.spares = l.spares[0], l.spares[1:]
 	}
 	l.mutex.Unlock()
@@ -185,12 +188,13 @@ func (l *Log) GetRange() (start, end uint64) {
 	return l.segments[0].start, l.syncedOffset
 }
 
-// Shrink makes the next batch start a new file and has the following truncations delete
-// segments instead of recycling them.
+// Shrink makes the next batch start a new file, and has every present file deleted instead of recycled.
+// So no file has a byte of the records so far once their segments are truncated and released.
 func (l *Log) Shrink() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.active, l.isShrinking = nil, true
+	l.active, l.shrinkOffset = nil, l.getEndOffset()
+	l.obsoletePaths, l.spares = append(l.obsoletePaths, l.spares...), nil
 }
 
 // Truncate drops the segments, except the last, that hold only records before offset, and
@@ -207,27 +211,34 @@ func (l *Log) Truncate(offset uint64) uint64 {
 
 // ReleaseSegments recycles or deletes the files of truncated segments.
 func (l *Log) ReleaseSegments() (err error) {
-	var obsoletePaths []string
 	l.mutex.Lock()
-	truncated, missingSpareCount := l.truncated, maxSpareCount-len(l.spares)
-	if l.truncated = nil; l.isShrinking {
-		obsoletePaths, l.spares, missingSpareCount = l.spares, nil, 0
-	}
+	truncated, obsoletePaths := l.truncated, l.obsoletePaths
+	l.truncated, l.obsoletePaths = nil, nil
 	l.mutex.Unlock()
-	for index, s := range truncated {
+
+	for _, s := range truncated {
 		err = errors.Join(err, s.file.Close())
-		if index >= missingSpareCount || os.Rename(s.path, s.path+spareSuffix) != nil {
+		switch {
+		case os.Rename(s.path, s.path+spareSuffix) != nil:
 			obsoletePaths = append(obsoletePaths, s.path)
-			continue
+		case !l.tryAddSpare(s):
+			obsoletePaths = append(obsoletePaths, s.path+spareSuffix)
 		}
-		l.mutex.Lock()
-		l.spares = append(l.spares, s.path+spareSuffix)
-		l.mutex.Unlock()
 	}
 	for _, path := range obsoletePaths {
 		err = errors.Join(err, os.Remove(path))
 	}
 	return err
+}
+
+func (l *Log) tryAddSpare(renamed *segment) (isAdded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.spares) >= maxSpareCount || renamed.start < l.shrinkOffset {
+		return false
+	}
+	l.spares = append(l.spares, renamed.path+spareSuffix)
+	return true
 }
 
 // Close closes the files. Records that were not synced are lost.

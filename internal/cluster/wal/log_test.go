@@ -223,3 +223,31 @@ func TestLog_Shrink_keepsRecordsAfterFailedFirstBatch(t *testing.T) {
 	log.writeBatch(t, "b")
 	log.requireReplay(t, "ab", 0)
 }
+
+func TestLog_Shrink_leavesNoEarlierRecordInABusyLog(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	fillSegment := func(record string) uint64 {
+		return log.writeBatch(t, slices.Repeat([]string{record}, 1000)...)[0].Offset
+	}
+	for range 5 {
+		fillSegment("a long secret")
+	}
+	log.Truncate(fillSegment("a long secret"))
+	require.NoError(t, log.ReleaseSegments())
+	log.Append(nil, []byte("a buffered secret"))
+	log.Shrink()
+	for range 3 {
+		fillSegment("filler")
+	}
+	log.Truncate(fillSegment("filler"))
+	require.NoError(t, log.ReleaseSegments())
+	require.NotEmpty(t, log.spares, "later segments are recycled")
+	paths, err := filepath.Glob(filepath.Join(log.directory, "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(content, []byte("secret")), path)
+	}
+	require.NoError(t, log.Close())
+}

@@ -112,7 +112,9 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPa
 		}
 	}
 	limits := derivedLimits
-	limits.sharedBytes = maxSharedSizeFactor * neighbors.getMaxSize()
+	if neighbors.useOnlyPacks(d.PackCount) {
+		limits.sharedBytes = maxSharedSizeFactor * neighbors.getMaxSize()
+	}
 	writer := &entryWriter{
 		segmentWriter:      segmentWriter{walker: walker, packs: store.ListPacks(), shared: shared, limits: limits, createSpool: environment.CreateExtent},
 		store:              store,

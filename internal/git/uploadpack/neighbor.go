@@ -1,6 +1,8 @@
 package uploadpack
 
 import (
+	"slices"
+
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 )
@@ -58,6 +60,14 @@ func (l neighborList) findEntry(location odb.Location, header pack.EntryHeader, 
 		}
 	}
 	return encodedEntry{}, false
+}
+
+// useOnlyPacks reports whether all neighbors were derived from the first packCount packs of the store. A result
+// that shared the spool of another neighbor would keep its objects on disk after a garbage collection.
+func (l neighborList) useOnlyPacks(packCount int) bool {
+	return !slices.ContainsFunc(l, func(candidate *neighbor) bool {
+		return len(candidate.PackKeys) > min(candidate.sharedPackCount, packCount)
+	})
 }
 
 // getMaxSize returns the size of the largest neighbor's entries.

@@ -65,3 +65,18 @@ func TestDerivation_Build_batchStoresFewBytesAndChangesNone(t *testing.T) {
 	s.requireClone("main -1", "want "+s.pushMain(), "ofs-delta", "deepen 1")
 	require.Len(t, s.derived, 1)
 }
+
+func TestDerivation_Build_sharesNoSpoolWithObjectsOfLaterPacks(t *testing.T) {
+	t.Parallel()
+	s := newServer(t)
+	s.source.AddCommits(1, 4000, 1000)
+	s.source.AddCommits(20, 2, 1000)
+	s.pushMain()
+	older := "want " + s.resolveHex("main~10")
+	_, sibling := s.cloneWithNeighbors(nil, "want "+s.resolveHex("main~9"), "ofs-delta")
+	s.source.AddCommits(1, 300, 1000)
+	_, later := s.cloneWithNeighbors([]*uploadpack.DerivedPack{sibling}, "want "+s.pushMain(), "ofs-delta")
+	require.NotEmpty(t, later.SharedSpools)
+	_, derived := s.cloneWithNeighbors([]*uploadpack.DerivedPack{later}, older, "ofs-delta")
+	require.Empty(t, derived.SharedSpools)
+}

@@ -64,6 +64,7 @@ func (c *Catalog) removePin(key PinKey) {
 	}
 	c.removeRow(makePinKey(key))
 	c.unpinVersion(key.Parent, pin.Seq)
+	c.reviewAfterUnpin(c.GetRepository(key.Parent), pin)
 }
 
 func (c *Catalog) unpinVersion(id model.RepoID, seq uint64) {
@@ -73,7 +74,6 @@ func (c *Catalog) unpinVersion(id model.RepoID, seq uint64) {
 		c.releaseIfUnused(&parent)
 		c.observer.OnRepositoryChange(&parent)
 	}
-	c.reviewIfDeleted(&parent)
 }
 
 // releaseVersion follows the removal of the last pin at seq.

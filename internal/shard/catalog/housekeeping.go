@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math/bits"
 	"slices"
 
 	"gitfleet/internal/model"
@@ -10,7 +11,10 @@ import (
 // deleted ancestor. The leader does that work. See journal/garbage-collection.md.
 
 // MaxReviewedForks is the most pins of a deleted repository at which its forks are asked to review their lineages.
-const MaxReviewedForks = 16
+const MaxReviewedForks = 128
+
+// Above maxAlwaysReviewedForks, the forks are asked again only when their number has halved, so the work stays linear.
+const maxAlwaysReviewedForks = 16
 
 func makeTaskKey(markTime int64, id model.RepoID) string {
 	return makeRepoKey(appendNumber(housekeepingTable, uint64(markTime)), id)
@@ -58,6 +62,12 @@ func (c *Catalog) trackGarbage(repository *model.Repository, previous *model.Lin
 	}
 }
 
+// RequiresErasure reports whether the command removes objects whose bytes have to leave the disks at once.
+func (c *Command) RequiresErasure() bool {
+	effect := c.GetEffect()
+	return effect != nil && effect.Change.Collection != nil && effect.Change.Collection.IsImmediate
+}
+
 // addGarbageMark stores repository with a mark on its current version.
 func (c *Catalog) addGarbageMark(repository *model.Repository, lastGarbageSeq uint64, now int64) {
 	mark := &model.GarbageMark{Seq: repository.State.Seq, Time: max(now, 1), LastGarbageSeq: lastGarbageSeq}
@@ -91,17 +101,22 @@ func (c *Catalog) finishCollection(command *Command) {
 	}
 }
 
-// CountForksWithGarbage returns the number of forks that pin a version of repository with collected objects.
-func (c *Catalog) CountForksWithGarbage(repository *model.Repository) (count int) {
-	var counted model.RepoID
-	for suffix, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, repository.State.ID), "") {
+// ListRetainingForks returns up to limit of the forks that pin parent and inherit one of the versions collected of
+// ancestor, which is parent or one of its ancestors. A pin that names no layer of ancestor may have a copy of one.
+func (c *Catalog) ListRetainingForks(parent, ancestor model.RepoID, collected model.SeqRange, limit int) (forks []model.RepoID) {
+	isOfAncestor := func(layer model.Snapshot) bool { return layer.Repo == ancestor }
+	isCollected := func(layer model.Snapshot) bool { return isOfAncestor(layer) && collected.Contains(layer.Seq) }
+	for suffix, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, parent), "") {
+		if len(forks) >= limit {
+			break
+		}
 		key := PinKey{Fork: parseRepoID(suffix)}
-		if repository.State.Collected.Contains(pin.Seq) && key.Fork != counted && !key.IsRecoveryPin() {
-			counted = key.Fork
-			count++
+		layers := append(pin.Lineage.ListSnapshots(), model.Snapshot{Repo: parent, Seq: pin.Seq})
+		if !key.IsRecoveryPin() && (slices.ContainsFunc(layers, isCollected) || !slices.ContainsFunc(layers, isOfAncestor)) {
+			forks = append(forks, key.Fork)
 		}
 	}
-	return count
+	return slices.Compact(forks)
 }
 
 func (c *Catalog) requestReview(id model.RepoID) {
@@ -111,7 +126,22 @@ func (c *Catalog) requestReview(id model.RepoID) {
 	}
 }
 
-// reviewIfDeleted follows the deletion of repository, and the removal of each of its pins.
+// reviewAfterUnpin follows the removal of pin from parent.
+func (c *Catalog) reviewAfterUnpin(parent *model.Repository, pin *Pin) {
+	previousCount := parent.PinCount + 1 + len(pin.UpdateSeqs)
+	if parent.PinCount <= maxAlwaysReviewedForks || bits.Len(uint(parent.PinCount-1)) < bits.Len(uint(previousCount-1)) {
+		c.reviewIfDeleted(parent)
+	}
+	// The fork may have been the last reader of a layer that its parent has copied.
+	layers := parent.State.Lineage.ListSnapshots()
+	isDropped := func(layer model.Snapshot) bool {
+		return layer.Repo != parent.State.ID && !slices.Contains(layers, layer)
+	}
+	if parent.Phase != model.Deleted && slices.ContainsFunc(pin.Lineage.ListSnapshots(), isDropped) && c.findPinnedSeq(parent.State.ID, pin.Seq) != pin.Seq {
+		c.requestReview(parent.State.ID)
+	}
+}
+
 func (c *Catalog) reviewIfDeleted(repository *model.Repository) {
 	if repository.Phase == model.Deleted && 0 < repository.PinCount && repository.PinCount <= MaxReviewedForks {
 		c.requestReview(repository.State.ID)

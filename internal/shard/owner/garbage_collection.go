@@ -82,14 +82,17 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if err != nil {
 		return nil, err
 	}
-	response := &shardapi.CollectResponse{RemovedObjectCount: removed.RemovedObjectCount, RemovedBytes: removed.RemovedBytes}
-	return response, l.replica.ViewCatalog(func(c *catalog.Catalog) error {
-		collected, err := c.GetLiveRepository(repository.State.ID)
-		if err == nil {
-			response.SizeBytes, response.RetainingForkCount = collected.SizeBytes, c.CountForksWithGarbage(collected)
-		}
-		return err
-	})
+	collected, err := l.replica.GetLiveRepository(repository.State.ID)
+	if err != nil {
+		return nil, err
+	}
+	if call.IsImmediate && !collected.State.Collected.IsZero() {
+		l.service.config.Chunks.RequestEarlyExpiry()
+	}
+	forkCount, err := l.countRetainingForks(ctx, collected)
+	return &shardapi.CollectResponse{
+		RemovedObjectCount: removed.RemovedObjectCount, RemovedBytes: removed.RemovedBytes, SizeBytes: collected.SizeBytes, RetainingForkCount: forkCount,
+	}, err
 }
 
 // collectGarbage removes the unreachable objects of a repository: with isImmediate all of them, and
@@ -159,7 +162,7 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, running *ru
 
 func (l leader) newCollectionRequest(repository *model.Repository, isImmediate bool) (request *actorapi.CollectionRequest, err error) {
 	ancestors, _ := l.describeAncestors(l.ctx, repository) // One that gives no answer counts as shared.
-	request = &actorapi.CollectionRequest{IsImmediate: isImmediate, SharedAncestorCount: ancestors.countSharedAncestors(repository)}
+	request = &actorapi.CollectionRequest{IsImmediate: isImmediate, DependentCounts: ancestors.countDependents(repository)}
 	mark := repository.GarbageMark
 	if isImmediate {
 		request.MarkSeq = repository.State.Seq

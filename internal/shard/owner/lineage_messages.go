@@ -12,6 +12,7 @@ import (
 var (
 	describeAncestorMethod = transport.NewMethod[pinCall, ancestorState](152).WithTimeout(transport.ShortTimeout)
 	requestReviewMethod    = transport.NewMethod[checkForkCall, actorapi.Empty](153).WithTimeout(transport.ShortTimeout)
+	visitRetainingMethod   = transport.NewMethod[retainingCall, retainingResponse](155).WithTimeout(transport.ShortTimeout)
 )
 
 // ancestorState describes the Parent of a catalog.PinKey to its Fork.
@@ -22,4 +23,20 @@ type ancestorState struct {
 	PinnedSeqs []uint64
 	// Forks is set for a deleted repository, and has one element more than catalog.MaxReviewedForks if it is incomplete.
 	Forks []model.RepoID
+}
+
+// retainingCall names Forks of one shard that inherit one of the versions Collected of Ancestor.
+type retainingCall struct {
+	Ancestor  model.RepoID
+	Collected model.SeqRange
+	Forks     []model.RepoID
+}
+
+func (c *retainingCall) FindShard(int) model.ShardID { return c.Forks[0].Shard() }
+
+type retainingResponse struct {
+	// ReadableCount is the number of the call's forks that are not finally deleted.
+	ReadableCount int
+	// Children lists their own forks that inherit such a version.
+	Children []model.RepoID
 }

@@ -120,3 +120,188 @@ func (z *ancestorState) Msgsize() (s int) {
 	}
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *retainingCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Ancestor"
+	o = append(o, 0x83, 0xa8, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72)
+	o, err = z.Ancestor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ancestor")
+		return
+	}
+	// string "Collected"
+	o = append(o, 0xa9, 0x43, 0x6f, 0x6c, 0x6c, 0x65, 0x63, 0x74, 0x65, 0x64)
+	o, err = z.Collected.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Collected")
+		return
+	}
+	// string "Forks"
+	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x6b, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
+	for za0001 := range z.Forks {
+		o, err = z.Forks[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forks", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *retainingCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Ancestor":
+			bts, err = z.Ancestor.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ancestor")
+				return
+			}
+		case "Collected":
+			bts, err = z.Collected.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Collected")
+				return
+			}
+		case "Forks":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forks")
+				return
+			}
+			if cap(z.Forks) >= int(zb0002) {
+				z.Forks = (z.Forks)[:zb0002]
+			} else {
+				z.Forks = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.Forks {
+				bts, err = z.Forks[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forks", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *retainingCall) Msgsize() (s int) {
+	s = 1 + 9 + z.Ancestor.Msgsize() + 10 + z.Collected.Msgsize() + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Forks {
+		s += z.Forks[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ReadableCount"
+	o = append(o, 0x82, 0xad, 0x52, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = msgp.AppendInt(o, z.ReadableCount)
+	// string "Children"
+	o = append(o, 0xa8, 0x43, 0x68, 0x69, 0x6c, 0x64, 0x72, 0x65, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Children)))
+	for za0001 := range z.Children {
+		o, err = z.Children[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Children", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ReadableCount":
+			z.ReadableCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReadableCount")
+				return
+			}
+		case "Children":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Children")
+				return
+			}
+			if cap(z.Children) >= int(zb0002) {
+				z.Children = (z.Children)[:zb0002]
+			} else {
+				z.Children = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.Children {
+				bts, err = z.Children[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Children", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *retainingResponse) Msgsize() (s int) {
+	s = 1 + 14 + msgp.IntSize + 9 + msgp.ArrayHeaderSize
+	for za0001 := range z.Children {
+		s += z.Children[za0001].Msgsize()
+	}
+	return
+}

@@ -92,26 +92,35 @@ func (s ancestorStates) hasDeletedAncestor() bool {
 	return false
 }
 
-// countSharedAncestors returns the length of the lineage of fork without the newest ancestors that are
-// deleted and kept only for fork. Copying from those frees their disk space.
-func (s ancestorStates) countSharedAncestors(fork *model.Repository) int {
-	ancestors, descendants := fork.State.Lineage.Ancestors, []model.RepoID{fork.State.ID}
-	isShared := func(id model.RepoID) bool {
-		isOther := func(pinning model.RepoID) bool { return !slices.Contains(descendants, pinning) }
+// countDependents returns actorapi.CollectionRequest.DependentCounts for fork.
+func (s ancestorStates) countDependents(fork *model.Repository) (counts []int) {
+	isCounted, count := map[model.RepoID]bool{fork.State.ID: true}, 1
+	addForks := func(id model.RepoID) (canBeFreed bool) {
 		state := s[id]
-		return state == nil || state.Phase != model.Deleted || len(state.Forks) > catalog.MaxReviewedForks || slices.ContainsFunc(state.Forks, isOther)
+		if state == nil || state.Phase != model.Deleted {
+			return false
+		}
+		isCounted[id] = true
+		for _, pinning := range state.Forks {
+			if !isCounted[pinning] {
+				isCounted[pinning] = true
+				count++
+			}
+		}
+		return count <= catalog.MaxReviewedForks
 	}
-	if !isShared(fork.ParentID) { // A parent that was never written has no layer.
-		descendants = append(descendants, fork.ParentID)
+	addForks(fork.ParentID) // A parent that was never written has no layer.
+	for _, snapshot := range slices.Backward(fork.State.Lineage.Ancestors) {
+		if !addForks(snapshot.Repo) {
+			break
+		}
+		counts = append(counts, count)
 	}
-	for len(ancestors) > 0 && !isShared(ancestors[len(ancestors)-1].Repo) {
-		descendants = append(descendants, ancestors[len(ancestors)-1].Repo)
-		ancestors = ancestors[:len(ancestors)-1]
-	}
-	return len(ancestors)
+	return counts
 }
 
-// reviewLineage frees what only repository keeps of its deleted ancestors. If it is deleted, its forks do the same.
+// reviewLineage releases the deleted ancestors of repository that it needs little or nothing of.
+// If it is deleted, its forks do the same.
 func (l leader) reviewLineage(repository *model.Repository) error {
 	id := repository.State.ID
 	ancestors, err := l.describeAncestors(l.ctx, repository)
@@ -121,7 +130,7 @@ func (l leader) reviewLineage(repository *model.Repository) error {
 	if err != nil {
 		return err
 	}
-	if repository.Phase == model.Live && ancestors.countSharedAncestors(repository) < len(repository.State.Lineage.Ancestors) {
+	if repository.Phase == model.Live && len(ancestors.countDependents(repository)) > 0 {
 		// A failure has been logged. It may be permanent, and the next collection also absorbs ancestors.
 		_, _ = l.collectGarbage(l.ctx, id, false)
 	}

@@ -121,6 +121,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.CollectGarbage, leader.serveCollection)
 	handleOnLeader(s, describeAncestorMethod, leader.describeAncestor)
 	handleOnLeader(s, requestReviewMethod, leader.requestReview)
+	handleOnLeader(s, visitRetainingMethod, leader.visitRetainingForks)
 	handleOnLeader(s, pinMethod, leader.addPin)
 	handleOnLeader(s, pinUpdateMethod, leader.addUpdatePin)
 	handleOnLeader(s, shardapi.ListForks, leader.listForks)

@@ -50,13 +50,15 @@ func (l leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*sharda
 }
 
 // checkQuota fails if the prepared pushes would grow repository beyond its limit. A compaction by
-// itself is never refused, and neither is a push that stores nothing.
+// itself is never refused, and neither is a push that only moves or deletes refs.
 func (l leader) checkQuota(repository *model.Repository, batch []*queuedWrite, prepared *actorapi.PrepareResponse) error {
-	addedBytes := prepared.Change.SizeBytes - repository.SizeBytes
+	addedBytes := prepared.Change.SizeBytes - repository.SizeBytes + prepared.AddedRefBytes
 	if addedBytes <= 0 || len(batch) == 1 && batch[0].call == nil {
 		return nil
 	}
-	return shardapi.CheckQuota(repository, l.service.config.MaxRepositoryBytes, addedBytes)
+	withRefs := *repository
+	withRefs.SizeBytes += prepared.RefBytes
+	return shardapi.CheckQuota(&withRefs, l.service.config.MaxRepositoryBytes, addedBytes)
 }
 
 // refuseOverQuota takes the error of checkQuota. It decides the writes of a larger batch one by one,

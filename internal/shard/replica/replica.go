@@ -146,6 +146,9 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 		if err := r.config.Directory.RaiseClusterVersion(command.Version); err != nil {
 			slog.Error("cannot raise the cluster version", "error", err)
 		}
+		if command.RequiresErasure() {
+			r.host.RequestLogErasure()
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

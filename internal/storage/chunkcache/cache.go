@@ -50,6 +50,9 @@ type Cache struct {
 	dirtyChunks    chan dirtyChunk
 	// lastOriginRead is when a chunk of one of this node's own extents was last sent.
 	lastOriginRead atomic.Pointer[time.Time]
+	// Until earlyExpiryEnd, in Unix milliseconds, files expire after minOwnRetention.
+	earlyExpiryEnd    atomic.Int64
+	earlyExpirySignal wait.Signal
 
 	mutex sync.Mutex
 	files map[model.Extent]*chunkfile.File
@@ -65,11 +68,12 @@ func Open(config Config) (*Cache, error) {
 		config.MaxBytes = DefaultMaxBytes
 	}
 	c := &Cache{
-		config:         config,
-		evictionSignal: wait.NewSignal(),
-		prefetcher:     prefetcher{callCounts: map[model.Extent]int{}, queue: make(chan model.Extent, maxQueuedPrefetches)},
-		dirtyChunks:    make(chan dirtyChunk, maxQueuedWritebacks),
-		files:          map[model.Extent]*chunkfile.File{},
+		config:            config,
+		evictionSignal:    wait.NewSignal(),
+		earlyExpirySignal: wait.NewSignal(),
+		prefetcher:        prefetcher{callCounts: map[model.Extent]int{}, queue: make(chan model.Extent, maxQueuedPrefetches)},
+		dirtyChunks:       make(chan dirtyChunk, maxQueuedWritebacks),
+		files:             map[model.Extent]*chunkfile.File{},
 	}
 	for _, directory := range []string{c.getFileDirectory(), c.getTemporaryDirectory()} {
 		if err := os.RemoveAll(directory); err != nil {
@@ -81,6 +85,7 @@ func Open(config Config) (*Cache, error) {
 	c.background.Go(c.runSweeps)
 	c.background.Go(c.runPrefetches)
 	c.background.Go(c.runWriteback)
+	c.background.Go(c.runEarlyExpiryCalls)
 	return c, nil
 }
 

@@ -71,7 +71,7 @@ func (c *Cache) evictFiles(now time.Time) {
 	}
 	for _, entry := range entries {
 		overLimit := totalBytes > c.config.MaxBytes || fileCount > maxFileCount
-		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.extent, overLimit)) {
+		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.extent, now, overLimit)) {
 			c.removeFile(entry.extent, entry.file)
 			fileCount--
 			totalBytes -= entry.DiskBytes
@@ -81,11 +81,11 @@ func (c *Cache) evictFiles(now time.Time) {
 	storedBytes.Set(float64(totalBytes))
 }
 
-func (c *Cache) getRetention(extent model.Extent, overLimit bool) time.Duration {
+func (c *Cache) getRetention(extent model.Extent, now time.Time, overLimit bool) time.Duration {
 	switch {
 	case overLimit && !c.isOwn(extent):
 		return 0
-	case overLimit || IsOneOff(extent.ID):
+	case overLimit || IsOneOff(extent.ID) || now.UnixMilli() < c.earlyExpiryEnd.Load():
 		return minOwnRetention
 	}
 	return idleRetention

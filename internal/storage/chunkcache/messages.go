@@ -11,6 +11,8 @@ import (
 var (
 	touchMethod   = transport.NewMethod[touchRequest, empty](40)
 	discardMethod = transport.NewMethod[model.Extent, empty](41).WithTimeout(transport.ShortTimeout)
+	// expireEarlyMethod needs cluster version 3.
+	expireEarlyMethod = transport.NewMethod[empty, empty](43).WithTimeout(transport.ShortTimeout)
 )
 
 // Methods that a worker calls on its node.

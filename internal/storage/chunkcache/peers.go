@@ -35,6 +35,7 @@ func (c *Cache) registerPeerMethods() {
 		}
 		return &empty{}, nil
 	})
+	expireEarlyMethod.Handle(network.Mux(), c.handleEarlyExpiry)
 	discardMethod.Handle(network.Mux(), func(_ context.Context, extent *model.Extent) (*empty, error) {
 		c.Remove(*extent)
 		return &empty{}, nil

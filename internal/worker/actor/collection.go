@@ -36,7 +36,8 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	inherited, store := committed.inherited, committed.getStore(ctx)
 	input := &housekeeping.Collection{
 		Store: store, Lineage: inherited.lineage, Roots: listTargets(committed.refs), IsProtected: func(odb.Location) bool { return false },
-		MinKeptCount: min(request.SharedAncestorCount, maxKeptCount), MaxKeptCount: maxKeptCount, IsImmediate: request.IsImmediate,
+		MinKeptCount: len(inherited.layers) - len(request.DependentCounts), MaxKeptCount: maxKeptCount,
+		DependentCounts: request.DependentCounts, IsImmediate: request.IsImmediate,
 	}
 	for layerCount := range len(inherited.layers) + 1 {
 		input.FirstPacks = append(input.FirstPacks, inherited.countPacks(layerCount))
@@ -192,7 +193,7 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 	}
 	// Absorbed layers may have objects that became unreachable too recently.
 	collected.change.MayLeaveGarbage = work.Collection.NewLineage != nil && !work.Collection.IsImmediate
-	collected.change.Collection = &model.CollectionChange{FirstSeq: work.Collection.FirstSeq}
+	collected.change.Collection = &model.CollectionChange{FirstSeq: work.Collection.FirstSeq, IsImmediate: work.Collection.IsImmediate}
 	for _, inherited := range collected.inherited.packs {
 		collected.change.Collection.InheritedBytes += inherited.Index.GetPackSize()
 	}

@@ -244,7 +244,8 @@ func (r *collectedRepository) moveMark() {
 func (r *collectedRepository) collectBesidePushes(t *testing.T, counts map[string]int) {
 	random := r.graph.random
 	request := actorapi.CollectionRequest{
-		IsImmediate: random.IntN(2) == 0, MarkSeq: r.markSeq, PinnedSeqs: r.pinnedSeqs, SharedAncestorCount: max(len(r.state.Lineage.Ancestors)-random.IntN(3), 0),
+		IsImmediate: random.IntN(2) == 0, MarkSeq: r.markSeq, PinnedSeqs: r.pinnedSeqs,
+		DependentCounts: []int{1, 2}[:min(len(r.state.Lineage.Ancestors), random.IntN(3))],
 	}
 	commitLatePush := r.preparePush(true)
 	collection, pushCount := r.stageCollection(request), random.IntN(5)/2

@@ -44,7 +44,8 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	}
 	if input.AncestorCount > 0 && request.CollectsAncestors {
 		keptCount := input.KeptAncestorCount
-		response, err := h.collectGarbage(ctx, request, committed, &actorapi.CollectionRequest{SharedAncestorCount: keptCount}, keptCount)
+		flattening := &actorapi.CollectionRequest{DependentCounts: slices.Repeat([]int{1}, input.AncestorCount-keptCount)}
+		response, err := h.collectGarbage(ctx, request, committed, flattening, keptCount)
 		if err != nil || response.PendingPack != nil {
 			return response, err
 		}

@@ -101,6 +101,8 @@ type PrepareResponse struct {
 	// Effect produces sequence number Repo.Seq+1. It is nil if nothing was accepted.
 	Effect []byte
 	Change model.Change
+	// RefBytes is what the refs count against the quota before Effect, which changes that by AddedRefBytes.
+	RefBytes, AddedRefBytes int64
 	// Event is model.FeedEvent.Data, or nil if Effect has no event for its namespace's feed.
 	Event []byte `msg:",omitempty"`
 	// RowMutations has, for each row extent of Effect, the index of the mutation whose pack that is.
@@ -153,8 +155,9 @@ type CollectionRequest struct {
 	// IsImmediate selects all. Otherwise only those are removed that were unreachable at MarkSeq, which is pinned or 0.
 	IsImmediate bool
 	MarkSeq     uint64
-	// SharedAncestorCount is the number of oldest ancestors whose layers other repositories keep anyway.
-	SharedAncestorCount int
+	// DependentCounts has an element for each of the newest ancestors that may be absorbed, newest first:
+	// the number of repositories, with this one, that have to copy from its layer before that is freed.
+	DependentCounts []int
 	// PinnedSeqs is in ascending order.
 	PinnedSeqs []uint64
 }

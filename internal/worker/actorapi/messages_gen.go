@@ -207,14 +207,17 @@ func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "MarkSeq"
 	o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.MarkSeq)
-	// string "SharedAncestorCount"
-	o = append(o, 0xb3, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.SharedAncestorCount)
+	// string "DependentCounts"
+	o = append(o, 0xaf, 0x44, 0x65, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x6e, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DependentCounts)))
+	for za0001 := range z.DependentCounts {
+		o = msgp.AppendInt(o, z.DependentCounts[za0001])
+	}
 	// string "PinnedSeqs"
 	o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
-	for za0001 := range z.PinnedSeqs {
-		o = msgp.AppendUint64(o, z.PinnedSeqs[za0001])
+	for za0002 := range z.PinnedSeqs {
+		o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
 	}
 	return
 }
@@ -249,28 +252,41 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MarkSeq")
 				return
 			}
-		case "SharedAncestorCount":
-			z.SharedAncestorCount, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "SharedAncestorCount")
-				return
-			}
-		case "PinnedSeqs":
+		case "DependentCounts":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DependentCounts")
+				return
+			}
+			if cap(z.DependentCounts) >= int(zb0002) {
+				z.DependentCounts = (z.DependentCounts)[:zb0002]
+			} else {
+				z.DependentCounts = make([]int, zb0002)
+			}
+			for za0001 := range z.DependentCounts {
+				z.DependentCounts[za0001], bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DependentCounts", za0001)
+					return
+				}
+			}
+		case "PinnedSeqs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PinnedSeqs")
 				return
 			}
-			if cap(z.PinnedSeqs) >= int(zb0002) {
-				z.PinnedSeqs = (z.PinnedSeqs)[:zb0002]
+			if cap(z.PinnedSeqs) >= int(zb0003) {
+				z.PinnedSeqs = (z.PinnedSeqs)[:zb0003]
 			} else {
-				z.PinnedSeqs = make([]uint64, zb0002)
+				z.PinnedSeqs = make([]uint64, zb0003)
 			}
-			for za0001 := range z.PinnedSeqs {
-				z.PinnedSeqs[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0002 := range z.PinnedSeqs {
+				z.PinnedSeqs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PinnedSeqs", za0001)
+					err = msgp.WrapError(err, "PinnedSeqs", za0002)
 					return
 				}
 			}
@@ -288,7 +304,7 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectionRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 20 + msgp.IntSize + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
+	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
 	return
 }
 
@@ -2458,12 +2474,12 @@ func (z *PrepareRequest) Msgsize() (s int) {
 func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Event == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2490,7 +2506,13 @@ func (z *PrepareResponse) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Change")
 			return
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		// string "RefBytes"
+		o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.RefBytes)
+		// string "AddedRefBytes"
+		o = append(o, 0xad, 0x41, 0x64, 0x64, 0x65, 0x64, 0x52, 0x65, 0x66, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.AddedRefBytes)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "Event"
 			o = append(o, 0xa5, 0x45, 0x76, 0x65, 0x6e, 0x74)
 			o = msgp.AppendBytes(o, z.Event)
@@ -2582,6 +2604,18 @@ func (z *PrepareResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.Change.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Change")
+				return
+			}
+		case "RefBytes":
+			z.RefBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefBytes")
+				return
+			}
+		case "AddedRefBytes":
+			z.AddedRefBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AddedRefBytes")
 				return
 			}
 		case "Event":
@@ -2681,7 +2715,7 @@ func (z *PrepareResponse) Msgsize() (s int) {
 	for za0001 := range z.Results {
 		s += z.Results[za0001].Msgsize()
 	}
-	s += 7 + msgp.BytesPrefixSize + len(z.Effect) + 7 + z.Change.Msgsize() + 6 + msgp.BytesPrefixSize + len(z.Event) + 13 + msgp.ArrayHeaderSize + (len(z.RowMutations) * (msgp.IntSize)) + 5
+	s += 7 + msgp.BytesPrefixSize + len(z.Effect) + 7 + z.Change.Msgsize() + 9 + msgp.Int64Size + 14 + msgp.Int64Size + 6 + msgp.BytesPrefixSize + len(z.Event) + 13 + msgp.ArrayHeaderSize + (len(z.RowMutations) * (msgp.IntSize)) + 5
 	if z.Refs == nil {
 		s += msgp.NilSize
 	} else {

@@ -23,6 +23,7 @@ type compactionState struct {
 	statesStart, statesEnd uint64
 	// isShrinkPending is set if that copy shares its file with older entries.
 	isShrinkPending bool
+	erasure         erasureState
 }
 
 // getOffsetAfter returns the offset from which the replica's entries after index are stored.
@@ -59,7 +60,8 @@ func (n *Node) scheduleCheckpoints() {
 	isDueBy := func(period, age, distance uint64) bool { return age >= period/2 && distance >= period/activeCount }
 	isDue := isDueBy(target, oldestAge, n.log.endOffset-n.compaction.lastCheckpointOffset) ||
 		isDueBy(checkpointTicks, n.now-oldest.checkpoint.savedTick, n.now-n.compaction.lastCheckpointTick)
-	if isDue || oldestAge >= target+target/2 || n.isIdle() && runningCount == 0 {
+	delaysErasure := n.log.endOffset-oldestAge < n.compaction.erasure.checkpointOffset
+	if isDue || oldestAge >= target+target/2 || (delaysErasure || n.isIdle()) && runningCount == 0 {
 		n.compaction.lastCheckpointOffset, n.compaction.lastCheckpointTick = n.log.endOffset, n.now
 		oldest.startCheckpoint()
 	}
@@ -103,6 +105,7 @@ func (n *Node) truncateLog() {
 		n.compaction.isShrinkPending = !canShrink
 		n.copyStates()
 	}
+	n.startDueErasure()
 }
 
 // copyStates repeats the records that must survive the truncation of everything before them.
