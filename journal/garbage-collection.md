@@ -22,11 +22,29 @@ was stored after it, and what a ref has named since. Later garbage gets the next
 A list of hidden ids would cost every lookup. Copying all reachable objects would end the sharing of a large baseline.
 A fork of one commit already has a restricted lineage, so `prune: now` restricts the lineage to one commit, and copies the rest.
 
-A deleted ancestor is not rewritten, because its forks are on other shards and name its versions. Its only descendant copies
-what it reaches instead. With several descendants that could need more space than it frees, so their snapshots stay whole.
+A deleted ancestor is not rewritten, because its forks are on other shards and name its versions. Its descendants copy
+what they reach instead. At first only a single descendant did. Now each of n copies if n such copies are at most four fifths of the
+ancestor. That needs no coordination, and the last descendant gets the old rule. Each decision walks the fork's history, so there are none
+above 128 forks, and above 16 they are repeated only when the number of forks has halved.
+
+The rule does not reduce an ancestor of which several forks reach a large part. That needs a new version of the deleted repository with
+the union of what they reach, and a move of every fork to it. It was not built.
 
 The descendant then releases its parent. It first freezes its lineage, so that a flattening cannot bring a released layer back.
 Then it pins the layers that it still reads, waits until three replicas have the new lineage, and removes the old pin.
+
+## Erasing the bytes
+
+Two places kept pruned bytes without a bound. A log that grew slowly kept them in its last file, and a busy one in its recycled files. And the
+derived pack of an older commit shared the spool of the pruned commit's derived pack, for as long as anybody cloned it.
+
+| Place | Option | Verdict |
+| --- | --- | --- |
+| Log | Overwrite each segment before it is recycled | It doubles the writes of every push |
+| Log | Replace all files | Chosen: every 15 minutes, and when an immediate collection is applied. The latter also checkpoints every group, so it runs at most once a minute |
+| Cache | Name the files to remove | The owner does not know the derived packs, one-off spools and hot packs of other nodes |
+| Cache | Empty every cache | Any tenant could slow all the others |
+| Cache | Shorten the retention of unused files from 3 minutes to 1, on every node | Chosen. A derived pack also no longer shares a spool with objects of packs that it does not depend on |
 
 ## Concurrent pushes
 
