@@ -61,11 +61,6 @@ func (r Retention) NeedsPruning(storedSeqs []uint64) bool {
 	if r.NeedsErasure(storedSeqs) {
 		return true
 	}
-	if len(storedSeqs) == 0 {
-		return false
-	}
-	// The recent versions of the tables stay until the journal is full, with or without a pin.
-	r.LastSeq = min(r.LastSeq, storedSeqs[len(storedSeqs)-1])
 	unusedCount := len(slices.DeleteFunc(slices.Clone(storedSeqs), r.Contains))
 	return unusedCount > 0 && unusedCount*pinsPerUnusedVersion >= len(r.PinnedSeqs)
 }

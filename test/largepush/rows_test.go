@@ -38,6 +38,15 @@ func waitForDatabases(t *testing.T, cluster *testcluster.Cluster, id string, isE
 	return paths
 }
 
+func waitForCompaction(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.WaitUntil(t, func() error {
+		if cluster.SumMetric(`gitfleet_shard_compactions_total{result="ok"}`) == 0 {
+			return fmt.Errorf("repository %s was not compacted", repositoryName)
+		}
+		return nil
+	})
+}
+
 // The cluster has enough nodes without a replica for those to read through cache peers.
 func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 	t.Parallel()
@@ -54,12 +63,7 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 		source.RunGit("push", cluster.Nodes[index%len(cluster.Nodes)].GetRemote(repositoryName), "main")
 		pushedBytes += int64(size)
 	}
-	testcluster.WaitUntil(t, func() error {
-		if cluster.SumMetric(`gitfleet_shard_compactions_total{result="ok"}`) == 0 {
-			return fmt.Errorf("repository %s was not compacted", repositoryName)
-		}
-		return nil
-	})
+	waitForCompaction(t, cluster)
 	cluster.Nodes[0].Call(http.MethodPost, "/v1/repos/"+repositoryName+"/forks", api.ForkRequest{Name: "team/fork"}, nil)
 	expected := source.RunGit("for-each-ref")
 	requireClones := func(nodes ...*testcluster.Node) {
@@ -101,6 +105,7 @@ func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
 			node.ForkRepository(repositoryName, fmt.Sprint("team/fork-", index))
 		}
 		if index == forkCount {
+			waitForCompaction(t, cluster)
 			waitForStoredBytes(t, cluster, pushBytes, 2*forkCount*pushBytes)
 		}
 	}

@@ -173,6 +173,7 @@ func TestCheckpoint_erasesCollectedObjectsOnceUnpinned(t *testing.T) {
 			require.NoError(t, Checkpoint(h.directory, request, h.readRows))
 			return isDue
 		}
+		require.True(t, prune(40, 47))
 		require.False(t, prune(40, 47))
 		require.True(t, hasSecret())
 		require.NoError(t, h.compareVersion(47))

@@ -252,9 +252,19 @@ func TestNeedsPruning_waitsForAShareOfThePins(t *testing.T) {
 	}
 	require.NoError(t, h.checkpoint(1, lastSeq-5, pinnedSeqs...))
 	require.True(t, h.appendEffects(lastSeq-4, lastSeq))
-	require.False(t, needsPruning(pinnedSeqs[19:]))
-	require.True(t, needsPruning(pinnedSeqs[20:]))
+	// The journal has made 5 more versions of the tables unused.
+	require.False(t, needsPruning(pinnedSeqs[15:]))
+	require.True(t, needsPruning(pinnedSeqs[16:]))
 	require.NoError(t, h.checkpoint(lastSeq+1, lastSeq, pinnedSeqs[99:]...))
 	require.False(t, needsPruning(pinnedSeqs[99:]))
 	require.True(t, needsPruning(nil))
+}
+
+func TestNeedsPruning_countsVersionsThatTheJournalSupersedes(t *testing.T) {
+	h := newHistory(t, 1, 60, 100, 5)
+	require.NoError(t, h.checkpoint(1, 40))
+	require.True(t, h.appendEffects(41, 60))
+	isDue, err := NeedsPruning(h.directory, h.newRequest(61, 60))
+	require.NoError(t, err)
+	require.True(t, isDue)
 }
