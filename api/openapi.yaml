@@ -453,6 +453,7 @@ paths:
       operationId: removeNode
       summary: Remove a node
       parameters:
+        - { name: accept_data_loss, in: query, description: "Resumes the shards that wait for the node, and loses the writes that only it stores. Without it, such shards cause a 409.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/IdempotencyKey" }
       responses:
         "204":

@@ -18,9 +18,16 @@ func (c *Client) DrainNode(ctx context.Context, node string) error {
 	return c.sendMutation(ctx, http.MethodPost, "/v1/cluster/nodes/"+escapeSegment(node)+"/drain", nil, nil)
 }
 
-// RemoveNode removes a drained or dead node from the cluster.
+// RemoveNode removes a drained or dead node from the cluster. It is refused with a conflict if a shard
+// cannot continue without node, which may then have the only copy of acknowledged writes.
 func (c *Client) RemoveNode(ctx context.Context, node string) error {
 	return c.sendMutation(ctx, http.MethodDelete, "/v1/cluster/nodes/"+escapeSegment(node), nil, nil)
+}
+
+// ForceRemoveNode removes a dead node even if shards wait for it. Writes that only node stored are lost.
+func (c *Client) ForceRemoveNode(ctx context.Context, node string) error {
+	removal := &request{method: http.MethodDelete, path: "/v1/cluster/nodes/" + escapeSegment(node), query: buildQuery("accept_data_loss", "true")}
+	return c.sendWithKey(ctx, removal, nil, nil)
 }
 
 // ForceRecover makes shard available without its unreachable replicas.

@@ -44,14 +44,26 @@ those of the first tick.
 ## Removal
 
 If a second node restarts before the demotion commits, no message can tell it that its disk is current. The
-operator's `remove` says that the lost disk is the other one. It starts a recovery epoch like a forced recovery,
+operator's `remove --accept-data-loss` says that the lost disk is the other one. It starts a recovery epoch like a forced recovery,
 which costs little and keeps identifiers unique if that statement is wrong.
 
 - A node that has left the shard is never excused, although it is removed. Its tombstone is what tells a
   rolled-back replica that its membership is outdated.
-- The cached map is not evidence of a removal: an old disk has an old map, and the node may have joined again.
+- The consent is sent to the waiting replicas and is not stored in the map, where it would also apply to a later rollback.
 - With two voters, the survivor gives the lost one's vote to a learner. Continuing alone, as `force-recover` does,
   would acknowledge writes that are on one disk.
+
+At first a plain `remove` made that statement. It lost acknowledged writes although no disk was destroyed: A was down, B and C
+committed, B restarted from an old copy, C stopped, A returned, and the operator removed C.
+
+| Option | Result |
+| --- | --- |
+| Ignore the removal on a disk that another shard has found stale | Built and removed. The loss recurred in 1 of 2 runs, because no shard may have a leader to reveal the rollback |
+| Peers remember each node's log position | Not built. The peers that know it can be the ones that are down, so it also only narrows the case |
+| Keep the plain removal for one of two voters, if the other has not restarted | Not built. The survivor has every entry, but if it is later rolled back while the removed node returns, those two form a quorum of the former membership |
+| A plain removal exempts nobody | Chosen. It deletes the exemption from the reconciler. The command refuses and lists the shards that wait |
+
+As the planted bug `exempt_removed_voter`, the former behaviour violates P1 in the simulation.
 
 ## Cost
 

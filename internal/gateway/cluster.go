@@ -22,7 +22,15 @@ func (s *Server) drainNode(c *call) error {
 }
 
 func (s *Server) removeNode(c *call) error {
-	return c.sendEmpty(http.StatusNoContent, s.config.Cluster.RemoveNode(c.ctx, c.request.PathValue("node")))
+	acceptsDataLoss, err := c.parseFlag("accept_data_loss")
+	if err != nil {
+		return err
+	}
+	removeNode := s.config.Cluster.RemoveNode
+	if acceptsDataLoss {
+		removeNode = s.config.Cluster.ForceRemoveNode
+	}
+	return c.sendEmpty(http.StatusNoContent, removeNode(c.ctx, c.request.PathValue("node")))
 }
 
 func (s *Server) forceRecover(c *call) error { return s.recoverShard(c, s.config.Cluster.ForceRecover) }

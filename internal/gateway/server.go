@@ -39,6 +39,7 @@ type Cluster interface {
 	GetStatus(ctx context.Context) (*api.Cluster, error)
 	DrainNode(ctx context.Context, name string) error
 	RemoveNode(ctx context.Context, name string) error
+	ForceRemoveNode(ctx context.Context, name string) error
 	ForceRecover(ctx context.Context, shard model.ShardID) error
 	RecreateShard(ctx context.Context, shard model.ShardID) error
 }

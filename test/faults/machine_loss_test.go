@@ -82,7 +82,7 @@ func killNodes(nodes ...*testcluster.Node) {
 }
 
 // removeAfterLoss kills other nodes together with the lost one, which one request then removes.
-// It later returns as a new member.
+// That request accepts data loss, but no other disk is stale, so none may occur. The node later returns as a new member.
 func (h *harness) removeAfterLoss() {
 	lost := h.pickLostNode()
 	restarted := h.pickRestartedNodes(lost)
@@ -91,7 +91,7 @@ func (h *harness) removeAfterLoss() {
 	h.startNodes(restarted...)
 	testcluster.WaitUntil(h.t, func() error { return restarted[0].TryCall(http.MethodGet, "/healthz", nil, nil) })
 	start := time.Now()
-	restarted[0].Call(http.MethodDelete, "/v1/cluster/nodes/"+lost.ID, nil, nil)
+	restarted[0].Call(http.MethodDelete, "/v1/cluster/nodes/"+lost.ID+"?accept_data_loss=true", nil, nil)
 	h.logf("  the removal took %.2f s", time.Since(start).Seconds())
 	h.checkLiveness(lost)
 	h.waitForThreeCopies(lost)

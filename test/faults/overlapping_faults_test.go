@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"time"
@@ -83,16 +84,16 @@ func (h *harness) removeAfterReturn() {
 	h.runLoadFor(0, time.Second)
 	h.logf("  kill and remove %s", lost.ID)
 	lost.Kill()
-	h.removeNode(lost, h.pickNode(lost))
+	h.removeNode(lost, h.pickNode(lost), true)
 	h.checkLiveness(lost)
 	h.waitForThreeCopies(lost)
 	h.startNodes(lost)
 }
 
 // removeNode repeats the request until gateway accepts it.
-func (h *harness) removeNode(node, gateway *testcluster.Node) {
-	start := time.Now()
-	testcluster.WaitUntil(h.t, func() error { return gateway.TryCall(http.MethodDelete, "/v1/cluster/nodes/"+node.ID, nil, nil) })
+func (h *harness) removeNode(node, gateway *testcluster.Node, acceptsDataLoss bool) {
+	start, path := time.Now(), fmt.Sprintf("/v1/cluster/nodes/%s?accept_data_loss=%t", node.ID, acceptsDataLoss)
+	testcluster.WaitUntil(h.t, func() error { return gateway.TryCall(http.MethodDelete, path, nil, nil) })
 	h.logf("  the removal took %.2f s", time.Since(start).Seconds())
 }
 
@@ -131,10 +132,11 @@ func (h *harness) rollBackRemainingVoter() {
 func (h *harness) removeRunningNode() {
 	removed := h.pickLostNode()
 	h.network.setPartition(isolateNode(removed.Index))
-	if h.random.IntN(2) == 0 {
+	hasSecondFailure := h.random.IntN(2) == 0
+	if hasSecondFailure {
 		h.restartAbruptly(h.pickNode(removed))
 	}
-	h.removeNode(removed, h.pickNode(removed))
+	h.removeNode(removed, h.pickNode(removed), hasSecondFailure)
 	h.runLoadFor(0, 3*time.Second)
 	h.network.setPartition(nil)
 	h.checkLiveness(removed)

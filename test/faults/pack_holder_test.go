@@ -47,7 +47,7 @@ func (h *harness) stopSolePackHolder() {
 	killNodes(append(restarted, lost)...)
 	lost.RemoveData()
 	h.startNodes(restarted...)
-	h.removeNode(lost, lagging)
+	h.removeNode(lost, lagging, true)
 	h.waitForThreeVoters(lost)
 	h.runLoadFor(2*time.Second, 3*time.Second)
 	h.startNodes(stopped, lost)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,11 +31,11 @@ func startNodes(nodes ...*testcluster.Node) {
 	}
 }
 
-// removeOnce sends one removal, as soon as gateway accepts connections.
-func removeOnce(t *testing.T, gateway, removed *testcluster.Node) {
+// forceRemoveNode sends one removal that accepts data loss, as soon as gateway accepts connections.
+func forceRemoveNode(t *testing.T, gateway, removed *testcluster.Node) {
 	t.Helper()
 	testcluster.WaitUntil(t, func() error { return gateway.TryCall(http.MethodGet, "/healthz", nil, nil) })
-	gateway.Call(http.MethodDelete, getNodePath(removed), nil, nil)
+	gateway.Call(http.MethodDelete, getNodePath(removed)+"?accept_data_loss=true", nil, nil)
 }
 
 func TestLostMachine_blocksNoLaterRestart(t *testing.T) {
@@ -70,7 +71,7 @@ func TestRemove_restoresServiceWithoutPlacementLeader(t *testing.T) {
 	gateway := c.GetRunningNode()
 	require.Empty(t, c.WaitForStatus(func(*api.Cluster) bool { return true }).PlacementLeader)
 
-	removeOnce(t, gateway, lost)
+	forceRemoveNode(t, gateway, lost)
 	require.Len(t, c.WaitUntilBalanced().Nodes, 4)
 	data.verifyClones(gateway.Client)
 	data.pushCommits(gateway.Client)
@@ -93,9 +94,39 @@ func TestRemove_replacesOneOfTwoVotersByTheLearner(t *testing.T) {
 	lost.Kill()
 	demoted.Start()
 
-	removeOnce(t, survivor, lost)
+	forceRemoveNode(t, survivor, lost)
 	data.verifyClones(demoted.Client)
 	data.pushCommits(demoted.Client)
+}
+
+func TestRemove_keepsWritesThatOnlyTheRemovedNodeHas(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 2})
+	lagging, stale, current := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	data := createDataset(t, current.Client)
+	c.WaitUntilHealthy()
+	stale.Kill()
+	oldDisk := stale.CopyData()
+	stale.Start()
+	c.WaitUntilHealthy()
+	lagging.Kill()
+	waitUntilDemoted(c, lagging)
+	data.pushCommits(current.Client)
+	c.KillAll()
+	stale.RestoreData(oldDisk)
+	startNodes(lagging, stale)
+
+	testcluster.WaitUntil(t, func() error {
+		err := lagging.TryCall(http.MethodDelete, getNodePath(current), nil, nil)
+		require.Error(t, err, "the removal must be refused")
+		if strings.Contains(err.Error(), "3 shards [0 1 2] wait for node "+current.ID) {
+			return nil
+		}
+		return err
+	})
+	current.Start()
+	c.WaitUntilHealthy()
+	data.verifyClones(stale.Client)
 }
 
 func TestRecreateShard_makesItsNamesUsableAgain(t *testing.T) {

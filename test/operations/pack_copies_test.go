@@ -106,7 +106,7 @@ func (p *packCluster) leavePacksOnStoppedNode() *testcluster.Node {
 	p.KillAll()
 	lost.RemoveData()
 	startNodes(lagging, p.spares[0], p.spares[1])
-	p.killAndRemove(lost)
+	forceRemoveNode(p.t, lagging, lost)
 	p.waitForLogLine(fmt.Sprintf(`restored pins.* shard=%d\b`, packShard))
 	p.waitForVotersWithout(stopped, lost)
 	return stopped

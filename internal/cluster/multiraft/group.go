@@ -154,7 +154,7 @@ func (g *Group) waitForOutcome(ctx context.Context, done future[any]) error {
 	}
 }
 
-// ExemptVoter lets a leaderless replica proceed without node, which the operator has removed;
+// ExemptVoter lets a leaderless replica proceed without node, whose data the operator has given up;
 // see core.Replica.ExemptVoter.
 func (g *Group) ExemptVoter(node model.NodeID) {
 	g.host.executor.submit(func() { g.replica.ExemptVoter(node) })

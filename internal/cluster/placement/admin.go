@@ -18,7 +18,7 @@ const electionTimeout = 10 * time.Second
 // DrainNode starts moving every replica off the named node.
 func (s *Service) DrainNode(ctx context.Context, name string) error {
 	return retryDuringElection(ctx, func(ctx context.Context) error {
-		_, err := callLeader(ctx, s, model.SystemShard, drainNodeMethod, &nodeRequest{name})
+		_, err := callLeader(ctx, s, model.SystemShard, drainNodeMethod, &nodeRequest{Name: name})
 		return err
 	})
 }

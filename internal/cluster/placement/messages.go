@@ -111,6 +111,8 @@ type recreateRequest struct {
 
 type nodeRequest struct {
 	Name string `msg:"n"`
+	// AcceptsDataLoss is the operator's consent to give up the writes that only the node has.
+	AcceptsDataLoss bool `msg:"l,omitempty"`
 }
 
 // statusResponse holds an api.Cluster.

@@ -98,7 +98,6 @@ func (s *Service) joinReplica(shard model.ShardID) error {
 func (s *Service) reconcileGroups(ctx context.Context, view *mapView) {
 	for id, group := range s.iterateGroups {
 		shard := &view.Shards[id]
-		exemptRemovedVoters(view, shard, group.ExemptVoter)
 		if isServingLeader(group) {
 			s.startNextStep(ctx, shard, group)
 		} else if !shard.HasHolder(s.self) {

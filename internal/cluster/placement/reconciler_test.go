@@ -143,16 +143,6 @@ func TestService_PrepareReplica_failsWhileTheReplicaMayBeDestroyed(t *testing.T)
 	require.Equal(t, status.Conflict, status.GetCode(prepareReplica(1)), "the map does not assign shard 1 to the node")
 }
 
-func TestExemptRemovedVoters_exemptsOnlyHoldersThatTheOperatorHasRemoved(t *testing.T) {
-	view := &mapView{Map: &plan.Map{Nodes: []plan.Node{
-		{ID: 1, Draining: true}, {ID: 2, Liveness: plan.Down}, {ID: 3, Liveness: plan.Dead}, {ID: 4, Removed: true}, {ID: 5, Removed: true},
-	}}}
-	var exempted []model.NodeID
-	shard := &plan.Shard{Replicas: []model.NodeID{1, 2, 3}, Leaving: []model.NodeID{4}}
-	exemptRemovedVoters(view, shard, func(node model.NodeID) { exempted = append(exempted, node) })
-	require.Equal(t, []model.NodeID{4}, exempted)
-}
-
 func TestService_RecreateShard_refusesIfAnyHolderHasData(t *testing.T) {
 	running := startSystemShard(t)[0]
 	require.Eventually(t, func() bool { return running.Host.GetGroup(model.SystemShard).GetStatus().Applied > 0 }, time.Minute, time.Millisecond)

@@ -2,6 +2,8 @@ package placement
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"gitfleet/internal/cluster/placement/plan"
@@ -12,23 +14,103 @@ import (
 // removalTimeout covers the election of a placement leader and its verdict that the node is down.
 const removalTimeout = 15 * time.Second
 
-// RemoveNode removes a drained or unreachable node. The replicas of an unreachable node are
-// replaced without a grace period, and restarted replicas stop waiting for its report. That
-// includes those of the system shard, so RemoveNode does not need a placement leader at first.
+// minSurvivorCount replicas with data can continue without a third one. With fewer, a shard needs
+// ForceRecover or RecreateShard, which a refused removal would only delay.
+const minSurvivorCount = 2
+
+// RemoveNode removes a drained or unreachable node. The replicas of an unreachable node are replaced
+// without a grace period. If a shard waits for the node, that node may have the only copy of an
+// acknowledged write, so RemoveNode returns status.Conflict.
 func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
 	defer cancel()
-	request := &nodeRequest{name}
-	return retryTransientErrors(ctx, func(ctx context.Context) error {
-		_, err := callLeader(ctx, s, model.SystemShard, removeNodeMethod, request)
-		node, view := model.NewNodeID(name), s.getMap()
-		if isUnanswered(err) && view.Version > 0 && view.Shards[model.SystemShard].HasHolder(node) && !s.isAnswering(ctx, node) {
-			ctx, cancel := context.WithTimeout(ctx, callTimeout)
-			defer cancel()
-			exemptVoterMethod.CallEach(ctx, s.Network, view.Shards[model.SystemShard].ListHolders(), request)
+	node := model.NewNodeID(name)
+	isAnswering := s.isAnswering(ctx, node)
+	var blocked []model.ShardID
+	err := retryTransientErrors(ctx, func(ctx context.Context) error {
+		if !isAnswering {
+			blocked = s.findBlockedShards(ctx, node, minSurvivorCount)
 		}
+		if len(blocked) > 0 {
+			return status.Errorf(status.Unavailable, "%s wait for node %s", describeShards(blocked), name)
+		}
+		_, err := callLeader(ctx, s, model.SystemShard, removeNodeMethod, &nodeRequest{Name: name})
 		return err
 	})
+	if len(blocked) > 0 {
+		return status.Errorf(status.Conflict, "%s wait for node %s: another of their replicas restarted or was down when it failed, so it may have "+
+			"the only copy of acknowledged writes. Start it. If its disk is lost, remove it with --accept-data-loss (accept_data_loss=true), "+
+			"which loses writes only if another disk is damaged or was restored from an old copy", describeShards(blocked), name)
+	}
+	return err
+}
+
+// ForceRemoveNode removes a node and gives up the writes that only it has. It returns once every shard
+// has resumed without the node. That includes the system shard, so it needs no placement leader at first.
+// The exemption is not stored in the map, because it must not apply to a later restart.
+func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	node, request := model.NewNodeID(name), &nodeRequest{Name: name, AcceptsDataLoss: true}
+	isAnswering := s.isAnswering(ctx, node)
+	return retryTransientErrors(ctx, func(ctx context.Context) error {
+		var blocked []model.ShardID
+		if !isAnswering {
+			blocked = s.findBlockedShards(ctx, node, 0)
+		}
+		if len(blocked) > 0 {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			exemptVoterMethod.CallEach(ctx, s.Network, listReplicaPeers(s.getMap().Map, node), request)
+		}
+		_, err := callLeader(ctx, s, model.SystemShard, removeNodeMethod, request)
+		if len(blocked) == 0 || err != nil && !isUnanswered(err) {
+			return err
+		}
+		return status.Errorf(status.OutcomeUnknown, "%s have not resumed without node %s; start their other nodes and repeat the removal, or use force-recover",
+			describeShards(blocked), name)
+	})
+}
+
+func describeShards(shards []model.ShardID) string {
+	return fmt.Sprintf("%d shards %v", len(shards), shards[:min(len(shards), maxListedShards)])
+}
+
+func (s *Service) findBlockedShards(ctx context.Context, node model.NodeID, minReplicaCount int) []model.ShardID {
+	view := s.getMap()
+	return listBlockedShards(view.Map, node, s.observeNodes(ctx, view.Map, listReplicaPeers(view.Map, node)), minReplicaCount)
+}
+
+// listReplicaPeers returns the other holders of the shards of node.
+func listReplicaPeers(m *plan.Map, node model.NodeID) (peers []model.NodeID) {
+	for _, shard := range m.Shards {
+		if shard.HasHolder(node) {
+			peers = append(peers, shard.ListHolders()...)
+		}
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(peer model.NodeID) bool { return peer == node })
+}
+
+// listBlockedShards returns the shards that have not demoted the unreachable node, among those with
+// at least minReplicaCount observed replicas that have data.
+func listBlockedShards(m *plan.Map, node model.NodeID, observed *observation, minReplicaCount int) (blocked []model.ShardID) {
+	for _, shard := range m.Shards {
+		replicas := slices.DeleteFunc(slices.Clone(observed.replicas[shard.ID]), func(replica replicaState) bool { return !replica.HasData })
+		if !shard.HasHolder(node) || len(replicas) < minReplicaCount {
+			continue
+		}
+		if leader := findLeader(observed.replicas[shard.ID]); leader == nil || leader.isOnlyLaggingVoter(node) {
+			blocked = append(blocked, shard.ID)
+		}
+	}
+	return blocked
+}
+
+// isOnlyLaggingVoter reports whether node is the one voter that the leader r does not list as caught up.
+func (r *replicaState) isOnlyLaggingVoter(node model.NodeID) bool {
+	lagging := slices.DeleteFunc(slices.Clone(r.Voters), func(voter model.NodeID) bool { return voter == r.Node || slices.Contains(r.CaughtUp, voter) })
+	return slices.Equal(lagging, []model.NodeID{node})
 }
 
 func (s *Service) isAnswering(ctx context.Context, node model.NodeID) bool {
@@ -36,11 +118,26 @@ func (s *Service) isAnswering(ctx context.Context, node model.NodeID) bool {
 	return view.GetNode(node) != nil && s.observeNodes(ctx, view.Map, []model.NodeID{node}).responded[node]
 }
 
+// handleExemptVoter lets the local replicas proceed without the node of request.
 func (s *Service) handleExemptVoter(_ context.Context, request *nodeRequest) (*empty, error) {
-	if group := s.Host.GetGroup(model.SystemShard); group != nil {
-		group.ExemptVoter(model.NewNodeID(request.Name))
+	for _, shard := range listExemptedShards(s.getMap().Map, request) {
+		if group := s.Host.GetGroup(shard); group != nil {
+			group.ExemptVoter(model.NewNodeID(request.Name))
+		}
 	}
 	return &empty{}, nil
+}
+
+// listExemptedShards returns no shard without request.AcceptsDataLoss, which release 679e562 never sets. It omits
+// the shards that the node has left: only its tombstone tells a rolled-back replica that its membership is outdated.
+func listExemptedShards(m *plan.Map, request *nodeRequest) (shards []model.ShardID) {
+	node := model.NewNodeID(request.Name)
+	for _, shard := range m.Shards {
+		if request.AcceptsDataLoss && shard.HasHolder(node) {
+			shards = append(shards, shard.ID)
+		}
+	}
+	return shards
 }
 
 func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*empty, error) {
@@ -59,16 +156,4 @@ func (s *Service) handleRemoveNode(ctx context.Context, request *nodeRequest) (*
 			return status.Errorf(status.Unavailable, "node %s holds %d replicas, and its peers have not reported it as down", node.Name, count)
 		}
 	})
-}
-
-// exemptRemovedVoters passes the operator's removals to the local replicas of shard. view must come
-// from the placement leader in this round: an old disk has an old map, and a removed node may have
-// joined again. A node that has left the shard is not exempted, because only its tombstone tells a
-// rolled-back replica that its membership is outdated.
-func exemptRemovedVoters(view *mapView, shard *plan.Shard, exemptVoter func(model.NodeID)) {
-	for _, holder := range shard.ListHolders() {
-		if view.GetNode(holder).Removed {
-			exemptVoter(holder)
-		}
-	}
 }

@@ -29,7 +29,7 @@ type faultState struct {
 func (s *simulation) startFaults() {
 	kinds := []func(*node){s.crashNode, s.crashCluster, s.restartGracefully, s.pauseNode, s.partitionNetwork,
 		s.isolateNode, s.failDisk, s.emptyDisk, s.rollBackDisk, s.corruptLog, s.loseCheckpoint,
-		s.declareUnhealthy, s.removeUnreachableNode}
+		s.declareUnhealthy, s.removeUnreachableNode, s.removeBesideStaleDisk}
 	s.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	s.faults = faultState{isEnabled: true, kinds: kinds[:2+s.random.IntN(len(kinds)-1)], images: map[*node][]*disk{},
 		meanDuration: drawElement(s, 200*time.Millisecond, time.Second, 3*time.Second), triggerRate: drawElement(s, 0, 0.1, 0.4)}
@@ -44,7 +44,7 @@ func (s *simulation) stopFaults() {
 	clear(s.network.droppedUntil)
 	records := slices.Clone(s.placement.Nodes)
 	for index := range records {
-		records[index].Liveness, records[index].Draining = plan.Live, false
+		records[index].Liveness, records[index].Draining, records[index].Removed = plan.Live, false, false
 	}
 	s.updatePlacement(records, nil)
 	for _, n := range s.nodes {
@@ -181,7 +181,7 @@ func (s *simulation) changeEligibility() {
 	}
 	switch {
 	case !record.IsEligible():
-		record.Liveness, record.Draining = plan.Live, false
+		record.Liveness, record.Draining, record.Removed = plan.Live, false, false
 	case s.drawFault(0.5):
 		record.Liveness = plan.Dead
 	default:

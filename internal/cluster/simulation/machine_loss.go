@@ -14,7 +14,7 @@ const (
 	demotionDuration = 6 * time.Second
 	// voterChangeTimeout is how long a stopping node waits for changes of voters.
 	voterChangeTimeout = 8 * time.Second
-	// exemptionInterval stands for the rounds in which a node passes a removal to its replicas.
+	// exemptionInterval stands for the interval at which a removal that accepts data loss is repeated.
 	exemptionInterval = 300 * time.Millisecond
 )
 
@@ -62,24 +62,22 @@ func (s *simulation) checkRestartsAfterLoss() {
 }
 
 // checkRemovalAfterLoss ends the faults with the loss of a machine, whatever state the groups are
-// in, and restarts others at the same moment. Its removal must restore every shard.
+// in, and restarts others at the same moment. A removal that accepts data loss must restore every
+// shard, and lose nothing.
 func (s *simulation) checkRemovalAfterLoss() {
 	lost := s.loseMachine()
 	for _, n := range s.drawSurvivors(lost) {
 		s.crashNode(n)
 	}
 	s.stopFaults()
-	record := *s.placement.GetNode(lost.id)
-	record.Removed = true
-	s.updatePlacement([]plan.Node{record}, nil)
+	s.setRemoved(lost, true)
 	s.waitForWrites("the removal of a lost machine", func() { s.exemptVoter(lost) })
-	record.Removed = false
-	s.updatePlacement([]plan.Node{record}, nil)
+	s.setRemoved(lost, false)
 	s.restoreMachine(lost)
 }
 
-// removeUnreachableNode is an operator's mistake: the removed node is only cut off or paused, and
-// returns. Meanwhile its disk counts as the one that is lost.
+// removeUnreachableNode is an operator's mistake: a node whose data is given up is only cut off or
+// paused, and returns. Meanwhile its disk counts as the one that is lost.
 func (s *simulation) removeUnreachableNode(n *node) {
 	if !s.beginDiskFault(n) {
 		return
@@ -102,6 +100,41 @@ func (s *simulation) removeUnreachableNode(n *node) {
 	for delay := exemptionInterval; s.now+delay < deadline; delay += exemptionInterval {
 		s.schedule(delay, func() { s.exemptVoter(n) })
 	}
+}
+
+// removeBesideStaleDisk leaves the latest writes of a shard on one node, which is cut off and removed
+// without accepting data loss. Of the other replicas, one has missed those writes and one is rolled back.
+func (s *simulation) removeBesideStaleDisk(*node) {
+	replicas := drawElement(s, s.placement.Shards...).Replicas
+	order := s.random.Perm(len(replicas))
+	lagging, stale, removed := s.nodesByID[replicas[order[0]]], s.nodesByID[replicas[order[1]]], s.nodesByID[replicas[order[2]]]
+	lagDuration := s.drawFaultDuration()
+	s.disconnectNode(lagging, lagDuration)
+	s.schedule(lagDuration, func() {
+		if !s.faults.isEnabled {
+			return
+		}
+		s.recordEvent("remove_beside_stale_disk", removed)
+		s.rollBackDisk(stale)
+		s.disconnectNode(removed, 2*time.Second+s.drawFaultDuration())
+		s.setRemoved(removed, true)
+	})
+}
+
+func (s *simulation) disconnectNode(n *node, duration time.Duration) {
+	deadline := s.now + duration
+	s.faults.lastDeadline = max(s.faults.lastDeadline, deadline)
+	for _, other := range s.nodes {
+		for _, l := range []link{{n, other}, {other, n}} {
+			s.network.droppedUntil[l] = max(s.network.droppedUntil[l], deadline)
+		}
+	}
+}
+
+func (s *simulation) setRemoved(n *node, isRemoved bool) {
+	record := *s.placement.GetNode(n.id)
+	record.Removed = isRemoved
+	s.updatePlacement([]plan.Node{record}, nil)
 }
 
 // isRemovalOver reports whether, after the last mistaken removal, every group has had a leader that
@@ -137,11 +170,13 @@ func (s *simulation) exemptVoter(removed *node) {
 	}
 }
 
-// exemptEveryPeer plants ExemptSilentVoter: a timeout replaces the operator's removal.
-func (p *process) exemptEveryPeer() {
-	for _, r := range p.replicas {
-		for _, peer := range p.nodes {
-			if r != nil {
+// plantExemptions plants ExemptSilentVoter and ExemptRemovedVoter: a timeout or a plain removal
+// replaces the operator's consent to data loss.
+func (p *process) plantExemptions() {
+	for _, peer := range p.nodes {
+		isExempted := p.Bug == ExemptSilentVoter || p.Bug == ExemptRemovedVoter && p.placement.GetNode(peer.id).Removed
+		for _, r := range p.replicas {
+			if isExempted && r != nil {
 				r.raft.ExemptVoter(peer.id)
 			}
 		}

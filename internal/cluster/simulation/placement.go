@@ -54,9 +54,7 @@ func (p *process) scheduleReconciliation() {
 		if !p.drawFault(0.5) {
 			p.node.placement = p.placement
 		}
-		if p.Bug == ExemptSilentVoter {
-			p.exemptEveryPeer()
-		}
+		p.plantExemptions()
 		for _, shard := range p.node.placement.Shards {
 			switch r := p.replicas[shard.ID]; {
 			case !p.isReconciling:

@@ -38,6 +38,7 @@ const (
 	ReleasePinEarly         Bug = "release_pin_early"
 	TrustExpectedTermReport Bug = "trust_expected_term_report"
 	ExemptSilentVoter       Bug = "exempt_silent_voter"
+	ExemptRemovedVoter      Bug = "exempt_removed_voter"
 	StopBeforeDemotion      Bug = "stop_before_demotion"
 	NeverRelay              Bug = "never_relay"
 )

@@ -33,8 +33,6 @@ type recovery struct {
 	isForced bool
 	// exempted holds the nodes of ExemptVoter.
 	exempted []model.NodeID
-	// isDiskStale is set if another replica of the node has turned out to lack acknowledged entries.
-	isDiskStale bool
 	// rewriteOffset is the end of the records of replaceLastPeer.
 	rewriteOffset uint64
 }
@@ -184,22 +182,11 @@ func (r *Replica) admitReplica(floor entryID) {
 	if match := r.recovery.reports[leader].match; match.index > r.log.commit && !r.log.hasEntry(match) {
 		r.node.config.Logger.Warn("disk has lost acknowledged entries", "shard", r.shard,
 			"acknowledged_index", match.index, "last_index", r.log.getLast().index)
-		r.node.markDiskStale()
 		term++
 	}
 	r.restartInTerm(term)
 	if leader != 0 && r.raft != nil {
 		r.handleClaim(r.node.getPeer(leader), r.recovery.reports[leader].term, 0)
-	}
-}
-
-// markDiskStale keeps the replicas that await reports from proceeding without a removed voter,
-// which may have the only copy of what this disk has lost.
-func (n *Node) markDiskStale() {
-	for _, r := range n.replicas {
-		if r.isAwaitingReports() {
-			r.recovery.isDiskStale = true
-		}
 	}
 }
 

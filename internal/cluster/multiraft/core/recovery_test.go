@@ -236,42 +236,6 @@ func TestExemptVoter_needsOneSilentVoterAndNoEmptyDisk(t *testing.T) {
 	require.NotZero(t, model.GetRecoveryEpoch(restarted.log.term), "the removed voter may have reached any term of the epoch")
 }
 
-func TestExemptVoter_isIgnoredOnADiskThatAnotherShardHasFoundStale(t *testing.T) {
-	g, lagging, stale, removed := startThreeVoters(t)
-	openOtherShard := func(n *testNode, bootstrapVoters ...model.NodeID) *testNode {
-		other := &testNode{group: g, id: n.id}
-		other.Replica = n.node.OpenReplica(testShard+1, other, Position{}, bootstrapVoters)
-		return other
-	}
-	oldDisk := stale.copyDisk()
-	otherLeader, otherFollower := openOtherShard(lagging, lagging.id, stale.id), openOtherShard(stale, lagging.id, stale.id)
-	g.runUntil(func() bool {
-		otherLeader.runStep()
-		otherFollower.runStep()
-		return otherLeader.getServingTerm() != 0
-	})
-	g.blockLinks(lagging, stale, removed)
-	g.electLeader(stale, removed)
-	stale.proposeValue("acknowledged").requireSuccess()
-
-	g.unblockLinks()
-	g.blockLinks(removed, lagging, stale)
-	stale.restartWithDisk(oldDisk)
-	openOtherShard(stale)
-	for range longTicks {
-		lagging.ExemptVoter(removed.id)
-		stale.ExemptVoter(removed.id)
-		g.runTicks(1, lagging, stale)
-	}
-	require.True(t, stale.isAwaitingReports())
-
-	g.unblockLinks()
-	g.runTicks(longTicks)
-	for _, n := range g.nodes {
-		require.Equal(t, []string{"acknowledged"}, n.values)
-	}
-}
-
 func TestExemptVoter_neverLeavesASingleVoter(t *testing.T) {
 	g := startGroup(t, 2)
 	survivor, removed := g.nodes[0], g.nodes[1]

@@ -9,11 +9,11 @@ import (
 )
 
 // If a machine is lost before its demotion commits, only the operator can say that it is gone.
-// Its disk is then the one disk that a group may lose, so the others are current, and every
-// committed entry is on one of them. Unlike ForceRecover, this drops no committed entry.
+// If its disk is the only one that the group has lost, every committed entry is on one of the others,
+// and unlike ForceRecover this drops none. No replica can verify that, so the operator has to accept data loss.
 
-// ExemptVoter lets the replica proceed without node, which the operator has removed.
-// It has no effect while node is heard, and is repeated for as long as node is a member.
+// ExemptVoter lets the replica proceed without node, whose data the operator has given up.
+// It has no effect while node is heard, and is repeated until the group has demoted node.
 func (r *Replica) ExemptVoter(node model.NodeID) {
 	if r.processReady(); r.isClosed || r.isRewriting() || r.node.isLive(node) {
 		return
@@ -58,7 +58,6 @@ func (r *Replica) proceedWithout(exempted model.NodeID, newest report, floor ent
 		return node == self && r.log.getLast().index == 0 || node != self && node != exempted && r.recovery.reports[node].last.index == 0
 	}
 	switch {
-	case r.recovery.isDiskStale && !r.recovery.isAdmitted:
 	case r.recovery.isAdmitted:
 		r.admitReplica(floor)
 	case !slices.Contains(newest.voters, self) || slices.ContainsFunc(newest.voters, isEmpty) || r.snapshot.isInstalling || !r.log.isDurable():

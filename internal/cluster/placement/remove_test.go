@@ -1,0 +1,96 @@
+package placement
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+// blockedCluster has one leaderless shard, whose node "lost" is down. Its other two nodes are stubs.
+type blockedCluster struct {
+	*Service
+	// ctx ends after several observations of the shard.
+	ctx            context.Context
+	exemptionCount atomic.Int64
+}
+
+func startBlockedCluster(t *testing.T) *blockedCluster {
+	var nodes []plan.Node
+	for _, name := range []string{"lost", "lagging", "stale"} {
+		nodes = append(nodes, plan.NewNode(plan.Identity{Name: name}))
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	networks := new(transporttest.Cluster)
+	c := &blockedCluster{ctx: ctx, Service: &Service{Config: Config{Network: networks.StartNetwork(t, 1), Directory: openTestDirectory(t, t.TempDir(), 1)}}}
+	c.Directory.view.Store(&mapView{Map: plan.NewMap("test", nodes, 0)})
+	var descriptionCount atomic.Int64
+	for _, name := range []string{"lagging", "stale"} {
+		node := model.NewNodeID(name)
+		mux := networks.StartNetwork(t, node).Mux()
+		describeMethod.Handle(mux, func(context.Context, *empty) (*description, error) {
+			if descriptionCount.Add(1) > 4 {
+				cancel()
+			}
+			return &description{CallerInfo: callerInfo{ClusterID: "test"}, Replicas: []replicaState{{Node: node, HasData: true, IsRecovering: true}}}, nil
+		})
+		exemptVoterMethod.Handle(mux, func(context.Context, *nodeRequest) (*empty, error) {
+			c.exemptionCount.Add(1)
+			return &empty{}, nil
+		})
+	}
+	return c
+}
+
+func TestService_RemoveNode_refusesInsteadOfExemptingAVoter(t *testing.T) {
+	c := startBlockedCluster(t)
+	err := c.RemoveNode(c.ctx, "lost")
+	require.Equal(t, status.Conflict, status.GetCode(err), "error: %v", err)
+	require.ErrorContains(t, err, "[0] wait for node lost")
+	require.Zero(t, c.exemptionCount.Load())
+}
+
+func TestService_ForceRemoveNode_reportsTheShardsThatHaveNotResumed(t *testing.T) {
+	c := startBlockedCluster(t)
+	err := c.ForceRemoveNode(c.ctx, "lost")
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(err), "error: %v", err)
+	require.ErrorContains(t, err, "[0] have not resumed without node lost")
+	require.Positive(t, c.exemptionCount.Load())
+}
+
+func TestListExemptedShards_needsConsentAndOmitsShardsThatTheNodeHasLeft(t *testing.T) {
+	lost := []model.NodeID{model.NewNodeID("lost")}
+	m := &plan.Map{Shards: []plan.Shard{{ID: 0, Replicas: lost}, {ID: 1}, {ID: 2, Leaving: lost}}}
+	require.Empty(t, listExemptedShards(m, &nodeRequest{Name: "lost"}))
+	require.Equal(t, []model.ShardID{0, 2}, listExemptedShards(m, &nodeRequest{Name: "lost", AcceptsDataLoss: true}))
+}
+
+func TestListBlockedShards_selectsShardsThatHaveNotDemotedTheNode(t *testing.T) {
+	type nodes = []model.NodeID
+	m, follower := &plan.Map{Shards: []plan.Shard{{Replicas: nodes{1, 2, 3}}}}, replicaState{Node: 2, HasData: true}
+	newLeader := func(voters, caughtUp nodes) replicaState {
+		return replicaState{Node: 1, HasData: true, IsLeader: true, Voters: voters, CaughtUp: caughtUp}
+	}
+	for name, test := range map[string]struct {
+		first     replicaState
+		isBlocked bool
+	}{
+		"leaderless":          {replicaState{Node: 1, HasData: true}, true},
+		"demotion is pending": {newLeader(nodes{1, 2, 3}, nodes{2}), true},
+		"demoted":             {newLeader(nodes{1, 2}, nodes{2}), false},
+		"heard by the leader": {newLeader(nodes{1, 2, 3}, nodes{2, 3}), false},
+		"follower catches up": {newLeader(nodes{1, 2, 3}, nil), false},
+		"empty disk":          {replicaState{Node: 1}, false},
+	} {
+		observed := &observation{replicas: [][]replicaState{{test.first, follower}}}
+		require.Equal(t, test.isBlocked, len(listBlockedShards(m, 3, observed, minSurvivorCount)) == 1, name)
+		require.Empty(t, listBlockedShards(m, 4, observed, 0), name)
+	}
+}
