@@ -16,10 +16,27 @@ also missed a faulty gateway's 503, which preceded the check, and every copy beh
 | Send the head of the response before proposing, or wait for its TCP acknowledgment | The packet can be lost, and the acknowledgment may come from a load balancer |
 | Keep the marker, and never apply a marked POST that starts a connection | Safe without an HTTP proxy, and free. But a push whose `pre-push` hook or packing outlasts any idle timeout on the path would fail every time, and so would some pushes through a proxy that pools connections |
 | Apply such a POST only if the owner finds no earlier copy | The original can still be waiting in a paused gateway, and be applied after the copy and a rewind |
-| Keep the connection only while the repository has never had a ref deleted or set to a stored object, and refuse a marked POST whose old value has recurred since | Right as far as we can see, and free for the main job. Not built: it needs a new replicated field, a scan of the events since that point, all of the marker's rules for refusals, and still the check below for proxies |
-| **End the connection after the advertisement** | Chosen. libcurl never resends on a new connection, so no state and no clock is involved |
+| End the connection after every advertisement | Built first. libcurl never resends on a new connection, so no state and no clock is involved. The second handshake costs [7% of the server CPU](git-over-http.md) of the main job with TLS |
+| **Keep the connection until the repository's first rewind, and end it from then on** | Chosen |
 
-The price is the second TCP and TLS handshake of a push, which was [7% of the server CPU](git-over-http.md) of the main job with TLS.
+## One connection
+
+An update passes its compare-and-swap twice only if the ref returns to its old id, which takes a deletion or a forced update.
+The catalog records the first such effect of a repository. Until then, an advertisement keeps its connection and offers the
+`agent` capability, which git echoes. That one bit tells any owner that the push was advertised before every rewind, so the
+push cannot be a deliberate repetition. No record of advertisements is needed, and neither a failover nor the token matters.
+
+- Without a rewind, the push needs no check at all. That is the main job.
+- Otherwise the owner searches the events as described below. If they do not reach back far enough, the outcome is unknown.
+  That can fail only the pushes that are in flight at a repository's first rewind.
+- The copy's failure says nothing about the original. A refusal becomes 504 unless the POST directly follows its own
+  advertisement on its connection. A rejection becomes an unknown outcome if the POST starts a connection, because the original may
+  still wait in a paused gateway. The price is that message, with the reason, for a push that is rejected after a `pre-push` hook of over a minute.
+
+A repository never returns to one connection, because no event shows that the last marked push has arrived. So a fleet that
+force-pushes pays the second handshake. `report-status-v2`, the marker of 679e562, is now needed for landings.
+
+One guarantee is lost. The marker does not name the repository, so a copy can reach a new repository of the same name.
 
 ## HTTP proxies
 
@@ -42,9 +59,15 @@ loss only turns a deliberate repetition into an unknown outcome. A push to a rep
 advertisement costs one map lookup. A gateway cannot consult the owner when it refuses a POST, so it sends 504 instead
 of 429 or 503 if a header shows a proxy.
 
-This is a mitigation, not a proof. A copy passes if another command with the same token starts between the rewind and
-the copy, or if 4,096 updates lie between the two. The requests are identical in that case, so no server can do better
-without refusing deliberate repetitions.
+At first any advertisement counted, so a copy passed if its token had pushed anything after the rewind. Now each push uses up one
+advertisement, and a forwarded repetition needs an unused one. A push does not say which advertisement it had. Taking the oldest
+never refuses a real repetition, but each `Everything up-to-date` then leaves a spare one forever. Taking the newest errs towards
+an unknown outcome, so it is used, and only for a push that shows a proxy.
+
+The rest cannot be decided. Suppose that an unmarked push is applied, the ref is rewound, the same token gets an advertisement, and the
+same bytes arrive again. Either the second command repeats the update, or it has nothing to send and the first was resent. The server
+receives identical requests. More echoed bits would only postpone the case by a few rewinds. Refusing it would make a lock ref
+impossible to take twice through nginx, on every retry. A copy also passes if 4,096 updates lie between the two.
 
 ## Landings
 
@@ -52,8 +75,8 @@ A landing has no old id. It was first exempt from this check, because the actor 
 That fails once another client has rewound or deleted the branch: the copy landed again, and git exited with 0. A landing is
 now a possible copy if, since its token's last advertisement, that token has updated the branch and the branch was then
 rewound or deleted. Both conditions are needed, so that writers that share a token and landings that merely race with a
-forced push still succeed. A copy also passes if it is in the same batch as the rewind, because only the actor knows which
-updates are forced.
+forced push still succeed. Only the actor knows which updates are forced, so a landing does not share a batch with an
+earlier ordinary update of its branch.
 
 ## REST
 

@@ -7,7 +7,6 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/smarthttp"
-	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/status"
@@ -44,9 +43,7 @@ func (s *Server) serveGit(ctx *timeline.Timeline, request *smarthttp.Request, re
 	}
 	err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve)
 	record.tokenID = request.TokenID
-	if request.MayBeResent && isRetryable(status.GetCode(err)) {
-		err = status.Errorf(status.OutcomeUnknown, "the push came through a proxy, so %s; this copy was refused: %v", protocol.PossibleCopyReason, err)
-	}
+	err = request.ConvertRefusal(err)
 	switch {
 	case err == nil:
 		record.recordOutcome(ctx, nil)

@@ -17,22 +17,25 @@ import (
 // adaptGitRequest passes a Git request to package smarthttp.
 func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
 	ctx := &timeline.Timeline{Context: request.Context()}
-	s.serveGit(ctx, &smarthttp.Request{
-		Operation:       operation,
-		Name:            name,
-		Method:          request.Method,
-		Path:            request.URL.Path,
-		RemoteAddress:   getRemoteAddress(request),
-		Authorization:   request.Header.Get("Authorization"),
-		GitProtocol:     request.Header.Get("Git-Protocol"),
-		UserAgent:       request.UserAgent(),
-		ContentEncoding: request.Header.Get("Content-Encoding"),
-		RequestID:       request.Header.Get(api.RequestIDHeader),
-		MayBeResent:     operation == smarthttp.Push && isForwarded(request.Header),
-		IsAdmitted:      httpserver.WasAdmitted(writer),
-		ContentLength:   request.ContentLength,
-		Body:            openBody(ctx, writer, request),
-	}, &gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)})
+	gitRequest := &smarthttp.Request{
+		Operation:        operation,
+		Name:             name,
+		Method:           request.Method,
+		Path:             request.URL.Path,
+		RemoteAddress:    getRemoteAddress(request),
+		Authorization:    request.Header.Get("Authorization"),
+		GitProtocol:      request.Header.Get("Git-Protocol"),
+		UserAgent:        request.UserAgent(),
+		ContentEncoding:  request.Header.Get("Content-Encoding"),
+		RequestID:        request.Header.Get(api.RequestIDHeader),
+		ClosesConnection: request.Close,
+		IsForwarded:      operation == smarthttp.Push && isForwarded(request.Header),
+		IsAdmitted:       httpserver.WasAdmitted(writer),
+		ContentLength:    request.ContentLength,
+		Body:             openBody(ctx, writer, request),
+	}
+	httpserver.GetConnectionState[smarthttp.Connection](writer).RecordRequest(gitRequest)
+	s.serveGit(ctx, gitRequest, &gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)})
 }
 
 // isForwarded reports whether a proxy has added a field to header.

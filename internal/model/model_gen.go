@@ -183,8 +183,8 @@ func (z Attributions) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -210,13 +210,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.MayLeaveGarbage == false {
+	if z.HasRewind == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Collection == nil {
+	if z.MayLeaveGarbage == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Collection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -283,11 +287,16 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "R"
+			o = append(o, 0xa1, 0x52)
+			o = msgp.AppendBool(o, z.HasRewind)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBool(o, z.MayLeaveGarbage)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Collection == nil {
@@ -432,6 +441,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "R":
+			z.HasRewind, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasRewind")
+				return
+			}
 		case "u":
 			z.MayLeaveGarbage, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -520,7 +535,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 2
+	s += 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.Collection == nil {
 		s += msgp.NilSize
 	} else {
@@ -3112,8 +3127,8 @@ func (z *RepoSettings) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -3139,9 +3154,13 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Namespace == 0 {
+	if z.FirstRewindSeq == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Namespace == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3222,6 +3241,11 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "R"
+			o = append(o, 0xa1, 0x52)
+			o = msgp.AppendUint64(o, z.FirstRewindSeq)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Namespace)
@@ -3394,6 +3418,12 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "R":
+			z.FirstRewindSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstRewindSeq")
+				return
+			}
 		case "w":
 			z.Namespace, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -3420,7 +3450,7 @@ func (z *RepoState) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 2 + msgp.Uint64Size
+	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 

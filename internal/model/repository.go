@@ -62,6 +62,8 @@ type RepoState struct {
 	Collected SeqRange `msg:"P,omitzero"`
 	// ForkPoint is the commit at which a fork's default branch started. The first effect sets it, from cluster version 3.
 	ForkPoint *object.ID `msg:"F,omitempty"`
+	// FirstRewindSeq is the first effect with Change.HasRewind, or 0. Before it, no ref returns to an earlier value.
+	FirstRewindSeq uint64 `msg:"R,omitempty"`
 	// Namespace is scheduler.Key.Namespace. It is set only by Repository.GetActorState, and never stored.
 	Namespace uint64 `msg:"w,omitempty"`
 }
@@ -134,6 +136,8 @@ type Change struct {
 	InheritedBytes int64 `msg:"y,omitempty"`
 	// ForkPoint sets RepoState.ForkPoint if it is not nil.
 	ForkPoint *object.ID `msg:"F,omitempty"`
+	// HasRewind is set, from cluster version 3, if the effect deletes a ref or makes a forced update.
+	HasRewind bool `msg:"R,omitempty"`
 	// MayLeaveGarbage and Collection need cluster version 3. The first is set if objects may have become unreachable.
 	MayLeaveGarbage bool              `msg:"u,omitempty"`
 	Collection      *CollectionChange `msg:"g,omitempty"`

@@ -89,6 +89,8 @@ func TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected(t *testing
 				requireUnknownOutcome(t, workTree, lossy, remote, values.pushed+destination, func() {
 					_, err := workTree.TryGit("push", "--force", direct, values.final+destination)
 					assert.NoError(t, err)
+					_, err = workTree.TryGit("push", direct, a+":refs/tags/after-"+name)
+					assert.NoError(t, err)
 				})
 				tip, _, _ := strings.Cut(workTree.RunGit("ls-remote", direct, name), "\t")
 				require.Equal(t, values.final, tip)
@@ -107,6 +109,37 @@ func TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected(t *testing
 			}
 			require.ErrorContains(t, pushAfterRival(t, workTree, remote, formatRelease(b), direct, formatRelease(c)), "release (fetch first)")
 		})
+	}
+}
+
+// A repository without a rewind lets git keep its connection, on which git itself resends a push.
+func TestPush_onOneConnectionIsAppliedOnceWhateverItsTokenDoesMeanwhile(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	workTree := testcluster.NewWorkTree(t)
+	a, b := workTree.CommitFile("a", nil), workTree.CommitFile("b", nil)
+	for pathName, startPath := range lossyPaths {
+		address, lossy := startPath(t, getAddress(node))
+		for name, refspec := range map[string]string{"update": b + ":main", "deletion": ":topic", "landing": b + ":refs/land/main"} {
+			t.Run(pathName+"/"+name, func(t *testing.T) {
+				direct := node.GetRemote(node.CreateRepository(pathName + "/" + name).Name)
+				remote := strings.Replace(direct, getAddress(node), address, 1)
+				reset := []string{"push", "--force", direct, a + ":refs/heads/main", a + ":refs/heads/topic"}
+				workTree.RunGit(reset...)
+				connectionCount := lossy.GetConnectionCount()
+				require.ErrorContains(t, pushAfterRival(t, workTree, remote, b+":refs/tags/raced", direct, a+":refs/tags/raced"), "fetch first")
+				if pathName == "tcp" {
+					require.Equal(t, connectionCount+1, lossy.GetConnectionCount())
+				}
+				expected := workTree.RunGit("ls-remote", direct)
+				requireUnknownOutcome(t, workTree, lossy, remote, refspec, func() {
+					for range 2 { // The second command gets an advertisement and sends nothing.
+						_, err := workTree.TryGit(reset...)
+						assert.NoError(t, err)
+					}
+				})
+				require.Equal(t, expected, workTree.RunGit("ls-remote", direct))
+			})
+		}
 	}
 }
 

@@ -17,6 +17,6 @@ func TestAuthority_Verify_rejectsEveryFlippedBit(t *testing.T) {
 		edited := slices.Clone(signed)
 		edited[bit/8] ^= 1 << (bit % 8)
 		_, err := authority.Verify(prefix+encoding.EncodeToString(edited), testTime)
-		require.ErrorIs(t, err, errInvalidToken, "bit %d", bit)
+		require.ErrorIs(t, err, ErrInvalidToken, "bit %d", bit)
 	}
 }

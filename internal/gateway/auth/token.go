@@ -31,7 +31,8 @@ const (
 // The strict URL alphabet gives each token one spelling, which needs no escaping in a URL.
 var encoding = base64.RawURLEncoding.Strict()
 
-var errInvalidToken = status.Errorf(status.Unauthenticated, "the token is malformed or was not issued by this cluster")
+// ErrInvalidToken reports a token that was never valid.
+var ErrInvalidToken = status.Errorf(status.Unauthenticated, "the token is malformed or was not issued by this cluster")
 
 // DeriveAdminToken returns the admin token of the cluster with the given secret.
 func DeriveAdminToken(secret []byte) string {
@@ -101,11 +102,11 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 		if hmac.Equal([]byte(token), a.adminToken) {
 			return Claims{Scope: AdminScope, Access: WriteAccess}, nil
 		}
-		return Claims{}, errInvalidToken
+		return Claims{}, ErrInvalidToken
 	}
 	claims, ok := a.decodeClaims(token, isExtended)
 	if !ok {
-		return Claims{}, errInvalidToken
+		return Claims{}, ErrInvalidToken
 	}
 	if now.UnixMilli() >= claims.ExpiresAt {
 		return Claims{}, status.Errorf(status.Unauthenticated, "token %s expired at %s",

@@ -74,7 +74,7 @@ func TestAuthority_Verify_rejectsPayloadOfOtherFormat(t *testing.T) {
 	swapPrefix := strings.NewReplacer(tokenPrefix, extendedTokenPrefix, extendedTokenPrefix, tokenPrefix)
 	propertytest.Check(t, func(t *rapid.T) {
 		_, err := authority.Verify(swapPrefix.Replace(authority.Sign(drawClaims(t))), testTime)
-		require.ErrorIs(t, err, errInvalidToken)
+		require.ErrorIs(t, err, ErrInvalidToken)
 	})
 }
 

@@ -31,22 +31,24 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	return e.sendBuffer(ctx, header, buffer)
 }
 
-// advertisePush ends the connection, because libcurl silently resends a POST that gets no response on
-// a reused one. haproxy passes that end on to the client only if it also delimits the body.
-// See journal/resent-pushes.md.
+// advertisePush keeps the connection only for a push with the marker, of which the owner recognizes every
+// copy. Git never resends a POST that starts a connection. haproxy passes the end of a connection on to
+// the client only if it also delimits the body, which libgit2 cannot read.
 func (e *exchange) advertisePush(ctx context.Context) error {
 	advertisement, err := e.getAdvertisement(ctx, true, 0)
 	if err != nil {
 		return err
 	}
-	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true, IsCloseDelimited: usesLibcurl(e.request.UserAgent)}
+	isGit := usesLibcurl(e.request.UserAgent)
+	hasMarker := isGit && advertisement.AllowsMarker
+	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: !hasMarker, IsCloseDelimited: isGit && !hasMarker}
 	if advertisement.Refs.Omitted {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
-			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves)
+			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, hasMarker)
 		})
 	}
 	buffer := getBuffer()
-	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs)
+	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs, hasMarker)
 	return e.sendBuffer(ctx, header, buffer)
 }
 

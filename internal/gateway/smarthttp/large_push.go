@@ -204,17 +204,15 @@ func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand
 // finishReport ends a response that has begun. Only an error that guarantees that nothing was
 // applied becomes a message; any other is returned, which aborts the connection.
 func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
-	result, err := convertRejection(push.result, push.err)
+	result, err := e.getReport(push.commands, push.result, push.err)
 	if errors.Is(err, errPossibleCopy) {
 		return e.sendFatalError(err.Error())
 	}
-	switch status.GetCode(err) {
-	case "":
-		err = e.reservation.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
-	case status.Overloaded, status.Unavailable, status.NotFound, status.Forbidden, status.Unauthenticated:
-		if !e.request.MayBeResent {
-			err = e.sendFatalError(notAppliedPrefix + err.Error())
-		}
+	if err == nil {
+		return e.reservation.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
+	}
+	if isRefusal(status.GetCode(err)) && !e.request.mayBeResent {
+		return e.sendFatalError(notAppliedPrefix + err.Error())
 	}
 	return err
 }

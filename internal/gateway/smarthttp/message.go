@@ -19,9 +19,10 @@ type Request struct {
 	RemoteAddress netip.AddrPort
 	// Authorization, GitProtocol, UserAgent, ContentEncoding and RequestID are the values of those headers.
 	Authorization, GitProtocol, UserAgent, ContentEncoding, RequestID string
-	// MayBeResent is set for a push that came through an HTTP proxy. Its refusal says nothing
-	// about an earlier transmission.
-	MayBeResent bool
+	// IsForwarded is set for a push that came through an HTTP proxy.
+	IsForwarded bool
+	// ClosesConnection is set if the request announces that no other follows it.
+	ClosesConnection bool
 	// IsAdmitted is set if the request has passed admission.Controller.CheckCapacity.
 	IsAdmitted bool
 	// ContentLength is negative for a chunked body.
@@ -29,6 +30,9 @@ type Request struct {
 	Body          io.Reader
 	// TokenID is set by Service.Serve once it has verified the token.
 	TokenID model.TokenID
+
+	// Connection.RecordRequest sets these for a push.
+	mayBeResent, startsConnection bool
 }
 
 // Field is a header field. Its value is sent without validation.

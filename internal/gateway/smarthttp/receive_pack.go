@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"regexp"
-	"slices"
 
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
@@ -16,13 +14,6 @@ import (
 )
 
 const pushResultType = "application/x-git-receive-pack-result"
-
-var errPossibleCopy = status.Errorf(status.OutcomeUnknown,
-	"this exact ref update was made recently, so %s; fetch, and push again if needed", protocol.PossibleCopyReason)
-
-// usesLibcurl reports whether a User-Agent is that of git itself. libgit2, which sends "git/2.0 (...)",
-// cannot read a close-delimited response.
-var usesLibcurl = regexp.MustCompile(`^git/\d+\.\d+\.`).MatchString
 
 // isProbe reports whether request is the flush packet that Git posts before a chunked push.
 // Some versions send it without credentials, and it reads and changes nothing.
@@ -86,6 +77,8 @@ func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.Push
 	return &shardapi.PushRequest{
 		Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow,
 		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: !isOnlyLanding,
+		// isomorphic-git sends the marker unasked.
+		HasMarker: commands.HasMarker && usesLibcurl(e.request.UserAgent), IsForwarded: e.request.IsForwarded,
 	}
 }
 
@@ -101,7 +94,7 @@ func selectPack(commands *protocol.PushRequest, rest []byte) ([]byte, error) {
 }
 
 func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushRequest, result *model.PushResult, err error) error {
-	result, err = convertRejection(result, err)
+	result, err = e.getReport(commands, result, err)
 	if errors.Is(err, errPossibleCopy) && commands.SideBand {
 		return e.sendFatalError(err.Error())
 	}
@@ -114,16 +107,20 @@ func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushReques
 	return e.sendBuffer(ctx, Header{ContentType: pushResultType, CloseConnection: true}, buffer)
 }
 
-// convertRejection turns an error that the content of a push caused into a report, because Git
-// displays a report but not the body of a failed POST. For a possible copy it does the reverse.
-func convertRejection(result *model.PushResult, err error) (*model.PushResult, error) {
-	switch code := status.GetCode(err); {
-	case code == status.Invalid || code == status.LimitExceeded:
-		return &model.PushResult{UnpackError: err.Error()}, nil
-	case err != nil:
+// getReport returns the result to report for a push that ended with result or err.
+func (e *exchange) getReport(commands *protocol.PushRequest, result *model.PushResult, err error) (*model.PushResult, error) {
+	result, err = convertRejection(result, err)
+	if err != nil {
 		return nil, err
-	case slices.Contains(result.Rejections, protocol.PossibleCopyReason):
-		return nil, errPossibleCopy
 	}
-	return result, nil
+	return result, e.request.checkReport(commands, result)
+}
+
+// convertRejection turns an error that the content of a push caused into a report, because Git
+// displays a report but not the body of a failed POST.
+func convertRejection(result *model.PushResult, err error) (*model.PushResult, error) {
+	if code := status.GetCode(err); code == status.Invalid || code == status.LimitExceeded {
+		return &model.PushResult{UnpackError: err.Error()}, nil
+	}
+	return result, err
 }

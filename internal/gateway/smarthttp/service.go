@@ -6,6 +6,7 @@ package smarthttp
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -103,6 +104,8 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	}
 	target, err := s.authorizeRequest(request)
 	if err != nil {
+		// Unless the token has expired since, an earlier copy got the same error.
+		request.mayBeResent = request.mayBeResent && status.GetCode(err) == status.Unauthenticated && !errors.Is(err, auth.ErrInvalidToken)
 		s.Admission.PaceRejection(ctx)
 		return err
 	}

@@ -22,6 +22,8 @@ const (
 		"deepen-since deepen-not deepen-relative no-progress include-tag filter " +
 		"allow-tip-sha1-in-want allow-reachable-sha1-in-want"
 	receivePackCapabilities = "report-status " + ReportStatusV2 + " delete-refs side-band-64k quiet atomic ofs-delta push-options"
+	// markerPrefix starts the marker, a capability that a client sends with a push only if the advertisement had it.
+	markerPrefix = "agent="
 )
 
 // These sizes only preallocate a buffer.
@@ -111,15 +113,19 @@ func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 }
 
 // AppendReceivePackAdvertisement appends the response body of
-// GET info/refs?service=git-receive-pack.
-func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList) []byte {
-	encoder := newReceivePackEncoder(buffer, format, len(list.Refs)+len(list.Haves))
+// GET info/refs?service=git-receive-pack. With hasMarker, git's push will have PushRequest.HasMarker.
+func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList, hasMarker bool) []byte {
+	encoder := newReceivePackEncoder(buffer, format, len(list.Refs)+len(list.Haves), hasMarker)
 	for index := range list.Refs {
 		encoder.appendRef(&list.Refs[index])
 	}
 	return encoder.finish(list.Haves)
 }
 
-func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int) advertisementEncoder {
-	return advertisementEncoder{buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: receivePackCapabilities}
+func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int, hasMarker bool) advertisementEncoder {
+	capabilities := receivePackCapabilities
+	if hasMarker {
+		capabilities = receivePackCapabilities + " " + markerPrefix + "gitfleet"
+	}
+	return advertisementEncoder{buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities}
 }

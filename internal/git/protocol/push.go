@@ -52,6 +52,8 @@ type PushRequest struct {
 	FromShallow bool
 	// The capabilities that the client requested.
 	Atomic, ReportStatus, ReportsOptions, SideBand, Quiet bool
+	// HasMarker is set if the client echoed the marker of AppendReceivePackAdvertisement.
+	HasMarker bool
 
 	// AdmittedObjects holds the ids of every AdmitObjectsOption. OptionError is set if one is malformed.
 	AdmittedObjects []object.ID
@@ -142,8 +144,26 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 			r.Quiet = true
 		case "push-options":
 			r.hasOptions = true
+		default:
+			r.HasMarker = r.HasMarker || bytes.HasPrefix(capability, []byte(markerPrefix))
 		}
 	}
+}
+
+// MayHaveMarker reports whether a push that begins with start can have PushRequest.HasMarker.
+func MayHaveMarker(start []byte) bool {
+	var request PushRequest
+	for len(request.Updates) == 0 {
+		kind, line, rest, err := pktline.Cut(start)
+		if err != nil {
+			return true
+		}
+		if kind != pktline.Data || request.parseLine(pktline.TrimNewline(line)) != nil {
+			return false
+		}
+		start = rest
+	}
+	return request.HasMarker
 }
 
 // cutWord splits text at its first space.

@@ -107,6 +107,9 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	assignIfSet(&state.Lineage, change.Lineage)
 	repository.InheritedBytes = max(repository.InheritedBytes, change.InheritedBytes)
 	state.ForkPoint = cmp.Or(change.ForkPoint, state.ForkPoint)
+	if change.HasRewind && state.FirstRewindSeq == 0 {
+		state.FirstRewindSeq = state.Seq
+	}
 	c.publishExtents(repository, change)
 }
 

@@ -89,3 +89,86 @@ func TestPush_copyOfAnyAtomicPushIsRecognizedAfterAFetchByItsToken(t *testing.T)
 		require.Contains(t, sendPush(request), protocol.PossibleCopyReason)
 	}
 }
+
+// gitPusher sends the calls of a Git client with one token.
+type gitPusher struct {
+	node   *testNode
+	target shardapi.Target
+}
+
+func (p gitPusher) requestAdvertisement() (allowsMarker bool) {
+	return requireCall(p.node, shardapi.Advertise, &shardapi.AdvertiseCall{Target: p.target, ForPush: true}).Advertisement.AllowsMarker
+}
+
+func (p gitPusher) sendPush(request shardapi.PushRequest) (result string) {
+	request.Target, request.FollowsAdvertisement = p.target, !protocol.IsLanding(request.Updates[0])
+	return string(requireCall(p.node, shardapi.Push, &shardapi.PushCall{Attempt: newAttempt(), Request: request}).Result)
+}
+
+func (p gitPusher) pushUpdates(updates ...model.RefUpdate) {
+	require.Empty(p.node.t, p.sendPush(shardapi.PushRequest{Updates: updates, HasMarker: p.requestAdvertisement()}))
+}
+
+func newTagUpdates(prefix string, count int, id object.ID) (updates []model.RefUpdate) {
+	for index := range count {
+		updates = append(updates, model.RefUpdate{Name: fmt.Sprint("refs/tags/", prefix, index), New: id})
+	}
+	return updates
+}
+
+func TestPush_copyWithMarkerIsNeverAppliedAgain(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	// The counts are those of unrelated updates before and after the rewind.
+	for index, counts := range [][2]int{{1, 1}, {maxHistoryLength, 1}, {1, maxHistoryLength}} {
+		for _, isLanding := range []bool{false, true} {
+			p := gitPusher{n, n.createTarget(fmt.Sprint("a/", index, "-", isLanding))}
+			base := n.pushCommit(p.target, object.ID{})
+			request := newPushCall(p.target, base, 0).Request
+			update := request.Updates[0]
+			if isLanding {
+				request.Updates = []model.RefUpdate{{Name: "refs/land/main", New: update.New}}
+			}
+			request.HasMarker = p.requestAdvertisement()
+			require.True(t, request.HasMarker)
+			p.sendPush(request)
+			p.pushUpdates(newTagUpdates("before", counts[0], base)...)
+			p.pushUpdates(model.RefUpdate{Name: update.Name, Old: update.New, New: base})
+			p.pushUpdates(newTagUpdates("after", counts[1], base)...)
+			p.pushUpdates(model.RefUpdate{Name: "refs/tags/after0", Old: base})
+			require.False(t, p.requestAdvertisement())
+			require.Contains(t, p.sendPush(request), protocol.PossibleCopyReason, "%v, %t", counts, isLanding)
+			require.Equal(t, base, n.readTip(p.target))
+		}
+	}
+}
+
+func TestPush_withMarkerSucceedsAcrossARewind(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p := gitPusher{n, n.createTarget("a/b")}
+	base := n.pushCommit(p.target, object.ID{})
+	p.pushUpdates(newTagUpdates("", maxHistoryLength, base)...)
+	request := newPushCall(p.target, base, 0).Request
+	request.HasMarker = p.requestAdvertisement()
+	p.pushUpdates(model.RefUpdate{Name: "refs/tags/0", Old: base})
+	require.Empty(t, p.sendPush(request))
+	require.False(t, p.requestAdvertisement())
+}
+
+func TestPush_forwardedRepetitionNeedsAnUnusedAdvertisement(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p := gitPusher{n, n.createTarget("a/b")}
+	base := n.pushCommit(p.target, object.ID{})
+	request := newPushCall(p.target, base, 0).Request
+	request.IsForwarded = true
+	p.requestAdvertisement() // No push follows this one.
+	p.requestAdvertisement()
+	require.Empty(t, p.sendPush(request))
+	p.pushUpdates(model.RefUpdate{Name: request.Updates[0].Name, Old: request.Updates[0].New, New: base})
+	p.pushUpdates(newTagUpdates("", 1, base)...)
+	require.Contains(t, p.sendPush(request), protocol.PossibleCopyReason)
+	p.requestAdvertisement()
+	require.Empty(t, p.sendPush(request))
+}

@@ -60,6 +60,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	response.Advertisement.Refs = *refs
 	if call.ForPush {
 		l.service.clonedTips.extendHaves(l.newTipKey(state), &response.Advertisement.Refs)
+		response.Advertisement.AllowsMarker = l.precedesFirstRewind(state)
 		response.Index, err = l.recordPushAdvertisement(state.ID, call.Target.TokenID)
 	}
 	return response, err

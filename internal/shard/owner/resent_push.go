@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/git/protocol"
@@ -15,12 +14,12 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// Behind an HTTP proxy, the POST of a push can arrive twice, and it carries no request id. An update
-// is a possible copy if the ref events contain the same name, old id and new id. It is applied
-// only if its token has received an advertisement since the ref returned to the old id, as a client that
-// repeats an update on purpose has. Otherwise its outcome is unknown: it is not accepted, because
-// it may come from a second client that creates the same lock ref, and not reported as rejected,
-// because it may come from the first. See journal/resent-pushes.md.
+// The POST of a push can arrive twice, and it carries no request id. An update is a possible copy if
+// the ref events contain the same name, old id and new id. It is applied only if its advertisement may
+// have followed the ref's return to the old id, as that of a client that repeats an update on purpose has.
+// Otherwise its outcome is unknown: it is not accepted, because it may come from a second client that
+// creates the same lock ref, and not reported as rejected, because it may come from the first.
+// See journal/resent-pushes.md.
 
 // termRepository identifies a repository within one term, in which no sequence number recurs.
 type termRepository struct {
@@ -28,24 +27,18 @@ type termRepository struct {
 	repo model.RepoID
 }
 
-type advertisementKey struct {
-	termRepository
-	token model.TokenID
-}
-
 // resendCaches hold nothing that safety needs: without an entry, the events are read and
 // the token counts as having received no advertisement.
 type resendCaches struct {
-	advertisedSeqs *lru.Cache[advertisementKey, uint64]
+	advertisements *advertisementCache
 	histories      *otter.Cache[termRepository, *updateHistory]
 }
 
 func newResendCaches() resendCaches {
 	const entryBytes, pastUpdateBytes = 160, 80
 	maxBytes := quota.ResendCache.GetBytes() / 2
-	advertisedSeqs, _ := lru.New[advertisementKey, uint64](int(maxBytes/entryBytes) + 1) // Fails only for a size below 1.
 	return resendCaches{
-		advertisedSeqs: advertisedSeqs,
+		advertisements: newAdvertisementCache(maxBytes),
 		histories: otter.Must(&otter.Options[termRepository, *updateHistory]{
 			MaximumWeight: uint64(maxBytes),
 			Weigher: func(_ termRepository, history *updateHistory) uint32 {
@@ -55,13 +48,18 @@ func newResendCaches() resendCaches {
 	}
 }
 
+// precedesFirstRewind reports whether the next rewind of a ref would set state.FirstRewindSeq.
+func (l leader) precedesFirstRewind(state *model.RepoState) bool {
+	return state.FirstRewindSeq == 0 && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3
+}
+
 // recordPushAdvertisement must follow the listing of the refs. It returns the applied index.
 func (l leader) recordPushAdvertisement(id model.RepoID, token model.TokenID) (index uint64, err error) {
 	err = l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		index = c.GetAppliedIndex()
 		// The view excludes commits, so an entry never decreases.
 		if repository := c.GetRepository(id); repository != nil {
-			l.service.resends.advertisedSeqs.Add(advertisementKey{termRepository{l.term, id}, token}, repository.State.Seq)
+			l.service.resends.advertisements.addAdvertisement(advertisementKey{termRepository{l.term, id}, token}, repository.State.Seq)
 		}
 		return nil
 	})
@@ -88,7 +86,7 @@ func (l leader) dropCopies(state *model.RepoState, batch []*queuedWrite) []*queu
 			remaining = append(remaining, write)
 		}
 		if index+1 < len(batch) {
-			earlier.addRequest(request)
+			earlier.addRequest(request, state.DefaultBranch)
 		}
 	}
 	return remaining
@@ -103,7 +101,7 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 		})
 		return record != nil || slices.Contains(earlier.idempotencyKeys, request.Idempotency.Key), err
 	}
-	observedSeq, _ := l.service.resends.advertisedSeqs.Peek(advertisementKey{termRepository{l.term, state.ID}, request.Target.TokenID})
+	observedSeq := l.takeObservedSeq(state, request)
 	isCopy, err := l.mayRepeatLanding(state, request, observedSeq)
 	if isCopy || err != nil || !request.FollowsAdvertisement {
 		return isCopy, err
@@ -113,10 +111,13 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 	if observedSeq < state.Seq {
 		err := l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
 			reverted, err = history.listReverted(request.Updates, observedSeq, state.Seq, readEvents)
+			if err == nil && request.HasMarker {
+				isCopy, err = history.mayHideOriginal(len(reverted) > 0, observedSeq, state.Seq, readEvents)
+			}
 			return err
 		})
-		if err != nil {
-			return false, err
+		if isCopy || err != nil {
+			return isCopy, err
 		}
 	}
 	for _, update := range request.Updates {
@@ -128,6 +129,24 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 		}
 	}
 	return l.mayHaveApplied(l.ctx, state, request, reverted)
+}
+
+// takeObservedSeq returns a sequence number up to which no rewind makes request a possible copy.
+// It is exact with a marker. Otherwise it is that of an advertisement to the same token.
+func (l leader) takeObservedSeq(state *model.RepoState, request *shardapi.PushRequest) uint64 {
+	if request.Landing != nil || !request.FollowsAdvertisement && !slices.ContainsFunc(request.Updates, protocol.IsLanding) {
+		return state.Seq // A REST write has no advertisement.
+	}
+	newestSeq, newestUnusedSeq := l.service.resends.advertisements.takeAdvertisement(advertisementKey{termRepository{l.term, state.ID}, request.Target.TokenID}, request.Updates)
+	switch {
+	case request.HasMarker && l.precedesFirstRewind(state):
+		return state.Seq
+	case request.HasMarker:
+		return max(state.FirstRewindSeq, 1) - 1
+	case request.IsForwarded:
+		return newestUnusedSeq
+	}
+	return newestSeq // Only a proxy that hides itself resends such a push.
 }
 
 // mayRepeatLanding reports whether a Git client's landing may have been applied and rewound after
@@ -142,7 +161,11 @@ func (l leader) mayRepeatLanding(state *model.RepoState, request *shardapi.PushR
 		}
 		branch := protocol.ResolveLandingBranch(update, state.DefaultBranch)
 		err = l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
-			isRewound, err = history.hasRewoundUpdate(branch, request.Target.TokenID, observedSeq, state.Seq, readEvents)
+			if request.HasMarker {
+				isRewound, err = history.mayHaveRewoundUpdate(branch, request.Target.TokenID, observedSeq, state.Seq, readEvents)
+			} else {
+				isRewound, err = history.hasRewoundUpdate(branch, request.Target.TokenID, observedSeq, state.Seq, readEvents)
+			}
 			return err
 		})
 		if isRewound || err != nil {
@@ -158,11 +181,14 @@ type batchPrefix struct {
 	idempotencyKeys [][16]byte
 }
 
-func (p *batchPrefix) addRequest(request *shardapi.PushRequest) {
+func (p *batchPrefix) addRequest(request *shardapi.PushRequest, defaultBranch string) {
 	if p.newValues == nil {
 		p.newValues = map[model.Ref]bool{}
 	}
 	for _, update := range request.Updates {
+		if protocol.IsLanding(update) {
+			update.Name = protocol.ResolveLandingBranch(update, defaultBranch) // It may be a fast-forward.
+		}
 		p.newValues[model.Ref{Name: update.Name, ID: update.New}] = true
 	}
 	if request.Idempotency != nil {

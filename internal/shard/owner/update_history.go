@@ -37,6 +37,8 @@ type updateHistory struct {
 	// updates holds the last maxHistoryLength updates of the effects in (afterSeq, untilSeq], oldest first.
 	updates            []pastUpdate
 	afterSeq, untilSeq uint64
+	// The effects up to expiredSeq may be missing from updates, because events have expired.
+	expiredSeq uint64
 }
 
 // listReverted returns those of updates whose ref was set to their old id in (observedSeq, seq].
@@ -75,6 +77,32 @@ func (h *updateHistory) hasRewoundUpdate(name string, token model.TokenID, obser
 		}
 	}
 	return false, nil
+}
+
+// mayHaveRewoundUpdate is hasRewoundUpdate for an update at any time, given that every rewind follows observedSeq.
+// It assumes the worst of the updates that the history lacks.
+func (h *updateHistory) mayHaveRewoundUpdate(name string, token model.TokenID, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
+	isFound, err := h.hasRewoundUpdate(name, token, 0, seq, readEvents)
+	if isFound || err != nil {
+		return isFound, err
+	}
+	nameHash := maphash.String(updateSeed, name)
+	h.mutex.Lock()
+	isRewound := slices.ContainsFunc(h.updates, func(past pastUpdate) bool { return past.isRewind && past.nameHash == nameHash })
+	h.mutex.Unlock()
+	return h.mayHideOriginal(isRewound, observedSeq, seq, readEvents)
+}
+
+// mayHideOriginal reports whether the history lacks an update that could reveal a copy: a rewind after
+// observedSeq, or, if isRewound reports that one was found, an original at any time.
+func (h *updateHistory) mayHideOriginal(isRewound bool, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if isRewound {
+		observedSeq = 0
+	}
+	err := h.loadRange(observedSeq, seq, readEvents)
+	return h.expiredSeq > observedSeq || len(h.updates) == maxHistoryLength && h.updates[0].seq > observedSeq, err
 }
 
 // countApplied returns how many of updates were made up to seq.
@@ -120,14 +148,14 @@ func (h *updateHistory) loadRange(afterSeq, untilSeq uint64, readEvents eventRea
 	if h.untilSeq == 0 {
 		h.afterSeq, h.untilSeq = untilSeq, untilSeq
 	}
-	newer, err := readNewestUpdates(h.untilSeq, untilSeq, maxHistoryLength, readEvents)
+	newer, err := h.readNewestUpdates(h.untilSeq, untilSeq, maxHistoryLength, readEvents)
 	if err != nil {
 		return err
 	}
 	h.updates = keepNewest(append(h.updates, newer...), maxHistoryLength)
 	h.untilSeq = max(h.untilSeq, untilSeq)
 
-	older, err := readNewestUpdates(afterSeq, h.afterSeq, maxHistoryLength-len(h.updates), readEvents)
+	older, err := h.readNewestUpdates(afterSeq, h.afterSeq, maxHistoryLength-len(h.updates), readEvents)
 	if err != nil {
 		return err
 	}
@@ -139,12 +167,13 @@ func (h *updateHistory) loadRange(afterSeq, untilSeq uint64, readEvents eventRea
 
 // readNewestUpdates returns the last maxCount retained updates in (afterSeq, untilSeq], oldest first.
 // It reads backwards in ranges of doubling length, because one effect can have any number of updates.
-func readNewestUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader) ([]pastUpdate, error) {
+func (h *updateHistory) readNewestUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader) ([]pastUpdate, error) {
 	var updates []pastUpdate
 	for effectCount := uint64(1); untilSeq > afterSeq && len(updates) < maxCount; effectCount *= 2 {
 		startSeq := untilSeq - min(effectCount, untilSeq-afterSeq)
 		older, err := readUpdates(startSeq, untilSeq, maxCount-len(updates), readEvents)
 		if status.GetCode(err) == status.Invalid {
+			h.expiredSeq = max(h.expiredSeq, untilSeq)
 			break
 		}
 		if err != nil {

@@ -128,3 +128,17 @@ func TestUpdateHistory_findsOnlyRewindsAfterAnUpdateByTheToken(t *testing.T) {
 		require.Equal(t, input.expected, actual, name)
 	}
 }
+
+func TestUpdateHistory_mayHideOriginal_ifEventsHaveExpired(t *testing.T) {
+	for _, expiredSeq := range []uint64{0, 2, 15} {
+		log := eventLog{expiredSeq: expiredSeq}
+		for ref := range 20 {
+			log.addEvent(newUpdate(ref, 1, 2))
+		}
+		for isRewound, expected := range map[bool]bool{false: expiredSeq > 10, true: expiredSeq > 0} {
+			actual, err := new(updateHistory).mayHideOriginal(isRewound, 10, 20, log.readEvents)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual, "%d, %t", expiredSeq, isRewound)
+		}
+	}
+}

@@ -1,8 +1,10 @@
 package owner
 
 import (
+	"slices"
 	"sync"
 
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/panics"
@@ -45,6 +47,16 @@ func (w *queuedWrite) getPack() []byte {
 
 func (w *queuedWrite) needsOwnBatch() bool {
 	return len(w.mergedRows) > 0 || w.mutation.Landing.SharesParent()
+}
+
+// unknownDefaultBranch is no valid name. It stands for any branch.
+const unknownDefaultBranch = "*"
+
+// landsOnAny reports whether w is a Git client's landing on one of branches.
+func (w *queuedWrite) landsOnAny(branches map[string]bool) bool {
+	return w.mutation.Landing == nil && slices.ContainsFunc(w.mutation.Updates, func(update model.RefUpdate) bool {
+		return protocol.IsLanding(update) && branches[protocol.ResolveLandingBranch(update, unknownDefaultBranch)]
+	})
 }
 
 // writeQueues runs one batch at a time for each repository.
@@ -112,14 +124,24 @@ func (q *writeQueues) takeBatch(id model.RepoID) []*queuedWrite {
 }
 
 // countBatchWrites returns how many of waiting form the next batch. An effect holds only one
-// compaction, so a second one starts another batch.
+// compaction, so a second one starts another batch. So does a landing on a branch that the batch
+// may rewind, because the search for its original sees only committed rewinds.
 func countBatchWrites(waiting []*queuedWrite) (count int) {
-	hasCompaction := false
+	hasCompaction, replacedRefs := false, map[string]bool{}
 	for byteCount := 0; count < min(len(waiting), maxBatchWrites); count++ {
 		write := waiting[count]
 		byteCount += write.mutation.Msgsize()
 		if count > 0 && (byteCount > maxBatchBytes || write.needsOwnBatch() || waiting[0].needsOwnBatch()) {
 			break
+		}
+		if write.landsOnAny(replacedRefs) {
+			break
+		}
+		for _, update := range write.mutation.Updates {
+			if !update.Old.IsZero() {
+				replacedRefs[update.Name] = true
+				replacedRefs[protocol.BranchPrefix+unknownDefaultBranch] = true
+			}
 		}
 		if write.call == nil && write.stage != nil {
 			if hasCompaction {

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 func TestWriteQueues_batchWaitingWritesAndRefuseOverflow(t *testing.T) {
@@ -68,4 +69,15 @@ func TestWriteQueues_panicFailsOnlyItsBatch(t *testing.T) {
 		_, err := queues.submit(model.RepoID{1}, new(queuedWrite), func(model.RepoID, []*queuedWrite) {})
 		require.NoError(t, err)
 	})
+}
+
+func TestCountBatchWrites_stopsBeforeLandingOnAReplacedBranch(t *testing.T) {
+	newWrite := func(update model.RefUpdate) *queuedWrite {
+		return &queuedWrite{call: new(shardapi.PushCall), mutation: actorapi.Mutation{Updates: []model.RefUpdate{update}}}
+	}
+	replacement := newUpdate(0, 2, 1)
+	for branch, expected := range map[string]int{"0": 2, "HEAD": 2, "1": 3} {
+		landing := newWrite(model.RefUpdate{Name: "refs/land/" + branch, New: replacement.Old})
+		require.Equal(t, expected, countBatchWrites([]*queuedWrite{landing, newWrite(replacement), landing}), branch)
+	}
 }

@@ -61,6 +61,8 @@ type Advertisement struct {
 	Format        object.Format
 	DefaultBranch string
 	Refs          model.RefList
+	// AllowsMarker is set for a push if the repository records rewinds and has had none.
+	AllowsMarker bool `msg:"M,omitempty"`
 }
 
 // PushRequest is one push.
@@ -76,6 +78,10 @@ type PushRequest struct {
 	// FollowsAdvertisement is set for the push of a Git client. The owner then answers a possible copy of an
 	// earlier push with protocol.PossibleCopyReason. An owner that predates the field ignores it.
 	FollowsAdvertisement bool `msg:",omitempty"`
+	// HasMarker proves that the push follows an advertisement with AllowsMarker.
+	HasMarker bool `msg:"M,omitempty"`
+	// IsForwarded is set if the push came through an HTTP proxy.
+	IsForwarded bool `msg:"X,omitempty"`
 	// Landing is nil for the push of a Git client. A landing needs cluster version 3.
 	Landing *model.LandingOptions `msg:",omitempty"`
 	// Pack is a complete pack that travels in the log. A larger one is in

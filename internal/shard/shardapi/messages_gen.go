@@ -180,22 +180,9 @@ func (z *AdvertiseResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// map header, size 4
 	// string "Advertisement"
 	o = append(o, 0x84, 0xad, 0x41, 0x64, 0x76, 0x65, 0x72, 0x74, 0x69, 0x73, 0x65, 0x6d, 0x65, 0x6e, 0x74)
-	// map header, size 3
-	// string "Format"
-	o = append(o, 0x83, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Advertisement.Format.MarshalMsg(o)
+	o, err = z.Advertisement.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Advertisement", "Format")
-		return
-	}
-	// string "DefaultBranch"
-	o = append(o, 0xad, 0x44, 0x65, 0x66, 0x61, 0x75, 0x6c, 0x74, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
-	o = msgp.AppendString(o, z.Advertisement.DefaultBranch)
-	// string "Refs"
-	o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
-	o, err = z.Advertisement.Refs.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Advertisement", "Refs")
+		err = msgp.WrapError(err, "Advertisement")
 		return
 	}
 	// string "Index"
@@ -229,45 +216,10 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "Advertisement":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			bts, err = z.Advertisement.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Advertisement")
 				return
-			}
-			for zb0002 > 0 {
-				zb0002--
-				field, bts, err = msgp.ReadMapKeyZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Advertisement")
-					return
-				}
-				switch msgp.UnsafeString(field) {
-				case "Format":
-					bts, err = z.Advertisement.Format.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Advertisement", "Format")
-						return
-					}
-				case "DefaultBranch":
-					z.Advertisement.DefaultBranch, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Advertisement", "DefaultBranch")
-						return
-					}
-				case "Refs":
-					bts, err = z.Advertisement.Refs.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Advertisement", "Refs")
-						return
-					}
-				default:
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Advertisement")
-						return
-					}
-				}
 			}
 		case "Index":
 			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -301,30 +253,48 @@ func (z *AdvertiseResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AdvertiseResponse) Msgsize() (s int) {
-	s = 1 + 14 + 1 + 7 + z.Advertisement.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.Advertisement.DefaultBranch) + 5 + z.Advertisement.Refs.Msgsize() + 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize
+	s = 1 + 14 + z.Advertisement.Msgsize() + 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Format"
-	o = append(o, 0x83, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
-	o, err = z.Format.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Format")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.AllowsMarker == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "DefaultBranch"
-	o = append(o, 0xad, 0x44, 0x65, 0x66, 0x61, 0x75, 0x6c, 0x74, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
-	o = msgp.AppendString(o, z.DefaultBranch)
-	// string "Refs"
-	o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
-	o, err = z.Refs.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Refs")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Format"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x61, 0x74)
+		o, err = z.Format.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		// string "DefaultBranch"
+		o = append(o, 0xad, 0x44, 0x65, 0x66, 0x61, 0x75, 0x6c, 0x74, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
+		o = msgp.AppendString(o, z.DefaultBranch)
+		// string "Refs"
+		o = append(o, 0xa4, 0x52, 0x65, 0x66, 0x73)
+		o, err = z.Refs.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refs")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "M"
+			o = append(o, 0xa1, 0x4d)
+			o = msgp.AppendBool(o, z.AllowsMarker)
+		}
 	}
 	return
 }
@@ -365,6 +335,12 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Refs")
 				return
 			}
+		case "M":
+			z.AllowsMarker, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowsMarker")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -379,7 +355,7 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advertisement) Msgsize() (s int) {
-	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize()
+	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + msgp.BoolSize
 	return
 }
 
@@ -2684,8 +2660,8 @@ func (z *PushCall) Msgsize() (s int) {
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -2699,9 +2675,17 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Landing == nil {
+	if z.HasMarker == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.IsForwarded == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.Landing == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2754,6 +2738,16 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.FollowsAdvertisement)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "M"
+			o = append(o, 0xa1, 0x4d)
+			o = msgp.AppendBool(o, z.HasMarker)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "X"
+			o = append(o, 0xa1, 0x58)
+			o = msgp.AppendBool(o, z.IsForwarded)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -2884,6 +2878,18 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "FollowsAdvertisement")
 				return
 			}
+		case "M":
+			z.HasMarker, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasMarker")
+				return
+			}
+		case "X":
+			z.IsForwarded, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsForwarded")
+				return
+			}
 		case "Landing":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2969,7 +2975,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 8
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 8
 	if z.Landing == nil {
 		s += msgp.NilSize
 	} else {

@@ -231,10 +231,11 @@ func (d *effectBuilder) recheckPack(ctx context.Context, store *odb.Store, work 
 	return work, nil
 }
 
-// recordGarbage completes Change.MayLeaveGarbage with the deleted and the forced refs.
+// recordGarbage sets Change.HasRewind, and completes Change.MayLeaveGarbage with it.
 func (d *effectBuilder) recordGarbage() {
 	isDeletion := func(change layer.RefChange) bool { return change.Entry.Ref.ID.IsZero() }
 	hasForcedUpdate := func(push model.Attribution) bool { return len(push.ForcedIndexes) > 0 }
-	d.change.MayLeaveGarbage = d.clusterVersion >= model.ClusterVersion3 &&
-		(d.change.MayLeaveGarbage || slices.ContainsFunc(d.effect.Changes, isDeletion) || slices.ContainsFunc(d.effect.Attributions, hasForcedUpdate))
+	isRecorded := d.clusterVersion >= model.ClusterVersion3
+	d.change.HasRewind = isRecorded && (slices.ContainsFunc(d.effect.Changes, isDeletion) || slices.ContainsFunc(d.effect.Attributions, hasForcedUpdate))
+	d.change.MayLeaveGarbage = isRecorded && (d.change.MayLeaveGarbage || d.change.HasRewind)
 }
