@@ -3,26 +3,16 @@ package worker
 import (
 	"context"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/actor"
 	"gitfleet/internal/worker/actorapi"
 )
-
-// readCPUTime returns the CPU time of a process, or 0 if it has exited. pid 0 is this process.
-func readCPUTime(pid int) time.Duration {
-	clock := ^pid<<3 | 2 // This is the id that clock_getcpuclockid(3) computes.
-	var value unix.Timespec
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clock), uintptr(unsafe.Pointer(&value)), 0)
-	return time.Duration(value.Nano())
-}
 
 // callRunner runs one call in a worker.
 type callRunner func(ctx context.Context, run func(context.Context) error) error
@@ -36,11 +26,11 @@ func newMeteredRunner(host *actor.Host, node *transport.Conn) callRunner {
 	return func(ctx context.Context, run func(context.Context) error) error {
 		var report costReport
 		err := host.RunCall(ctx, func(ctx context.Context) error {
-			start := readCPUTime(0)
+			start := threads.ReadCPUTime(0)
 			err := run(ctx)
 			account := quota.FromContext(ctx)
 			if maxCost := account.EstimateMaxCost(); !limiter.IsCheap(maxCost) {
-				report = newCostReport(account.Key, min(readCPUTime(0)-start, maxCost))
+				report = newCostReport(account.Key, min(threads.ReadCPUTime(0)-start, maxCost))
 			}
 			return err
 		})

@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -73,11 +74,11 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 		return lease{}, err
 	}
 	exclusiveJobs.Inc()
-	initialCPUTime := readCPUTime(acquiredProcess.getPID())
+	initialCPUTime := threads.ReadCPUTime(acquiredProcess.getPID())
 	endPriority := acquiredProcess.beginCallPriority(isElastic, hasBacklog(chosen.queue))
 	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
 		endPriority()
-		limiter.Get().ChargeWork(chosen.key, readCPUTime(acquiredProcess.getPID())-initialCPUTime)
+		limiter.Get().ChargeWork(chosen.key, threads.ReadCPUTime(acquiredProcess.getPID())-initialCPUTime)
 		// An abandoned call would share the memory with the next one.
 		if !isFinished || acquiredProcess.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !limiter.Get().HasInteractiveWork() && !chosen.affinity.isMoved {
 			acquiredProcess.stop()

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 )
 
@@ -91,12 +92,12 @@ func (p *process) useIdlePolicy() (stop func()) {
 		defer p.setPolicy(unix.SCHED_NORMAL)
 		for policy := uint32(unix.SCHED_IDLE); ; {
 			p.setPolicy(policy)
-			initialCPUTime := readCPUTime(p.getPID())
+			initialCPUTime := threads.ReadCPUTime(p.getPID())
 			if !wait.Sleep(ctx, sampleInterval) {
 				return
 			}
 			policy = unix.SCHED_IDLE
-			if limiter.IsStarved(readCPUTime(p.getPID())-initialCPUTime, sampleInterval) {
+			if limiter.IsStarved(threads.ReadCPUTime(p.getPID())-initialCPUTime, sampleInterval) {
 				policy = unix.SCHED_NORMAL
 			}
 		}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/support/wait"
 )
@@ -101,7 +100,7 @@ func (p *policy) isIdle() bool { return p.averageUsage < idleUsage }
 func Govern(ctx context.Context) {
 	p := policy{limit: GetLimit()}
 	defer setThreadCount(p.limit)
-	startTime, startCPUTime := time.Now(), readCPUTime()
+	startTime, startCPUTime := time.Now(), ReadCPUTime(0)
 	for {
 		period := samplePeriod
 		if p.isIdle() {
@@ -111,7 +110,7 @@ func Govern(ctx context.Context) {
 		if !serveRequestsUntil(ctx, deadline) {
 			return
 		}
-		endTime, endCPUTime := time.Now(), readCPUTime()
+		endTime, endCPUTime := time.Now(), ReadCPUTime(0)
 		latest := sample{
 			usage:      (endCPUTime - startCPUTime).Seconds() / endTime.Sub(startTime).Seconds(),
 			timerDelay: endTime.Sub(deadline), hasLongWork: hasLongWork.Swap(false),
@@ -143,10 +142,4 @@ func setThreadCount(count int) {
 	if runtime.GOMAXPROCS(count) != count {
 		changesTotal.Inc()
 	}
-}
-
-func readCPUTime() time.Duration {
-	var value unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // It fails only for an unknown clock.
-	return time.Duration(value.Nano())
 }
