@@ -12,15 +12,15 @@ import (
 // of credit and costly work uses it up, so the occasional clone or cold start among many small operations is
 // interactive, however many operations there are.
 type account struct {
-	// balance is negative for a debt. claimed is the part of that for which requests wait in the bucket.
-	balance, claimed time.Duration
+	// balance is negative for a deficit. reserved is the part of that for which requests wait in the bucket.
+	balance, reserved time.Duration
 	// withinShareAt is when the repository's cheap requests so far fit in maxRepositoryShare.
 	withinShareAt time.Duration
 	// elasticAt is when the account last had elastic work.
 	elasticAt time.Duration
-	// requests and surgeAt describe a family to detectSurge.
-	requests activity
-	surgeAt  time.Duration
+	// requests and loadSpikeAt describe a family to detectLoadSpike.
+	requests    activity
+	loadSpikeAt time.Duration
 	// pushCount counts the repository's running interactive pushes.
 	pushCount int
 	// backlogKey is the key under which pushBacklog counts the repository, or zero.
@@ -28,19 +28,19 @@ type account struct {
 }
 
 func (a *account) addBalance(amount time.Duration) {
-	a.balance = min(max(a.balance+amount, -maxBalance-a.claimed), maxBalance)
+	a.balance = min(max(a.balance+amount, -maxBalance-a.reserved), maxBalance)
 }
 
-// claimDebt returns up to limit of the debt for which no request waits yet.
-func (a *account) claimDebt(limit time.Duration) time.Duration {
-	amount := min(max(-a.balance-a.claimed, 0), limit)
-	a.claimed += amount
+// reserveDeficit returns up to limit of the deficit for which no request waits yet.
+func (a *account) reserveDeficit(limit time.Duration) time.Duration {
+	amount := min(max(-a.balance-a.reserved, 0), limit)
+	a.reserved += amount
 	return amount
 }
 
-// endClaim also clears the debt of a request that was refused or canceled, whose own work is not done.
-func (a *account) endClaim(amount time.Duration) {
-	a.claimed -= amount
+// endReservation also clears the deficit of a request that was refused or canceled, whose own work is not done.
+func (a *account) endReservation(amount time.Duration) {
+	a.reserved -= amount
 	a.addBalance(amount)
 }
 
@@ -76,9 +76,9 @@ func (t *accountTable) getAccounts(key scheduler.Key) (repository, family *accou
 }
 
 // AdmitRequest charges work whose cost is known in advance. It waits if that makes the work
-// elastic, or if earlier work has left both the repository and its family in debt.
+// elastic, or if earlier work has left both the repository and its family with a deficit.
 func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time.Duration) error {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
 	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
@@ -89,16 +89,16 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		if repository.balance >= 0 {
 			return nil
 		}
-		return l.payFamilyDebt(ctx, key, now)
+		return l.waitForFamilyDeficit(ctx, key, now)
 	case repository.balance < 0 && family.balance < 0:
 		family.elasticAt = now
-		repositoryClaim := repository.claimDebt(maxBalance)
-		familyClaim := family.claimDebt(repositoryClaim)
-		err := l.cpu.waitForTokens(ctx, getOwnFlowKey(key), repositoryClaim, now)
-		repository.endClaim(repositoryClaim)
-		family.endClaim(familyClaim)
+		repositoryDeficit := repository.reserveDeficit(maxBalance)
+		familyDeficit := family.reserveDeficit(repositoryDeficit)
+		err := l.cpu.waitForTokens(ctx, getOwnFlowKey(key), repositoryDeficit, now)
+		repository.endReservation(repositoryDeficit)
+		family.endReservation(familyDeficit)
 		return err
-	case l.detectSurge(key, family, now):
+	case l.detectLoadSpike(key, family, now):
 		family.elasticAt = now
 		return l.cpu.waitForTokens(ctx, key, quantum, now)
 	case withinShareAt > now+2*window:
@@ -119,19 +119,19 @@ func getOwnFlowKey(key scheduler.Key) scheduler.Key {
 // longCallCost is charged before a call of unknown and high cost, so that a flood of first calls does not start at once.
 const longCallCost = maxAddedDelay / 2
 
-// AdmitLongCall precedes such a call. It waits while the family of key is in debt.
+// AdmitLongCall precedes such a call. It waits while the family of key has a deficit.
 func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
 	l.pushes.removeRepository(repository)
 	family.addBalance(-longCallCost)
-	return l.payFamilyDebt(ctx, key, now)
+	return l.waitForFamilyDeficit(ctx, key, now)
 }
 
 // TryAdmitCostlyCall reports whether a running call that cannot wait may become costly.
 func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	_, family := l.accounts.getAccounts(key)
 	if family.balance >= longCallCost {
@@ -141,16 +141,16 @@ func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 	return l.cpu.takeSpareTokens(quantum, now) == quantum
 }
 
-func (l *Limiter) payFamilyDebt(ctx context.Context, key scheduler.Key, now time.Duration) error {
+func (l *Limiter) waitForFamilyDeficit(ctx context.Context, key scheduler.Key, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)
 	if family.balance >= 0 {
 		return nil
 	}
 	family.elasticAt = now
-	repositoryClaim, familyClaim := repository.claimDebt(maxBalance), family.claimDebt(maxBalance)
-	err := l.cpu.waitForTokens(ctx, key, familyClaim, now)
-	repository.endClaim(repositoryClaim)
-	family.endClaim(familyClaim)
+	repositoryDeficit, familyDeficit := repository.reserveDeficit(maxBalance), family.reserveDeficit(maxBalance)
+	err := l.cpu.waitForTokens(ctx, key, familyDeficit, now)
+	repository.endReservation(repositoryDeficit)
+	family.endReservation(familyDeficit)
 	return err
 }
 
@@ -159,14 +159,14 @@ func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
 	if IsCheap(cost) {
 		return
 	}
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
 	repository.addBalance(-cost)
 	family.addBalance(-cost)
-	if debt := -family.balance - family.claimed; debt > 0 {
+	if deficit := -family.balance - family.reserved; deficit > 0 {
 		family.elasticAt = now
-		paid := l.cpu.takeSpareTokens(debt, now)
+		paid := l.cpu.takeSpareTokens(deficit, now)
 		repository.addBalance(min(paid, max(-repository.balance, 0)))
 		family.addBalance(paid)
 	}
@@ -178,26 +178,26 @@ func IsCheap(cost time.Duration) bool { return cost <= quantum }
 // IsInteractive is false if the repository or the family of key has lately had elastic work. The
 // latency of its requests is then no reason to slow that work down.
 func (l *Limiter) IsInteractive(key scheduler.Key) bool {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
 	return isInteractive(repository, family, now)
 }
 
 func isInteractive(repository, family *account, now time.Duration) bool {
-	return now-max(repository.elasticAt, family.elasticAt) > horizon && family.claimed == 0
+	return now-max(repository.elasticAt, family.elasticAt) > horizon && family.reserved == 0
 }
 
 // WaitForCPU precedes a step of work that is always elastic, such as that of a background task.
 func (l *Limiter) WaitForCPU(ctx context.Context, key scheduler.Key, cost time.Duration) error {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	return l.cpu.waitForTokens(ctx, key, cost, now)
 }
 
 // WaitForDisk precedes a write of byteCount bytes of a large file. It also charges receiving them.
 func (l *Limiter) WaitForDisk(ctx context.Context, key scheduler.Key, byteCount int64) error {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	return l.disk.waitForTokens(ctx, key, 2*EstimateStreamCost(byteCount), now)
 }

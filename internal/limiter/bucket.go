@@ -21,8 +21,8 @@ type bucket struct {
 	limiter *Limiter
 	metrics bucketMetrics
 	// rate is in seconds of cost per second. used counts the tokens taken in the controller's window.
-	rate                     float64
-	tokens, used, refilledAt time.Duration
+	rate                        float64
+	tokens, used, tokensAddedAt time.Duration
 
 	waiters waiterHeap
 	// flows holds the families that have a waiter, and flowCounts their number in each namespace.
@@ -52,14 +52,14 @@ func newBucket(l *Limiter, resource string) bucket {
 	return bucket{limiter: l, metrics: newBucketMetrics(resource), rate: unlimitedRate, flows: map[uint64]*flow{}, flowCounts: keyCounts{}}
 }
 
-func (b *bucket) refill(now time.Duration) {
+func (b *bucket) addElapsedTokens(now time.Duration) {
 	if b.rate == unlimitedRate {
 		b.tokens = math.MaxInt64
 	} else {
 		capacity := scaleDuration(window, b.rate)
-		b.tokens = min(min(b.tokens, capacity)+scaleDuration(now-b.refilledAt, b.rate), capacity)
+		b.tokens = min(min(b.tokens, capacity)+scaleDuration(now-b.tokensAddedAt, b.rate), capacity)
 	}
-	b.refilledAt = now
+	b.tokensAddedAt = now
 }
 
 // takeTokens returns the part of cost that was available.
@@ -95,7 +95,7 @@ func (b *bucket) waitForTokens(ctx context.Context, key scheduler.Key, cost, now
 	case <-added.served:
 	case <-ctx.Done():
 	}
-	b.metrics.waitSeconds.Add((b.limiter.lock() - now).Seconds())
+	b.metrics.waitSeconds.Add((b.limiter.lockAndAdvance() - now).Seconds())
 	if added.heapIndex < 0 {
 		return nil
 	}
@@ -134,7 +134,7 @@ func (b *bucket) removeWaiter(removed *waiter) {
 
 // serveWaiters gives the tokens to one waiter after another, so that their work starts evenly spaced.
 func (b *bucket) serveWaiters(now time.Duration) {
-	b.refill(now)
+	b.addElapsedTokens(now)
 	for len(b.waiters) > 0 {
 		next := b.waiters[0]
 		next.remaining -= b.takeTokens(next.remaining)
@@ -154,14 +154,14 @@ func (b *bucket) startTimer(delay time.Duration) {
 		return
 	}
 	b.timer = time.AfterFunc(delay, func() {
-		now := b.limiter.lock()
+		now := b.limiter.lockAndAdvance()
 		defer b.limiter.mutex.Unlock()
 		b.serveWaiters(now)
 	})
 }
 
 func (b *bucket) setRate(rate float64, now time.Duration) {
-	b.refill(now)
+	b.addElapsedTokens(now)
 	b.rate = rate
 	b.serveWaiters(now)
 }

@@ -2,6 +2,8 @@ package limiter
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/support/scheduler"
@@ -23,25 +25,48 @@ type clientAccount struct {
 	elasticAt      time.Duration
 }
 
-// clientTable holds the accounts of a gateway, and counts its requests.
+// clientTable holds the accounts of a gateway, and counts its requests. It does not need Limiter.mutex.
 type clientTable struct {
-	// accounts is a direct-mapped cache, indexed by the hash of a repository's name.
-	accounts     [1 << 15]clientAccount
-	requestCount int
-	familyCounts keyCounts
+	// entries is a direct-mapped cache, indexed by the hash of a repository's name.
+	entries      [1 << 15]clientEntry
+	requestCount atomic.Int32
+	// familyCounts is indexed by the hash of a family.
+	familyCounts [1 << 12]atomic.Int32
 }
 
-func (t *clientTable) addRequests(family uint64, delta int) {
-	t.requestCount += delta
-	t.familyCounts.addCount(family, delta)
+type clientEntry struct {
+	mutex sync.Mutex
+	clientAccount
 }
 
-func (t *clientTable) getAccount(name uint64, now time.Duration) *clientAccount {
-	account := &t.accounts[name%uint64(len(t.accounts))]
-	if account.name != name {
-		*account = clientAccount{name: name, credit: commandCost, idleAt: now}
+func (t *clientTable) addRequests(family uint64, delta int32) (familyCount, totalCount int32) {
+	return t.familyCounts[family%uint64(len(t.familyCounts))].Add(delta), t.requestCount.Add(delta)
+}
+
+// lockAccount returns the entry of name with its mutex held.
+func (t *clientTable) lockAccount(name uint64, now time.Duration) *clientEntry {
+	entry := &t.entries[name%uint64(len(t.entries))]
+	entry.mutex.Lock()
+	if entry.name != name {
+		entry.clientAccount = clientAccount{name: name, credit: commandCost, idleAt: now}
 	}
-	return account
+	return entry
+}
+
+// chargeRequest counts a running request for the repository name. family is 0 if it is unknown.
+func (t *clientTable) chargeRequest(name uint64, now time.Duration) (family uint64, hasCredit bool) {
+	account := t.lockAccount(name, now)
+	defer account.mutex.Unlock()
+	if account.runningCount == 0 {
+		account.credit = min(account.credit+scaleDuration(max(now-account.idleAt, 0), maxRepositoryShare), 2*commandCost)
+	}
+	account.runningCount++
+	if account.credit < RequestCost {
+		account.elasticAt = now
+		return account.family, false
+	}
+	account.credit -= RequestCost
+	return account.family, true
 }
 
 // ClientRequest is a request for a repository on which a gateway is working. The zero value is none.
@@ -57,24 +82,18 @@ type ClientRequest struct {
 // BeginClientRequest charges a gateway's request for the repository of key. It waits if the repository's
 // clients do not pause while others need this node. The caller ends the request, also after an error.
 func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key) (ClientRequest, error) {
-	now := l.lock()
-	defer l.mutex.Unlock()
-	account := l.clients.getAccount(key.Repository, now)
-	request := ClientRequest{SlotKey: key, limiter: l, family: account.family}
-	l.clients.addRequests(account.family, 1)
+	family, hasCredit := l.clients.chargeRequest(key.Repository, l.advanceController())
+	request := ClientRequest{SlotKey: key, limiter: l, family: family}
 	// Each repository has a share, but the forks of a family that has most of a backlog have one together.
-	if count := l.clients.familyCounts[account.family]; 2*count > l.clients.requestCount && count > int(l.getMinSlots()) {
-		request.SlotKey.Family = account.family
+	familyCount, totalCount := l.clients.addRequests(family, 1)
+	if 2*familyCount > totalCount && int64(familyCount) > l.getMinSlots() {
+		request.SlotKey.Family = family
 	}
-	if account.runningCount == 0 {
-		account.credit = min(account.credit+scaleDuration(now-account.idleAt, maxRepositoryShare), 2*commandCost)
-	}
-	account.runningCount++
-	if account.credit >= RequestCost {
-		account.credit -= RequestCost
+	if hasCredit {
 		return request, nil
 	}
-	account.elasticAt = now
+	now := l.lockAndAdvance()
+	defer l.mutex.Unlock()
 	if !l.controller.reads.isFrequent {
 		return request, nil
 	}
@@ -89,31 +108,34 @@ func (r *ClientRequest) End() {
 		return
 	}
 	r.limiter = nil
-	now := l.lock()
-	defer l.mutex.Unlock()
 	l.clients.addRequests(r.family, -1)
-	account := l.clients.getAccount(r.SlotKey.Repository, now)
+	now := time.Since(l.epoch)
+	account := l.clients.lockAccount(r.SlotKey.Repository, now)
+	defer account.mutex.Unlock()
 	account.runningCount, account.idleAt = max(account.runningCount-1, 0), now
 }
 
 // RecordAdvertisement reports the latency with which an owner answered this gateway's first request of a
 // Git command for the repository name, and what that owner knows about the repository.
 func (l *Limiter) RecordAdvertisement(name string, latency time.Duration, family uint64, isElastic bool) {
-	key := scheduler.NewKey(name)
-	now := l.lock()
-	defer l.mutex.Unlock()
-	account := l.clients.getAccount(key.Repository, now)
+	now := time.Since(l.epoch)
+	account := l.clients.lockAccount(scheduler.NewKey(name).Repository, now)
 	account.family = family
-	if !isElastic && now-account.elasticAt > horizon {
-		l.controller.reads.addSample(latency, now)
+	isElastic = isElastic || now-account.elasticAt <= horizon
+	account.mutex.Unlock()
+	if isElastic {
+		return
 	}
+	now = l.lockAndAdvance()
+	defer l.mutex.Unlock()
+	l.controller.reads.addSample(latency, now)
 }
 
 // findKey returns scheduler.NewKey(name) with the family of the repository, if that is known.
 func (l *Limiter) findKey(name string) scheduler.Key {
 	key := scheduler.NewKey(name)
-	now := l.lock()
-	defer l.mutex.Unlock()
-	key.Family = l.clients.getAccount(key.Repository, now).family
+	account := l.clients.lockAccount(key.Repository, time.Since(l.epoch))
+	defer account.mutex.Unlock()
+	key.Family = account.family
 	return key
 }

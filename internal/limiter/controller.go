@@ -20,6 +20,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	c := &l.controller
 	elapsed := now - c.windowStart
 	c.windowStart = now
+	l.windowEnd.Store(int64(now + window))
 	l.accounts.rotate(now)
 
 	used := max(l.cpu.endWindow(), l.disk.endWindow())
@@ -32,7 +33,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	rateGauge.Set(rate)
 
 	l.pushes.endWindow(now, l.getMaxPushes())
-	c.slots = l.computeSlots(isSaturated || l.pushes.isStanding, elapsed)
+	c.slots = l.computeSlots(isSaturated || l.pushes.isStanding.Load(), elapsed)
 	l.Slots.SetCapacity(c.slots)
 	l.operations.endWindow(now, elapsed)
 }
@@ -43,19 +44,19 @@ func (l *Limiter) getMinRate() float64 { return minElasticShare * float64(l.cpuC
 // backlog, and otherwise raises it.
 func (l *Limiter) computeRate(now time.Duration, hasBacklog bool) float64 {
 	c, rate, minRate := &l.controller, l.cpu.rate, l.getMinRate()
-	isDisturbed := hasBacklog || c.usage > minRate/2
+	hasElasticLoad := hasBacklog || c.usage > minRate/2
 	isFrequent := c.reads.isFrequent || c.pushes.isFrequent
 	for _, meter := range []*latencyMeter{&c.reads, &c.pushes} {
-		if meter.endWindow(now, isDisturbed) && meter.pressure > 1 {
-			rate = min(rate, c.usage*(1+gain)) / min(meter.pressure, 1+2*gain)
+		if meter.endWindow(now, hasElasticLoad) && meter.targetRatio > 1 {
+			rate = min(rate, c.usage*(1+gain)) / min(meter.targetRatio, 1+2*gain)
 		}
 	}
-	switch pressure := max(c.reads.pressure, c.pushes.pressure); {
-	case pressure == 0:
+	switch targetRatio := max(c.reads.targetRatio, c.pushes.targetRatio); {
+	case targetRatio == 0:
 		return unlimitedRate
 	case hasBacklog && isFrequent:
 		rate = min(rate, c.usage) * (1 - gain)
-	case pressure <= 1:
+	case targetRatio <= 1:
 		rate *= 1 + gain
 	}
 	// A rate that has not been used says nothing, and a flood would start at it.
@@ -90,7 +91,7 @@ func IsStarved(cpuTime, elapsed time.Duration) bool {
 // HasInteractiveWork reports whether this node has lately served or stored small requests, which
 // elastic work must then leave a short queue at the processors and the disk.
 func (l *Limiter) HasInteractiveWork() bool {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
-	return now-max(l.controller.reads.lastSampleAt, l.controller.pushes.lastSampleAt) < horizon && max(l.controller.reads.pressure, l.controller.pushes.pressure) > 0
+	return now-max(l.controller.reads.lastSampleAt, l.controller.pushes.lastSampleAt) < horizon && max(l.controller.reads.targetRatio, l.controller.pushes.targetRatio) > 0
 }

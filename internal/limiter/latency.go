@@ -19,8 +19,8 @@ type latencyMeter struct {
 	samples                     []time.Duration
 	firstSampleAt, lastSampleAt time.Duration
 	average, baseline           time.Duration
-	// pressure is the last tail latency divided by its target.
-	pressure float64
+	// targetRatio is the last tail latency divided by its target.
+	targetRatio float64
 	// isFrequent is set while minSampleCount requests take less than a quarter of horizon.
 	isFrequent bool
 }
@@ -36,11 +36,11 @@ func (m *latencyMeter) addSample(latency, now time.Duration) {
 	m.samples, m.lastSampleAt = append(m.samples, latency), now
 }
 
-// endWindow reports whether there were enough samples for a new pressure.
-func (m *latencyMeter) endWindow(now time.Duration, isDisturbed bool) bool {
+// endWindow reports whether there were enough samples for a new targetRatio.
+func (m *latencyMeter) endWindow(now time.Duration, hasElasticLoad bool) bool {
 	if len(m.samples) < minSampleCount {
 		if now-m.firstSampleAt > horizon {
-			m.samples, m.pressure, m.isFrequent = m.samples[:0], 0, false
+			m.samples, m.targetRatio, m.isFrequent = m.samples[:0], 0, false
 		}
 		return false
 	}
@@ -55,16 +55,16 @@ func (m *latencyMeter) endWindow(now time.Duration, isDisturbed bool) bool {
 		allowedDelay = min(max(scaleDuration(m.baseline, maxSlowdown-1), quantum), maxAddedDelay)
 	}
 	target := m.baseline + allowedDelay
-	m.pressure = tail.Seconds() / target.Seconds()
-	m.updateBaseline(min(m.average, target), now-m.firstSampleAt, isDisturbed)
+	m.targetRatio = tail.Seconds() / target.Seconds()
+	m.updateBaseline(min(m.average, target), now-m.firstSampleAt, hasElasticLoad)
 	return true
 }
 
 // updateBaseline follows the interactive load. Elastic work raises latency too, so while that
 // lasts the baseline rises slowly, and only up to maxAddedDelay.
-func (m *latencyMeter) updateBaseline(latency, elapsed time.Duration, isDisturbed bool) {
+func (m *latencyMeter) updateBaseline(latency, elapsed time.Duration, hasElasticLoad bool) {
 	timeConstant := horizon / 2
-	if isDisturbed && latency > m.baseline {
+	if hasElasticLoad && latency > m.baseline {
 		timeConstant, latency = maxWait, max(min(latency, maxAddedDelay), m.baseline)
 	}
 	m.baseline += scaleDuration(latency-m.baseline, min(elapsed.Seconds()/timeConstant.Seconds(), 1))

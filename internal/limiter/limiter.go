@@ -1,7 +1,7 @@
 // Package limiter gives heavy and background work only the capacity that short requests leave.
 //
 // Work is charged its cost in CPU time, never the time that it waited, to the accounts of its
-// repository and its fork family (account.go, clients.go). It is interactive while those are not in debt, and
+// repository and its fork family (account.go, clients.go). It is interactive while those have no deficit, and
 // otherwise elastic. Elastic work waits for a bucket of CPU time, or for one of disk writes, which
 // serve namespaces and families fairly (bucket.go). One controller sets the rate of the buckets from
 // the latency of interactive work (controller.go, latency.go). Interactive work is refused only
@@ -12,6 +12,7 @@ package limiter
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/support/scheduler"
@@ -33,10 +34,12 @@ type Limiter struct {
 	readSchedulingDelay func() time.Duration
 	// Every other time in this package is a duration since epoch.
 	epoch time.Time
+	// windowEnd is the time at which the controller's next step is due.
+	windowEnd atomic.Int64
+	clients   clientTable
 
 	mutex      sync.Mutex
 	accounts   accountTable
-	clients    clientTable
 	cpu, disk  bucket
 	requests   activity
 	controller controller
@@ -57,7 +60,6 @@ func New(cpuCount int, readSchedulingDelay func() time.Duration) *Limiter {
 	l.cpu, l.disk = newBucket(l, "cpu"), newBucket(l, "disk")
 	l.controller = newController(l.GetMaxSlots())
 	l.pushes = pushBacklog{namespaceCounts: keyCounts{}, familyCounts: keyCounts{}}
-	l.clients.familyCounts = keyCounts{}
 	return l
 }
 
@@ -73,12 +75,22 @@ func (l *Limiter) GetMaxSlots() int64 { return min(l.cpuCount, 4) * maxBacklog }
 
 func (l *Limiter) getMinSlots() int64 { return l.cpuCount * minSlotsPerCPU }
 
-// lock takes the mutex, advances the controller and returns the time.
-func (l *Limiter) lock() (now time.Duration) {
+// lockAndAdvance takes the mutex, advances the controller and returns the time.
+func (l *Limiter) lockAndAdvance() (now time.Duration) {
 	l.mutex.Lock()
 	now = time.Since(l.epoch)
 	if now-l.controller.windowStart >= window {
 		l.endWindow(now)
+	}
+	return now
+}
+
+// advanceController is lockAndAdvance for a caller that does not need the mutex. It takes that only once a window.
+func (l *Limiter) advanceController() (now time.Duration) {
+	now = time.Since(l.epoch)
+	if int64(now) >= l.windowEnd.Load() {
+		now = l.lockAndAdvance()
+		l.mutex.Unlock()
 	}
 	return now
 }

@@ -48,7 +48,7 @@ func (s *simulation) startCongestion() {
 }
 
 func (s *simulation) getUsage() float64 {
-	s.lock()
+	s.lockAndAdvance()
 	defer s.mutex.Unlock()
 	return s.controller.usage
 }
@@ -174,7 +174,7 @@ func TestLimiter_refusesAtOnceOrServes(t *testing.T) {
 		}
 		clones.Wait()
 		require.InDelta(t, 100-minElasticShare*float64(maxWait/cost), refusedCount.Load(), 2)
-		require.Less(t, s.measureWait(t, listKeys("a", 1, 1)[0], 2*quantum), time.Second, "refused work leaves no debt")
+		require.Less(t, s.measureWait(t, listKeys("a", 1, 1)[0], 2*quantum), time.Second, "refused work leaves no deficit")
 	})
 }
 
@@ -206,7 +206,7 @@ func TestLimiter_delayedClientsStayInteractive(t *testing.T) {
 	})
 }
 
-func TestLimiter_onlyNewFamilySurges(t *testing.T) {
+func TestLimiter_onlyNewFamilyHasLoadSpike(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.startCongestion()
 		established, added := listKeys("a", 1, 100), listKeys("a", 2, 200)

@@ -11,25 +11,26 @@ import (
 // and until horizon has passed without a refusal.
 type standingQueue struct {
 	shortAt, refusedAt time.Duration
-	isStanding         bool
+	// isStanding is written under Limiter.mutex.
+	isStanding atomic.Bool
 }
 
-func (q *standingQueue) update(now time.Duration, isShort bool) {
+func (q *standingQueue) recordLength(now time.Duration, isShort bool) {
 	if isShort {
 		q.shortAt = now
 	}
-	q.isStanding = now-q.shortAt > horizon || now-q.refusedAt < horizon/2
+	q.isStanding.Store(now-q.shortAt > horizon || now-q.refusedAt < horizon/2)
 }
 
 // operationBacklog describes the operations that wait for the slots of a gateway.
 type operationBacklog struct {
 	standingQueue
-	// isOverloaded is isStanding for the goroutine that accepts connections.
-	isOverloaded atomic.Bool
 	// shortLength is the number of operations that start in half a window.
 	shortLength int
 	// The counts are those of the current window.
 	checkedCount, admittedCount, backloggedCount int
+	// immediateCount counts, without the mutex, the operations that found no backlog at all.
+	immediateCount atomic.Int64
 	// handshakeCount counts the admitted connections that have not started an operation, and arrivingCounts,
 	// by namespace, the admitted operations whose clients are answering the challenge. Each window
 	// starts at 0, since some never do.
@@ -42,8 +43,10 @@ func (b *operationBacklog) getArrivingCount(key scheduler.Key) *int {
 }
 
 func (b *operationBacklog) endWindow(now, elapsed time.Duration) {
-	b.update(now, elapsed > horizon || 2*b.backloggedCount <= b.checkedCount)
-	b.isOverloaded.Store(b.isStanding)
+	immediateCount := int(b.immediateCount.Swap(0))
+	b.checkedCount += immediateCount
+	b.admittedCount += immediateCount
+	b.recordLength(now, elapsed > horizon || 2*b.backloggedCount <= b.checkedCount)
 	b.shortLength = int(time.Duration(b.admittedCount) * window / 2 / elapsed)
 	b.checkedCount, b.admittedCount, b.backloggedCount, b.handshakeCount = 0, 0, 0, 0
 	clear(b.arrivingCounts[:])
@@ -56,23 +59,28 @@ func (l *Limiter) getShortLength() int { return max(l.operations.shortLength, in
 // later requests of the operations that passed it find room.
 func (l *Limiter) AdmitOperation(key scheduler.Key) bool {
 	precedingCount := l.Slots.CountPreceding(key)
-	now := l.lock()
+	if precedingCount == 0 && !l.IsOverloaded() {
+		l.advanceController()
+		l.operations.immediateCount.Add(1)
+		return true
+	}
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	b := &l.operations
-	if b.isStanding {
+	if b.isStanding.Load() {
 		precedingCount += *b.getArrivingCount(key)
 	}
 	b.checkedCount++
 	if precedingCount >= l.getShortLength() {
 		b.backloggedCount++
-		if b.isStanding || precedingCount >= maxBacklog {
+		if b.isStanding.Load() || precedingCount >= maxBacklog {
 			b.refusedAt = now
 			operationRefusals.Inc()
 			return false
 		}
 	}
 	b.admittedCount++
-	if b.isStanding {
+	if b.isStanding.Load() {
 		b.handshakeCount = max(b.handshakeCount-1, 0)
 		*b.getArrivingCount(key)++
 	}
@@ -90,13 +98,13 @@ func (l *Limiter) RecordArrival(key scheduler.Key) {
 }
 
 // IsOverloaded reports whether AdmitOperation refuses at a short backlog.
-func (l *Limiter) IsOverloaded() bool { return l.operations.isOverloaded.Load() }
+func (l *Limiter) IsOverloaded() bool { return l.operations.isStanding.Load() }
 
 // AdmitHandshake reports whether to start TLS on a new connection of an overloaded node. A handshake
 // costs a third of an operation, so it admits only a few more than AdmitOperation will.
 func (l *Limiter) AdmitHandshake() bool {
 	_, backlog := l.Slots.GetUsage()
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	b := &l.operations
 	for _, count := range b.arrivingCounts {
@@ -104,7 +112,7 @@ func (l *Limiter) AdmitHandshake() bool {
 	}
 	// The backlog may be that of one repository, so it never excludes all connections.
 	shortLength := l.getShortLength()
-	if b.isStanding && float64(min(backlog, shortLength)+b.handshakeCount) >= float64(shortLength)*(1+gain) {
+	if b.isStanding.Load() && float64(min(backlog, shortLength)+b.handshakeCount) >= float64(shortLength)*(1+gain) {
 		b.refusedAt = now
 		connectionRefusals.Inc()
 		return false

@@ -36,7 +36,7 @@ func (b *pushBacklog) addCounts(key scheduler.Key, delta int) {
 }
 
 func (b *pushBacklog) endWindow(now time.Duration, maxCount int) {
-	b.update(now, b.repositoryCount < maxCount)
+	b.recordLength(now, b.repositoryCount < maxCount)
 }
 
 func (l *Limiter) getMaxPushes() int { return int(4 * l.getMinSlots()) }
@@ -52,7 +52,7 @@ type Push struct {
 
 // BeginPush follows AdmitRequest. The caller calls End.
 func (l *Limiter) BeginPush(key scheduler.Key) Push {
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
 	if !isInteractive(repository, family, now) {
@@ -69,7 +69,7 @@ func (p Push) End() {
 		return
 	}
 	l := p.limiter
-	now := l.lock()
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	p.repository.pushCount--
 	if p.repository.pushCount == 0 {
@@ -84,10 +84,13 @@ func (p Push) End() {
 // pushes have a standing queue, it refuses the namespaces with an equal share of that or more. If
 // one family has most of the queue, it refuses only that family.
 func (l *Limiter) AdmitAtOwner(key scheduler.Key) bool {
-	now := l.lock()
+	if !l.pushes.isStanding.Load() {
+		return true
+	}
+	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	b, maxCount := &l.pushes, l.getMaxPushes()
-	if !b.isStanding || b.repositoryCount < maxCount || b.namespaceCounts[key.Namespace]*len(b.namespaceCounts) < maxCount {
+	if !b.isStanding.Load() || b.repositoryCount < maxCount || b.namespaceCounts[key.Namespace]*len(b.namespaceCounts) < maxCount {
 		return true
 	}
 	if hasLargeFamily := 2*len(b.familyCounts) < maxCount; hasLargeFamily && b.familyCounts[getFamilyID(key)]*len(b.familyCounts) < maxCount {

@@ -23,7 +23,7 @@ const (
 	// quantum is the most CPU time that cheap work takes. It is also the time slice of a stream, and
 	// so the longest that a goroutine waits for a processor while those are not saturated.
 	quantum = time.Millisecond
-	// maxBalance bounds the credit and the debt of an account.
+	// maxBalance bounds the credit and the deficit of an account.
 	maxBalance = 500 * time.Millisecond
 	// maxRepositoryShare is the fraction of one CPU up to which the cheap requests of a repository are interactive.
 	maxRepositoryShare = 0.1

@@ -16,15 +16,15 @@ func (a *activity) recordEvent(now time.Duration) {
 	a.lastEventAt = now
 }
 
-// detectSurge reports whether the cheap requests of a family are elastic. That begins when a family
+// detectLoadSpike reports whether the cheap requests of a family are elastic. That begins when a family
 // that has just appeared beside established work has most of the owner's running pushes, and ends when its
 // requests no longer wait. An established family is exempt, because a stall gives it a backlog too.
-func (l *Limiter) detectSurge(key scheduler.Key, family *account, now time.Duration) bool {
+func (l *Limiter) detectLoadSpike(key scheduler.Key, family *account, now time.Duration) bool {
 	l.requests.recordEvent(now)
 	family.requests.recordEvent(now)
-	if now-family.surgeAt < horizon {
+	if now-family.loadSpikeAt < horizon {
 		if l.cpu.flows[getFlowID(key)] != nil {
-			family.surgeAt = now
+			family.loadSpikeAt = now
 		}
 		return true
 	}
@@ -35,6 +35,6 @@ func (l *Limiter) detectSurge(key scheduler.Key, family *account, now time.Durat
 	if 2*pushCount <= max(l.pushes.repositoryCount, int(l.getMinSlots())) {
 		return false
 	}
-	family.surgeAt = now
+	family.loadSpikeAt = now
 	return true
 }
