@@ -39,6 +39,8 @@ type Cluster struct {
 	Recovery          Recovery `json:"recovery"`
 	// UnhealthyShards lists up to 100 shards: leaderless ones, then unknown ones, then under-replicated ones.
 	UnhealthyShards []UnhealthyShard `json:"unhealthy_shards"`
+	// Keys lists the keys of the nodes' secret files.
+	Keys []Key `json:"keys"`
 }
 
 // Node is a member of the cluster.
@@ -56,6 +58,8 @@ type Node struct {
 	SupportedVersion int `json:"supported_version"`
 	// Fault says why a running node refuses requests. Its State is NodeDown or NodeDead.
 	Fault string `json:"fault,omitempty"`
+	// SecretFileError says why the node ignores the current content of its secret file.
+	SecretFileError string `json:"secret_file_error,omitempty"`
 }
 
 // Recovery is the progress of re-replication and rebalancing.

@@ -912,7 +912,7 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [id, map_version, cluster_version, placement_leader, shard_count, nodes, leaderless_shards, unknown_shards, under_replicated_shards, replication_factor, recovery, unhealthy_shards]
+      required: [id, map_version, cluster_version, placement_leader, shard_count, nodes, leaderless_shards, unknown_shards, under_replicated_shards, replication_factor, recovery, unhealthy_shards, keys]
       properties:
         id: { type: string }
         map_version: { type: integer, format: int64 }
@@ -926,6 +926,18 @@ components:
         replication_factor: { type: integer }
         recovery: { $ref: "#/components/schemas/Recovery" }
         unhealthy_shards: { type: array, items: { $ref: "#/components/schemas/UnhealthyShard" } }
+        keys: { type: array, nullable: true, items: { $ref: "#/components/schemas/Key" } }
+    Key:
+      type: object
+      description: A key in the secret file of at least one node.
+      additionalProperties: false
+      required: [kind, id, state, expires_at, missing_nodes]
+      properties:
+        kind: { type: string, enum: [secret, admin_token] }
+        id: { type: string }
+        state: { type: string, enum: [pending, active, expiring, expired] }
+        expires_at: { type: string, format: date-time, nullable: true, description: The end of the overlap of an expiring key. }
+        missing_nodes: { type: array, items: { type: string }, description: The nodes that still need a pending or active key. }
     Node:
       type: object
       additionalProperties: false
@@ -940,6 +952,7 @@ components:
         replica_count: { type: integer }
         supported_version: { type: integer, description: "The highest cluster version of the node's release, or 0 if it is unknown." }
         fault: { type: string, description: "Present if the node runs but refuses requests, because its disk or its workers make no progress. Its state is down or dead." }
+        secret_file_error: { type: string, description: Present if the node ignores the current content of its secret file. }
     Recovery:
       type: object
       additionalProperties: false

@@ -5,20 +5,21 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gitfleet/api"
+	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/gateway/auth"
-	"gitfleet/internal/node"
 )
 
 func newAdminTokenCommand() *cobra.Command {
 	var secretFile string
 	command := &cobra.Command{
 		Use:   "admin-token",
-		Short: "Print the admin token, which is derived from the cluster secret",
+		Short: "Print the newest admin token of the secret file",
 		Args:  cobra.NoArgs, PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
-			secret, err := node.ReadSecret(secretFile)
+			keys, err := keyring.ReadFile(secretFile)
 			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), auth.DeriveAdminToken(secret))
+				fmt.Fprintln(command.OutOrStdout(), auth.DeriveAdminToken(keys.GetNewestKey(api.KeyKindAdminToken).Secret))
 			}
 			return err
 		},

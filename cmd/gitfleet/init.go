@@ -8,8 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"gitfleet/api"
+	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/cluster/placement"
-	"gitfleet/internal/node"
 )
 
 const shardCountHelp = "data shards of a new cluster, fixed for its lifetime; use 16 for each planned node (default 16 a node, at least 48)"
@@ -28,11 +29,11 @@ func newInitCommand() *cobra.Command {
 			"Repeat the command to complete an interrupted one. It is refused if the nodes already serve a cluster.\n" + environmentHelp,
 		Args: cobra.NoArgs, PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
-			secret, err := node.ReadSecret(secretFile)
+			keys, err := keyring.ReadFile(secretFile)
 			if err != nil {
 				return err
 			}
-			client, err := placement.NewClient(secret, addresses)
+			client, err := placement.NewClient(keys.GetNewestKey(api.KeyKindSecret).Secret, addresses)
 			if err != nil {
 				return err
 			}

@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newWorkerCommand())
-	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand())
+	root.AddCommand(newClusterCommand(), newNodeCommand(), newInitCommand(), newAdminTokenCommand(), newSecretCommand())
 	root.AddCommand(newRepoCommand(), newRefCommand(), newTokenCommand(), newCredentialCommand())
 	root.AddCommand(newStatusCommand(), newDrainCommand(), newRemoveCommand(), newForceRecoverCommand(), newRecreateShardCommand())
 	return root

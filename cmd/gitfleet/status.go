@@ -29,6 +29,7 @@ func printCluster(table io.Writer, cluster *api.Cluster) {
 	fmt.Fprintf(table, "replicas\t%d of %d full\n", recovery.FullReplicas, recovery.ExpectedReplicas)
 	fmt.Fprintf(table, "placement leader\t%s\n", formatPlacementLeader(cluster))
 	fmt.Fprintf(table, "cluster version\t%s\n", formatVersion(cluster.ClusterVersion))
+	printKeys(table, cluster)
 	fmt.Fprintln(table, "\nNODE\tSTATE\tZONE\tLEADERS\tREPLICAS\tURL\tVERSION")
 	for _, node := range cluster.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\t%s\n",

@@ -47,7 +47,7 @@ type Cluster interface {
 // Config configures a Server.
 type Config struct {
 	Backend   shardapi.Backend
-	Secret    []byte
+	Authority *auth.Authority
 	Extents   *filestore.Store
 	Streamer  *packstream.Streamer
 	Network   *transport.Network
@@ -88,7 +88,7 @@ type Server struct {
 // New returns a server and registers its internal methods on config.Network.
 func New(config Config) (*Server, error) {
 	config.PublicURL = strings.TrimRight(config.PublicURL, "/")
-	s := &Server{config: config, backend: config.Backend, authority: auth.NewAuthority(config.Secret), admission: admission.NewController(config.TemporaryDirectory)}
+	s := &Server{config: config, backend: config.Backend, authority: config.Authority, admission: admission.NewController(config.TemporaryDirectory)}
 	tlsConfig, err := newTLSConfig(config.TLSCertificateFile, config.TLSKeyFile)
 	if err != nil {
 		return nil, err

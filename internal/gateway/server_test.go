@@ -43,7 +43,7 @@ func (b failingBackend) Push(context.Context, *shardapi.PushRequest) (*model.Pus
 }
 
 func newTestServer(t *testing.T, backend shardapi.Backend) *Server {
-	server, err := New(Config{Directory: &transporttest.Cluster{}, Backend: backend, Network: new(transporttest.Cluster).StartNetwork(t, 1)})
+	server, err := New(Config{Authority: auth.NewAuthority(nil), Directory: &transporttest.Cluster{}, Backend: backend, Network: new(transporttest.Cluster).StartNetwork(t, 1)})
 	require.NoError(t, err)
 	return server
 }

@@ -159,7 +159,7 @@ func (s *Server) revokeToken(c *call) error {
 		id, expiresAt = model.TokenID(decoded), c.start.Add(auth.MaxLifetime).UnixMilli()
 	}
 	if id.IsZero() {
-		return status.Errorf(status.Invalid, "the admin token is derived from the cluster secret and cannot be revoked")
+		return status.Errorf(status.Invalid, "the admin token cannot be revoked; replace it with `gitfleet secret rotate --admin-token-only`")
 	}
 	revoke := s.backend.RevokeTokenAndDerived
 	if keepsDerived {

@@ -1,20 +1,15 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"regexp"
 	"time"
 
 	"gitfleet/internal/gateway"
 )
-
-// minSecretBytes makes a hexadecimal secret carry at least 128 bits.
-const minSecretBytes = 32
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 
@@ -91,16 +86,3 @@ func (c *Config) getAdvertisedAddresses() (peerAddress, url string, err error) {
 }
 
 func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
-
-// ReadSecret returns the cluster secret in the file at path, without surrounding white space.
-func ReadSecret(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the cluster secret: %w", err)
-	}
-	if data = bytes.TrimSpace(data); len(data) < minSecretBytes {
-		return nil, fmt.Errorf("the cluster secret in %s has %d bytes, expected at least %d; create one with `openssl rand -hex 32`",
-			path, len(data), minSecretBytes)
-	}
-	return data, nil
-}

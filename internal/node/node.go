@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"gitfleet/api"
+	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/placement"
 	"gitfleet/internal/cluster/placement/plan"
@@ -21,6 +23,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/cluster/versiongate"
 	"gitfleet/internal/gateway"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/model"
@@ -44,7 +47,7 @@ const (
 
 type node struct {
 	config Config
-	secret []byte
+	keys   *keyring.Watcher
 	memory memoryPlan
 	// failures receives the first error that requires the node to stop.
 	failures chan error
@@ -76,7 +79,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}()
 	for _, start := range []func() error{
-		n.applyConfig, n.openDataDirectory, n.openNetwork, n.openStorage, n.startWorkers, n.openShards, n.startReplication,
+		n.applyConfig, n.openDataDirectory, n.openNetwork, n.watchKeys, n.openStorage, n.startWorkers, n.openShards, n.startReplication,
 		n.startGateway, n.startHealthMonitor, n.startMonitor,
 	} {
 		if err := start(); err != nil {
@@ -117,7 +120,7 @@ func (n *node) applyConfig() (err error) {
 	if n.identity.Address, n.identity.URL, err = n.config.getAdvertisedAddresses(); err != nil {
 		return err
 	}
-	n.secret, err = ReadSecret(n.config.SecretFile)
+	n.keys, err = keyring.NewWatcher(n.config.SecretFile)
 	return err
 }
 
@@ -136,8 +139,9 @@ func (n *node) openNetwork() (err error) {
 	if n.directory, err = placement.OpenDirectory(n.config.DataDirectory, self, n.versionGate); err != nil {
 		return err
 	}
+	keys, _ := n.keys.GetKeyring()
 	n.network, err = transport.NewNetwork(transport.Config{
-		Self: self, Secret: n.secret, ListenAddress: n.config.PeerListenAddress, Resolve: n.directory.ResolveAddress,
+		Self: self, Secret: keys.GetNewestKey(api.KeyKindSecret).Secret, ListenAddress: n.config.PeerListenAddress, Resolve: n.directory.ResolveAddress,
 		GetClusterVersion: n.directory.GetClusterVersion,
 	})
 	if err == nil {
@@ -235,8 +239,10 @@ func (n *node) startReplication() (err error) {
 }
 
 func (n *node) startGateway() (err error) {
+	authority := new(auth.Authority)
+	n.keys.Subscribe(authority.SetKeys)
 	n.gateway, err = gateway.New(gateway.Config{
-		Backend: router.New(n.network, n.directory), Secret: n.secret, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
+		Backend: router.New(n.network, n.directory), Authority: authority, Extents: n.extents, Streamer: packstream.New(n.cache), TemporaryDirectory: n.extents.GetTemporaryDirectory(),
 		Network: n.network, Directory: n.directory, Cluster: n.placement, SlowRequestThreshold: n.config.SlowRequestThreshold, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 		TrustedProxies: n.config.TrustedProxies, IdleTimeout: n.config.IdleTimeout, MaxRepositoryBytes: n.config.MaxRepositoryBytes,

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/versiongate"
 	"gitfleet/internal/model"
@@ -24,6 +25,8 @@ type Directory struct {
 	rootDirectory string
 	self          model.NodeID
 	view          atomic.Pointer[mapView]
+	// keys is nil without SetKeyWatcher.
+	keys *keyring.Watcher
 
 	// mutex serializes changes of view and guards announced.
 	mutex sync.Mutex
@@ -170,6 +173,9 @@ func (d *Directory) setMap(m *plan.Map) {
 	// The version rises before m routes a request. After a failure, saveMap repeats the attempt.
 	if err := d.RaiseClusterVersion(m.ClusterVersion); err != nil {
 		slog.Error("cannot raise the cluster version", "error", err)
+	}
+	if d.keys != nil {
+		d.keys.SetRetirements(m.Retirements)
 	}
 	view := &mapView{Map: m}
 	for i := range m.Nodes {

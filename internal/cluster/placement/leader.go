@@ -140,9 +140,10 @@ func (s *Service) foldReports(current *plan.Map, term uint64) (*plan.Update, err
 	}
 	shards := listCompletedMoves(current, reports)
 	update := current.NewUpdate(nodes, shards)
+	update.Retirements = computeRetirements(current, reports, now)
 	if version := computeClusterVersion(current, reports); version > current.ClusterVersion.Normalize() {
 		update.ClusterVersion = version
-	} else if len(nodes)+len(shards) == 0 {
+	} else if len(nodes)+len(shards)+len(update.Retirements) == 0 {
 		return nil, nil
 	}
 	return update, nil

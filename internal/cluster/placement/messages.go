@@ -57,6 +57,20 @@ type callerInfo struct {
 	SupportedVersion model.ClusterVersion `msg:"sv"`
 	// PreparedClusterID is that of a map which the caller has received from Initialize and not activated.
 	PreparedClusterID string `msg:"p,omitempty"`
+	// Keys is empty for release 679e562.
+	Keys nodeKeys `msg:"ks"`
+}
+
+// nodeKeys describes a node's keyring.Keyring without its secrets.
+type nodeKeys struct {
+	Lists     map[string]keyList `msg:"l"`
+	FileError string             `msg:"e,omitempty"`
+}
+
+// keyList has the ids of the keys of one kind, oldest first, and the overlap of the newest.
+type keyList struct {
+	IDs            []string `msg:"i"`
+	OverlapSeconds int64    `msg:"o"`
 }
 
 type discoverResponse struct {

@@ -65,8 +65,8 @@ func (z activateRequest) Msgsize() (s int) {
 func (z *callerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.PreparedClusterID == "" {
 		zb0001Len--
@@ -100,6 +100,13 @@ func (z *callerInfo) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendString(o, z.PreparedClusterID)
+		}
+		// string "ks"
+		o = append(o, 0xa2, 0x6b, 0x73)
+		o, err = z.Keys.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
 		}
 	}
 	return
@@ -167,6 +174,12 @@ func (z *callerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "PreparedClusterID")
 				return
 			}
+		case "ks":
+			bts, err = z.Keys.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -181,7 +194,7 @@ func (z *callerInfo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *callerInfo) Msgsize() (s int) {
-	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size + 2 + msgp.StringPrefixSize + len(z.PreparedClusterID)
+	s = 1 + 2 + z.Identity.Msgsize() + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.Uint8Size + 2 + msgp.StringPrefixSize + len(z.PreparedClusterID) + 3 + z.Keys.Msgsize()
 	return
 }
 
@@ -541,6 +554,87 @@ func (z empty) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *keyList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "i"
+	o = append(o, 0x82, 0xa1, 0x69)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
+	for za0001 := range z.IDs {
+		o = msgp.AppendString(o, z.IDs[za0001])
+	}
+	// string "o"
+	o = append(o, 0xa1, 0x6f)
+	o = msgp.AppendInt64(o, z.OverlapSeconds)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *keyList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs")
+				return
+			}
+			if cap(z.IDs) >= int(zb0002) {
+				z.IDs = (z.IDs)[:zb0002]
+			} else {
+				z.IDs = make([]string, zb0002)
+			}
+			for za0001 := range z.IDs {
+				z.IDs[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IDs", za0001)
+					return
+				}
+			}
+		case "o":
+			z.OverlapSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OverlapSeconds")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *keyList) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.IDs {
+		s += msgp.StringPrefixSize + len(z.IDs[za0001])
+	}
+	s += 2 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *nodeAnswer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -672,6 +766,170 @@ func (z *nodeAnswer) Msgsize() (s int) {
 		s += z.Description.Msgsize()
 	}
 	s += 2 + msgp.StringPrefixSize + len(z.Fault) + 2 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *nodeKeys) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.FileError == "" {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "l"
+		o = append(o, 0xa1, 0x6c)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Lists)))
+		for za0001, za0002 := range z.Lists {
+			o = msgp.AppendString(o, za0001)
+			// map header, size 2
+			// string "i"
+			o = append(o, 0x82, 0xa1, 0x69)
+			o = msgp.AppendArrayHeader(o, uint32(len(za0002.IDs)))
+			for za0003 := range za0002.IDs {
+				o = msgp.AppendString(o, za0002.IDs[za0003])
+			}
+			// string "o"
+			o = append(o, 0xa1, 0x6f)
+			o = msgp.AppendInt64(o, za0002.OverlapSeconds)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendString(o, z.FileError)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *nodeKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "l":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lists")
+				return
+			}
+			if z.Lists == nil {
+				z.Lists = make(map[string]keyList, zb0002)
+			} else if len(z.Lists) > 0 {
+				clear(z.Lists)
+			}
+			for zb0002 > 0 {
+				var za0002 keyList
+				zb0002--
+				var za0001 string
+				za0001, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lists")
+					return
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lists", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lists", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "i":
+						var zb0004 uint32
+						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lists", za0001, "IDs")
+							return
+						}
+						if cap(za0002.IDs) >= int(zb0004) {
+							za0002.IDs = (za0002.IDs)[:zb0004]
+						} else {
+							za0002.IDs = make([]string, zb0004)
+						}
+						for za0003 := range za0002.IDs {
+							za0002.IDs[za0003], bts, err = msgp.ReadStringBytes(bts)
+							if err != nil {
+								err = msgp.WrapError(err, "Lists", za0001, "IDs", za0003)
+								return
+							}
+						}
+					case "o":
+						za0002.OverlapSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lists", za0001, "OverlapSeconds")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Lists", za0001)
+							return
+						}
+					}
+				}
+				z.Lists[za0001] = za0002
+			}
+		case "e":
+			z.FileError, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FileError")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *nodeKeys) Msgsize() (s int) {
+	s = 1 + 2 + msgp.MapHeaderSize
+	if z.Lists != nil {
+		for za0001, za0002 := range z.Lists {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + 1 + 2 + msgp.ArrayHeaderSize
+			for za0003 := range za0002.IDs {
+				s += msgp.StringPrefixSize + len(za0002.IDs[za0003])
+			}
+			s += 2 + msgp.Int64Size
+		}
+	}
+	s += 2 + msgp.StringPrefixSize + len(z.FileError)
 	return
 }
 

@@ -24,8 +24,9 @@ const (
 // observation is what a set of nodes answered just now.
 type observation struct {
 	responded map[model.NodeID]bool
-	// supportedVersions has an entry for each node that responded.
+	// supportedVersions and keys have an entry for each node that responded.
 	supportedVersions map[model.NodeID]model.ClusterVersion
+	keys              map[model.NodeID]nodeKeys
 	// faults has the reason of each node that refuses calls.
 	faults map[model.NodeID]string
 	// hasFailed is set for a node that did not respond if its machine or its replica peers confirm that
@@ -71,7 +72,7 @@ func (s *Service) queryNode(ctx context.Context, node *plan.Node) nodeAnswer {
 
 func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 	observed := &observation{
-		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{},
+		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{}, keys: map[model.NodeID]nodeKeys{},
 		faults: map[model.NodeID]string{}, hasFailed: map[model.NodeID]bool{}, replicas: make([][]replicaState, len(m.Shards)),
 	}
 	votes := livenessVotes{}
@@ -82,6 +83,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 		}
 		observed.responded[answer.Node] = true
 		observed.supportedVersions[answer.Node] = described.CallerInfo.SupportedVersion
+		observed.keys[answer.Node] = described.CallerInfo.Keys
 		for _, replica := range described.Replicas {
 			observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
 		}

@@ -9,12 +9,15 @@ import (
 
 // IsReady reports whether the node should receive client requests. It becomes true when the
 // node is a member and its replicas have rejoined their groups, and stays true until the node
-// stops, is removed, cannot write or reaches no other node: a failure elsewhere must not take every
+// stops, is removed, cannot write, lacks the active keys or reaches no other node: a failure elsewhere must not take every
 // gateway out of service.
 func (s *Service) IsReady() bool {
 	view := s.getMap()
 	node := view.GetNode(s.self)
 	if node == nil || node.Removed || s.isStopping.Load() || !s.hasSynced.Load() || s.isCutOff.Load() || s.hasUnwritableDisk(view) {
+		return false
+	}
+	if s.Directory.describeKeys().lacksActiveKey(view.Map) {
 		return false
 	}
 	if !s.isReady.Load() && s.haveReplicasRejoined(view) {

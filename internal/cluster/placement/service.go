@@ -142,7 +142,7 @@ func (s *Service) getCallerInfo() callerInfo {
 	view := s.getMap()
 	return callerInfo{
 		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version, PreparedClusterID: s.prepared.getClusterID(),
-		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion,
+		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion, Keys: s.Directory.describeKeys(),
 	}
 }
 

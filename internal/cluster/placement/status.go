@@ -105,6 +105,7 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 	cluster.LeaderlessShards, cluster.UnknownShards, cluster.UnderReplicatedShards = len(leaderless), len(unknown), len(unhealthy)
 	cluster.UnhealthyShards = append([]api.UnhealthyShard{}, unhealthy[:min(len(unhealthy), maxListedShards)]...)
 	cluster.Nodes = summarizeNodes(m, members, observed, leaderCounts)
+	cluster.Keys = summarizeKeys(m, observed)
 	return cluster
 }
 
@@ -152,7 +153,7 @@ func summarizeNodes(m *plan.Map, members []model.NodeID, observed *observation, 
 			ID: node.Name, URL: node.URL, Address: node.Address, Zone: node.Zone,
 			State:       getNodeState(&node, replicaCounts[id] > 0),
 			LeaderCount: leaderCounts[node.Name], ReplicaCount: replicaCounts[id],
-			SupportedVersion: int(observed.supportedVersions[id]), Fault: observed.faults[id],
+			SupportedVersion: int(observed.supportedVersions[id]), Fault: observed.faults[id], SecretFileError: observed.keys[id].FileError,
 		}
 		if observed.isUnknown(m.GetNode(id)) {
 			nodes[i].State = api.NodeUnknown

@@ -81,7 +81,7 @@ func (n *Network) openSocket(ctx context.Context, to destination) (net.Conn, err
 }
 
 func (n *Network) authenticateSocket(ctx context.Context, conn net.Conn, to destination, protocol string) (*socket.SecureConn, error) {
-	config := n.tlsConfig.Clone()
+	config := n.credentials.Load().config.Clone()
 	config.NextProtos, config.ServerName, config.VerifyConnection = []string{protocol}, clusterHostName, n.verifyPeerVersion
 	if to.seedAddress == "" {
 		config.ServerName = formatHostName(to.node)

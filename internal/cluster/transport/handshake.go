@@ -57,7 +57,7 @@ func (n *Network) secureDialed(ctx context.Context, conn net.Conn, config *tls.C
 // secureAccepted is the server side of a handshake. It closes conn on failure. A connection enters
 // the queue when its ClientHello has arrived, so a silent one delays no other.
 func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
-	wrapped, config := socket.Wrap(conn), n.tlsConfig.Clone()
+	wrapped, config := socket.Wrap(conn), n.credentials.Load().config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := n.waitInHandshakeQueue(hello.Context()); err != nil {
 			return nil, err

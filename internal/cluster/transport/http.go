@@ -98,6 +98,11 @@ func (n *Network) serveStream(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if stream, isRemote := request.Context().Value(connKey{}).(*socket.SecureConn); isRemote {
+		if err := n.credentials.Load().verifyHandshake(stream.ConnectionState()); err != nil {
+			w.Header().Set("Connection", "close")
+			WriteError(w, status.Errorf(status.Unavailable, "the connection was authenticated with a former cluster secret: %v", err))
+			return
+		}
 		defer context.AfterFunc(lifetime, func() { stream.Close() })()
 		caller, _ := parseHostName(stream.ConnectionState().PeerCertificates[0].Subject.CommonName) // An unknown caller has no connection.
 		if conn, start := n.getPeer(caller).newest.Load(), time.Now(); conn.isOpen() {
@@ -153,7 +158,7 @@ func (n *Network) DoHTTP(to model.NodeID, request *http.Request) (*http.Response
 type streamWatch struct {
 	ctx   context.Context
 	stall *time.Timer
-	// host selects the pool of idle connections.
+	// host selects the pool of idle connections. It changes with the link and with the credentials.
 	host    string
 	release func()
 }
@@ -172,7 +177,7 @@ func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamW
 	}
 	watch := &streamWatch{
 		ctx: ctx, stall: time.AfterFunc(streamStallTimeout, func() { fail(errStreamStalled) }),
-		host: fmt.Sprint("link", route.number), release: func() { cancel(nil) },
+		host: fmt.Sprint("link", route.number, "-", n.credentials.Load().generation), release: func() { cancel(nil) },
 	}
 	if conn := route.conn; conn != nil {
 		stop := context.AfterFunc(conn.lifetime, func() { fail(context.Cause(conn.lifetime)) })

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ type Config struct {
 // Network connects a node to the others through one port with mutual TLS.
 type Network struct {
 	config     Config
-	tlsConfig  *tls.Config
+	privateKey ed25519.PrivateKey
 	listener   net.Listener
 	mux        *Mux
 	executor   *executor
@@ -57,6 +58,7 @@ type Network struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
+	credentials                atomic.Pointer[credentials]
 	handshakeSlots             chan struct{}
 	dialProblems               chan model.NodeID
 	dialedCount, acceptedCount atomic.Uint64
@@ -74,10 +76,6 @@ func NewNetwork(config Config) (*Network, error) {
 		return nil, status.Errorf(status.Invalid, "network requires a node id and a secret: Self is %d, Secret has %d bytes",
 			config.Self, len(config.Secret))
 	}
-	tlsConfig, err := newTLSConfig(config.Secret, config.Self)
-	if err != nil {
-		return nil, err
-	}
 	listenConfig := net.ListenConfig{KeepAlive: keepAliveInterval}
 	listenConfig.SetMultipathTCP(false)
 	listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
@@ -85,10 +83,16 @@ func NewNetwork(config Config) (*Network, error) {
 		return nil, fmt.Errorf("bind peer address: %w", err)
 	}
 	n := &Network{
-		config: config, tlsConfig: tlsConfig, listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{},
+		config: config, privateKey: generatePrivateKey(), listener: listener, mux: NewMux(), executor: newExecutor(), conns: map[*Conn]struct{}{},
 		relayDials: rate.NewLimiter(relayDialsPerSecond, relayDialBurst), dialProblems: make(chan model.NodeID, 1),
 		handshakeSlots: make(chan struct{}, runnableHandshakesPerCore*runtime.GOMAXPROCS(0)),
 	}
+	if err := n.SetSecrets([][]byte{config.Secret}); err != nil {
+		listener.Close()
+		n.executor.Close()
+		return nil, err
+	}
+	getCertificatesMethod.HandleInline(n.mux, n.handleGetCertificates)
 	n.streamLifetime, n.abortStreams = context.WithCancelCause(context.Background())
 	n.lifetime, n.endLifetime = context.WithCancel(context.Background())
 	n.streams = newStreamService(n)
@@ -190,6 +194,7 @@ func (n *Network) startConn(conn *Conn, stream *socket.SecureConn, remote model.
 			(*receive)(remote, payload)
 		}
 	})
+	n.reauthenticateConn(conn) // The secrets may have changed during the handshake.
 }
 
 // verifyPeerVersion keeps a release that cannot read the cluster's formats from voting, copying

@@ -28,8 +28,9 @@ func openSocketPair(t *testing.T, usesTLS bool) (client, server net.Conn) {
 	if !usesTLS {
 		return sockets[0], sockets[1]
 	}
-	config, err := newTLSConfig([]byte("secret"), 1)
+	credentials, err := newCredentials([][]byte{[]byte("secret")}, 1, generatePrivateKey())
 	require.NoError(t, err)
+	config := credentials.config
 	config.ServerName = clusterHostName
 	secureClient, secureServer := socket.Secure(sockets[0], config, tls.Client), socket.Secure(sockets[1], config, tls.Server)
 	var handshakes errgroup.Group

@@ -7,14 +7,17 @@ package auth
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"hash"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/support/status"
 )
 
@@ -32,7 +35,7 @@ const (
 var encoding = base64.RawURLEncoding.Strict()
 
 // ErrInvalidToken reports a token that was never valid.
-var ErrInvalidToken = status.Errorf(status.Unauthenticated, "the token is malformed or was not issued by this cluster")
+var ErrInvalidToken = status.Errorf(status.Unauthenticated, "the token is malformed or was not issued by this cluster with a secret that is still valid")
 
 // DeriveAdminToken returns the admin token of the cluster with the given secret.
 func DeriveAdminToken(secret []byte) string {
@@ -46,8 +49,22 @@ func deriveKey(secret []byte, purpose string) []byte {
 }
 
 // Authority signs and verifies the tokens of one cluster. It is safe for concurrent use.
-type Authority struct {
-	adminToken []byte
+// The zero value needs a call of SetKeys.
+type Authority struct{ keys atomic.Pointer[keySet] }
+
+type keySet struct {
+	// The first of signingKeys signs new tokens.
+	signingKeys []signingKey
+	adminTokens []adminToken
+}
+
+type adminToken struct {
+	text      []byte
+	expiresAt int64
+}
+
+type signingKey struct {
+	expiresAt int64
 	// The two formats have different keys, so that a payload cannot be presented in the other one.
 	signers, extendedSigners *sync.Pool
 }
@@ -67,27 +84,44 @@ func (s *signer) computeSignature(payload []byte) []byte {
 
 // NewAuthority returns the authority of the cluster with the given secret.
 func NewAuthority(secret []byte) *Authority {
-	return &Authority{
-		adminToken:      []byte(DeriveAdminToken(secret)),
-		signers:         newSignerPool(deriveKey(secret, "gitfleet token signature 1")),
-		extendedSigners: newSignerPool(deriveKey(secret, "gitfleet token signature 2")),
+	authority, keys := new(Authority), []keyring.UsableKey{{Secret: secret, ExpiresAt: keyring.NoExpiry}}
+	authority.SetKeys(keyring.UsableKeys{Secrets: keys, AdminTokens: keys})
+	return authority
+}
+
+// SetKeys replaces the keys of the authority.
+func (a *Authority) SetKeys(usable keyring.UsableKeys) {
+	if len(usable.Secrets) == 0 {
+		usable.Secrets = []keyring.UsableKey{{Secret: []byte(rand.Text())}} // A running request may still call Sign.
 	}
+	keys := new(keySet)
+	for _, key := range usable.Secrets {
+		keys.signingKeys = append(keys.signingKeys, signingKey{
+			expiresAt:       key.ExpiresAt,
+			signers:         newSignerPool(deriveKey(key.Secret, "gitfleet token signature 1")),
+			extendedSigners: newSignerPool(deriveKey(key.Secret, "gitfleet token signature 2")),
+		})
+	}
+	for _, key := range usable.AdminTokens {
+		keys.adminTokens = append(keys.adminTokens, adminToken{[]byte(DeriveAdminToken(key.Secret)), key.ExpiresAt})
+	}
+	a.keys.Store(keys)
 }
 
 func newSignerPool(key []byte) *sync.Pool {
 	return &sync.Pool{New: func() any { return &signer{mac: hmac.New(sha256.New, key)} }}
 }
 
-func (a *Authority) selectFormat(isExtended bool) (prefix string, signers *sync.Pool) {
+func (k *signingKey) selectFormat(isExtended bool) (prefix string, signers *sync.Pool) {
 	if isExtended {
-		return extendedTokenPrefix, a.extendedSigners
+		return extendedTokenPrefix, k.extendedSigners
 	}
-	return tokenPrefix, a.signers
+	return tokenPrefix, k.signers
 }
 
 // Sign returns the token for repository or namespace claims. Equal claims give equal tokens.
 func (a *Authority) Sign(claims Claims) string {
-	prefix, signers := a.selectFormat(claims.IsExtended())
+	prefix, signers := a.keys.Load().signingKeys[0].selectFormat(claims.IsExtended())
 	s := signers.Get().(*signer)
 	defer signers.Put(s)
 	payload := claims.appendPayload(s.decoded[:0])
@@ -97,14 +131,16 @@ func (a *Authority) Sign(claims Claims) string {
 // Verify returns the claims of token. It fails with status.Unauthenticated if the
 // signature is wrong or the token has expired at now.
 func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
-	isExtended := strings.HasPrefix(token, extendedTokenPrefix)
+	keys, isExtended := a.keys.Load(), strings.HasPrefix(token, extendedTokenPrefix)
 	if !isExtended && !strings.HasPrefix(token, tokenPrefix) {
-		if hmac.Equal([]byte(token), a.adminToken) {
-			return Claims{Scope: AdminScope, Access: WriteAccess}, nil
+		for _, admin := range keys.adminTokens {
+			if hmac.Equal([]byte(token), admin.text) && now.UnixMilli() < admin.expiresAt {
+				return Claims{Scope: AdminScope, Access: WriteAccess}, nil
+			}
 		}
 		return Claims{}, ErrInvalidToken
 	}
-	claims, ok := a.decodeClaims(token, isExtended)
+	claims, ok := keys.decodeClaims(token, isExtended, now)
 	if !ok {
 		return Claims{}, ErrInvalidToken
 	}
@@ -115,8 +151,18 @@ func (a *Authority) Verify(token string, now time.Time) (Claims, error) {
 	return claims, nil
 }
 
-func (a *Authority) decodeClaims(token string, isExtended bool) (Claims, bool) {
-	prefix, signers := a.selectFormat(isExtended)
+func (s *keySet) decodeClaims(token string, isExtended bool, now time.Time) (Claims, bool) {
+	for index := range s.signingKeys {
+		key := &s.signingKeys[index]
+		if claims, ok := key.decodeClaims(token, isExtended); ok {
+			return claims, now.UnixMilli() < key.expiresAt
+		}
+	}
+	return Claims{}, false
+}
+
+func (k *signingKey) decodeClaims(token string, isExtended bool) (Claims, bool) {
+	prefix, signers := k.selectFormat(isExtended)
 	encoded := token[len(prefix):]
 	if encoding.DecodedLen(len(encoded)) > maxDecodedSize {
 		return Claims{}, false

@@ -19,6 +19,8 @@ import (
 	"syscall"
 	"time"
 
+	"gitfleet/api"
+	"gitfleet/internal/cluster/keyring"
 	"gitfleet/internal/cluster/placement"
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/node"
@@ -59,7 +61,7 @@ type Cluster struct {
 	CgroupError error `json:"-"`
 
 	config      Config
-	secret      []byte
+	keys        keyring.Keyring
 	lock        io.Closer
 	cgroups     *cgroup.Hierarchy
 	memoryBytes int64
@@ -79,7 +81,7 @@ func Open(config Config) (_ *Cluster, err error) {
 		c.lock.Close()
 		return nil, err
 	}
-	c.AdminToken = auth.DeriveAdminToken(c.secret)
+	c.AdminToken = auth.DeriveAdminToken(c.keys.GetNewestKey(api.KeyKindAdminToken).Secret)
 	c.cgroups, c.CgroupError = cgroup.Open()
 	if c.memoryBytes, err = cgroup.ReadMemoryLimit(); err != nil {
 		c.lock.Close()
@@ -105,9 +107,11 @@ func CountNodes(directory string) int {
 }
 
 func (c *Cluster) loadSecret() (err error) {
-	if c.secret, err = node.ReadSecret(c.GetSecretPath()); errors.Is(err, fs.ErrNotExist) {
-		c.secret = []byte(rand.Text() + rand.Text())
-		return durable.WriteFile(c.GetSecretPath(), c.secret)
+	c.keys, err = keyring.ReadFile(c.GetSecretPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		secret := []byte(rand.Text() + rand.Text())
+		c.keys = keyring.New(secret)
+		return durable.WriteFile(c.GetSecretPath(), secret)
 	}
 	return err
 }
@@ -168,7 +172,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 			}
 		}(n.process)
 	}
-	client, err := placement.NewClient(c.secret, addresses)
+	client, err := placement.NewClient(c.keys.GetNewestKey(api.KeyKindSecret).Secret, addresses)
 	if err != nil {
 		return err
 	}

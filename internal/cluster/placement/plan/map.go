@@ -5,6 +5,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"gitfleet/internal/model"
@@ -111,6 +112,8 @@ type Map struct {
 	Version   uint64 `msg:"v"`
 	// ClusterVersion never decreases. It is zero until the first rise.
 	ClusterVersion model.ClusterVersion `msg:"cv,omitempty"`
+	// Retirements is a keyring.Retirements, from cluster version 3. No entry is ever removed or postponed.
+	Retirements map[string]int64 `msg:"kr,omitempty"`
 	// Nodes is in ascending order of ID.
 	Nodes []Node `msg:"n"`
 	// Shards is indexed by shard id and includes the system shard.
@@ -126,6 +129,8 @@ type Update struct {
 	Shards      []Shard `msg:"s"`
 	// ClusterVersion is that of the resulting map.
 	ClusterVersion model.ClusterVersion `msg:"cv,omitempty"`
+	// Retirements are merged into those of the map.
+	Retirements map[string]int64 `msg:"kr,omitempty"`
 }
 
 // GetNode returns the record of id, or nil. The caller must not modify it.
@@ -187,7 +192,7 @@ func (m *Map) GetChanges(baseVersion uint64) *Update {
 	if m.Version <= baseVersion {
 		return nil
 	}
-	update := &Update{ClusterID: m.ClusterID, BaseVersion: baseVersion, Version: m.Version, ClusterVersion: m.ClusterVersion}
+	update := &Update{ClusterID: m.ClusterID, BaseVersion: baseVersion, Version: m.Version, ClusterVersion: m.ClusterVersion, Retirements: m.Retirements}
 	for i := range m.Nodes {
 		if m.Nodes[i].Version > baseVersion {
 			update.Nodes = append(update.Nodes, m.Nodes[i])
@@ -210,7 +215,7 @@ func (m *Map) Apply(update *Update) *Map {
 	}
 	next := &Map{
 		ClusterID: update.ClusterID, Version: update.Version, ClusterVersion: max(m.ClusterVersion, update.ClusterVersion),
-		Nodes: slices.Clone(m.Nodes), Shards: m.Shards,
+		Nodes: slices.Clone(m.Nodes), Shards: m.Shards, Retirements: MergeRetirements(m.Retirements, update.Retirements),
 	}
 	for _, node := range update.Nodes {
 		if index, found := findNode(next.Nodes, node.ID); found {
@@ -228,6 +233,20 @@ func (m *Map) Apply(update *Update) *Map {
 		}
 	}
 	return next
+}
+
+// MergeRetirements returns the earliest time of each key. It modifies neither argument.
+func MergeRetirements(stored, added map[string]int64) map[string]int64 {
+	if len(added) == 0 {
+		return stored
+	}
+	merged := maps.Clone(added)
+	for id, expiresAt := range stored {
+		if other, found := merged[id]; !found || expiresAt < other {
+			merged[id] = expiresAt
+		}
+	}
+	return merged
 }
 
 func findNode(nodes []Node, id model.NodeID) (index int, found bool) {

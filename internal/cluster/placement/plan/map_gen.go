@@ -128,12 +128,16 @@ func (z Liveness) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Retirements == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -151,23 +155,32 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa2, 0x63, 0x76)
 			o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
 		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "kr"
+			o = append(o, 0xa2, 0x6b, 0x72)
+			o = msgp.AppendMapHeader(o, uint32(len(z.Retirements)))
+			for za0001, za0002 := range z.Retirements {
+				o = msgp.AppendString(o, za0001)
+				o = msgp.AppendInt64(o, za0002)
+			}
+		}
 		// string "n"
 		o = append(o, 0xa1, 0x6e)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-		for za0001 := range z.Nodes {
-			o, err = z.Nodes[za0001].MarshalMsg(o)
+		for za0003 := range z.Nodes {
+			o, err = z.Nodes[za0003].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Nodes", za0001)
+				err = msgp.WrapError(err, "Nodes", za0003)
 				return
 			}
 		}
 		// string "s"
 		o = append(o, 0xa1, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-		for za0002 := range z.Shards {
-			o, err = z.Shards[za0002].MarshalMsg(o)
+		for za0004 := range z.Shards {
+			o, err = z.Shards[za0004].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Shards", za0002)
+				err = msgp.WrapError(err, "Shards", za0004)
 				return
 			}
 		}
@@ -215,41 +228,69 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ClusterVersion = model.ClusterVersion(zb0002)
 			}
-		case "n":
+		case "kr":
 			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retirements")
+				return
+			}
+			if z.Retirements == nil {
+				z.Retirements = make(map[string]int64, zb0003)
+			} else if len(z.Retirements) > 0 {
+				clear(z.Retirements)
+			}
+			for zb0003 > 0 {
+				var za0002 int64
+				zb0003--
+				var za0001 string
+				za0001, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements")
+					return
+				}
+				za0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements", za0001)
+					return
+				}
+				z.Retirements[za0001] = za0002
+			}
+		case "n":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0003) {
-				z.Nodes = (z.Nodes)[:zb0003]
+			if cap(z.Nodes) >= int(zb0004) {
+				z.Nodes = (z.Nodes)[:zb0004]
 			} else {
-				z.Nodes = make([]Node, zb0003)
+				z.Nodes = make([]Node, zb0004)
 			}
-			for za0001 := range z.Nodes {
-				bts, err = z.Nodes[za0001].UnmarshalMsg(bts)
+			for za0003 := range z.Nodes {
+				bts, err = z.Nodes[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0001)
+					err = msgp.WrapError(err, "Nodes", za0003)
 					return
 				}
 			}
 		case "s":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if cap(z.Shards) >= int(zb0004) {
-				z.Shards = (z.Shards)[:zb0004]
+			if cap(z.Shards) >= int(zb0005) {
+				z.Shards = (z.Shards)[:zb0005]
 			} else {
-				z.Shards = make([]Shard, zb0004)
+				z.Shards = make([]Shard, zb0005)
 			}
-			for za0002 := range z.Shards {
-				bts, err = z.Shards[za0002].UnmarshalMsg(bts)
+			for za0004 := range z.Shards {
+				bts, err = z.Shards[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shards", za0002)
+					err = msgp.WrapError(err, "Shards", za0004)
 					return
 				}
 			}
@@ -267,13 +308,20 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Map) Msgsize() (s int) {
-	s = 1 + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize
-	for za0001 := range z.Nodes {
-		s += z.Nodes[za0001].Msgsize()
+	s = 1 + 2 + msgp.StringPrefixSize + len(z.ClusterID) + 2 + msgp.Uint64Size + 3 + msgp.Uint8Size + 3 + msgp.MapHeaderSize
+	if z.Retirements != nil {
+		for za0001, za0002 := range z.Retirements {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0002 := range z.Shards {
-		s += z.Shards[za0002].Msgsize()
+	for za0003 := range z.Nodes {
+		s += z.Nodes[za0003].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0004 := range z.Shards {
+		s += z.Shards[za0004].Msgsize()
 	}
 	return
 }
@@ -638,12 +686,16 @@ func (z Space) Msgsize() (s int) {
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Retirements == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -683,6 +735,15 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "cv"
 			o = append(o, 0xa2, 0x63, 0x76)
 			o = msgp.AppendUint8(o, uint8(z.ClusterVersion))
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "kr"
+			o = append(o, 0xa2, 0x6b, 0x72)
+			o = msgp.AppendMapHeader(o, uint32(len(z.Retirements)))
+			for za0003, za0004 := range z.Retirements {
+				o = msgp.AppendString(o, za0003)
+				o = msgp.AppendInt64(o, za0004)
+			}
 		}
 	}
 	return
@@ -772,6 +833,34 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ClusterVersion = model.ClusterVersion(zb0004)
 			}
+		case "kr":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retirements")
+				return
+			}
+			if z.Retirements == nil {
+				z.Retirements = make(map[string]int64, zb0005)
+			} else if len(z.Retirements) > 0 {
+				clear(z.Retirements)
+			}
+			for zb0005 > 0 {
+				var za0004 int64
+				zb0005--
+				var za0003 string
+				za0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements")
+					return
+				}
+				za0004, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements", za0003)
+					return
+				}
+				z.Retirements[za0003] = za0004
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -794,6 +883,12 @@ func (z *Update) Msgsize() (s int) {
 	for za0002 := range z.Shards {
 		s += z.Shards[za0002].Msgsize()
 	}
-	s += 3 + msgp.Uint8Size
+	s += 3 + msgp.Uint8Size + 3 + msgp.MapHeaderSize
+	if z.Retirements != nil {
+		for za0003, za0004 := range z.Retirements {
+			_ = za0004
+			s += msgp.StringPrefixSize + len(za0003) + msgp.Int64Size
+		}
+	}
 	return
 }

@@ -1,0 +1,118 @@
+package keyring
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"gitfleet/api"
+)
+
+const reloadInterval = time.Second
+
+// UsableKeys has the result of Keyring.ListUsableKeys for each kind.
+type UsableKeys struct{ Secrets, AdminTokens []UsableKey }
+
+// Watcher follows a node's secret file and the cluster's retirements. It is safe for concurrent use.
+type Watcher struct {
+	path string
+
+	mutex       sync.Mutex
+	keyring     Keyring
+	fileError   string
+	retirements Retirements
+	usable      UsableKeys
+	subscribers []func(UsableKeys)
+}
+
+// NewWatcher reads the secret file at path.
+func NewWatcher(path string) (w *Watcher, err error) {
+	w = &Watcher{path: path}
+	w.keyring, err = ReadFile(path)
+	w.publishKeysLocked()
+	return w, err
+}
+
+// Run reloads the file and drops expired keys until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	for ticks := time.Tick(reloadInterval); ; {
+		select {
+		case <-ticks:
+			w.reloadFile()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Subscribe calls useKeys now and after each change. useKeys must not call w.
+func (w *Watcher) Subscribe(useKeys func(UsableKeys)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.subscribers = append(w.subscribers, useKeys)
+	useKeys(w.usable)
+}
+
+// SetRetirements returns once the subscribers follow retirements, which the caller does not modify afterwards.
+func (w *Watcher) SetRetirements(retirements Retirements) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.retirements = retirements
+	w.publishKeysLocked()
+}
+
+// GetKeyring returns the keys that the subscribers have received. fileError says why they are not those of the file, or is empty.
+func (w *Watcher) GetKeyring() (keys Keyring, fileError string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.keyring, w.fileError
+}
+
+func (w *Watcher) reloadFile() {
+	loaded, err := ReadFile(w.path)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err == nil {
+		err = w.checkActiveKeysLocked(loaded)
+	}
+	if err == nil {
+		w.keyring, w.fileError = loaded, ""
+	} else if err.Error() != w.fileError {
+		w.fileError = err.Error()
+		slog.Error("the previous keys stay in use until the node restarts", "error", err)
+	}
+	w.publishKeysLocked()
+}
+
+// checkActiveKeysLocked refuses a file that would cut the node off from its peers or clients.
+func (w *Watcher) checkActiveKeysLocked(loaded Keyring) error {
+	for _, kind := range Kinds {
+		if id := FindActiveID(w.keyring.ListIDs(kind), w.retirements); id != "" && !slices.Contains(loaded.ListIDs(kind), id) {
+			return fmt.Errorf("the secret file %s lacks the active %s key %s; restore the file, and change it only with `gitfleet secret`", w.path, kind, id)
+		}
+	}
+	return nil
+}
+
+func (w *Watcher) publishKeysLocked() {
+	now := time.Now()
+	usable := UsableKeys{
+		Secrets:     w.keyring.ListUsableKeys(api.KeyKindSecret, w.retirements, now),
+		AdminTokens: w.keyring.ListUsableKeys(api.KeyKindAdminToken, w.retirements, now),
+	}
+	if reflect.DeepEqual(usable, w.usable) {
+		return
+	}
+	w.usable = usable
+	for _, useKeys := range w.subscribers {
+		useKeys(usable)
+	}
+	if len(w.subscribers) > 0 {
+		slog.Info("keys changed", "active_secret", FindActiveID(w.keyring.ListIDs(api.KeyKindSecret), w.retirements),
+			"secret_count", len(usable.Secrets), "admin_token_count", len(usable.AdminTokens))
+	}
+}

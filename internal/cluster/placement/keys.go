@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"gitfleet/api"
+	"gitfleet/internal/cluster/keyring"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+// SetKeyWatcher makes keys follow the retirements of the map, and makes the node report its keys. It precedes Start.
+func (d *Directory) SetKeyWatcher(keys *keyring.Watcher) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.keys = keys
+	keys.SetRetirements(d.view.Load().Retirements)
+}
+
+func (d *Directory) describeKeys() (described nodeKeys) {
+	if d.keys == nil {
+		return described
+	}
+	keys, fileError := d.keys.GetKeyring()
+	described = nodeKeys{Lists: map[string]keyList{}, FileError: fileError}
+	for _, kind := range keyring.Kinds {
+		described.Lists[kind] = keyList{IDs: keys.ListIDs(kind), OverlapSeconds: keys.GetNewestKey(kind).OverlapSeconds}
+	}
+	return described
+}
+
+// lacksActiveKey reports whether the node has missed a rotation, and would refuse valid tokens.
+func (k nodeKeys) lacksActiveKey(m *plan.Map) bool {
+	for _, list := range k.Lists {
+		if keyring.FindActiveID(list.IDs, m.Retirements) == "" {
+			return true
+		}
+	}
+	return false
+}
+
+func (l keyList) getNewestID() string {
+	if len(l.IDs) == 0 {
+		return ""
+	}
+	return l.IDs[len(l.IDs)-1]
+}
+
+// computeRetirements returns the retirements that current lacks, or in which a newer rotation shortens the overlap.
+func computeRetirements(current *plan.Map, reports map[model.NodeID]*report, now time.Time) keyring.Retirements {
+	if current.ClusterVersion < model.ClusterVersion3 {
+		return nil
+	}
+	var added keyring.Retirements
+	for _, kind := range keyring.Kinds {
+		ids, overlapSeconds := listReplacedKeys(current, reports, kind)
+		var expiresAt int64 // Without an overlap, no node's clock matters.
+		if overlapSeconds > 0 {
+			expiresAt = now.UnixMilli() + 1000*overlapSeconds
+		}
+		for _, id := range ids {
+			if stored, isRetired := current.Retirements[id]; !isRetired || expiresAt < stored {
+				slog.Info("retiring a key", "kind", kind, "key", id, "overlap_seconds", overlapSeconds)
+				added = plan.MergeRetirements(added, keyring.Retirements{id: expiresAt})
+			}
+		}
+	}
+	return added
+}
+
+// listReplacedKeys returns the older keys of kind if every member has reported the same newest one. A dead
+// or removed node is not awaited, because it must not keep a leaked key valid.
+func listReplacedKeys(current *plan.Map, reports map[model.NodeID]*report, kind string) (ids []string, overlapSeconds int64) {
+	var newestID string
+	for _, node := range current.Nodes {
+		received := reports[node.ID]
+		if node.Removed || node.Liveness == plan.Dead && received == nil {
+			continue
+		}
+		if received == nil {
+			return nil, 0
+		}
+		list := received.CallerInfo.Keys.Lists[kind]
+		_, isRetired := current.Retirements[list.getNewestID()]
+		if isRetired || len(list.IDs) == 0 || newestID != "" && list.getNewestID() != newestID {
+			return nil, 0
+		}
+		newestID, overlapSeconds = list.getNewestID(), max(overlapSeconds, list.OverlapSeconds)
+		for _, id := range list.IDs {
+			if id != newestID && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids, overlapSeconds
+}
+
+// summarizeKeys describes the keys that the responding nodes hold.
+func summarizeKeys(m *plan.Map, observed *observation) []api.Key {
+	keys := []api.Key{}
+	for _, kind := range keyring.Kinds {
+		for _, node := range m.Nodes {
+			for _, id := range observed.keys[node.ID].Lists[kind].IDs {
+				if !slices.ContainsFunc(keys, func(key api.Key) bool { return key.ID == id }) {
+					keys = append(keys, summarizeKey(m, observed, kind, id))
+				}
+			}
+		}
+	}
+	return keys
+}
+
+func summarizeKey(m *plan.Map, observed *observation, kind, id string) api.Key {
+	key := api.Key{Kind: kind, ID: id, State: api.KeyPending, MissingNodes: []string{}}
+	for _, node := range m.Nodes {
+		ids := observed.keys[node.ID].Lists[kind].IDs
+		if keyring.FindActiveID(ids, m.Retirements) == id {
+			key.State = api.KeyActive
+		}
+	}
+	if expiresAt, isRetired := m.Retirements[id]; isRetired {
+		key.State = api.KeyExpired
+		if time.Now().UnixMilli() < expiresAt {
+			key.State, key.ExpiresAt = api.KeyExpiring, new(time.UnixMilli(expiresAt).UTC())
+		}
+		return key
+	}
+	for _, node := range m.Nodes {
+		ids := observed.keys[node.ID].Lists[kind].IDs
+		// The keys of a node that did not answer are unknown, which matters only while a rotation waits for it.
+		isAwaited := key.State == api.KeyPending && node.Liveness != plan.Dead
+		if !node.Removed && !slices.Contains(ids, id) && (len(ids) > 0 || isAwaited) {
+			key.MissingNodes = append(key.MissingNodes, node.Name)
+		}
+	}
+	slices.Sort(key.MissingNodes)
+	return key
+}

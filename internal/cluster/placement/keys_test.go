@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/cluster/keyring"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+)
+
+func TestComputeRetirements(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The first node has the keys "abc". The second has secondKeys, and sends no report if that is empty.
+		secondKeys       string
+		secondLiveness   plan.Liveness
+		stored, expected keyring.Retirements
+	}{
+		"every node has the key":     {secondKeys: "bc", expected: keyring.Retirements{"a": 6000, "b": 6000}},
+		"a node lacks the key":       {secondKeys: "ab"},
+		"the nodes have other keys":  {secondKeys: "abd"},
+		"a node is down":             {secondLiveness: plan.Down},
+		"a node is dead":             {secondLiveness: plan.Dead, expected: keyring.Retirements{"a": 6000, "b": 6000}},
+		"a dead node has returned":   {secondKeys: "ab", secondLiveness: plan.Dead},
+		"an overlap only shrinks":    {secondKeys: "abc", stored: keyring.Retirements{"a": 0, "b": 9000}, expected: keyring.Retirements{"b": 6000}},
+		"the newest key was retired": {secondKeys: "abc", stored: keyring.Retirements{"c": 9000}},
+	} {
+		newReport := func(keys string) *report {
+			lists := map[string]keyList{api.KeyKindSecret: {IDs: strings.Split(keys, ""), OverlapSeconds: 5}}
+			return &report{CallerInfo: callerInfo{Keys: nodeKeys{Lists: lists}}}
+		}
+		reports := map[model.NodeID]*report{1: newReport("abc")}
+		if test.secondKeys != "" {
+			reports[2] = newReport(test.secondKeys)
+		}
+		current := &plan.Map{ClusterVersion: model.ClusterVersion3, Retirements: test.stored, Nodes: []plan.Node{{ID: 1}, {ID: 2, Liveness: test.secondLiveness}}}
+		require.Equal(t, test.expected, computeRetirements(current, reports, time.Unix(1, 0)), name)
+		current.ClusterVersion = model.ClusterVersion2
+		require.Empty(t, computeRetirements(current, reports, time.Unix(1, 0)), name)
+	}
+}

@@ -1,0 +1,38 @@
+# Rotating the secret
+
+## Problem
+
+Changing the secret needed a stop of all nodes, and ended every token at that moment. Four values derive from it: the certificate
+authority of the nodes, two token signing keys and the admin token. Cursors are not signed, and idempotency records hold claims, not tokens.
+
+## Who coordinates
+
+Every node must accept a key before any node uses it. The options were compared by reasoning, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Three rollouts of the file: accept, sign, drop | Nothing stops an operator from starting one before the last has reached every node |
+| Start and end times in the file | A late node refuses valid tokens, and a leak cannot be answered faster than the margin |
+| The cluster generates and distributes the key | It would be in the data directories, whoever has the old secret would receive it, and an empty node could not join |
+| An endpoint that activates the key | A second step that can be forgotten |
+| **The file lists keys, and the placement leader retires the old ones when all nodes report the new one** | Chosen. It is one rollout, and works like the rise of the cluster version |
+
+The map holds only key ids and expiry times, which never increase, so merging two maps cannot revive a key. The admin token has a list of its
+own in the same file. A counter in the map would have let the holder of a leaked admin token replace it first.
+
+The overlap has no default. A short one ends 30-day tokens by surprise, and a long one makes a rotation after a leak useless.
+
+## Between nodes
+
+Switching certificates when the map says so can cut a node off from the map that would tell it to switch, and an empty node has no map.
+So a node proves all its secrets at once: a random intermediate signs its certificate, and each authority signs that intermediate. Ordinary
+chain verification finds the common authority. Letting the new authority sign the old one would be shorter, but the holder of the old
+secret could copy that certificate. With one secret the chain is one certificate, as before.
+
+Connections last for ever, so refusing new handshakes would leave an intruder connected, and closing all of them would fail running calls. A node
+keeps its key pair instead. When a secret ends, it asks the peer of each connection that depends on it for its current certificates, and closes
+the connection unless they are valid for the key of the handshake.
+
+## Cost
+
+Verifying a token of the active secret gains one atomic load. During an overlap an old token needs a second HMAC.
