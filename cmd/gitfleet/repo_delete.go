@@ -58,11 +58,7 @@ func (s *session) deleteNamespace(namespace string, options client.NamespaceDele
 
 func newRepoRestoreCommand() *cobra.Command {
 	var input api.RestoreRequest
-	command := newClientCommand("restore NAMESPACE/NAME", "Restore a deleted or expired repository", func(s *session, arguments []string) error {
-		name, err := parseRepositoryName(arguments[0])
-		if err != nil {
-			return err
-		}
+	command := newRepositoryCommand("restore NAMESPACE/NAME", "Restore a deleted or expired repository", func(s *session, name string, _ []string) error {
 		return s.printRepository(s.client.RestoreRepository(s.ctx, name, input))
 	})
 	command.Flags().Var((*ttlSeconds)(&input.TTLSeconds), "ttl", ttlHelp)

@@ -12,11 +12,7 @@ import (
 
 func newRepoGCCommand() *cobra.Command {
 	var input api.GarbageCollectionRequest
-	command := newClientCommand("gc NAMESPACE/NAME", "Remove the objects that no ref reaches", func(s *session, arguments []string) error {
-		name, err := parseRepositoryName(arguments[0])
-		if err != nil {
-			return err
-		}
+	command := newRepositoryCommand("gc NAMESPACE/NAME", "Remove the objects that no ref reaches", func(s *session, name string, _ []string) error {
 		result, err := s.client.CollectGarbage(s.ctx, name, input)
 		if err != nil {
 			return err

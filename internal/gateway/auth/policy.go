@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -99,12 +98,6 @@ var (
 	Administer = Permission{AdminScope, WriteAccess, "the admin token", 0}
 )
 
-// GetNamespace returns the namespace of a repository name. A namespace is returned unchanged.
-func GetNamespace(name string) string {
-	namespace, _, _ := strings.Cut(name, "/")
-	return namespace
-}
-
 // CheckPermission fails with status.Forbidden unless the scope and access level suffice.
 func (c *Claims) CheckPermission(permission Permission) error {
 	if c.Scope < permission.scope || !c.Access.includes(permission.access) {
@@ -131,7 +124,7 @@ func (c *Claims) Authorize(permission Permission, subject string) error {
 }
 
 func (c *Claims) coversSubject(subject string) bool {
-	return c.Scope == AdminScope || c.Subject == subject || c.Scope == NamespaceScope && c.Subject == GetNamespace(subject)
+	return c.Scope == AdminScope || c.Subject == subject || c.Scope == NamespaceScope && c.Subject == model.GetNamespace(subject)
 }
 
 // findGrant returns the id of the granted repository with the given name, or zero.
@@ -147,7 +140,7 @@ func (c *Claims) findGrant(name string) model.RepoID {
 
 // AuthorizeForkName fails with status.Forbidden unless the token may create a fork named name.
 func (c *Claims) AuthorizeForkName(name string) error {
-	if namespace := GetNamespace(c.Subject); c.Scope != AdminScope && namespace != GetNamespace(name) {
+	if namespace := model.GetNamespace(c.Subject); c.Scope != AdminScope && namespace != model.GetNamespace(name) {
 		return status.Errorf(status.Forbidden, "the token can fork only into namespace %q, not to %q", namespace, name)
 	}
 	return nil

@@ -76,7 +76,7 @@ func (c *Catalog) appendToFeeds(command *Command) {
 		if !c.advanceOrigin(sent) {
 			continue
 		}
-		namespace, _, _ := strings.Cut(sent.Event.Name, "/")
+		namespace := model.GetNamespace(sent.Event.Name)
 		if rows[namespace] == nil {
 			rows[namespace] = &feedRow{ExpiresAt: expiresAt}
 		}

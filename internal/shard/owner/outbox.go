@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
@@ -68,7 +67,7 @@ func (o *outbox) queueEvents() (queuedCount int, err error) {
 	defer o.mutex.Unlock()
 	events, err := replica.QueryCatalog(o.leader.replica, func(c *catalog.Catalog) []*catalog.OutboxEvent { return c.ListOutbox(o.queuedIndex, outboxPageSize) })
 	for _, event := range events {
-		namespace, _, _ := strings.Cut(event.Event.Name, "/")
+		namespace := model.GetNamespace(event.Event.Name)
 		o.queuedIndex = event.Origin.Index
 		service.forwarder.addEvent(model.FindFeedShard(namespace, shardCount), queuedEvent{outbox: o, index: o.queuedIndex})
 	}
