@@ -161,9 +161,9 @@ func (s *Server) revokeToken(c *call) error {
 	if id.IsZero() {
 		return status.Errorf(status.Invalid, "the admin token cannot be revoked; replace it with `gitfleet secret rotate --admin-token-only`")
 	}
-	revoke := s.backend.RevokeTokenAndDerived
+	expiresAt += maxClockSkew.Milliseconds()
 	if keepsDerived {
-		revoke = s.backend.RevokeToken
+		return c.sendEmpty(http.StatusNoContent, s.backend.RevokeToken(c.ctx, id, expiresAt))
 	}
-	return c.sendEmpty(http.StatusNoContent, revoke(c.ctx, id, expiresAt+maxClockSkew.Milliseconds()))
+	return c.sendEmpty(http.StatusNoContent, s.backend.RevokeTokenAndDerived(c.ctx, id, expiresAt, id == c.claims.ID))
 }

@@ -58,6 +58,8 @@ func TestRevocationEndsDerivedTokensUnlessKept(t *testing.T) {
 
 	f.newCommandLine().runCommand("token", "revoke", "--keep-derived", chain[2].Token)
 	f.requireOwnTokenStatus(401, chain[2])
+	f.requireStatus(204, chain[2].Token, "DELETE", "/v1/tokens/self?keep_derived=true", nil)
+	f.requireStatus(401, chain[2].Token, "DELETE", "/v1/tokens/self", nil)
 	f.requireOwnTokenStatus(200, chain[3:]...)
 	// Neither that revocation nor a deleted link hides the rest of the chain from a later one.
 	require.NoError(t, f.admin.PurgeRepository(t.Context(), chain[3].Name))
@@ -66,6 +68,7 @@ func TestRevocationEndsDerivedTokensUnlessKept(t *testing.T) {
 
 	require.NoError(t, f.admin.RevokeTokenKeepingDerived(t.Context(), manager.ID))
 	f.requireStatus(401, manager.Token, "GET", "/v1/repos", nil)
+	f.requireStatus(401, manager.Token, "DELETE", "/v1/tokens/"+manager.ID, nil)
 	f.requireOwnTokenStatus(200, chain[:2]...)
 	f.requireStatus(200, minted.Token, "GET", "/v1/repos/"+minted.Repo, nil)
 	require.NoError(t, f.admin.RevokeToken(t.Context(), manager.ID))

@@ -15,8 +15,8 @@ const derivedRevocationConcurrency = 64
 
 // RevokeTokenAndDerived implements shardapi.Backend. A repetition visits every derived token again,
 // so it completes a revocation that was interrupted.
-func (r *Router) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64) error {
-	if err := r.RevokeToken(ctx, token, expiresAt); err != nil {
+func (r *Router) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool) error {
+	if err := r.sendRevocation(ctx, &shardapi.RevokeCall{Token: token, ExpiresAt: expiresAt, FailsIfKept: isCaller}); err != nil {
 		return err
 	}
 	if err := r.revokeDerivedTokens(context.WithoutCancel(ctx), token, expiresAt); err != nil {
@@ -29,7 +29,7 @@ func (r *Router) RevokeTokenAndDerived(ctx context.Context, token model.TokenID,
 // its family id. Those derived from a repository token form a tree, which is visited level by level.
 func (r *Router) revokeDerivedTokens(ctx context.Context, issuer model.TokenID, expiresAt int64) error {
 	if issuer.Shard() == model.SystemShard {
-		return r.RevokeToken(ctx, issuer.FamilyID(), expiresAt)
+		return r.sendRevocation(ctx, &shardapi.RevokeCall{Token: issuer.FamilyID(), ExpiresAt: expiresAt})
 	}
 	level, err := r.listDerivedTokens(ctx, issuer)
 	for err == nil && len(level) > 0 {
@@ -38,7 +38,7 @@ func (r *Router) revokeDerivedTokens(ctx context.Context, issuer model.TokenID, 
 		group.SetLimit(derivedRevocationConcurrency)
 		for index, token := range level {
 			group.Go(func() error {
-				err := r.RevokeToken(ctx, token, expiresAt)
+				err := r.sendRevocation(ctx, &shardapi.RevokeCall{Token: token, ExpiresAt: expiresAt})
 				if err == nil {
 					children[index], err = r.listDerivedTokens(ctx, token)
 				}

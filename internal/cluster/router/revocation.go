@@ -22,8 +22,14 @@ var revokeBroadcast = broadcast[shardapi.RevokeCall, actorapi.Empty]{
 
 // RevokeToken implements shardapi.Backend. A failure is a refusal only if no shard can have
 // applied the revocation.
-func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) (err error) {
-	call := &shardapi.RevokeCall{Shard: token.Shard(), Token: token, ExpiresAt: expiresAt}
+func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error {
+	return r.sendRevocation(ctx, &shardapi.RevokeCall{Token: token, ExpiresAt: expiresAt, KeepsDerived: true})
+}
+
+// sendRevocation sets call.Shard, and calls every shard that accepts call.Token.
+func (r *Router) sendRevocation(ctx context.Context, call *shardapi.RevokeCall) (err error) {
+	token := call.Token
+	call.Shard = token.Shard()
 	mayBeApplied := false
 	if token.Shard() == model.SystemShard {
 		shards := listDataShards(r.directory)
@@ -32,7 +38,7 @@ func (r *Router) RevokeToken(ctx context.Context, token model.TokenID, expiresAt
 	} else {
 		_, mayBeApplied, err = callRepeatableWrite(ctx, r, shardapi.RevokeToken, call)
 	}
-	if err != nil && mayBeApplied {
+	if err != nil && mayBeApplied && status.GetCode(err) != status.Unauthenticated {
 		return status.Errorf(status.OutcomeUnknown, "token %s may be revoked for some repositories only; repeat the request: %v", token, err)
 	}
 	return err

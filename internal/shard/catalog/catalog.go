@@ -150,7 +150,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.DiscardStage != 0:
 		c.closeStage(command.DiscardStage, nil)
 	case command.Revoke != nil:
-		c.revokeToken(command.Revoke)
+		return Outcome{Err: c.revokeToken(command.Revoke)}
 	case command.AppendEvents != nil:
 		c.appendToFeeds(command)
 	case command.TrimOutbox != nil:

@@ -166,6 +166,9 @@ type Push struct {
 type Revocation struct {
 	Token     model.TokenID `msg:"t"`
 	ExpiresAt int64         `msg:"x"`
+	// KeepsDerived and FailsIfKept need cluster version 3. FailsIfKept refuses a token that was revoked with KeepsDerived.
+	KeepsDerived bool `msg:"k,omitempty"`
+	FailsIfKept  bool `msg:"f,omitempty"`
 }
 
 // Derivation records that the repository token Issuer obtained the token Derived by a fork.

@@ -522,17 +522,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			if z.Revoke == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				// map header, size 2
-				// string "t"
-				o = append(o, 0x82, 0xa1, 0x74)
-				o, err = z.Revoke.Token.MarshalMsg(o)
+				o, err = z.Revoke.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Revoke", "Token")
+					err = msgp.WrapError(err, "Revoke")
 					return
 				}
-				// string "x"
-				o = append(o, 0xa1, 0x78)
-				o = msgp.AppendInt64(o, z.Revoke.ExpiresAt)
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
@@ -705,18 +699,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0010Len := uint32(3)
-				var zb0010Mask uint8 /* 3 bits */
-				_ = zb0010Mask
+				zb0009Len := uint32(3)
+				var zb0009Mask uint8 /* 3 bits */
+				_ = zb0009Mask
 				if z.FinishReview.MarkTime == 0 {
-					zb0010Len--
-					zb0010Mask |= 0x2
+					zb0009Len--
+					zb0009Mask |= 0x2
 				}
-				// variable map header, size zb0010Len
-				o = append(o, 0x80|uint8(zb0010Len))
+				// variable map header, size zb0009Len
+				o = append(o, 0x80|uint8(zb0009Len))
 
 				// skip if no fields are to be emitted
-				if zb0010Len != 0 {
+				if zb0009Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.FinishReview.Repo.MarshalMsg(o)
@@ -724,7 +718,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "FinishReview", "Repo")
 						return
 					}
-					if (zb0010Mask & 0x2) == 0 { // if not omitted
+					if (zb0009Mask & 0x2) == 0 { // if not omitted
 						// string "t"
 						o = append(o, 0xa1, 0x74)
 						o = msgp.AppendInt64(o, z.FinishReview.MarkTime)
@@ -1153,39 +1147,10 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Revoke == nil {
 					z.Revoke = new(Revocation)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Revoke.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Revoke")
 					return
-				}
-				for zb0006 > 0 {
-					zb0006--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Revoke")
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "t":
-						bts, err = z.Revoke.Token.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Revoke", "Token")
-							return
-						}
-					case "x":
-						z.Revoke.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Revoke", "ExpiresAt")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Revoke")
-							return
-						}
-					}
 				}
 			}
 		case "dt":
@@ -1199,14 +1164,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Derive == nil {
 					z.Derive = new(Derivation)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Derive")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Derive")
@@ -1241,16 +1206,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fa":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AppendEvents")
 				return
 			}
-			if cap(z.AppendEvents) >= int(zb0008) {
-				z.AppendEvents = (z.AppendEvents)[:zb0008]
+			if cap(z.AppendEvents) >= int(zb0007) {
+				z.AppendEvents = (z.AppendEvents)[:zb0007]
 			} else {
-				z.AppendEvents = make([]*OutboxEvent, zb0008)
+				z.AppendEvents = make([]*OutboxEvent, zb0007)
 			}
 			for za0002 := range z.AppendEvents {
 				if msgp.IsNil(bts) {
@@ -1271,16 +1236,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fk":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrimOutbox")
 				return
 			}
-			if cap(z.TrimOutbox) >= int(zb0009) {
-				z.TrimOutbox = (z.TrimOutbox)[:zb0009]
+			if cap(z.TrimOutbox) >= int(zb0008) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0008]
 			} else {
-				z.TrimOutbox = make([]uint64, zb0009)
+				z.TrimOutbox = make([]uint64, zb0008)
 			}
 			for za0003 := range z.TrimOutbox {
 				z.TrimOutbox[za0003], bts, err = msgp.ReadUint64Bytes(bts)
@@ -1300,14 +1265,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -1322,13 +1287,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0011 uint8
-							zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0010 uint8
+							zb0010, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0011)
+							z.Recovery.Phase = RecoveryPhase(zb0010)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1340,16 +1305,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0012) {
-				z.RestorePins = (z.RestorePins)[:zb0012]
+			if cap(z.RestorePins) >= int(zb0011) {
+				z.RestorePins = (z.RestorePins)[:zb0011]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0012)
+				z.RestorePins = make([]PinClaim, zb0011)
 			}
 			for za0004 := range z.RestorePins {
 				bts, err = z.RestorePins[za0004].UnmarshalMsg(bts)
@@ -1359,16 +1324,16 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ra":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0013) {
-				z.RecordPins = (z.RecordPins)[:zb0013]
+			if cap(z.RecordPins) >= int(zb0012) {
+				z.RecordPins = (z.RecordPins)[:zb0012]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0013)
+				z.RecordPins = make([]PinClaim, zb0012)
 			}
 			for za0005 := range z.RecordPins {
 				bts, err = z.RecordPins[za0005].UnmarshalMsg(bts)
@@ -1378,26 +1343,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ml":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0014) {
-				z.MarkLost = (z.MarkLost)[:zb0014]
+			if cap(z.MarkLost) >= int(zb0013) {
+				z.MarkLost = (z.MarkLost)[:zb0013]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0014)
+				z.MarkLost = make([]ExtentKey, zb0013)
 			}
 			for za0006 := range z.MarkLost {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "MarkLost", za0006)
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0014 > 0 {
+					zb0014--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "MarkLost", za0006)
@@ -1426,26 +1391,26 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "ul":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClearLost")
 				return
 			}
-			if cap(z.ClearLost) >= int(zb0016) {
-				z.ClearLost = (z.ClearLost)[:zb0016]
+			if cap(z.ClearLost) >= int(zb0015) {
+				z.ClearLost = (z.ClearLost)[:zb0015]
 			} else {
-				z.ClearLost = make([]ExtentKey, zb0016)
+				z.ClearLost = make([]ExtentKey, zb0015)
 			}
 			for za0007 := range z.ClearLost {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ClearLost", za0007)
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "ClearLost", za0007)
@@ -1518,14 +1483,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishReview == nil {
 					z.FinishReview = new(HousekeepingTask)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishReview")
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishReview")
@@ -1694,7 +1659,7 @@ func (z *Command) Msgsize() (s int) {
 	if z.Revoke == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 2 + z.Revoke.Token.Msgsize() + 2 + msgp.Int64Size
+		s += z.Revoke.Msgsize()
 	}
 	s += 3
 	if z.Derive == nil {
@@ -3089,17 +3054,44 @@ func (z Restore) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Revocation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "t"
-	o = append(o, 0x82, 0xa1, 0x74)
-	o, err = z.Token.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.KeepsDerived == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "x"
-	o = append(o, 0xa1, 0x78)
-	o = msgp.AppendInt64(o, z.ExpiresAt)
+	if z.FailsIfKept == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "t"
+		o = append(o, 0xa1, 0x74)
+		o, err = z.Token.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		// string "x"
+		o = append(o, 0xa1, 0x78)
+		o = msgp.AppendInt64(o, z.ExpiresAt)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "k"
+			o = append(o, 0xa1, 0x6b)
+			o = msgp.AppendBool(o, z.KeepsDerived)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "f"
+			o = append(o, 0xa1, 0x66)
+			o = msgp.AppendBool(o, z.FailsIfKept)
+		}
+	}
 	return
 }
 
@@ -3133,6 +3125,18 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpiresAt")
 				return
 			}
+		case "k":
+			z.KeepsDerived, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepsDerived")
+				return
+			}
+		case "f":
+			z.FailsIfKept, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailsIfKept")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3147,7 +3151,7 @@ func (z *Revocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Revocation) Msgsize() (s int) {
-	s = 1 + 2 + z.Token.Msgsize() + 2 + msgp.Int64Size
+	s = 1 + 2 + z.Token.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize
 	return
 }
 

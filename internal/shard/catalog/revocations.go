@@ -5,13 +5,24 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-func (c *Catalog) revokeToken(revocation *Revocation) {
-	if !c.IsRevoked(revocation.Token) {
-		key := revocationTable + string(revocation.Token[:])
-		c.insertRow(key, new(numberRow))
-		c.hasRevocations = true
-		c.scheduleExpiry(revocation.ExpiresAt, key)
+const keptDerivedTokens numberRow = 1
+
+func (c *Catalog) revokeToken(revocation *Revocation) error {
+	key := revocationTable + string(revocation.Token[:])
+	if stored := getRow[numberRow](&c.overlay, key); stored != nil {
+		if revocation.FailsIfKept && *stored == keptDerivedTokens {
+			return status.Errorf(status.Unauthenticated, "token %s was revoked with keep_derived, so only the admin token can revoke its derived tokens", revocation.Token)
+		}
+		return nil
 	}
+	row := new(numberRow)
+	if revocation.KeepsDerived {
+		*row = keptDerivedTokens
+	}
+	c.insertRow(key, row)
+	c.hasRevocations = true
+	c.scheduleExpiry(revocation.ExpiresAt, key)
+	return nil
 }
 
 // IsRevoked reports whether token was revoked in this shard.

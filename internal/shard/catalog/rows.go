@@ -31,7 +31,7 @@ const (
 	pinnedSeqTable         = "q" // repository id, seq -> numberRow (pin count)
 	repositoryTable        = "r" // repository id -> model.Repository
 	stageTable             = "s" // log index -> numberRow (nonce)
-	revocationTable        = "t" // token id -> numberRow (unused)
+	revocationTable        = "t" // token id -> numberRow (0 or keptDerivedTokens)
 	unfinalizedTable       = "u" // id of a pending or released repository -> numberRow (unused)
 	restorableSizeTable    = "w" // ^SizeBytes, repository id -> model.RepoID
 	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)

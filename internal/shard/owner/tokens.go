@@ -50,7 +50,11 @@ func (l leader) checkTokenHome(ctx context.Context, target *shardapi.Target) err
 }
 
 func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {
-	_, err := l.propose(&catalog.Command{Revoke: &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt}})
+	revocation := &catalog.Revocation{Token: call.Token, ExpiresAt: call.ExpiresAt}
+	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
+		revocation.KeepsDerived, revocation.FailsIfKept = call.KeepsDerived, call.FailsIfKept
+	}
+	_, err := l.propose(&catalog.Command{Revoke: revocation})
 	return nil, err
 }
 

@@ -43,7 +43,8 @@ type Backend interface {
 	// in Unix milliseconds.
 	RevokeToken(ctx context.Context, token model.TokenID, expiresAt int64) error
 	// RevokeTokenAndDerived is RevokeToken for token and every token that it obtained, directly or not.
-	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64) error
+	// isCaller is set if token itself asks. It then fails with status.Unauthenticated after a RevokeToken of token.
+	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool) error
 	// GetIdempotencyRecord returns the record stored under idempotency in the shard of name, or nil.
 	GetIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error)
 	// PutIdempotencyRecord records idempotencyRecord unless one exists, and returns the recorded one.

@@ -128,6 +128,9 @@ type RevokeCall struct {
 	Shard     model.ShardID
 	Token     model.TokenID
 	ExpiresAt int64
+	// KeepsDerived and FailsIfKept are those of catalog.Revocation.
+	KeepsDerived bool `msg:",omitempty"`
+	FailsIfKept  bool `msg:",omitempty"`
 }
 
 // DerivedTokensCall asks for a page of the tokens that Issuer obtained by forks. The last page is empty.

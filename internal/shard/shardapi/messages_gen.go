@@ -3276,24 +3276,51 @@ func (z *ResolveCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RevokeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Shard"
-	o = append(o, 0x83, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
-	o, err = z.Shard.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.KeepsDerived == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o, err = z.Token.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
+	if z.FailsIfKept == false {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "ExpiresAt"
-	o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
-	o = msgp.AppendInt64(o, z.ExpiresAt)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Shard"
+		o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+		o, err = z.Shard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o, err = z.Token.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		// string "ExpiresAt"
+		o = append(o, 0xa9, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x73, 0x41, 0x74)
+		o = msgp.AppendInt64(o, z.ExpiresAt)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "KeepsDerived"
+			o = append(o, 0xac, 0x4b, 0x65, 0x65, 0x70, 0x73, 0x44, 0x65, 0x72, 0x69, 0x76, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.KeepsDerived)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "FailsIfKept"
+			o = append(o, 0xab, 0x46, 0x61, 0x69, 0x6c, 0x73, 0x49, 0x66, 0x4b, 0x65, 0x70, 0x74)
+			o = msgp.AppendBool(o, z.FailsIfKept)
+		}
+	}
 	return
 }
 
@@ -3333,6 +3360,18 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpiresAt")
 				return
 			}
+		case "KeepsDerived":
+			z.KeepsDerived, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeepsDerived")
+				return
+			}
+		case "FailsIfKept":
+			z.FailsIfKept, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FailsIfKept")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3347,7 +3386,7 @@ func (z *RevokeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RevokeCall) Msgsize() (s int) {
-	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size
+	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Token.Msgsize() + 10 + msgp.Int64Size + 13 + msgp.BoolSize + 12 + msgp.BoolSize
 	return
 }
 
