@@ -2,7 +2,6 @@ package content
 
 import (
 	"cmp"
-	"errors"
 	"path"
 	"slices"
 
@@ -41,8 +40,7 @@ func (c *comparison) findRename(change diff.Change) (rename, error) {
 		return rename{}, nil
 	}
 	if c.renames == nil {
-		c.renames = map[string]rename{}
-		if err := c.detectRenames(); err != nil && !errors.Is(err, errPageFull) {
+		if err := c.loadRenames(); err != nil {
 			return rename{}, err
 		}
 	}
