@@ -59,9 +59,24 @@ The landing now carries the request's paths, and copies exactly those.
 ## Small uploads
 
 Git omits only what is behind an advertised id that it has, and a depth-1 clone has one. Advertising the last 1,000 commits would add 51 KB to
-every push and still cover only half a second of a busy branch. `push.negotiate` is off by default. The owner instead remembers the commits at which
-a repository was cloned. This is memory only, because a durable record would make every clone a write. A depth-1 clone of libgit2 that was
-300 first-parent commits behind uploaded 376 bytes.
+every push and still cover only half a second of a busy branch. `push.negotiate` is off by default. The server instead advertises the commits at which
+a repository was cloned. A depth-1 clone of libgit2 that was 300 first-parent commits behind uploaded 376 bytes.
+
+The owner first kept those commits in memory, and lost them with a failover or a collection. No design without state works, because
+the request for an advertisement says neither what the client has nor that it will land:
+
+| Option | Why not |
+|---|---|
+| Advertise all former tips from the ref feed | A session's 54th push would carry 2.7 KB, and a long-lived branch 52 KB, although nobody cloned them |
+| Only the tips that another token replaced | Agents often share one token |
+| Advertise the trees of the tip | Every file that changed since the clone is still uploaded |
+| Store the cloned commits in the layer's summary | Every stored version and every fork would repeat them |
+| **One catalog row for each repository** | Chosen |
+
+Only the first clone of a commit writes, and it does not wait for the log. The clone of a new fork writes nothing, and the pushes of such a fork test one
+flag. After a collection the actor says once which commits remain, since advertising a removed one would make its push fail for good.
+dulwich stores an advertisement by name and so kept only the last `.have`; it gets numbered names. After 600 commits that were each cloned, a collection
+and a failover, the landing requests of git 2.39, git 2.56 and dulwich had 871 to 881 bytes with their headers.
 
 The report does not use `option refname`, because git would move its tracking ref to a commit that it lacks.
 

@@ -35,13 +35,14 @@ func findClientInstallation(t *testing.T) string {
 	return installation
 }
 
-// buildCommand returns the command line of an operation: clone, shallow-clone, fetch or push.
+// buildCommand returns the command line of an operation: clone, shallow-clone, fetch or push, and for git and dulwich land.
 func (c gitClient) buildCommand(operation, remote string) []string {
 	gitArguments := map[string][]string{
 		"clone":         {"clone", remote, c.Directory},
 		"shallow-clone": {"clone", "--depth=1", remote, c.Directory},
 		"fetch":         {"-C", c.Directory, "fetch"},
 		"push":          {"-C", c.Directory, "push"},
+		"land":          {"-C", c.Directory, "push", remote, "HEAD:refs/land/main"},
 	}[operation]
 	python := c.installation + "/conda/bin/python"
 	return map[string][]string{

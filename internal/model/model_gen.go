@@ -3458,8 +3458,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -3501,33 +3501,37 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.GarbageMark == nil {
+	if z.HasClonedTips == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Labels == nil {
+	if z.GarbageMark == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.MaxBytes == 0 {
+	if z.Labels == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.MaxBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.ReadRepos == nil {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.IsSelfProtected == false {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.DeletedIndex == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.DeletedIndex == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3604,6 +3608,11 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsLineageFrozen)
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "C"
+			o = append(o, 0xa1, 0x43)
+			o = msgp.AppendBool(o, z.HasClonedTips)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "U"
 			o = append(o, 0xa1, 0x55)
 			if z.GarbageMark == nil {
@@ -3621,7 +3630,7 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.GarbageMark.LastGarbageSeq)
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "L"
 			o = append(o, 0xa1, 0x4c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Labels)))
@@ -3629,17 +3638,17 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Labels[za0004])
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendInt64(o, z.MaxBytes)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
@@ -3647,12 +3656,12 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
@@ -3778,6 +3787,12 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.IsLineageFrozen, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "IsLineageFrozen")
+				return
+			}
+		case "C":
+			z.HasClonedTips, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasClonedTips")
 				return
 			}
 		case "U":
@@ -3908,7 +3923,7 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Repository) Msgsize() (s int) {
-	s = 3 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2
+	s = 3 + 2 + z.State.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Uint8Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.ParentName) + 2 + msgp.BoolSize + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.IntSize + 2 + msgp.ArrayHeaderSize + (len(z.PinnedAncestors) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2
 	if z.GarbageMark == nil {
 		s += msgp.NilSize
 	} else {

@@ -105,6 +105,8 @@ type Repository struct {
 	PinnedAncestors []RepoID `msg:"A,omitempty"`
 	// IsLineageFrozen is set before the fork releases a pin. From then on it inherits no further layer.
 	IsLineageFrozen bool `msg:"Z,omitempty"`
+	// HasClonedTips is set once the catalog has a row of cloned tips for the repository.
+	HasClonedTips bool `msg:"C,omitempty"`
 	// GarbageMark is nil unless an effect may have left objects unreachable.
 	GarbageMark *GarbageMark `msg:"U,omitempty"`
 	Labels      Labels       `msg:"L,omitempty"`

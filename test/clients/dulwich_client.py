@@ -1,4 +1,4 @@
-"""Runs one operation with dulwich: dulwich_client.py clone|shallow-clone|partial-clone|fetch|push URL DIRECTORY."""
+"""Runs one operation with dulwich: dulwich_client.py clone|shallow-clone|partial-clone|fetch|push|land URL DIRECTORY."""
 
 import sys
 
@@ -10,6 +10,8 @@ def run_operation(operation: str, url: str, directory: str) -> None:
         porcelain.fetch(directory, "origin")
     elif operation == "push":
         porcelain.push(directory, url, "refs/heads/main")
+    elif operation == "land":
+        porcelain.push(directory, url, "refs/heads/main:refs/land/main")
     elif operation == "partial-clone":
         porcelain.clone(url, directory, checkout=False, filter_spec="blob:none")
     else:

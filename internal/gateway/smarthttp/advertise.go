@@ -42,13 +42,14 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	isGit := usesLibcurl(e.request.UserAgent)
 	hasMarker := isGit && advertisement.AllowsMarker
 	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: !hasMarker, IsCloseDelimited: isGit && !hasMarker}
+	options := protocol.ReceivePackOptions{HasMarker: hasMarker, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
 	if advertisement.Refs.Omitted {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
-			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, hasMarker)
+			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, options)
 		})
 	}
 	buffer := getBuffer()
-	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs, hasMarker)
+	buffer.data = protocol.AppendReceivePackAdvertisement(buffer.data, advertisement.Format, &advertisement.Refs, options)
 	return e.sendBuffer(ctx, header, buffer)
 }
 

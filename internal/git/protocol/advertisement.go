@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"strconv"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
@@ -37,7 +38,8 @@ type advertisementEncoder struct {
 	capabilities string
 	headTarget   string
 	// peelsTags adds the target of each annotated tag.
-	peelsTags bool
+	peelsTags    bool
+	numbersHaves bool
 }
 
 func (e *advertisementEncoder) appendRef(ref *model.Ref) {
@@ -64,8 +66,12 @@ func (e *advertisementEncoder) appendLine(id object.ID, name, suffix string) {
 }
 
 func (e *advertisementEncoder) finish(haves []object.ID) []byte {
-	for _, id := range haves {
-		e.appendLine(id, ".have", "")
+	for index, id := range haves {
+		suffix := ""
+		if e.numbersHaves {
+			suffix = strconv.Itoa(index)
+		}
+		e.appendLine(id, ".have", suffix)
 	}
 	if e.capabilities != "" {
 		e.appendLine(object.ID{}, "capabilities", "^{}")
@@ -112,20 +118,28 @@ func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 	return pktline.AppendFlush(pktline.AppendLine(buffer, "object-format=", format.String()))
 }
 
+// ReceivePackOptions adapts the advertisement for a push to its client.
+type ReceivePackOptions struct {
+	// HasMarker makes git's push have PushRequest.HasMarker.
+	HasMarker bool
+	// NumbersHaves gives each `.have` line its own name. dulwich keeps one line of a name, and git ignores such names.
+	NumbersHaves bool
+}
+
 // AppendReceivePackAdvertisement appends the response body of
-// GET info/refs?service=git-receive-pack. With hasMarker, git's push will have PushRequest.HasMarker.
-func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList, hasMarker bool) []byte {
-	encoder := newReceivePackEncoder(buffer, format, len(list.Refs)+len(list.Haves), hasMarker)
+// GET info/refs?service=git-receive-pack.
+func AppendReceivePackAdvertisement(buffer []byte, format object.Format, list *model.RefList, options ReceivePackOptions) []byte {
+	encoder := newReceivePackEncoder(buffer, format, len(list.Refs)+len(list.Haves), options)
 	for index := range list.Refs {
 		encoder.appendRef(&list.Refs[index])
 	}
 	return encoder.finish(list.Haves)
 }
 
-func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int, hasMarker bool) advertisementEncoder {
+func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int, options ReceivePackOptions) advertisementEncoder {
 	capabilities := receivePackCapabilities
-	if hasMarker {
+	if options.HasMarker {
 		capabilities = receivePackCapabilities + " " + markerPrefix + "gitfleet"
 	}
-	return advertisementEncoder{buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities}
+	return advertisementEncoder{buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities, numbersHaves: options.NumbersHaves}
 }

@@ -18,8 +18,8 @@ func WriteUploadPackAdvertisement(output io.Writer, format object.Format, head m
 }
 
 // WriteReceivePackAdvertisement is AppendReceivePackAdvertisement for a long list.
-func WriteReceivePackAdvertisement(output io.Writer, format object.Format, refs iter.Seq[model.Ref], haves []object.ID, hasMarker bool) error {
-	encoder := newReceivePackEncoder(nil, format, refListChunkBytes/typicalLineBytes, hasMarker)
+func WriteReceivePackAdvertisement(output io.Writer, format object.Format, refs iter.Seq[model.Ref], haves []object.ID, options ReceivePackOptions) error {
+	encoder := newReceivePackEncoder(nil, format, refListChunkBytes/typicalLineBytes, options)
 	return encoder.writeAll(output, refs, haves)
 }
 

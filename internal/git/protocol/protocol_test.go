@@ -47,7 +47,7 @@ func TestAppendUploadPackAdvertisement(t *testing.T) {
 func TestAppendReceivePackAdvertisement_emptyRepository(t *testing.T) {
 	expected := encodeLine("# service=git-receive-pack") + "0000" +
 		encodeLine(strings.Repeat("0", 64), " capabilities^{}\x00object-format=sha256 ", receivePackCapabilities) + "0000"
-	require.Equal(t, expected, string(AppendReceivePackAdvertisement(nil, object.SHA256, &model.RefList{}, false)))
+	require.Equal(t, expected, string(AppendReceivePackAdvertisement(nil, object.SHA256, &model.RefList{}, ReceivePackOptions{})))
 }
 
 var completePush = encodeLine("shallow ", firstHex) +

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"gitfleet/internal/git/object"
@@ -73,7 +74,12 @@ type Response struct {
 	Plan   *model.Plan
 	// SideBand is set if a pack follows, or would follow, in side-band frames.
 	SideBand bool
+	// FirstWants is set if the request starts a history on the client: a clone, or a fetch with a depth.
+	// Git names the commit that it checks out in one of its first firstWantCount wants.
+	FirstWants []object.ID
 }
+
+const firstWantCount = 2
 
 // requestError is a client's mistake, which is reported in an ERR packet.
 type requestError struct{ error }
@@ -140,6 +146,9 @@ func (e *exchange) serveRequest(request Request) error {
 	case protocol.ListRefsCommand:
 		return e.listRefs(e.walker.Spend)
 	case protocol.FetchCommand:
+		if wants := e.request.Wants; len(e.request.Haves) == 0 || e.request.Deepen.Depth > 0 {
+			e.response.FirstWants = slices.Compact(slices.Clone(wants[:min(len(wants), firstWantCount)]))
+		}
 		return e.fetch(request.OmitsPack)
 	default:
 		return nil

@@ -173,6 +173,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.finishReview(command.FinishReview)
 	case command.FinishCollection != nil:
 		c.finishCollection(command)
+	case command.AddClonedTips != nil:
+		c.addClonedTips(command.AddClonedTips)
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:

@@ -69,6 +69,8 @@ type Command struct {
 	// FinishCollection states that the objects which were unreachable in this version have been removed.
 	// With Seq 0 it postpones the collection.
 	FinishCollection *model.Snapshot `msg:"hc,omitempty"`
+	// AddClonedTips needs cluster version 3.
+	AddClonedTips *ClonedTips `msg:"ct,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency.
 	PutIdempotencyRecord []byte `msg:"pr,omitempty"`
 	// Collect continues the search for unreadable extents that earlier commands left unfinished.
@@ -84,6 +86,15 @@ type HousekeepingTask struct {
 	MarkTime int64 `msg:"t,omitempty"`
 	// Index is the log index at which the task was last requested.
 	Index uint64 `msg:"i"`
+}
+
+// ClonedTips lists commits at which Repo was cloned.
+type ClonedTips struct {
+	Repo model.RepoID `msg:"r"`
+	// CollectedSeq is the model.RepoState.Collected.End at which Repo had the commits.
+	CollectedSeq uint64 `msg:"c,omitempty"`
+	// Hashes is the concatenation of their binary ids.
+	Hashes []byte `msg:"h"`
 }
 
 // PinKey names the pin that Fork holds on Parent.

@@ -122,11 +122,100 @@ func (z *AddPins) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ClonedTips) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.CollectedSeq == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o, err = z.Repo.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Repo")
+			return
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			o = msgp.AppendUint64(o, z.CollectedSeq)
+		}
+		// string "h"
+		o = append(o, 0xa1, 0x68)
+		o = msgp.AppendBytes(o, z.Hashes)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClonedTips) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "r":
+			bts, err = z.Repo.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
+		case "c":
+			z.CollectedSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CollectedSeq")
+				return
+			}
+		case "h":
+			z.Hashes, bts, err = msgp.ReadBytesBytes(bts, z.Hashes)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClonedTips) Msgsize() (s int) {
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Hashes)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -256,17 +345,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -743,16 +836,53 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "ct"
+			o = append(o, 0xa2, 0x63, 0x74)
+			if z.AddClonedTips == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// check for omitted fields
+				zb0010Len := uint32(3)
+				var zb0010Mask uint8 /* 3 bits */
+				_ = zb0010Mask
+				if z.AddClonedTips.CollectedSeq == 0 {
+					zb0010Len--
+					zb0010Mask |= 0x2
+				}
+				// variable map header, size zb0010Len
+				o = append(o, 0x80|uint8(zb0010Len))
+
+				// skip if no fields are to be emitted
+				if zb0010Len != 0 {
+					// string "r"
+					o = append(o, 0xa1, 0x72)
+					o, err = z.AddClonedTips.Repo.MarshalMsg(o)
+					if err != nil {
+						err = msgp.WrapError(err, "AddClonedTips", "Repo")
+						return
+					}
+					if (zb0010Mask & 0x2) == 0 { // if not omitted
+						// string "c"
+						o = append(o, 0xa1, 0x63)
+						o = msgp.AppendUint64(o, z.AddClonedTips.CollectedSeq)
+					}
+					// string "h"
+					o = append(o, 0xa1, 0x68)
+					o = msgp.AppendBytes(o, z.AddClonedTips.Hashes)
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1541,6 +1671,58 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ct":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.AddClonedTips = nil
+			} else {
+				if z.AddClonedTips == nil {
+					z.AddClonedTips = new(ClonedTips)
+				}
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AddClonedTips")
+					return
+				}
+				for zb0018 > 0 {
+					zb0018--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AddClonedTips")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "r":
+						bts, err = z.AddClonedTips.Repo.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AddClonedTips", "Repo")
+							return
+						}
+					case "c":
+						z.AddClonedTips.CollectedSeq, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AddClonedTips", "CollectedSeq")
+							return
+						}
+					case "h":
+						z.AddClonedTips.Hashes, bts, err = msgp.ReadBytesBytes(bts, z.AddClonedTips.Hashes)
+						if err != nil {
+							err = msgp.WrapError(err, "AddClonedTips", "Hashes")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "AddClonedTips")
+							return
+						}
+					}
+				}
+			}
 		case "pr":
 			z.PutIdempotencyRecord, bts, err = msgp.ReadBytesBytes(bts, z.PutIdempotencyRecord)
 			if err != nil {
@@ -1720,6 +1902,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.FinishCollection.Msgsize()
+	}
+	s += 3
+	if z.AddClonedTips == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.AddClonedTips.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.AddClonedTips.Hashes)
 	}
 	s += 3 + msgp.BytesPrefixSize + len(z.PutIdempotencyRecord) + 3 + msgp.BoolSize + 3 + msgp.BoolSize
 	return

@@ -135,6 +135,9 @@ func (c *Catalog) releaseIfUnused(repository *model.Repository) {
 
 func (c *Catalog) purgeRepository(id model.RepoID) {
 	if repository := c.GetRepository(id); repository != nil && IsReleased(repository) {
+		if repository.HasClonedTips {
+			c.removeRow(makeRepoKey(clonedTipTable, id))
+		}
 		c.removeRow(makeRepoKey(unfinalizedTable, id))
 		c.removeRow(makeRepoKey(repositoryTable, id))
 	}

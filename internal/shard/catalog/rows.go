@@ -22,6 +22,7 @@ const (
 	feedSummaryTable       = "g" // namespace -> feedSummary
 	feedOriginTable        = "h" // shard -> Origin of its last event in this shard's feeds
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
+	clonedTipTable         = "j" // repository id -> ClonedTips
 	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)

@@ -1,66 +1,70 @@
 package owner
 
 import (
+	"context"
 	"slices"
-
-	"github.com/maypok86/otter/v2"
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/quota"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/worker/actorapi"
 )
 
-// maxClonedTips bounds the `.have` lines that clones add to an advertisement, at 51 bytes each.
-// It covers a clone that is 500 commits behind, even if each of those was cloned too.
-const maxClonedTips = 512
+// A Git client leaves out of a push only what is behind an advertised commit that it has, and a shallow clone has
+// no other than the one that it cloned. So the catalog records those commits. Losing one costs a larger upload. See journal/landing.md.
 
-// clonedTipCache remembers at which commits each repository was cloned, newest first. A Git client leaves
-// out of a push only what is behind an advertised commit that it has, and a shallow clone has no other.
-// Losing an entry costs a larger upload. See journal/landing.md.
-type clonedTipCache struct {
-	entries *otter.Cache[tipKey, []object.ID]
-}
-
-// tipKey changes whenever a repository may have lost a commit: with a recovery, and with a garbage collection.
-type tipKey struct {
-	termRepository
-	collectedSeq uint64
-}
-
-func (l leader) newTipKey(state *model.RepoState) tipKey {
-	return tipKey{termRepository{l.term, state.ID}, state.Collected.End}
-}
-
-func newClonedTipCache() clonedTipCache {
-	return clonedTipCache{otter.Must(&otter.Options[tipKey, []object.ID]{
-		MaximumWeight: uint64(quota.ClonedTipCache.GetBytes()),
-		Weigher:       func(_ tipKey, tips []object.ID) uint32 { return uint32(128 + cap(tips)*len(object.ID{})) },
-	})}
-}
-
-func (c clonedTipCache) addTips(key tipKey, added []object.ID) {
-	if len(added) == 0 {
-		return
+// listClonedTips returns the recorded commits that repository still has.
+func (l leader) listClonedTips(ctx context.Context, repository *model.Repository) (tips []object.ID, err error) {
+	if !repository.HasClonedTips {
+		return nil, nil
 	}
-	c.entries.Compute(key, func(older []object.ID, _ bool) ([]object.ID, otter.ComputeOp) {
-		tips := slices.Clone(added)
-		for _, tip := range older {
-			if len(tips) < maxClonedTips && !slices.Contains(added, tip) {
-				tips = append(tips, tip)
-			}
+	stored, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) catalog.ClonedTips { return c.GetClonedTips(repository) })
+	for hash := range slices.Chunk(stored.Hashes, repository.State.Format.Size()) {
+		tips = append(tips, object.NewID(hash))
+	}
+	if err != nil || stored.CollectedSeq >= repository.State.Collected.End {
+		return tips, err
+	}
+	request := &actorapi.ListRefsRequest{Repo: repository.GetActorState(), Candidates: tips}
+	if len(tips) > 0 {
+		remaining, err := callActor(ctx, l, repository.State.ID, actorapi.ListRefs, request)
+		if err != nil {
+			return nil, err
 		}
-		return tips, otter.WriteOp
-	})
+		tips = remaining.Haves
+	}
+	l.proposeClonedTips(&repository.State, tips)
+	return tips, nil
 }
 
-// extendHaves adds to list the cloned tips that it does not yet have as `.have` lines. It does not modify the old slice.
-func (c clonedTipCache) extendHaves(key tipKey, list *model.RefList) {
-	tips, _ := c.entries.GetIfPresent(key)
-	listed := slices.Clip(list.Haves)
-	list.Haves = listed
+// addClonedHaves adds the cloned tips of repository to list. It does not modify the old slice.
+func (l leader) addClonedHaves(ctx context.Context, repository *model.Repository, list *model.RefList) error {
+	tips, err := l.listClonedTips(ctx, repository)
+	tips = slices.DeleteFunc(tips, func(tip object.ID) bool { return slices.Contains(list.Haves, tip) })
+	list.Haves = append(slices.Clip(list.Haves), tips...)
+	return err
+}
+
+// recordClonedTips writes only for the first clone of a commit.
+func (l leader) recordClonedTips(ctx context.Context, repository *model.Repository, tips []object.ID) {
+	recorded, err := l.listClonedTips(ctx, repository)
+	if err == nil && slices.ContainsFunc(tips, func(tip object.ID) bool { return !slices.Contains(recorded, tip) }) {
+		l.proposeClonedTips(&repository.State, tips)
+	}
+}
+
+// proposeClonedTips does not wait, so that a read never depends on a disk. Equal concurrent proposals share one log entry.
+func (l leader) proposeClonedTips(state *model.RepoState, tips []object.ID) {
+	added := &catalog.ClonedTips{Repo: state.ID, CollectedSeq: state.Collected.End}
 	for _, tip := range tips {
-		if !slices.Contains(listed, tip) {
-			list.Haves = append(list.Haves, tip)
-		}
+		added.Hashes = append(added.Hashes, tip.Bytes()...)
+	}
+	config := &l.service.config
+	if config.Directory.GetClusterVersion() >= model.ClusterVersion3 && config.Disk.CheckOwnerSpace(diskspace.MinForWrites) == nil {
+		l.service.tipProposals.DoChan(string(state.ID[:])+string(added.Hashes), func() (any, error) {
+			return l.propose(&catalog.Command{AddClonedTips: added})
+		})
 	}
 }

@@ -59,7 +59,9 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 	limiter.Get().ChargeWork(state.GetFamilyKey(), limiter.EstimateMessageCost(refs.Msgsize()))
 	response.Advertisement.Refs = *refs
 	if call.ForPush {
-		l.service.clonedTips.extendHaves(l.newTipKey(state), &response.Advertisement.Refs)
+		if err := l.addClonedHaves(ctx, repository, &response.Advertisement.Refs); err != nil {
+			return nil, err
+		}
 		response.Advertisement.AllowsMarker = l.precedesFirstRewind(state)
 		response.Index, err = l.recordPushAdvertisement(state.ID, call.Target.TokenID)
 	}
@@ -143,8 +145,8 @@ func (l leader) planFetch(ctx context.Context, call *shardapi.FetchCall) (*actor
 		}
 	}
 	response, err := l.fetchFromActor(ctx, request)
-	if err == nil {
-		l.service.clonedTips.addTips(l.newTipKey(&repository.State), response.ClonedTips)
+	if err == nil && len(response.ClonedTips) > 0 {
+		l.recordClonedTips(ctx, repository, response.ClonedTips)
 	}
 	return response, err
 }

@@ -17,6 +17,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"golang.org/x/sync/singleflight"
+
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
@@ -69,7 +71,7 @@ type Service struct {
 	refs         *refCache
 	recentPushes *recentPushCache
 	forwarder    forwarder
-	clonedTips   clonedTipCache
+	tipProposals singleflight.Group
 	resends      resendCaches
 	requests     requestSampler
 
@@ -85,7 +87,6 @@ func NewService(config Config) *Service {
 		router:          router.New(config.Network, config.Directory),
 		refs:            newRefCache(),
 		recentPushes:    newRecentPushCache(),
-		clonedTips:      newClonedTipCache(),
 		resends:         newResendCaches(),
 		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		maintenanceRate: rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),

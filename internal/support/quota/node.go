@@ -13,7 +13,6 @@ const (
 	RecentPushCache HeapBudget = 32 << 20
 	RefRunCache     HeapBudget = 96 << 20
 	ResendCache     HeapBudget = 16 << 20
-	ClonedTipCache  HeapBudget = 16 << 20
 	// There are two each of LayerCache and DerivedCache.
 	LayerCache   HeapBudget = 64 << 20
 	DerivedCache HeapBudget = 32 << 20
@@ -26,7 +25,7 @@ const (
 	// ClientConnections is for idle and waiting connections.
 	ClientConnections HeapBudget = 625 << 20
 
-	heapBudgetSum = RefCache + ClonedTipCache + RecentPushCache + RefRunCache + ResendCache + 2*LayerCache + 2*DerivedCache + RequestBodies + SpooledBlocks + Transfers + ClientConnections
+	heapBudgetSum = RefCache + RecentPushCache + RefRunCache + ResendCache + 2*LayerCache + 2*DerivedCache + RequestBodies + SpooledBlocks + Transfers + ClientConnections
 )
 
 // GetBytes returns the budget under the memory limit of this process, which must already be set.

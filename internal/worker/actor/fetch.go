@@ -42,7 +42,7 @@ func (h *Host) Fetch(ctx context.Context, request *actorapi.FetchRequest) (*acto
 	}
 	result := &actorapi.FetchResponse{Prefix: response.Prefix, Plan: response.Plan, SideBand: response.SideBand}
 	if response.Plan != nil {
-		result.ClonedTips = listClonedTips(view, request)
+		result.ClonedTips = selectClonedTips(view, response.FirstWants)
 	}
 	return result, nil
 }

@@ -18,6 +18,9 @@ const (
 
 // ListRefs implements actorapi.ListRefs.
 func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) (*model.RefList, error) {
+	if len(request.Candidates) > 0 {
+		return h.selectVisibleCandidates(ctx, request)
+	}
 	_, committed, err := h.getVersion(ctx, &request.Repo)
 	if err != nil {
 		return nil, err

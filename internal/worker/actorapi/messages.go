@@ -32,6 +32,8 @@ type ListRefsRequest struct {
 	// NeedsRunData asks for the Data of every run that is not in KnownRuns. Otherwise only small runs have theirs.
 	NeedsRunData bool
 	KnownRuns    []model.RefRunHash
+	// Candidates, unless it is empty, asks for no refs, and for those of these commits as Haves that the repository has.
+	Candidates []object.ID `msg:",omitempty"`
 }
 
 // FetchRequest is one inflated git-upload-pack request body.

@@ -1701,28 +1701,53 @@ func (z *InheritResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRefsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Repo"
-	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
-	o, err = z.Repo.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Repo")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Candidates == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Limit"
-	o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
-	o = msgp.AppendInt(o, z.Limit)
-	// string "NeedsRunData"
-	o = append(o, 0xac, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x52, 0x75, 0x6e, 0x44, 0x61, 0x74, 0x61)
-	o = msgp.AppendBool(o, z.NeedsRunData)
-	// string "KnownRuns"
-	o = append(o, 0xa9, 0x4b, 0x6e, 0x6f, 0x77, 0x6e, 0x52, 0x75, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
-	for za0001 := range z.KnownRuns {
-		o, err = z.KnownRuns[za0001].MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Repo"
+		o = append(o, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+		o, err = z.Repo.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "KnownRuns", za0001)
+			err = msgp.WrapError(err, "Repo")
 			return
+		}
+		// string "Limit"
+		o = append(o, 0xa5, 0x4c, 0x69, 0x6d, 0x69, 0x74)
+		o = msgp.AppendInt(o, z.Limit)
+		// string "NeedsRunData"
+		o = append(o, 0xac, 0x4e, 0x65, 0x65, 0x64, 0x73, 0x52, 0x75, 0x6e, 0x44, 0x61, 0x74, 0x61)
+		o = msgp.AppendBool(o, z.NeedsRunData)
+		// string "KnownRuns"
+		o = append(o, 0xa9, 0x4b, 0x6e, 0x6f, 0x77, 0x6e, 0x52, 0x75, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.KnownRuns)))
+		for za0001 := range z.KnownRuns {
+			o, err = z.KnownRuns[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "KnownRuns", za0001)
+				return
+			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Candidates"
+			o = append(o, 0xaa, 0x43, 0x61, 0x6e, 0x64, 0x69, 0x64, 0x61, 0x74, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Candidates)))
+			for za0002 := range z.Candidates {
+				o, err = z.Candidates[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Candidates", za0002)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -1783,6 +1808,25 @@ func (z *ListRefsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Candidates":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Candidates")
+				return
+			}
+			if cap(z.Candidates) >= int(zb0003) {
+				z.Candidates = (z.Candidates)[:zb0003]
+			} else {
+				z.Candidates = make([]object.ID, zb0003)
+			}
+			for za0002 := range z.Candidates {
+				bts, err = z.Candidates[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Candidates", za0002)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1800,6 +1844,10 @@ func (z *ListRefsRequest) Msgsize() (s int) {
 	s = 1 + 5 + z.Repo.Msgsize() + 6 + msgp.IntSize + 13 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0002 := range z.Candidates {
+		s += z.Candidates[za0002].Msgsize()
 	}
 	return
 }
