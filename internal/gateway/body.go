@@ -13,6 +13,9 @@ const longPauseTimeout = 15 * time.Minute
 
 // openBody returns the request body, which may take any time as long as it does not stall.
 func openBody(ctx context.Context, writer http.ResponseWriter, request *http.Request) io.Reader {
+	if request.ContentLength == 0 {
+		return http.NoBody
+	}
 	return &streamedBody{ctx: ctx, body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout, deadline: time.Now().Add(stallTimeout)}
 }
 

@@ -19,7 +19,9 @@ var (
 func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
 	encoded := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nContent-Length: %d\r\n", header.StatusCode, http.StatusText(header.StatusCode), len(body))
 	header.CloseConnection = true
-	header.VisitFields(func(name, value string) { encoded = fmt.Appendf(encoded, "%s: %s\r\n", name, value) })
+	for _, field := range header.AppendFields(nil) {
+		encoded = fmt.Appendf(encoded, "%s: %s\r\n", field.Name, field.Value)
+	}
 	return append(append(encoded, "\r\n"...), body...)
 }
 

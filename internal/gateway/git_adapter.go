@@ -3,7 +3,6 @@ package gateway
 import (
 	"net/http"
 	"os"
-	"strconv"
 	"strings"
 
 	"gitfleet/api"
@@ -23,11 +22,11 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		Method:           request.Method,
 		Path:             request.URL.Path,
 		RemoteAddress:    getRemoteAddress(request),
-		Authorization:    request.Header.Get("Authorization"),
-		GitProtocol:      request.Header.Get("Git-Protocol"),
-		UserAgent:        request.UserAgent(),
-		ContentEncoding:  request.Header.Get("Content-Encoding"),
-		RequestID:        request.Header.Get(api.RequestIDHeader),
+		Authorization:    getField(request.Header, "Authorization"),
+		GitProtocol:      getField(request.Header, "Git-Protocol"),
+		UserAgent:        getField(request.Header, "User-Agent"),
+		ContentEncoding:  getField(request.Header, "Content-Encoding"),
+		RequestID:        getField(request.Header, api.RequestIDHeader),
 		ClosesConnection: request.Close,
 		IsForwarded:      operation == smarthttp.Push && isForwarded(request.Header),
 		IsAdmitted:       httpserver.WasAdmitted(writer),
@@ -36,6 +35,14 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 	}
 	httpserver.GetConnectionState[smarthttp.Connection](writer).RecordRequest(gitRequest)
 	s.serveGit(ctx, gitRequest, &gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)})
+}
+
+// getField is header.Get for a name that is already canonical.
+func getField(header http.Header, name string) string {
+	if values := header[name]; len(values) > 0 {
+		return values[0]
+	}
+	return ""
 }
 
 // isForwarded reports whether a proxy has added a field to header.
@@ -57,13 +64,9 @@ type gitResponse struct {
 
 func (r *gitResponse) Begin(content smarthttp.Header) {
 	r.hasBegun = true
-	header := r.Header()
-	header["Date"] = nil
-	if content.ContentLength >= 0 {
-		header.Set("Content-Length", strconv.FormatInt(content.ContentLength, 10))
-	}
-	content.VisitFields(header.Set)
-	r.WriteHeader(content.GetStatusCode())
+	const typicalFieldCount = 6
+	fields := content.AppendFields(make([]httpserver.Field, 0, typicalFieldCount))
+	httpserver.WriteHead(r.ResponseWriter, content.GetStatusCode(), content.ContentLength, fields)
 }
 
 func (r *gitResponse) HasBegun() bool { return r.hasBegun }

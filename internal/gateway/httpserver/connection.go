@@ -43,11 +43,15 @@ type buffers struct {
 	// input reads from scanner. Its limit is that of a head while one is parsed.
 	input    io.LimitedReader
 	reader   *bufio.Reader
+	parser   simpleParser
 	response response
 }
 
 var bufferPool = sync.Pool{New: func() any {
-	return &buffers{reader: bufio.NewReaderSize(nil, inputBufferBytes), response: response{header: http.Header{}}}
+	return &buffers{
+		scanner: headScanner{head: scannedHead{isComplete: true}}, reader: bufio.NewReaderSize(nil, inputBufferBytes),
+		parser: simpleParser{header: http.Header{}}, response: response{header: http.Header{}},
+	}
 }}
 
 // connection is an accepted socket. One goroutine serves it.
@@ -170,7 +174,7 @@ func (c *connection) serveRequest() (isReusable bool) {
 	}
 	c.extendReadDeadline()
 	c.requestCount++
-	request = request.WithContext(ctx)
+	*request = *request.WithContext(ctx) // This form allocates nothing.
 	c.response.reset(c, request, cancel)
 	c.entry.SetBusy(false) // This counts as a use.
 	isReusable = c.response.finish(c.runHandler(request))

@@ -34,18 +34,30 @@ func formatRefusal(statusCode int, message string) []byte {
 // readRequest parses the next head. Its error is a *requestError if the client must be answered.
 func (c *connection) readRequest() (*http.Request, error) {
 	c.input.N = MaxHeadBytes + inputBufferBytes
-	buffered, _ := c.reader.Peek(c.reader.Buffered()) // This reads nothing.
-	c.scanner.beginHead(buffered)
 	if err := c.skipEmptyLines(); err != nil {
 		return nil, err
 	}
+	request := c.parser.parseRequest(c.reader)
+	if request == nil {
+		var err error
+		if request, err = c.readGeneralRequest(); err != nil {
+			return nil, err
+		}
+	}
+	c.input.N = math.MaxInt64
+	request.RemoteAddr, request.TLS = c.remoteAddress, c.tlsState
+	return request, validateRequest(request)
+}
+
+// readGeneralRequest parses any head that simpleParser does not.
+func (c *connection) readGeneralRequest() (*http.Request, error) {
+	buffered, _ := c.reader.Peek(c.reader.Buffered()) // This reads nothing.
+	c.scanner.beginHead(buffered)
 	request, err := http.ReadRequest(c.reader)
 	if err != nil {
 		return nil, c.classifyHeadError(err)
 	}
-	c.input.N = math.MaxInt64
-	request.RemoteAddr, request.TLS = c.remoteAddress, c.tlsState
-	return request, cmp.Or(validateRequest(request), c.scanner.head.checkFraming(request))
+	return request, cmp.Or(validateFieldNames(request), c.scanner.head.checkFraming(request))
 }
 
 // skipEmptyLines waits for a request. Some clients send a line end after a body (RFC 9112, 2.2).
@@ -82,6 +94,10 @@ func validateRequest(request *http.Request) error {
 	case len(expectation) > 0 && !strings.EqualFold(expectation[0], "100-continue"):
 		return &requestError{http.StatusExpectationFailed, "the Expect header must be 100-continue"}
 	}
+	return nil
+}
+
+func validateFieldNames(request *http.Request) error {
 	for name := range request.Header {
 		if !httpguts.ValidHeaderFieldName(name) {
 			return &requestError{http.StatusBadRequest, "the name of a header field is invalid"}

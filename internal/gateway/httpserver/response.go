@@ -63,13 +63,10 @@ func (r *response) Header() http.Header { return r.header }
 // omits that field, and a field with an invalid value is dropped. As in http.Server,
 // "Transfer-Encoding: identity" selects a body that ends with the connection.
 func (r *response) WriteHeader(statusCode int) {
-	s := &r.state
-	if s.statusCode != 0 {
+	if r.state.statusCode != 0 {
 		return
 	}
-	s.statusCode = statusCode
-	r.output = strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(statusCode), 10)
-	r.output = append(append(r.output, ' '), http.StatusText(statusCode)...)
+	r.addStatusLine(statusCode)
 	for name, values := range r.header {
 		for _, value := range values {
 			r.addField(name, value)
@@ -78,6 +75,32 @@ func (r *response) WriteHeader(statusCode int) {
 	if _, hasDate := r.header["Date"]; !hasDate {
 		r.output = time.Now().UTC().AppendFormat(append(r.output, "\r\nDate: "...), http.TimeFormat)
 	}
+}
+
+// Field is a header field with a canonical name.
+type Field = struct{ Name, Value string }
+
+// WriteHead is writer.WriteHeader for a response that has only the given fields. contentLength is
+// negative if it is unknown. On this server it needs no header map.
+func WriteHead(writer http.ResponseWriter, statusCode int, contentLength int64, fields []Field) {
+	if r, ok := writer.(*response); ok && r.state.statusCode == 0 {
+		r.addStatusLine(statusCode)
+		r.state.contentLength = contentLength
+		for _, field := range fields {
+			r.addField(field.Name, field.Value)
+		}
+		return
+	}
+	for _, field := range fields {
+		writer.Header().Set(field.Name, field.Value)
+	}
+	writer.WriteHeader(statusCode)
+}
+
+func (r *response) addStatusLine(statusCode int) {
+	r.state.statusCode = statusCode
+	r.output = strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(statusCode), 10)
+	r.output = append(append(r.output, ' '), http.StatusText(statusCode)...)
 }
 
 func (r *response) addField(name, value string) {

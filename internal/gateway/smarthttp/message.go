@@ -36,7 +36,7 @@ type Request struct {
 }
 
 // Field is a header field. Its value is sent without validation.
-type Field struct{ Name, Value string }
+type Field = struct{ Name, Value string }
 
 // Header describes a response.
 type Header struct {
@@ -54,22 +54,19 @@ type Header struct {
 // GetStatusCode returns the HTTP status.
 func (h *Header) GetStatusCode() int { return cmp.Or(h.StatusCode, http.StatusOK) }
 
-// VisitFields calls visit for every header field except Content-Length.
-func (h *Header) VisitFields(visit func(name, value string)) {
-	visit("Content-Type", h.ContentType)
-	visit("Cache-Control", "no-cache")
+// AppendFields appends every header field except Content-Length.
+func (h *Header) AppendFields(fields []Field) []Field {
+	fields = append(fields, Field{"Content-Type", h.ContentType}, Field{"Cache-Control", "no-cache"})
 	if h.CloseConnection {
-		visit("Connection", "close")
+		fields = append(fields, Field{"Connection", "close"})
 	}
 	if h.IsCloseDelimited {
-		visit("Transfer-Encoding", "identity")
+		fields = append(fields, Field{"Transfer-Encoding", "identity"})
 	}
 	if h.ContentLength < 0 {
-		visit("X-Accel-Buffering", "no") // Otherwise nginx buffers keepalives.
+		fields = append(fields, Field{"X-Accel-Buffering", "no"}) // Otherwise nginx buffers keepalives.
 	}
-	for _, field := range h.Fields {
-		visit(field.Name, field.Value)
-	}
+	return append(fields, h.Fields...)
 }
 
 // ResponseWriter sends one response.
