@@ -18,20 +18,26 @@ const maxUnsentBytes = 256 << 10
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: -1}
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp", address)
+	standard, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	raw, _ := listener.(*net.TCPListener).SyscallConn() // It fails only for a nil listener.
+	defer standard.Close()
+	file, err := standard.(*net.TCPListener).File()
+	if err != nil {
+		return nil, err
+	}
+	raw, _ := file.SyscallConn() // It fails only for a nil file.
 	// TCP_DEFER_ACCEPT makes the first read of an accepted socket succeed. Without TCP_QUICKACK,
 	// a response carries the acknowledgment of its request.
 	_ = raw.Control(func(descriptor uintptr) {
 		err = errors.Join(unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
 			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferredAcceptSeconds))
 	})
 	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	return listener, nil
+	return &listener{File: file, raw: raw, address: standard.Addr()}, nil
 }

@@ -77,7 +77,7 @@ func (c *connection) classifyHeadError(err error) error {
 	switch {
 	case c.input.N <= 0:
 		return &requestError{http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request head exceeds %d bytes", MaxHeadBytes)}
-	case isNetworkError || isSystemError:
+	case isNetworkError || isSystemError || errors.Is(err, os.ErrDeadlineExceeded):
 		return err
 	}
 	// The text of err quotes the client's bytes, which may contain a token.
