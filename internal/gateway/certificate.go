@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -70,7 +73,18 @@ func (f *certificateFiles) loadCertificate() error {
 		}
 		slog.Error("clients will refuse this node until its certificate is renewed", "error", err)
 	}
+	if key, isECDSA := certificate.PrivateKey.(*ecdsa.PrivateKey); isECDSA {
+		certificate.PrivateKey = deterministicSigner{key}
+	}
 	f.current.Store(&certificate)
 	certificateExpiryGauge.Set(float64(expiry.Unix()))
 	return nil
+}
+
+// deterministicSigner derives each nonce by RFC 6979, with the hash function of the handshake. The default
+// uses SHA-512, for which few processors have instructions. Each signed transcript has fresh random bytes anyway.
+type deterministicSigner struct{ *ecdsa.PrivateKey }
+
+func (s deterministicSigner) Sign(_ io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	return s.PrivateKey.Sign(nil, digest, options)
 }
