@@ -12,11 +12,11 @@ import (
 )
 
 // Ports are taken in blocks from below the ephemeral range, so that no outgoing connection
-// takes the port of a stopped node.
+// takes the port of a stopped node. Some systems start that range at 16384.
 const (
 	firstPort      = 10000
 	portBlockSize  = 11
-	portBlockCount = 1000
+	portBlockCount = 580
 )
 
 // ReservePorts returns the first of ten consecutive free loopback ports, which no other test
