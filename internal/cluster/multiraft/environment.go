@@ -12,6 +12,8 @@ import (
 // environment implements core.Environment.
 type environment struct {
 	config Config
+	// deferredPeers belongs to the executor. It holds the nodes that may have an unsent deferred batch.
+	deferredPeers map[model.NodeID]struct{}
 
 	mutex sync.Mutex
 	// livenessChanges holds the latest undelivered change of each node.
@@ -20,10 +22,23 @@ type environment struct {
 }
 
 func newEnvironment(config Config) *environment {
-	return &environment{config: config, livenessChanges: map[model.NodeID]bool{}, livenessSignal: wait.NewSignal()}
+	return &environment{config: config, deferredPeers: map[model.NodeID]struct{}{},
+		livenessChanges: map[model.NodeID]bool{}, livenessSignal: wait.NewSignal()}
 }
 
 func (e *environment) Send(to model.NodeID, batch []byte) { e.config.Network.Send(to, batch) }
+
+func (e *environment) SendDeferred(to model.NodeID, batch []byte) {
+	e.config.Network.SendDeferred(to, batch)
+	e.deferredPeers[to] = struct{}{}
+}
+
+func (e *environment) flushDeferred() {
+	for node := range e.deferredPeers {
+		e.config.Network.FlushDeferred(node)
+	}
+	clear(e.deferredPeers)
+}
 
 func (e *environment) GetReplicas(shard model.ShardID) []model.NodeID {
 	return e.config.GetReplicas(shard)

@@ -45,10 +45,7 @@ func (g *Group) Propose(term uint64, data []byte) (any, error) {
 		return nil, status.Errorf(status.LimitExceeded, "log entry of %d bytes exceeds the limit of %d bytes", len(data), MaxEntryBytes)
 	}
 	done := proposalFutures.Get().(future[any])
-	g.host.executor.submit(func() {
-		g.replica.Propose(term, data, done)
-		g.host.syncTrigger.recordTask(g.replica.CanCommitWithoutOwnSync())
-	})
+	g.host.executor.submit(func() { g.replica.Propose(term, data, done) })
 	result := <-done
 	proposalFutures.Put(done)
 	return result.value, result.err

@@ -38,6 +38,8 @@ const (
 	maxMessageBytes       = 256 << 10
 	pollInterval          = 2 * time.Millisecond
 	tombstoneSyncTimeout  = 5 * time.Second
+	// With fewer than busyEntryCount entries in a tick, a deferred entry would rarely share a sync.
+	busyEntryCount = 8
 )
 
 // Config describes a Host.
@@ -67,14 +69,16 @@ type Host struct {
 	storedShards []model.ShardID
 	environment  *environment
 
-	syncTrigger   *syncTrigger
-	releaseSignal wait.Signal
-	isLogFailing  atomic.Bool
+	syncSignal, releaseSignal wait.Signal
+	isLogFailing              atomic.Bool
 
 	executor executor
-	// node and isActive belong to the executor. isActive is set between Start and Close.
+	// These fields belong to the executor. isActive is set between Start and Close.
 	node     *core.Node
 	isActive bool
+	// requestedOffset is the offset for which syncSignal was last notified.
+	requestedOffset uint64
+	hasHoldTimer    bool
 
 	// lifecycleMutex serializes changes of groups, which is copied on write.
 	lifecycleMutex sync.Mutex
@@ -103,11 +107,11 @@ func Open(config Config) (*Host, error) {
 		return nil, fmt.Errorf("open Raft log: %w", err)
 	}
 	h := &Host{config: config, log: log, storedShards: replay.ListShards(),
-		environment: newEnvironment(config), syncTrigger: newSyncTrigger(), releaseSignal: wait.NewSignal()}
+		environment: newEnvironment(config), syncSignal: wait.NewSignal(), releaseSignal: wait.NewSignal()}
 	_, endOffset := log.GetRange()
 	h.node = core.NewNode(core.Config{Self: config.Network.Self(), Seed: rand.Uint64(), Environment: h.environment,
 		Logger: slog.Default(), Log: log, Replay: replay, EndOffset: endOffset,
-		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes})
+		CheckpointBytes: checkpointBytes, MaxMessageBytes: maxMessageBytes, BusyEntryCount: busyEntryCount})
 	h.executor.flush = h.flushNode
 	h.groups.Store(&map[model.ShardID]*Group{})
 	h.ctx, h.cancel = context.WithCancel(context.Background())

@@ -22,7 +22,21 @@ const (
 
 func (h *Host) flushNode() {
 	h.node.Flush()
-	h.syncTrigger.scheduleSync(h.node.GetEndOffset())
+	if offset := h.node.GetRequiredOffset(); offset != h.requestedOffset {
+		h.requestedOffset = offset
+		h.syncSignal.Notify()
+	}
+	if h.node.HasHeldAppends() && !h.hasHoldTimer {
+		h.hasHoldTimer = true
+		time.AfterFunc(core.HoldInterval, h.releaseOverdueAppends)
+	}
+}
+
+func (h *Host) releaseOverdueAppends() {
+	h.executor.submit(func() {
+		h.hasHoldTimer = false
+		h.node.ReleaseOverdueAppends()
+	})
 }
 
 func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
@@ -30,7 +44,6 @@ func (h *Host) receiveBatch(from model.NodeID, batch []byte) {
 		if !h.isActive {
 			return
 		}
-		h.syncTrigger.recordTask(false)
 		if err := h.node.Receive(from, batch); err != nil {
 			slog.Warn("dropping invalid Raft batch", "from", from, "error", err)
 		}
@@ -57,6 +70,8 @@ func (h *Host) runTickLoop() {
 			}
 			if h.isActive {
 				h.node.Tick()
+				h.node.Flush()
+				h.environment.flushDeferred()
 			}
 			if skippedCount = 0; h.isActive && tickTime.Equal(heartbeatTime) {
 				skippedCount = h.node.SkipIdleTicks()
@@ -68,8 +83,7 @@ func (h *Host) runTickLoop() {
 // runSyncLoop commits the log in groups. It outlasts a full or failing disk by retrying;
 // meanwhile the core acknowledges nothing, bounds the backlog and gives up its leaderships.
 func (h *Host) runSyncLoop() {
-	for h.syncTrigger.signal.Wait(h.ctx) {
-		h.syncTrigger.beginSync()
+	for h.syncSignal.Wait(h.ctx) {
 		startTime, groupCount := time.Now(), 0
 		offset, err := h.log.Sync()
 		if err != nil {
@@ -89,7 +103,7 @@ func (h *Host) runSyncLoop() {
 		}
 		wasFailing := h.isLogFailing.Swap(err != nil)
 		if err != nil || wasFailing { // A retry writes only the batch that failed.
-			h.syncTrigger.signal.Notify()
+			h.syncSignal.Notify()
 		}
 		if groupCount >= minPacedGroupCount {
 			time.Sleep(pacedSyncInterval - time.Since(startTime))

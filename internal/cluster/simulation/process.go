@@ -33,12 +33,13 @@ func (n *node) String() string { return n.name }
 // process drives a core.Node and implements its core.Environment.
 type process struct {
 	*simulation
-	node        *node
-	core        *core.Node
-	replicas    [dataShardCount + 1]*replica
-	isSyncing   bool
-	pausedUntil time.Duration
-	forgers     map[model.NodeID]*reportForger
+	node         *node
+	core         *core.Node
+	replicas     [dataShardCount + 1]*replica
+	isSyncing    bool
+	hasHoldTimer bool
+	pausedUntil  time.Duration
+	forgers      map[model.NodeID]*reportForger
 }
 
 func (s *simulation) startProcess(n *node) {
@@ -61,7 +62,8 @@ func (s *simulation) startProcess(n *node) {
 	}
 	p.core = core.NewNode(core.Config{Self: n.id, Seed: s.random.Uint64(), Environment: p, Logger: p.newLogger(),
 		Log: n.disk, Replay: replay, EndOffset: n.disk.endOffset,
-		CheckpointBytes: drawElement[uint64](s, 1<<10, 8<<10, 1<<20), MaxMessageBytes: drawElement[uint64](s, 256, 4<<10, 256<<10)})
+		CheckpointBytes: drawElement[uint64](s, 1<<10, 8<<10, 1<<20), MaxMessageBytes: drawElement[uint64](s, 256, 4<<10, 256<<10),
+		BusyEntryCount: 1})
 	p.runTask(func() {
 		for _, shard := range replay.ListShards() {
 			p.openReplica(shard, nil)
@@ -98,6 +100,7 @@ func (p *process) runTask(task func()) {
 		}
 		p.core.Flush()
 		p.startSync()
+		p.startHoldTimer()
 	}
 }
 
@@ -117,7 +120,7 @@ func (p *process) startSync() {
 	if p.Bug == AcknowledgeBeforeSync && p.core.HasUnsyncedRecords() {
 		p.runTask(func() { p.core.ReportSynced(disk.endOffset) })
 	}
-	if p.isSyncing || disk.syncedOffset == disk.endOffset {
+	if p.isSyncing || disk.syncedOffset >= p.core.GetRequiredOffset() {
 		return
 	}
 	p.isSyncing = true
@@ -126,6 +129,17 @@ func (p *process) startSync() {
 		if p.isSyncing, disk.syncedOffset = false, offset; p.Bug != AcknowledgeBeforeSync {
 			p.core.ReportSynced(offset)
 		}
+	})
+}
+
+func (p *process) startHoldTimer() {
+	if p.hasHoldTimer || !p.core.HasHeldAppends() {
+		return
+	}
+	p.hasHoldTimer = true
+	p.scheduleTask(core.HoldInterval, func() {
+		p.hasHoldTimer = false
+		p.core.ReleaseOverdueAppends()
 	})
 }
 
@@ -142,6 +156,9 @@ func (p *process) Send(to model.NodeID, batch []byte) {
 		p.sendBatch(link{p.node, p.nodesByID[to]}, batch)
 	}
 }
+
+// SendDeferred needs no delay of its own, because the simulated network delays batches at random.
+func (p *process) SendDeferred(to model.NodeID, batch []byte) { p.Send(to, batch) }
 
 func (p *process) GetReplicas(shard model.ShardID) []model.NodeID {
 	return p.node.placement.Shards[shard].ListHolders()

@@ -228,15 +228,20 @@ func (c *Conn) enqueueControl(header frameHeader, body msgp.Marshaler) {
 	}
 }
 
-func (c *Conn) enqueueMessage(payload []byte) (accepted bool) {
+func (c *Conn) enqueueMessage(payload []byte, isDeferred bool) (accepted bool) {
 	c.mutex.Lock()
-	defer c.flushAndUnlock()
 	if c.closed || c.isQueueFullLocked() || len(payload) > MaxPayloadBytes {
+		c.mutex.Unlock()
 		return false
 	}
 	queue := c.openQueueLocked()
 	queue.data = append(appendHeader(queue.data, frameHeader{kind: kindMessage}, len(payload)), payload...)
+	if isDeferred && len(queue.data) < maxDirectWriteBytes/2 {
+		c.mutex.Unlock()
+		return true
+	}
 	c.expectTrafficLocked()
+	c.flushAndUnlock()
 	return true
 }
 

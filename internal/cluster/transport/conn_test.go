@@ -57,8 +57,8 @@ func TestConn_staysOpenAfterArbitraryPayloads(t *testing.T) {
 func TestConn_fullQueueRefusesCallsAndMessages(t *testing.T) {
 	conn := newUnstartedConn(NewMux(), newExecutor())
 	defer conn.Close()
-	require.True(t, conn.enqueueMessage(make([]byte, maxQueuedBytes)))
-	require.False(t, conn.enqueueMessage(nil))
+	require.True(t, conn.enqueueMessage(make([]byte, maxQueuedBytes), false))
+	require.False(t, conn.enqueueMessage(nil, false))
 	_, err := testMethod.Call(t.Context(), conn, &model.Extent{})
 	require.Equal(t, status.Overloaded, status.GetCode(err))
 }

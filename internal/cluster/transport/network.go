@@ -152,8 +152,20 @@ func (n *Network) getPeer(node model.NodeID) *peer {
 
 // Send queues a copy of payload for another node without blocking. Messages may be lost.
 // They arrive in order, except that those of a failed connection may arrive late.
-func (n *Network) Send(to model.NodeID, payload []byte) {
-	if !n.getPeer(to).getLink().conn.enqueueMessage(payload) {
+func (n *Network) Send(to model.NodeID, payload []byte) { n.sendMessage(to, payload, false) }
+
+// SendDeferred is Send, but a short payload stays queued until the next frame to that node, or FlushDeferred.
+func (n *Network) SendDeferred(to model.NodeID, payload []byte) { n.sendMessage(to, payload, true) }
+
+// FlushDeferred sends what SendDeferred has queued for a node. It does not block.
+func (n *Network) FlushDeferred(to model.NodeID) {
+	conn := n.getPeer(to).getLink().conn
+	conn.mutex.Lock()
+	conn.flushAndUnlock()
+}
+
+func (n *Network) sendMessage(to model.NodeID, payload []byte, isDeferred bool) {
+	if !n.getPeer(to).getLink().conn.enqueueMessage(payload, isDeferred) {
 		droppedMessages.Inc()
 	}
 }

@@ -52,7 +52,7 @@ func TestConn_senderLeavesTheRestOfAFrameToTheWriterIfTheSocketIsFull(t *testing
 				payload := bytes.Repeat([]byte{byte(len(expected))}, maxDirectWriteBytes-100)
 				expected = append(expected, payload)
 				sender.averageFrameGap = 2 * busyFrameGap
-				require.True(t, sender.enqueueMessage(payload))
+				require.True(t, sender.enqueueMessage(payload, false))
 			}
 			for !sender.isWriting {
 				sendMessage()

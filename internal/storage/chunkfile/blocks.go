@@ -114,6 +114,9 @@ func (r *blockReader) readBlocks(descriptor int, size int64, output []byte, offs
 
 // readVector fills parts, which have length bytes in total.
 func readVector(descriptor int, offset, length int64, parts ...[]byte) error {
+	if length <= maxCachedReadBytes && tryCachedRead(descriptor, offset, length, parts) {
+		return nil
+	}
 	for {
 		count, err := unix.Preadv(descriptor, parts, offset)
 		if err == nil && int64(count) < length {

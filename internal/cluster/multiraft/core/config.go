@@ -71,10 +71,12 @@ type Config struct {
 	CheckpointBytes uint64
 	// MaxMessageBytes limits the entries of one message, unless there is only one.
 	MaxMessageBytes uint64
+	// BusyEntryCount entries in one tick make the node defer appends during the next; 0 means never.
+	BusyEntryCount int
 }
 
-// Log is the log that all groups of a node share; see wal.Log. The driver syncs appended
-// records in the background and reports progress with Node.ReportSynced.
+// Log is the log that all groups of a node share; see wal.Log. The driver syncs it in the
+// background, at least up to Node.GetRequiredOffset, and reports progress with Node.ReportSynced.
 type Log interface {
 	Append(header, data []byte) wal.Location
 	Read(location wal.Location) ([]byte, error)
@@ -86,6 +88,8 @@ type Log interface {
 type Environment interface {
 	// Send may lose, duplicate, delay or reorder batch, and must not retain it.
 	Send(to model.NodeID, batch []byte)
+	// SendDeferred is Send for a batch that can wait for other traffic, up to the next tick.
+	SendDeferred(to model.NodeID, batch []byte)
 	// GetReplicas returns the presumed replicas of shard, preferred leader first.
 	// The result may be outdated; it affects only progress.
 	GetReplicas(shard model.ShardID) []model.NodeID

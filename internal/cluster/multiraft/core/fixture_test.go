@@ -61,7 +61,8 @@ type testNode struct {
 	id    model.NodeID
 	disk  testDisk
 	// shrinkOffset is where the log ended at the last call of Shrink.
-	shrinkOffset uint64
+	shrinkOffset       uint64
+	deferredBatchCount int
 
 	values  []string
 	fetched testState
@@ -166,7 +167,7 @@ func (n *testNode) runStep() (hasProgress bool) {
 		task()
 		return true
 	}
-	if n.node.HasUnsyncedRecords() && !n.isSyncPaused {
+	if n.node.log.syncedOffset < n.node.GetRequiredOffset() && !n.isSyncPaused {
 		n.node.ReportSynced(n.node.GetEndOffset())
 		return true
 	}
@@ -267,6 +268,11 @@ func (n *testNode) Shrink() { n.shrinkOffset = n.disk.endOffset }
 
 func (n *testNode) Send(to model.NodeID, batch []byte) {
 	n.group.queue = append(n.group.queue, testBatch{n.id, to, slices.Clone(batch)})
+}
+
+func (n *testNode) SendDeferred(to model.NodeID, batch []byte) {
+	n.deferredBatchCount++
+	n.Send(to, batch)
 }
 
 func (n *testNode) GetReplicas(model.ShardID) (ids []model.NodeID) {

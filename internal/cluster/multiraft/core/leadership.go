@@ -25,6 +25,7 @@ type leadership struct {
 	transferee model.NodeID
 	// exemptedVoter is set by ExemptVoter, until the next change of the membership.
 	exemptedVoter model.NodeID
+	deferral      deferral
 }
 
 // follower is the leader's view of another voter or learner.
@@ -34,6 +35,7 @@ type follower struct {
 	lastHeardTick uint64
 	// requestedRound and confirmedRound are the last read rounds sent and answered.
 	requestedRound, confirmedRound uint64
+	acknowledgedIndex              uint64
 }
 
 func (r *Replica) beginLeadership() {
@@ -46,6 +48,7 @@ func (r *Replica) beginLeadership() {
 
 // endLeadership fails the pending requests. The application learns first that it stopped leading.
 func (r *Replica) endLeadership() {
+	r.stopDeferral()
 	ended := r.leadership
 	r.leadership = nil
 	r.node.RequestHeartbeat()

@@ -79,8 +79,11 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 
 // sendRaftMessage encodes the fields that peers exchange. Entry indexes follow from m.Index.
 func (n *Node) sendRaftMessage(shard model.ShardID, m *raftpb.Message) {
-	p := n.addMessage(model.NodeID(m.GetTo()), messageRaft, shard, uint64(m.GetType()), m.GetTerm(),
+	p := n.getPeer(model.NodeID(m.GetTo()))
+	isUrgent := p.isUrgent || !isDeferred(m)
+	n.addMessage(p.id, messageRaft, shard, uint64(m.GetType()), m.GetTerm(),
 		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), encodeBool(m.GetReject()))
+	p.isUrgent = isUrgent
 	p.batch = appendIntegers(appendBytes(p.batch, m.Context), uint64(len(m.Entries)))
 	for _, entry := range m.Entries {
 		p.batch = appendBytes(appendIntegers(p.batch, entry.GetTerm(), uint64(entry.GetType())), entry.Data)

@@ -28,6 +28,12 @@ type Node struct {
 	addressedPeers  []*peer
 	// syncingReplicas have responses that wait for ReportSynced.
 	syncingReplicas []*Replica
+	// holdingReplicas have held appends. holdInterval counts the calls of ReleaseOverdueAppends.
+	holdingReplicas []*Replica
+	holdInterval    uint64
+	// isBusy is set if tickEntryCount reached Config.BusyEntryCount in the last tick.
+	tickEntryCount int
+	isBusy         bool
 
 	compaction compactionState
 	// lastSyncTick is the last tick at which the log was durable or a sync completed.
@@ -109,6 +115,7 @@ func (n *Node) Tick() {
 	n.advanceReplicas()
 	n.now++
 	n.creditOmittedHeartbeats()
+	n.tickDeferral()
 	if !n.HasUnsyncedRecords() {
 		n.lastSyncTick = n.now
 	} else if n.now-n.lastSyncTick >= slowSyncTicks {
@@ -151,11 +158,21 @@ func (n *Node) advanceReplicas() {
 	n.changedReplicas = n.changedReplicas[:0]
 }
 
-// CountSyncingGroups returns the number of groups that wait for ReportSynced.
-func (n *Node) CountSyncingGroups() int { return len(n.syncingReplicas) }
+// CountSyncingGroups returns the number of groups whose progress waits for ReportSynced.
+func (n *Node) CountSyncingGroups() (count int) {
+	for _, r := range n.syncingReplicas {
+		if slices.ContainsFunc(r.heldResponses, func(held heldResponse) bool { return !isDeferred(held.message) }) {
+			count++
+		}
+	}
+	return count
+}
 
-// HasUnsyncedRecords reports whether the driver has to sync the log.
+// HasUnsyncedRecords reports whether the log has records that are not durable.
 func (n *Node) HasUnsyncedRecords() bool { return n.log.syncedOffset < n.log.endOffset }
+
+// GetRequiredOffset returns the offset up to which the driver has to sync the log now. It never decreases.
+func (n *Node) GetRequiredOffset() uint64 { return n.log.requiredOffset }
 
 // GetEndOffset returns the offset that follows the last record of the log.
 func (n *Node) GetEndOffset() uint64 { return n.log.endOffset }

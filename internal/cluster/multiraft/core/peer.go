@@ -27,6 +27,8 @@ type peer struct {
 	sentSequence, receivedSequence uint64
 	// batch is the unsent batch; it is empty or starts with a header.
 	batch []byte
+	// isUrgent is set if batch has anything but deferred messages.
+	isUrgent bool
 
 	// lastHealthyTick is the arrival of the last heartbeat without heartbeatUnhealthy, or while this
 	// node was unhealthy too.
@@ -62,6 +64,7 @@ func (n *Node) isLive(id model.NodeID) bool {
 
 // openBatch makes sure that the next Flush sends a batch to p.
 func (n *Node) openBatch(p *peer) {
+	p.isUrgent = true
 	if len(p.batch) > 0 {
 		return
 	}
@@ -82,7 +85,12 @@ func (n *Node) sendBatch(p *peer) {
 	if len(p.batch) == 0 {
 		return
 	}
-	n.config.Environment.Send(p.id, p.batch)
+	if p.isUrgent {
+		n.config.Environment.Send(p.id, p.batch)
+	} else {
+		n.config.Environment.SendDeferred(p.id, p.batch)
+	}
+	p.isUrgent = false
 	if p.batch = p.batch[:0]; uint64(cap(p.batch)) > inflightWindowFactor*n.config.MaxMessageBytes {
 		p.batch = nil
 	}

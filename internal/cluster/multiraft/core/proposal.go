@@ -68,17 +68,3 @@ func (r *Replica) takeProposal(id entryID) Proposal {
 	l.proposals = slices.Delete(l.proposals, 0, 1)
 	return proposal
 }
-
-// CanCommitWithoutOwnSync reports whether the replica leads, and its responsive followers are a quorum.
-func (r *Replica) CanCommitWithoutOwnSync() bool {
-	if r.leadership == nil {
-		return false
-	}
-	voterCount := 0
-	for _, f := range r.leadership.followers {
-		if f.isVoter && r.isResponsive(f) && !f.peer.isUnhealthy {
-			voterCount++
-		}
-	}
-	return voterCount > len(r.dispatched.Voters)/2
-}

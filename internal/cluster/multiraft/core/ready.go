@@ -23,7 +23,7 @@ func (r *Replica) processReady() {
 			break
 		}
 		r.isStepped = false
-		previousTerm := r.log.term
+		previousTerm, requiredOffset, isOutputDeferred := r.log.term, r.node.log.requiredOffset, r.isOutputDeferred
 		var responses []*raftpb.Message
 		var applyRequest *raftpb.Message
 		for _, message := range ready.Messages {
@@ -38,6 +38,9 @@ func (r *Replica) processReady() {
 			}
 		}
 		r.needsEmptyAppends = false
+		if isOutputDeferred {
+			r.node.log.requiredOffset = requiredOffset
+		}
 		if applyRequest != nil {
 			r.dispatchEntries(applyRequest)
 		}
@@ -45,7 +48,13 @@ func (r *Replica) processReady() {
 			r.observeRole()
 		}
 		for _, response := range responses {
+			if isOutputDeferred && !response.GetReject() {
+				response.Context = deferralMarker
+			}
 			r.routeResponse(response)
+		}
+		if r.leadership != nil {
+			r.deferCommittedAppends()
 		}
 	}
 	r.isStepped = false
@@ -62,6 +71,7 @@ func (r *Replica) writeLog(entries []*raftpb.Entry, state *raftpb.HardState) {
 	for _, entry := range entries {
 		r.log.writeEntry(entry, commit)
 		r.node.compaction.lastEntryTick = r.node.now
+		r.node.tickEntryCount++
 	}
 	r.log.commit = commit
 }
@@ -79,7 +89,7 @@ func (r *Replica) sendRequest(message *raftpb.Message) {
 		message.Commit = new(r.log.commit) // See electionState.fence.
 		fallthrough
 	default:
-		r.node.sendRaftMessage(r.shard, message)
+		r.sendOrHold(message)
 	}
 }
 
@@ -105,6 +115,9 @@ func (r *Replica) routeResponse(response *raftpb.Message) {
 	if r.log.isDurable() {
 		r.deliverResponse(response)
 		return
+	}
+	if !isDeferred(response) {
+		r.node.log.requiredOffset = max(r.node.log.requiredOffset, r.log.writtenOffset)
 	}
 	if len(r.heldResponses) == 0 {
 		r.node.syncingReplicas = append(r.node.syncingReplicas, r)
@@ -132,7 +145,7 @@ func (r *Replica) isSuperseded(response *raftpb.Message, nextIndex int) bool {
 	next := r.heldResponses[nextIndex].message
 	isAcknowledgment := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
 	return isAcknowledgment(response) && isAcknowledgment(next) && next.GetTo() == response.GetTo() &&
-		next.GetTerm() == response.GetTerm() && next.GetIndex() >= response.GetIndex()
+		next.GetTerm() == response.GetTerm() && next.GetIndex() >= response.GetIndex() && (isDeferred(response) || !isDeferred(next))
 }
 
 func (r *Replica) deliverResponse(response *raftpb.Message) {

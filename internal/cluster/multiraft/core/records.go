@@ -125,7 +125,9 @@ func (r *Replay) getLog(shard model.ShardID) *replicaLog {
 type sharedLog struct {
 	Log
 	endOffset, syncedOffset uint64
-	header                  []byte
+	// requiredOffset is the end of the last record whose sync is not deferred.
+	requiredOffset uint64
+	header         []byte
 }
 
 // beginRecord returns the prefix of a record in a buffer that is valid until appendRecord.
@@ -135,7 +137,7 @@ func (s *sharedLog) beginRecord(kind uint64, shard model.ShardID) []byte {
 
 func (s *sharedLog) appendRecord(header, data []byte) wal.Location {
 	location := s.Append(header, data)
-	s.header, s.endOffset = header, location.GetEnd()
+	s.header, s.endOffset, s.requiredOffset = header, location.GetEnd(), location.GetEnd()
 	return location
 }
 

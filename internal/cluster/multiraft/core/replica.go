@@ -25,7 +25,9 @@ type Replica struct {
 	isClosed             bool
 	// needsEmptyAppends lets the next output include appends without entries.
 	needsEmptyAppends bool
-	heldResponses     []heldResponse
+	// isOutputDeferred is set if raft has only received deferred appends since its last output.
+	isOutputDeferred bool
+	heldResponses    []heldResponse
 
 	// dispatched is the last entry handed to the application, applied the last one it reported.
 	dispatched     Position
@@ -147,7 +149,7 @@ func (r *Replica) markChanged() {
 }
 
 func (r *Replica) markStepped() {
-	r.isStepped = true
+	r.isStepped, r.isOutputDeferred = true, false
 	r.markChanged()
 }
 
@@ -172,8 +174,12 @@ func (r *Replica) handleRaftMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if r.markFollowerHeard(model.NodeID(message.GetFrom()), message.GetTerm()) != nil && !r.isConsistentResponse(message) {
+		f := r.markFollowerHeard(model.NodeID(message.GetFrom()), message.GetTerm())
+		if f != nil && !r.isConsistentResponse(message) {
 			return
+		}
+		if f != nil {
+			r.observeAcknowledgment(f, message)
 		}
 		if r.isDepartingAcknowledgment(message) {
 			return
@@ -186,7 +192,9 @@ func (r *Replica) handleRaftMessage(message *raftpb.Message) {
 			return
 		}
 	}
+	isOutputDeferred := message.GetType() == raftpb.MsgApp && isDeferred(message) && (!r.isStepped || r.isOutputDeferred)
 	r.stepRaft(message)
+	r.isOutputDeferred = isOutputDeferred
 }
 
 // isConsistentResponse reports whether an acknowledged entry is the leader's own. A follower
