@@ -29,9 +29,13 @@ func (w *Walker) visitAncestors(tips []odb.Location, minGeneration uint32, visit
 
 // HasAncestor reports whether the commit tip is or descends from ancestor.
 func (w *Walker) HasAncestor(tip, ancestor odb.Location) (bool, error) {
+	parents, err := w.AppendParents(make([]odb.Location, 0, 2), tip)
+	if err != nil || slices.Contains(parents, ancestor) {
+		return err == nil, err
+	}
 	var missing Set
 	missing.Add(ancestor)
-	err := w.RemoveAncestors(&missing, tip)
+	err = w.RemoveAncestors(&missing, tip)
 	return missing.Len() == 0, err
 }
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -61,10 +63,26 @@ func (m *mapping) verifyReads() (err error) {
 		return fmt.Errorf("mapping of %s: %w", m.path, err)
 	}
 	// Only a repair writes to a complete file, and the damage may have been read before it.
+	if m.hasOriginalTime() {
+		return nil
+	}
 	if info, err := os.Stat(m.path); err == nil && os.SameFile(info, m.info) && !info.ModTime().Equal(m.info.ModTime()) {
 		return fmt.Errorf("%s was modified while it was mapped", m.path)
 	}
 	return nil
+}
+
+// hasOriginalTime reports whether path is known to have the modification time of info. It follows most calls
+// of a worker, so it bypasses the runtime, whose monitor thread would wake at several times its cost.
+func (m *mapping) hasOriginalTime() bool {
+	path, err := unix.BytePtrFromString(m.path)
+	if err != nil {
+		return false
+	}
+	var result unix.Statx_t
+	directory := unix.AT_FDCWD
+	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, uintptr(directory), uintptr(unsafe.Pointer(path)), 0, unix.STATX_MTIME, uintptr(unsafe.Pointer(&result)), 0)
+	return errno == 0 && time.Unix(result.Mtime.Sec, int64(result.Mtime.Nsec)).Equal(m.info.ModTime())
 }
 
 func (r *mappedReads) verifyAll() error {
