@@ -68,6 +68,9 @@ func (g *Group) ConfirmLeadership(ctx context.Context) (term uint64, err error) 
 
 // ConfirmWithTermReport is ConfirmLeadership for a read whose result is used only if termReport holds.
 func (g *Group) ConfirmWithTermReport(ctx context.Context, termReport model.TermReport) (term uint64, err error) {
+	if index, isConfirmed := g.replica.FindReadIndex(termReport); isConfirmed && g.application.applied.Load() >= index {
+		return termReport.Term, nil
+	}
 	defer timeline.RecordStage(ctx, "confirm", time.Now())
 	done := readFutures.Get().(future[uint64])
 	g.host.executor.submit(func() { g.replica.ConfirmWithTermReport(termReport, done) })

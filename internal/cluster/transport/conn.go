@@ -97,7 +97,7 @@ func (c *Conn) start(stream net.Conn) {
 	}
 	c.stream = stream
 	c.writerSignal.Notify()
-	go func() { c.closeWithCause(c.readFrames()) }()
+	go c.readPreambleAndFrames()
 	go func() { c.closeWithCause(c.writeFrames()) }()
 }
 
@@ -189,11 +189,11 @@ func (c *Conn) removeOutgoing(callID uint64) *outgoingCall {
 	return call
 }
 
-// enqueueResponse answers an incoming call. It blocks while the queue is full.
-func (c *Conn) enqueueResponse(callID uint64, response message, stages timeline.Stages, err error) {
+// enqueueResponse answers an incoming call. If canWait is set, it blocks while the queue is full.
+func (c *Conn) enqueueResponse(callID uint64, response message, stages timeline.Stages, err error, canWait bool) {
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
-	for c.isQueueFullLocked() {
+	for canWait && c.isQueueFullLocked() {
 		c.queueEmptied.Wait()
 	}
 	if c.closed {
@@ -226,6 +226,11 @@ func (c *Conn) enqueueControl(header frameHeader, body msgp.Marshaler) {
 	if !c.closed {
 		_ = c.enqueueLocked(header, body) // A small frame always encodes.
 	}
+}
+
+// failCall answers an incoming call. Its caller ignores a later response.
+func (c *Conn) failCall(callID uint64, err error) {
+	c.enqueueControl(frameHeader{kind: kindError, callID: callID}, truncateError(err))
 }
 
 func (c *Conn) enqueueMessage(payload []byte, isDeferred bool) (accepted bool) {

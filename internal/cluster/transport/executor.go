@@ -7,6 +7,7 @@ import (
 	"gitfleet/internal/support/timeline"
 )
 
+// incomingCall is a task of the executor. Without a handler, the task is to read conn.
 type incomingCall struct {
 	conn    *Conn
 	id      uint64
@@ -22,8 +23,12 @@ type executor = idlepool.Pool[incomingCall]
 func newExecutor() *executor { return idlepool.New(runIncomingCall) }
 
 func runIncomingCall(call incomingCall) {
+	if call.handler == nil {
+		call.conn.runReader()
+		return
+	}
 	ctx := &timeline.Timeline{Context: call.ctx}
 	response, err := call.handler.run(ctx, call.request)
-	call.conn.enqueueResponse(call.id, response, ctx.ListStages(), err)
+	call.conn.enqueueResponse(call.id, response, ctx.ListStages(), err, true)
 	call.cancel()
 }

@@ -56,7 +56,7 @@ func (c *Conn) failIncomingCalls(failure error) {
 	incoming := maps.Clone(c.incoming)
 	c.mutex.Unlock()
 	for callID, cancel := range incoming {
-		c.enqueueControl(frameHeader{kind: kindError, callID: callID}, truncateError(failure))
+		c.failCall(callID, failure)
 		cancel()
 	}
 }

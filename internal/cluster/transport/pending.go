@@ -3,8 +3,6 @@ package transport
 import (
 	"context"
 	"time"
-
-	"gitfleet/internal/support/status"
 )
 
 // Pending is a call that runs while its caller does something else. The caller calls Wait once.
@@ -18,7 +16,7 @@ type Pending[Response any] struct {
 }
 
 // Start sends a request to a result of Network.Peer without blocking. The call fails if that is
-// another node and not connected yet. The method must have an inline handler.
+// another node and not connected yet. The method's handler must not block.
 func (m Method[Request, Response]) Start(to Endpoint, request *Request) (p Pending[Response]) {
 	remote, isRemote := to.(*peer)
 	if !isRemote {
@@ -54,19 +52,4 @@ func (p Pending[Response]) Wait(timeout time.Duration) (*Response, error) {
 		return nil, p.err
 	}
 	return p.response, nil
-}
-
-// HandleInline registers a handler that runs on the goroutine that reads the connection, which
-// saves a goroutine switch. It must not block, and its response must be small.
-func (m Method[Request, Response]) HandleInline(mux *Mux, handle func(*Request) *Response) {
-	m.register(mux, true, func(_ context.Context, request *Request) (*Response, error) { return handle(request), nil })
-}
-
-func (c *Conn) runInline(callID uint64, inline *handler, request message) error {
-	response, err := inline.run(context.Background(), request)
-	if err != nil {
-		return status.Convert(err)
-	}
-	c.enqueueControl(frameHeader{kind: kindResponse, callID: callID}, response)
-	return nil
 }

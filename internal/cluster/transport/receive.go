@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,21 +14,31 @@ import (
 // maxIncomingCalls limits the running handlers of one connection.
 const maxIncomingCalls = 16384
 
-func (c *Conn) readFrames() error {
+func (c *Conn) readPreambleAndFrames() {
+	actual := make([]byte, len(preamble))
+	err := c.readFull(actual)
+	if err == nil && string(actual) != preamble {
+		err = fmt.Errorf("connection preamble is %q, expected %q", actual, preamble)
+	}
+	if err != nil {
+		c.closeWithCause(err)
+		return
+	}
+	c.runReader()
+}
+
+// runReader returns when the connection has closed or another goroutine reads it.
+func (c *Conn) runReader() {
 	var encoded [headerBytes]byte
-	if err := c.readFull(encoded[:len(preamble)]); err != nil {
-		return err
-	}
-	if actual := string(encoded[:len(preamble)]); actual != preamble {
-		return fmt.Errorf("connection preamble is %q, expected %q", actual, preamble)
-	}
-	for {
-		if err := c.readFull(encoded[:]); err != nil {
-			return err
+	var err error
+	for err == nil {
+		err = c.readFull(encoded[:])
+		if err == nil {
+			err = c.readPayload(parseHeader(&encoded))
 		}
-		if err := c.readPayload(parseHeader(&encoded)); err != nil {
-			return err
-		}
+	}
+	if !errors.Is(err, errReaderReplaced) {
+		c.closeWithCause(err)
 	}
 }
 
@@ -59,21 +70,20 @@ func (c *Conn) readPayload(header frameHeader, length int) error {
 		return nil
 	}
 	payload := acquireBuffer()
-	defer releaseBuffer(payload)
 	payload.data = slices.Grow(payload.data, length)[:length]
 	if err := c.readFull(payload.data); err != nil {
 		return err
 	}
+	if header.kind == kindRequest {
+		return c.serveRequest(header, payload)
+	}
+	defer releaseBuffer(payload)
 	return c.dispatchFrame(header, payload.data)
 }
 
 // dispatchFrame never blocks and does not retain payload.
 func (c *Conn) dispatchFrame(header frameHeader, payload []byte) error {
 	switch header.kind {
-	case kindRequest:
-		if err := c.startHandler(header, payload); err != nil {
-			c.enqueueControl(frameHeader{kind: kindError, callID: header.callID}, truncateError(err))
-		}
 	case kindResponse, kindError:
 		if call := c.removeOutgoing(header.callID); call != nil {
 			call.result <- call.decodeResult(header.kind, payload)
@@ -111,26 +121,50 @@ func (call *outgoingCall) decodeResult(kind frameKind, payload []byte) (result e
 	return result
 }
 
-func (c *Conn) startHandler(header frameHeader, payload []byte) (err error) {
-	defer panics.Recover(&err, status.Invalid) // Decoding precedes the handler.
-	found, err := c.mux.findHandler(header.methodID)
-	if err != nil {
-		return err
-	}
-	request := found.newRequest()
-	if _, err := request.UnmarshalMsg(payload); err != nil {
-		return status.Errorf(status.Invalid, "decode %T: %v", request, err)
-	}
-	if found.isInline {
+// serveRequest releases payload before the handler starts. It returns errReaderReplaced or nil.
+func (c *Conn) serveRequest(header frameHeader, payload *buffer) error {
+	found, request, err := c.decodeRequest(header.methodID, payload.data)
+	isShort := len(payload.data) <= maxDirectWriteBytes
+	releaseBuffer(payload)
+	switch {
+	case err != nil:
+		c.failCall(header.callID, err)
+	case found.isInline && isShort && c.hasSpareCapacity():
 		return c.runInline(header.callID, found, request)
+	default:
+		c.startHandler(header.callID, found, request)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	if err := c.addIncoming(header.callID, cancel); err != nil {
-		cancel()
-		return err
-	}
-	c.executor.Go(incomingCall{conn: c, id: header.callID, handler: found, request: request, ctx: ctx, cancel: cancel})
 	return nil
+}
+
+func (c *Conn) decodeRequest(methodID uint8, payload []byte) (found *handler, request message, err error) {
+	defer panics.Recover(&err, status.Invalid) // Decoding precedes the handler.
+	found, err = c.mux.findHandler(methodID)
+	if err != nil {
+		return nil, nil, err
+	}
+	request = found.newRequest()
+	if _, err := request.UnmarshalMsg(payload); err != nil {
+		return nil, nil, status.Errorf(status.Invalid, "decode %T: %v", request, err)
+	}
+	return found, request, nil
+}
+
+// hasSpareCapacity reports whether one more call can run, and queue its response without waiting.
+func (c *Conn) hasSpareCapacity() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.incoming) < maxIncomingCalls && !c.isQueueFullLocked()
+}
+
+func (c *Conn) startHandler(callID uint64, found *handler, request message) {
+	ctx, cancel := context.WithCancel(context.Background())
+	if err := c.addIncoming(callID, cancel); err != nil {
+		cancel()
+		c.failCall(callID, err)
+		return
+	}
+	c.executor.Go(incomingCall{conn: c, id: callID, handler: found, request: request, ctx: ctx, cancel: cancel})
 }
 
 func (c *Conn) addIncoming(callID uint64, cancel context.CancelFunc) error {

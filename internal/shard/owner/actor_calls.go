@@ -19,6 +19,7 @@ func callActor[Q, R any](ctx context.Context, l leader, id model.RepoID, method 
 
 // runOnWorker calls use, which needs the repository's database and its inherited layers.
 func runOnWorker[R any](ctx context.Context, l leader, id model.RepoID, use func() (*R, error)) (*R, error) {
+	transport.EndInline(ctx)
 	defer timeline.RecordStage(ctx, "worker", time.Now())
 	result, err := runStep(l.service, workerStep, nil, func() (*R, error) { return replica.RunWithRepair(ctx, l.replica, id, use) })
 	if status.GetCode(err) == status.SnapshotLost {

@@ -28,6 +28,15 @@ type leader struct {
 }
 
 func (s *shard) getLeader() (leader, error) {
+	l, err := s.getLeaderOfAnyEpoch()
+	if err != nil {
+		return leader{}, err
+	}
+	return l, l.enterEpoch()
+}
+
+// getLeaderOfAnyEpoch does not block. The caller calls enterEpoch before it uses the result.
+func (s *shard) getLeaderOfAnyEpoch() (leader, error) {
 	group, err := s.replica.GetGroup()
 	if err != nil {
 		return leader{}, err
@@ -36,8 +45,7 @@ func (s *shard) getLeader() (leader, error) {
 	if err != nil {
 		return leader{}, err
 	}
-	l := leader{service: s.service, shard: s, replica: s.replica, ctx: s.replica.Context(), group: group, term: term}
-	return l, l.enterEpoch()
+	return leader{service: s.service, shard: s, replica: s.replica, ctx: s.replica.Context(), group: group, term: term}, nil
 }
 
 // viewConfirmedCatalog calls read with a state that contains every write acknowledged before the call.
@@ -46,7 +54,7 @@ func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Cat
 	if err != nil {
 		return err
 	}
-	return l.replica.ViewCatalog(read)
+	return l.viewCatalog(ctx, read)
 }
 
 func (l leader) hasTermEnded() bool {

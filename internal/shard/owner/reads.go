@@ -63,7 +63,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 			return nil, err
 		}
 		response.Advertisement.AllowsMarker = l.precedesFirstRewind(state)
-		response.Index, err = l.recordPushAdvertisement(state.ID, call.Target.TokenID)
+		response.Index, err = l.recordPushAdvertisement(ctx, state.ID, call.Target.TokenID)
 	}
 	return response, err
 }
@@ -79,7 +79,7 @@ func (l leader) advertiseCapabilities(ctx context.Context, target *shardapi.Targ
 		repository, err = findTarget(c, target)
 		return err
 	}
-	if l.replica.ViewCatalog(findRepository) != nil {
+	if l.viewCatalog(ctx, findRepository) != nil {
 		if err := l.viewConfirmedCatalog(ctx, findRepository); err != nil {
 			return nil, err
 		}

@@ -32,10 +32,10 @@ var errRevocationsComplete = errors.New("a shard has supplied every revocation")
 // enterEpoch returns once the catalog is in the epoch of the leader's term. It precedes every
 // other command and read of that term.
 func (l leader) enterEpoch() error {
-	epoch := model.GetRecoveryEpoch(l.term)
-	if epoch == 0 || l.shard.enteredTerm.Load() == l.term {
+	if l.hasEnteredEpoch() {
 		return nil
 	}
+	epoch := model.GetRecoveryEpoch(l.term)
 	recovery, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetRecovery)
 	if err == nil && recovery.Epoch < epoch {
 		_, err = l.propose(&catalog.Command{Recovery: &catalog.Recovery{Epoch: epoch}})
@@ -46,6 +46,10 @@ func (l leader) enterEpoch() error {
 	l.shard.enteredTerm.Store(l.term)
 	l.shard.recoverySignal.Notify()
 	return nil
+}
+
+func (l leader) hasEnteredEpoch() bool {
+	return model.GetRecoveryEpoch(l.term) == 0 || l.shard.enteredTerm.Load() == l.term
 }
 
 func (s *shard) runRecovery() {

@@ -54,8 +54,8 @@ func (l leader) precedesFirstRewind(state *model.RepoState) bool {
 }
 
 // recordPushAdvertisement must follow the listing of the refs. It returns the applied index.
-func (l leader) recordPushAdvertisement(id model.RepoID, token model.TokenID) (index uint64, err error) {
-	err = l.replica.ViewCatalog(func(c *catalog.Catalog) error {
+func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, token model.TokenID) (index uint64, err error) {
+	err = l.viewCatalog(ctx, func(c *catalog.Catalog) error {
 		index = c.GetAppliedIndex()
 		// The view excludes commits, so an entry never decreases.
 		if repository := c.GetRepository(id); repository != nil {

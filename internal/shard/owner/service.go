@@ -107,8 +107,8 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, reclaimSpaceMethod, leader.reclaimSpace)
 	handleOnLeader(s, recordDerivationMethod, leader.recordDerivation)
 	handleOnLeader(s, shardapi.ListDerivedTokens, leader.listDerivedTokens)
-	handleOnLeader(s, shardapi.Advertise, leader.advertiseRefs)
-	handleOnLeader(s, shardapi.Fetch, leader.planFetch)
+	handleInlineOnLeader(s, shardapi.Advertise, leader.advertiseRefs)
+	handleInlineOnLeader(s, shardapi.Fetch, leader.planFetch)
 	handleOnLeader(s, shardapi.Upload, leader.uploadSpool)
 	handleOnLeader(s, shardapi.Push, leader.commitPush)
 	handleOnLeader(s, shardapi.GetBaseIndex, leader.getBaseIndex)
@@ -145,16 +145,32 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 
 // handleOnLeader serves method where this node leads the request's shard.
 func handleOnLeader[Q, R any, P shardapi.Routable[Q]](s *Service, method transport.Method[Q, R], handle func(leader, context.Context, P) (*R, error)) {
-	method.Handle(s.config.Network.Mux(), func(ctx context.Context, request *Q) (*R, error) {
-		owner, err := s.findLeader(P(request).FindShard)
+	method.Handle(s.config.Network.Mux(), bindToLeader(s, handle))
+}
+
+func bindToLeader[Q, R any, P shardapi.Routable[Q]](s *Service, handle func(leader, context.Context, P) (*R, error)) func(context.Context, *Q) (*R, error) {
+	return func(ctx context.Context, request *Q) (*R, error) {
+		owner, err := s.findLeaderOfAnyEpoch(P(request).FindShard)
+		if err == nil && !owner.hasEnteredEpoch() {
+			transport.EndInline(ctx)
+			err = owner.enterEpoch()
+		}
 		if err != nil {
 			return nil, err
 		}
 		return handle(owner, ctx, request)
-	})
+	}
 }
 
 func (s *Service) findLeader(findShard func(shardCount int) model.ShardID) (leader, error) {
+	l, err := s.findLeaderOfAnyEpoch(findShard)
+	if err != nil {
+		return leader{}, err
+	}
+	return l, l.enterEpoch()
+}
+
+func (s *Service) findLeaderOfAnyEpoch(findShard func(shardCount int) model.ShardID) (leader, error) {
 	shardCount := s.config.Directory.GetShardCount()
 	if shardCount == 0 {
 		return leader{}, status.Errorf(status.Unavailable, "the node has no placement map yet")
@@ -163,7 +179,7 @@ func (s *Service) findLeader(findShard func(shardCount int) model.ShardID) (lead
 	if err != nil {
 		return leader{}, err
 	}
-	return shard.getLeader()
+	return shard.getLeaderOfAnyEpoch()
 }
 
 func (s *Service) getShard(id model.ShardID) (*shard, error) {

@@ -183,11 +183,24 @@ func (r *Replica) OnExpiryChange(expiresAt int64) { r.observer.OnExpiryChange(ex
 // ViewCatalog calls read with the applied state. It fails once the replica has stopped.
 func (r *Replica) ViewCatalog(read func(*catalog.Catalog) error) error {
 	r.mutex.RLock()
+	return r.viewAndUnlock(r.catalog, read)
+}
+
+// ViewCatalogWithHook is ViewCatalog, but calls beforeWait before it waits for a writer or reads the disk.
+func (r *Replica) ViewCatalogWithHook(beforeWait func(), read func(*catalog.Catalog) error) error {
+	if !r.mutex.TryRLock() {
+		beforeWait()
+		r.mutex.RLock()
+	}
+	return r.viewAndUnlock(r.catalog.WithReadHook(beforeWait), read)
+}
+
+func (r *Replica) viewAndUnlock(view *catalog.Catalog, read func(*catalog.Catalog) error) error {
 	defer r.mutex.RUnlock()
 	if r.ctx.Err() != nil {
 		return NewNoReplicaError(r.id)
 	}
-	return read(r.catalog)
+	return read(view)
 }
 
 // QueryCatalog is ViewCatalog for a query that cannot fail.

@@ -51,6 +51,7 @@ func (r *Replica) endLeadership() {
 	r.stopDeferral()
 	ended := r.leadership
 	r.leadership = nil
+	r.publishedLeadership.Store(nil)
 	r.node.RequestHeartbeat()
 	r.application.SetLeader(ended.transferee, 0)
 	for _, pending := range ended.proposals {
@@ -77,6 +78,7 @@ func (r *Replica) updateFollowers() {
 		followers = append(followers, f)
 	}
 	r.leadership.followers, r.leadership.exemptedVoter = followers, 0
+	r.publishedLeadership.Store(&publishedLeadership{r.leadership.term, r.leadership.firstIndex, r.dispatched.Voters})
 }
 
 func (r *Replica) findFollower(node model.NodeID) *follower {

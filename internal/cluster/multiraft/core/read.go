@@ -47,13 +47,33 @@ func (r *Replica) GetTermReport() model.TermReport {
 	return model.TermReport{Node: r.node.config.Self, Term: r.reportedTerm.Load()}
 }
 
+// publishedLeadership is the immutable part of a leader's state that other goroutines see. It is replaced
+// before a change of the membership has any effect, and removed before a vote in a later term is sent.
+type publishedLeadership struct {
+	term, firstIndex uint64
+	voters           []model.NodeID
+}
+
+// FindReadIndex reports whether the replica leads, and is a quorum with the one that gave termReport. A read
+// that began before both is then current once index is applied. It is safe for concurrent use.
+func (r *Replica) FindReadIndex(termReport model.TermReport) (index uint64, isConfirmed bool) {
+	published := r.publishedLeadership.Load()
+	if published == nil || published.term != termReport.Term {
+		return 0, false
+	}
+	voteCount := 1
+	if termReport.Node != r.node.config.Self && slices.Contains(published.voters, termReport.Node) {
+		voteCount++
+	}
+	return max(r.publishedCommit.Load(), published.firstIndex), voteCount > len(published.voters)/2
+}
+
 // ConfirmWithTermReport is ConfirmLeadership for a read that began before termReport was taken.
 // It needs no round if the reporting replica and this one are a quorum.
 func (r *Replica) ConfirmWithTermReport(termReport model.TermReport, read Read) {
 	r.processReady()
-	term := r.getServingTerm()
-	if term != 0 && term == termReport.Term && r.hasQuorum(func(f *follower) bool { return f.peer.id == termReport.Node }) && r.applied >= r.log.commit {
-		read.Complete(term, nil)
+	if index, isConfirmed := r.FindReadIndex(termReport); isConfirmed && r.applied >= index {
+		read.Complete(termReport.Term, nil)
 	} else {
 		r.ConfirmLeadership(read)
 	}

@@ -74,6 +74,7 @@ func (r *Replica) writeLog(entries []*raftpb.Entry, state *raftpb.HardState) {
 		r.node.tickEntryCount++
 	}
 	r.log.commit = commit
+	r.publishedCommit.Store(commit)
 }
 
 // sendRequest sends a message that does not depend on the local disk.

@@ -36,6 +36,9 @@ type Replica struct {
 
 	// reportedTerm is log.term while raft runs, otherwise 0. It changes before a vote in a later term is sent.
 	reportedTerm atomic.Uint64
+	// publishedCommit is log.commit while the replica leads.
+	publishedCommit     atomic.Uint64
+	publishedLeadership atomic.Pointer[publishedLeadership]
 
 	leader model.NodeID
 	// claimSequence is the sequence number of the batch with the leader's last claim.
