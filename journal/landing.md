@@ -103,4 +103,9 @@ The last one was also expected to shrink `MoveObjects` after a compaction, which
 most of the second indexing and of the compactions, and preparing a batch while the previous one replicates.
 
 With all files in one directory, parsing its three versions took half of the time. Skipping the entries that the commit left alone raised the average
-of a 15 s run from 367 to 447 a second, in one run each on a busy machine. Packing and validation still parse the directory once more each.
+of a 15 s run from 367 to 447 a second, in one run each on a busy machine.
+
+`BenchmarkLanding_wideDirectory` starts with the full 7,000 files, a tree of 266 KB. Skipping whole runs of equal entries in the merge and in packing
+raised it from 166, 180 and 173 a second to 188, 205 and 224, alternately, at a load average above 100. What remains is SHA-1 with collision detection (38%: the pushed tree
+once, the result twice), validating both trees (29%) and checking the tip's entries while copying them (19%). The two unavoidable hashes bound any gain at 4x.
+Not done: indexing the result without validation would gain about 1.4x, but that validation is the only independent check of a merged tree.

@@ -126,6 +126,7 @@ func (b *packBuilder) addChildren(id, baseID object.ID) error {
 	for err == nil && entries.Next() {
 		entry := &entries.Entry
 		if !baseCursor.isDone && string(baseCursor.Entry.Raw) == string(entry.Raw) {
+			b.format.SkipCommonEntries(&entries, &baseCursor.TreeIterator)
 			baseCursor.advance()
 			continue
 		}

@@ -89,8 +89,9 @@ func (c *treeCursor) precedes(other *treeCursor) bool {
 }
 
 // keepsOurEntry reports whether the next entry is one of ours that theirs has left as it is in the base.
-func keepsOurEntry(cursors *[3]treeCursor) bool {
+func (m *treeMerge) keepsOurEntry(cursors *[3]treeCursor) bool {
 	for !cursors[base].isDone && !cursors[theirs].isDone && bytes.Equal(cursors[base].Entry.Raw, cursors[theirs].Entry.Raw) {
+		m.format.SkipCommonEntries(&cursors[base].TreeIterator, &cursors[theirs].TreeIterator)
 		cursors[base].advance()
 		cursors[theirs].advance()
 	}
@@ -148,7 +149,7 @@ func (m *treeMerge) appendMergedEntries(merged []byte, directory string, cursors
 	// fileNames has the merged files whose name is a prefix of the current one. A directory sorts after a file of its name.
 	fileNames := make([][]byte, 0, 8)
 	for {
-		entry, isUnchanged := cursors[ours].Entry, len(m.renames.targets) == 0 && !m.copiesPaths() && keepsOurEntry(cursors)
+		entry, isUnchanged := cursors[ours].Entry, len(m.renames.targets) == 0 && !m.copiesPaths() && m.keepsOurEntry(cursors)
 		if isUnchanged {
 			cursors[ours].advance()
 		} else {

@@ -109,6 +109,12 @@ func (t *TreeIterator) Err() error {
 	return nil
 }
 
+// SkipCommonEntries moves two iterators of valid trees past the following entries that they share. It does not change their Entry.
+func (f Format) SkipCommonEntries(first, second *TreeIterator) {
+	size := f.MeasureCommonEntries(first.rest, second.rest)
+	first.rest, second.rest = first.rest[size:], second.rest[size:]
+}
+
 // MeasureCommonEntries returns the size of the leading entries that two valid trees share.
 func (f Format) MeasureCommonEntries(first, second []byte) (size int) {
 	const blockBytes = 32
