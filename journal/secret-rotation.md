@@ -22,6 +22,8 @@ own in the same file. A counter in the map would have let the holder of a leaked
 
 The overlap has no default. A short one ends 30-day tokens by surprise, and a long one makes a rotation after a leak useless.
 
+A request that was authenticated before the switch can finish after it, so the gateway checks the caller's token again after signing a new one.
+
 ## Between nodes
 
 Switching certificates when the map says so can cut a node off from the map that would tell it to switch, and an empty node has no map.

@@ -74,9 +74,12 @@ func (s *Server) sendCreated(c *call, request *shardapi.CreateRequest, labels ma
 	}
 	claims := c.claims.DeriveInitialClaims(record)
 	options.applyToClaims(&claims, record.ReadRepos)
-	c.issuedToken = claims.ID
+	token, err := s.issueToken(c, claims)
+	if err != nil {
+		return err
+	}
 	repository := s.describeRepository(c, record)
-	repository.Token, repository.TokenExpiresAt = s.authority.Sign(claims), convertTime(claims.ExpiresAt)
+	repository.Token, repository.TokenExpiresAt = token, convertTime(claims.ExpiresAt)
 	c.writer.Header().Set("Location", getPathPrefix(c.request)+"/v1/repos/"+record.Name)
 	return c.sendJSON(http.StatusCreated, repository)
 }

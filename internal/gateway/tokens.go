@@ -97,10 +97,13 @@ func (s *Server) mintToken(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.issuedToken = claims.ID
+	token, err := s.issueToken(c, claims)
+	if err != nil {
+		return err
+	}
 	return c.sendJSON(http.StatusCreated, api.Token{
 		ID:        claims.ID.String(),
-		Token:     s.authority.Sign(claims),
+		Token:     token,
 		Repo:      input.Repo,
 		Namespace: input.Namespace,
 		Access:    input.Access,
@@ -108,6 +111,18 @@ func (s *Server) mintToken(c *call) error {
 		ReadRepos: input.ReadRepos,
 		Label:     input.Label,
 	})
+}
+
+// issueToken signs claims, unless the key of the caller's token has expired since the request began.
+// Otherwise a slowly sent request would exchange a token of a leaked secret for one of the new secret.
+func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
+	issued := s.authority.Sign(claims)
+	callerToken, _ := auth.ParseAuthorization(c.request.Header.Get("Authorization"))
+	if _, err := s.authority.Verify(callerToken, c.start); err != nil {
+		return "", err
+	}
+	c.issuedToken = claims.ID
+	return issued, nil
 }
 
 // buildClaims validates and authorizes the subject and lifetime in input. A token mints only tokens

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"net/http"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,6 +89,10 @@ func TestUpgrade_sandboxLimitsWaitForVersion3AndThenCoverOldData(t *testing.T) {
 			require.Empty(t, event.Updates[0].TokenID)
 		}
 	}
+	require.NoError(t, exec.Command(testcluster.GetExecutable(t), "secret", "rotate", "--overlap=1h", "--secret-file", cluster.SecretPath).Run())
+	cluster.WaitForStatus(func(status *api.Cluster) bool { return len(status.Keys) > 0 && status.Keys[0].State == api.KeyExpiring })
+	d.node.WithToken(manager.Token).Call(http.MethodGet, path, nil, nil)
+
 	d.node.Call(http.MethodDelete, "/v1/tokens/"+manager.ID, nil, nil)
 	require.Equal(t, http.StatusUnauthorized, d.node.WithToken(sandbox.Token).Send(http.MethodGet, "/v1/repos/team/new", nil).StatusCode)
 }
