@@ -135,6 +135,7 @@ func (n *node) openDataDirectory() error {
 }
 
 func (n *node) openNetwork() (err error) {
+	model.RegisterNodeName(n.config.Name)
 	self := model.NewNodeID(n.config.Name)
 	if n.directory, err = placement.OpenDirectory(n.config.DataDirectory, self, n.versionGate); err != nil {
 		return err

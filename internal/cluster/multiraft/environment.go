@@ -55,7 +55,7 @@ func (e *environment) ReportLiveness(node model.NodeID, isLive bool) {
 
 func (e *environment) ReportDemotion(shard model.ShardID, node model.NodeID) {
 	demotionsTotal.Inc()
-	slog.Info("demoted a lost voter", "shard", shard, "peer_id", node)
+	slog.Info("demoted a lost voter", "shard", shard, "peer", node)
 }
 
 // deliverLiveness calls Config.OnLiveness outside the executor until ctx ends.

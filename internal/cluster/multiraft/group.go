@@ -169,7 +169,7 @@ func (g *Group) TransferLeadership(ctx context.Context, node model.NodeID) (err 
 		return err
 	}
 	if g.GetStatus().Leader != node {
-		return status.Errorf(status.Unavailable, "node %d did not take over shard %d", node, g.shard)
+		return status.Errorf(status.Unavailable, "node %v did not take over shard %d", node, g.shard)
 	}
 	return nil
 }

@@ -138,7 +138,7 @@ func (h *Host) Start() error {
 // and the group elects a leader once all of them run. It acts like Join on an existing replica.
 func (h *Host) Bootstrap(shard model.ShardID, voters []model.NodeID) error {
 	if self := h.config.Network.Self(); !slices.Contains(voters, self) {
-		return status.Errorf(status.Invalid, "voters %v of shard %d do not include node %d", voters, shard, self)
+		return status.Errorf(status.Invalid, "voters %v of shard %d do not include node %v", voters, shard, self)
 	}
 	if err := h.openGroup(shard, voters, nil); err != nil {
 		return err
@@ -227,7 +227,7 @@ func (h *Host) ListGroups() []model.ShardID { return slices.Sorted(maps.Keys(*h.
 func (h *Host) ForceRecover(shard model.ShardID) error {
 	group := h.GetGroup(shard)
 	if group == nil {
-		return status.Errorf(status.NotFound, "node %d has no replica of shard %d", h.config.Network.Self(), shard)
+		return status.Errorf(status.NotFound, "node %v has no replica of shard %d", h.config.Network.Self(), shard)
 	}
 	h.executor.submitAndWait(group.replica.ForceRecover)
 	return nil

@@ -129,6 +129,7 @@ func (d *Directory) getIdentity(id model.NodeID) (identity plan.Identity, found 
 
 // recordAnnouncement stores identity unless a later process of that name is known.
 func (d *Directory) recordAnnouncement(identity plan.Identity) {
+	model.RegisterNodeName(identity.Name)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if id := model.NewNodeID(identity.Name); identity.StartedAt > d.announced[id].StartedAt {
@@ -179,6 +180,7 @@ func (d *Directory) setMap(m *plan.Map) {
 	}
 	view := &mapView{Map: m}
 	for i := range m.Nodes {
+		model.RegisterNodeName(m.Nodes[i].Name)
 		if m.Nodes[i].IsEligible() {
 			view.liveNodes = append(view.liveNodes, m.Nodes[i].ID)
 		}

@@ -86,7 +86,7 @@ func (n *Network) dialStream(ctx context.Context, _, _ string) (net.Conn, error)
 		target.streamFailureTime.Store(new(time.Now()))
 		return stream, nil
 	}
-	return nil, status.Errorf(status.Unavailable, "connect to node %d: %v", to.node, err)
+	return nil, status.Errorf(status.Unavailable, "connect to node %v: %v", to.node, err)
 }
 
 // serveStream closes the request's connection if the caller becomes silent, because a handler
@@ -144,7 +144,7 @@ func (n *Network) DoHTTP(to model.NodeID, request *http.Request) (*http.Response
 		if dialErr, ok := errors.AsType[*status.Error](err); ok {
 			return nil, dialErr
 		}
-		return nil, status.Errorf(status.OutcomeUnknown, "%s %s on node %d: %v", request.Method, target.Path, to, err)
+		return nil, status.Errorf(status.OutcomeUnknown, "%s %s on node %v: %v", request.Method, target.Path, to, err)
 	}
 	response.Body = &watchedBody{ReadCloser: response.Body, watch: watch}
 	if err := ReadError(response); err != nil {
@@ -173,7 +173,7 @@ func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamW
 	}
 	ctx, cancel := context.WithCancelCause(context.WithValue(parent, destinationKey{}, destination{node: node, relay: route.relay}))
 	fail := func(cause error) {
-		cancel(status.Errorf(status.OutcomeUnknown, "stream to node %d failed: %v", node, cause))
+		cancel(status.Errorf(status.OutcomeUnknown, "stream to node %v failed: %v", node, cause))
 	}
 	watch := &streamWatch{
 		ctx: ctx, stall: time.AfterFunc(streamStallTimeout, func() { fail(errStreamStalled) }),

@@ -114,16 +114,16 @@ func (p *peer) waitForLink(ctx context.Context) (*link, error) {
 	}
 	cause := context.Cause(current.conn.lifetime)
 	if cause == nil && p.id != 0 && current.waitDuration == dialWait {
-		return nil, fmt.Errorf("connect to node %d: %w", p.id, ErrConnecting)
+		return nil, fmt.Errorf("connect to node %v: %w", p.id, ErrConnecting)
 	}
 	cause = cmp.Or(cause, ctx.Err(), context.DeadlineExceeded)
 	if p.id == 0 {
 		return nil, status.Errorf(status.Unavailable, "connect to seed %s: %v", p.seedAddress, cause)
 	}
 	if errors.Is(cause, syscall.ECONNREFUSED) {
-		return nil, fmt.Errorf("connect to node %d: %w: %w", p.id, ErrRefused, cause)
+		return nil, fmt.Errorf("connect to node %v: %w: %w", p.id, ErrRefused, cause)
 	}
-	return nil, status.Errorf(status.Unavailable, "connect to node %d: %v", p.id, cause)
+	return nil, status.Errorf(status.Unavailable, "connect to node %v: %v", p.id, cause)
 }
 
 func waitForDial(ctx context.Context, ended <-chan struct{}, deadline time.Time) {

@@ -111,13 +111,13 @@ func (p *peer) replaceLink(next *link, isReplaceable func(current *link) bool) b
 func (p *peer) returnToDirectLink(relayed *link) {
 	relayedPeers.Inc()
 	defer relayedPeers.Dec()
-	slog.Warn("peer is reachable only through a relay", "peer_id", p.id, "relay_id", relayed.relay)
+	slog.Warn("peer is reachable only through a relay", "peer", p.id, "relay", relayed.relay)
 	lifetime := relayed.conn.lifetime
 	backoff := wait.Backoff{Initial: drainInterval, Max: relayBackoff.Max}
 	for backoff.Wait(lifetime) {
 		if stream, err := p.network.dial(lifetime, destination{node: p.id}, protocolFrames); err == nil {
 			p.replaceLink(p.startLink(stream, 0), func(current *link) bool { return current == relayed })
-			slog.Info("peer is reachable directly again", "peer_id", p.id)
+			slog.Info("peer is reachable directly again", "peer", p.id)
 			return
 		}
 	}

@@ -94,7 +94,7 @@ func (n *Network) dialThroughRelay(ctx context.Context, relay, target model.Node
 		var request msgp.Number
 		request.AsUint(uint64(target))
 		if _, err := checkTargetMethod.Call(ctx, n.Peer(relay), &request); err != nil {
-			return nil, fmt.Errorf("ask relay %d: %w", relay, err)
+			return nil, fmt.Errorf("ask relay %v: %w", relay, err)
 		}
 	}
 	return n.dial(ctx, destination{node: target, relay: relay}, protocol)
@@ -113,7 +113,7 @@ func (n *Network) handleCheckTarget(ctx context.Context, request *msgp.Number) (
 		_, _ = pingMethod.Call(ctx, conn, &msgp.Raw{}) // A refusal is an answer too, and silence closes conn.
 	}
 	if conn != nil && conn.hasClosedSince(time.Now().Add(-suspicionPeriod)) {
-		return nil, status.Errorf(status.Unavailable, "its connection to node %d has failed too: %v", id, context.Cause(conn.lifetime))
+		return nil, status.Errorf(status.Unavailable, "its connection to node %v has failed too: %v", id, context.Cause(conn.lifetime))
 	}
 	return nil, nil
 }
@@ -122,7 +122,7 @@ func (n *Network) handleCheckTarget(ctx context.Context, request *msgp.Number) (
 func (n *Network) openTunnel(ctx context.Context, relay, target model.NodeID) (net.Conn, error) {
 	stream, err := n.dial(ctx, destination{node: relay}, protocolRelay)
 	if err != nil {
-		return nil, fmt.Errorf("connect to relay %d: %w", relay, err)
+		return nil, fmt.Errorf("connect to relay %v: %w", relay, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
@@ -132,7 +132,7 @@ func (n *Network) openTunnel(ctx context.Context, relay, target model.NodeID) (n
 	}
 	if err != nil {
 		stream.Close()
-		return nil, fmt.Errorf("relay %d did not reach the node: %w", relay, err)
+		return nil, fmt.Errorf("relay %v did not reach the node: %w", relay, err)
 	}
 	return stream.GetSocket().Conn, nil
 }

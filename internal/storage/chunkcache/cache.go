@@ -109,7 +109,7 @@ func (c *Cache) Acquire(extent model.Extent) (*chunkfile.File, error) {
 		return file, nil
 	}
 	if c.isOwn(extent) {
-		return nil, status.Errorf(status.Unavailable, "node-local extent %s has expired on node %d", extent.ID, extent.Node)
+		return nil, status.Errorf(status.Unavailable, "node-local extent %s has expired on node %v", extent.ID, extent.Node)
 	}
 	fetch := func(ctx context.Context, index int, store func(chunkfile.Chunk) error) error {
 		return c.fillChunk(ctx, extent, index, store)

@@ -142,7 +142,7 @@ func (c *Cache) fetchFromCache(ctx context.Context, node model.NodeID, extent mo
 	request := chunkfile.Request{Extent: extent, First: index, Count: 1}
 	err := retryWhileConnecting(func() error { return request.Fetch(ctx, c.config.Network, node, chunksPath, consume) })
 	if err != nil {
-		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of extent %s from node %d", index, extent.ID, node), err)
+		return fmt.Errorf("%w: %w", status.Errorf(status.Unavailable, "fetch chunk %d of extent %s from node %v", index, extent.ID, node), err)
 	}
 	return nil
 }

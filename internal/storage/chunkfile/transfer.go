@@ -107,7 +107,7 @@ func (r Request) Fetch(ctx context.Context, network *transport.Network, node mod
 			return consume(chunk)
 		})
 		if err != nil {
-			return fmt.Errorf("receive chunk %d from node %d: %w", r.First+count, node, err)
+			return fmt.Errorf("receive chunk %d from node %v: %w", r.First+count, node, err)
 		}
 	}
 	_, _ = response.Body.Read(make([]byte, 1)) // Reaching EOF makes the connection reusable.

@@ -164,7 +164,7 @@ func (s *Store) openFile(id model.ExtentID, hasExisted bool) (*chunkfile.File, e
 		slog.Warn("extent file is damaged", "extent", id, "error", err)
 		s.startReplacement(id)
 	}
-	return nil, status.Errorf(status.Unavailable, "extent %s is not readable on node %d: %v", id, s.network.Self(), errors.Unwrap(err))
+	return nil, status.Errorf(status.Unavailable, "extent %s is not readable on node %v: %v", id, s.network.Self(), errors.Unwrap(err))
 }
 
 // retainFile returns a reference to the open file of id. If there is none, it registers

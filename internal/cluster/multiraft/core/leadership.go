@@ -178,7 +178,7 @@ func (r *Replica) TransferLeadership(node model.NodeID) error {
 		return NewNotLeaderError(r.shard, r.leader)
 	}
 	if f := r.findFollower(node); f == nil || !r.canBecomeLeader(f, r.getProgress(node)) || f.peer.isLogSlow && !r.node.isLogSlow() {
-		return status.Errorf(status.Unavailable, "node %d is not a caught-up voter of shard %d that can lead", node, r.shard)
+		return status.Errorf(status.Unavailable, "node %v is not a caught-up voter of shard %d that can lead", node, r.shard)
 	}
 	r.startTransfer(node)
 	return nil

@@ -45,7 +45,7 @@ func encodeMembershipChange(change MembershipChange, node model.NodeID, result m
 	data, err := proto.Marshal(&raftpb.ConfChange{Type: &change, NodeId: new(uint64(node)),
 		Context: appendNodes(appendNodes(nil, result.voters), result.learners)})
 	if err != nil {
-		panic(fmt.Sprintf("encode %v of node %d: %v", change, node, err))
+		panic(fmt.Sprintf("encode %v of node %v: %v", change, node, err))
 	}
 	return data
 }
@@ -107,7 +107,7 @@ func (r *Replica) checkMembershipChange(change MembershipChange, node model.Node
 	}
 	if node == r.leader {
 		if change == RemoveReplica {
-			err = status.Errorf(status.Invalid, "node %d leads shard %d and must transfer leadership before its removal", node, r.shard)
+			err = status.Errorf(status.Invalid, "node %v leads shard %d and must transfer leadership before its removal", node, r.shard)
 		}
 		return false, err
 	}
@@ -117,7 +117,7 @@ func (r *Replica) checkMembershipChange(change MembershipChange, node model.Node
 	case change == RemoveReplica:
 		return f != nil, nil
 	case f == nil || !f.isVoter && !r.isCaughtUp(f, r.getProgress(node)):
-		return false, status.Errorf(status.Unavailable, "node %d is not a caught-up learner of shard %d", node, r.shard)
+		return false, status.Errorf(status.Unavailable, "node %v is not a caught-up learner of shard %d", node, r.shard)
 	default:
 		return !f.isVoter, nil
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -225,7 +226,7 @@ func (r *Replica) removeMissingVoters(missing []model.NodeID) {
 			return
 		}
 	}
-	r.node.config.Logger.Warn("removing voters by force", "shard", r.shard, "voters", missing)
+	r.node.config.Logger.Warn("removing voters by force", "shard", r.shard, "voters", fmt.Sprint(missing))
 	r.log.term = r.getHighestReportedTerm() + 1
 	current = current.applyChange(Promote, self)
 	r.writeCommittedChange(r.log.term, Promote, self, current)

@@ -62,7 +62,7 @@ func (r *Replica) proceedWithout(exempted model.NodeID, newest report, floor ent
 		r.admitReplica(floor)
 	case !slices.Contains(newest.voters, self) || slices.ContainsFunc(newest.voters, isEmpty) || r.snapshot.isInstalling || !r.log.isDurable():
 	case len(newest.voters) > minVoterCount || !slices.Contains(newest.voters, exempted):
-		r.node.config.Logger.Warn("proceeding without the report of a removed node", "shard", r.shard, "peer_id", exempted)
+		r.node.config.Logger.Warn("proceeding without the report of a removed node", "shard", r.shard, "peer", exempted)
 		r.adoptCommit(newest.committed)
 		r.beginEpoch()
 		r.admitReplica(floor)
@@ -91,7 +91,7 @@ func (r *Replica) replaceLastPeer(exempted model.NodeID, newest report) {
 	if successor == 0 {
 		return // A single voter would acknowledge entries that are on one disk.
 	}
-	r.node.config.Logger.Warn("replacing a removed voter", "shard", r.shard, "peer_id", exempted, "successor_id", successor)
+	r.node.config.Logger.Warn("replacing a removed voter", "shard", r.shard, "peer", exempted, "successor", successor)
 	r.beginEpoch()
 	current = current.applyChange(Promote, successor)
 	r.writeCommittedChange(r.log.term, Promote, successor, current)
