@@ -69,7 +69,7 @@ type Recovery struct {
 	// FullReplicas reaches ExpectedReplicas when no shard is under-replicated.
 	FullReplicas     int `json:"full_replicas"`
 	ExpectedReplicas int `json:"expected_replicas"`
-	// Balanced is set when no move or leadership transfer is running or remains to be planned.
+	// Balanced is set when no shard is under-replicated, and no move or leadership transfer is running or remains to be planned.
 	Balanced bool `json:"balanced"`
 }
 
@@ -81,6 +81,9 @@ type UnhealthyShard struct {
 	Unknown      bool     `json:"unknown,omitempty"`
 	Replicas     []string `json:"replicas"`
 	FullReplicas []string `json:"full_replicas"`
+	// UnreachableReplicas are the Replicas whose nodes did not answer. A leaderless shard has no
+	// FullReplicas, because only a leader can confirm that a copy is current.
+	UnreachableReplicas []string `json:"unreachable_replicas,omitempty"`
 	// Voters are the nodes whose reports a restarted replica needs. A leaderless shard lists none.
 	Voters []string `json:"voters,omitempty"`
 }

@@ -27,6 +27,7 @@ paths:
       summary: List repositories in name order
       parameters:
         - { name: namespace, in: query, description: "By default, every namespace that the token covers.", schema: { type: string } }
+        - { name: prefix, in: query, description: "Only repositories whose full name starts with this text are listed.", schema: { type: string } }
         - { name: label, in: query, description: "KEY=VALUE. Only repositories with every given label are listed.", schema: { type: array, items: { type: string } } }
         - { name: allow_incomplete, in: query, description: "Continue without the shards that do not answer within 3 s, instead of failing.", schema: { type: boolean } }
         - { $ref: "#/components/parameters/Cursor" }
@@ -680,8 +681,9 @@ components:
     Placement:
       type: object
       additionalProperties: false
-      required: [owner, replicas]
+      required: [shard, owner, replicas]
       properties:
+        shard: { type: integer }
         owner: { type: string }
         replicas: { type: array, items: { type: string } }
     NamespaceUsage:
@@ -972,27 +974,31 @@ components:
         unknown: { type: boolean, description: "Present if leader is empty only because nodes did not answer." }
         replicas: { type: array, items: { type: string } }
         full_replicas: { type: array, items: { type: string } }
+        unreachable_replicas: { type: array, items: { type: string }, description: "The replicas whose nodes did not answer." }
         voters: { type: array, items: { type: string }, description: "The nodes whose reports a restarted replica needs. Absent if the shard is leaderless." }
     Traffic:
       type: object
       additionalProperties: false
-      required: [latency_bounds, nodes, hot_repos]
+      required: [served_by, latency_bounds, nodes, hot_repos]
       properties:
+        served_by: { type: string, description: "The node that answered." }
         latency_bounds: { type: array, items: { type: number }, description: "Upper bounds of latency_counts, in seconds." }
         nodes: { type: array, items: { $ref: "#/components/schemas/NodeTraffic" } }
         hot_repos: { type: array, items: { $ref: "#/components/schemas/HotRepository" } }
     NodeTraffic:
       type: object
       additionalProperties: false
-      required: [id, operations]
+      required: [id, uptime_seconds, operations]
       properties:
+        uptime_seconds: { type: number, description: "The period that the counters cover." }
         id: { type: string }
         operations: { type: object, additionalProperties: { $ref: "#/components/schemas/OperationTraffic" } }
     OperationTraffic:
       type: object
       additionalProperties: false
-      required: [request_count, latency_counts]
+      required: [request_count, error_count, latency_counts]
       properties:
+        error_count: { type: integer, format: int64, description: "Requests that got 429 or 5xx, or whose response the node aborted." }
         request_count: { type: integer, format: int64 }
         latency_counts: { type: array, items: { type: integer, format: int64 } }
     HotRepository:

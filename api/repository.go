@@ -101,8 +101,9 @@ type RestoreRequest struct {
 	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
 }
 
-// Placement names the nodes that store a repository.
+// Placement names the shard of a repository and the nodes that store it.
 type Placement struct {
+	Shard    uint32   `json:"shard"`
 	Owner    string   `json:"owner"`
 	Replicas []string `json:"replicas"`
 }

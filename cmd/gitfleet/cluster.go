@@ -110,8 +110,8 @@ func runCluster(ctx context.Context, config localcluster.Config, output, warning
 		return err
 	}
 	first, last := cluster.Nodes[0], cluster.Nodes[len(cluster.Nodes)-1]
-	fmt.Fprintf(output, "The cluster is ready. Press Ctrl-C to stop it.\n  nodes:   %d, at %s to %s\n  details: %s\n",
-		len(cluster.Nodes), first.URL, last.URL, cluster.GetManifestPath())
+	fmt.Fprintf(output, "The cluster is ready. Press Ctrl-C to stop it.\n  nodes:   %d, at %s to %s\n  status:  %s/status/\n  details: %s\n",
+		len(cluster.Nodes), first.URL, last.URL, first.URL, cluster.GetManifestPath())
 	scheme, address, _ := strings.Cut(first.URL, "://")
 	fmt.Fprintf(output, exampleFormat, first.URL, cluster.AdminToken, scheme, address)
 	for _, node := range cluster.Nodes {

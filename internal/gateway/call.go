@@ -85,6 +85,9 @@ func (s *Server) validateCall(c *call, route *route) error {
 	if err := s.authenticateCall(c); err != nil {
 		return err
 	}
+	if c.request.Header.Get(api.MonitorHeader) != "" && c.claims.CheckPermission(auth.Administer) == nil {
+		c.metrics = adminMetrics
+	}
 	if err := c.authorizePath(route.permission); err != nil {
 		return err
 	}
@@ -190,7 +193,11 @@ func (c *call) parseFlag(name string) (bool, error) {
 }
 
 // getTarget returns the repository in the path.
-func (c *call) getTarget() shardapi.Target { return c.claims.NewTarget(c.subject) }
+func (c *call) getTarget() shardapi.Target {
+	target := c.claims.NewTarget(c.subject)
+	target.IsAuxiliary = c.metrics == adminMetrics || c.metrics == feedMetrics
+	return target
+}
 
 // getIdempotency returns nil if the request has no Idempotency-Key. The key is private to the
 // caller's token, so nobody obtains another caller's result by guessing a key. The fingerprint

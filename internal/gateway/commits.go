@@ -38,9 +38,9 @@ func (s *Server) createCommit(c *call) error {
 	return c.sendJSON(http.StatusCreated, commit)
 }
 
-// newPushRequest starts a push that only the repository of record may apply.
+// newPushRequest starts a push that only the repository of record may apply. The read of record has counted the request.
 func (c *call) newPushRequest(record *model.Repository) *shardapi.PushRequest {
-	request := &shardapi.PushRequest{Target: c.getTarget(), Idempotency: c.getIdempotency()}
+	request := &shardapi.PushRequest{Target: c.getTarget().AsAuxiliary(), Idempotency: c.getIdempotency()}
 	request.Target.ID = record.State.ID
 	return request
 }

@@ -86,7 +86,7 @@ func (s *Server) exchangeContent(c *call, target shardapi.Target, requestURI str
 			return nil, markInvalid(err)
 		}
 	}
-	response, err := s.backend.RequestContent(c.ctx, target, requestURI, body.Bytes())
+	response, err := s.backend.RequestContent(c.ctx, target.AsAuxiliary(), requestURI, body.Bytes())
 	if err != nil {
 		return nil, err
 	}

@@ -120,7 +120,7 @@ func (s *Server) openMissingObjects(c *call, source mergeSource, format object.F
 		body = pktline.AppendLine(body, "have ", id)
 	}
 	body = pktline.AppendFlush(pktline.AppendLine(body, "done"))
-	response, err := s.backend.Fetch(c.ctx, shardapi.FetchCall{Target: source.target, ProtocolV2: true, Body: body})
+	response, err := s.backend.Fetch(c.ctx, shardapi.FetchCall{Target: source.target.AsAuxiliary(), ProtocolV2: true, Body: body})
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,9 @@ import (
 
 const namespaceDeletionConcurrency = 64
 
+// maxPrefixBytes exceeds the length of every repository name.
+const maxPrefixBytes = 256
+
 func (s *Server) listRepositories(c *call) error {
 	limit, err := api.ParseLimit(c.query.Get("limit"))
 	if err != nil {
@@ -29,6 +32,14 @@ func (s *Server) listRepositories(c *call) error {
 			return err
 		}
 		prefix = namespace + "/"
+	}
+	switch requested := c.query.Get("prefix"); {
+	case len(requested) > maxPrefixBytes:
+		return status.Errorf(status.Invalid, "prefix has %d bytes: expected at most %d", len(requested), maxPrefixBytes)
+	case strings.HasPrefix(requested, prefix):
+		prefix = requested
+	case !strings.HasPrefix(prefix, requested):
+		return status.Errorf(status.Invalid, "prefix %q is the start of a full name, so it must start with %q", requested, prefix)
 	}
 	cursor := c.query.Get("cursor")
 	afterName, isKnownVersion := strings.CutPrefix(cursor, api.CursorPrefix)

@@ -127,7 +127,7 @@ func (s *Server) getPlacement(c *call) error {
 	if err != nil {
 		return err
 	}
-	output := api.Placement{Owner: s.config.Directory.GetNodeName(placement.Owner)}
+	output := api.Placement{Shard: uint32(model.FindShard(c.subject, s.config.Directory.GetShardCount())), Owner: s.config.Directory.GetNodeName(placement.Owner)}
 	for _, node := range placement.Replicas {
 		output.Replicas = append(output.Replicas, s.config.Directory.GetNodeName(node))
 	}

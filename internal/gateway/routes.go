@@ -32,7 +32,7 @@ func (s *Server) listRoutes() []route {
 	initial, content := s.admission.Initial, s.admission.Content
 	return []route{
 		{"POST", "/v1/repos", auth.Manage, s.createRepository, initial, catalogMetrics, ""},
-		{"GET", "/v1/repos", auth.List, s.listRepositories, content, catalogMetrics, "namespace label allow_incomplete cursor limit"},
+		{"GET", "/v1/repos", auth.List, s.listRepositories, content, catalogMetrics, "namespace prefix label allow_incomplete cursor limit"},
 		{"GET", repositoryPath, auth.Read, s.getRepository, initial, catalogMetrics, ""},
 		{"PATCH", repositoryPath, auth.Manage, s.updateRepository, initial, catalogMetrics, ""},
 		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, "purge"},

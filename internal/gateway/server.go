@@ -36,6 +36,7 @@ const (
 // Cluster is the node's view of cluster membership.
 type Cluster interface {
 	IsReady() bool
+	ListRunningNodes() []model.NodeID
 	GetStatus(ctx context.Context) (*api.Cluster, error)
 	DrainNode(ctx context.Context, name string) error
 	RemoveNode(ctx context.Context, name string) error
@@ -101,7 +102,7 @@ func New(config Config) (*Server, error) {
 		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.admission},
 	})
 	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
-	getTrafficMethod.Handle(config.Network.Mux(), encodeLocalTraffic)
+	shardapi.GetRequestCounters.Handle(config.Network.Mux(), s.encodeLocalTraffic)
 	return s, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"regexp"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,6 +38,8 @@ var (
 type operationMetrics struct {
 	name    string
 	latency prometheus.Histogram
+	// serverErrorCount is api.OperationTraffic.ErrorCount.
+	serverErrorCount atomic.Uint64
 }
 
 func newOperationMetrics(name string) *operationMetrics {
@@ -100,6 +103,9 @@ func (r *requestRecord) recordOutcome(ctx *timeline.Timeline, err error) {
 	if err != nil {
 		errorCounters.WithLabelValues(r.metrics.name, strconv.Itoa(r.statusCode)).Inc()
 		isClientError := r.statusCode/100 == 4 || ctx.Err() != nil
+		if !isClientError || r.statusCode == http.StatusTooManyRequests {
+			r.metrics.serverErrorCount.Add(1)
+		}
 		if isClientError && clientErrorLogLimiter.Allow() {
 			level = slog.LevelInfo
 		} else if !isClientError && serverErrorLogLimiter.Allow() {

@@ -4,39 +4,35 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
-	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
-	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/worker/actorapi"
 )
 
-const (
-	trafficTimeout     = 2 * time.Second
-	trafficConcurrency = 64
-)
+const trafficTimeout = 2 * time.Second
 
-// getTrafficMethod returns a node's api.NodeTraffic.Operations as JSON.
-var getTrafficMethod = transport.NewMethod[actorapi.Empty, actorapi.Payload](140)
+var processStart = time.Now()
 
-func encodeLocalTraffic(context.Context, *actorapi.Empty) (*actorapi.Payload, error) {
-	operations := map[string]api.OperationTraffic{}
+// encodeLocalTraffic returns the api.NodeTraffic of this node.
+func (s *Server) encodeLocalTraffic(context.Context, *actorapi.Empty) (*actorapi.Payload, error) {
+	node := api.NodeTraffic{
+		ID: s.config.Network.Self().String(), UptimeSeconds: time.Since(processStart).Seconds(), Operations: map[string]api.OperationTraffic{},
+	}
 	for _, metrics := range []*operationMetrics{advertiseMetrics, fetchMetrics, pushMetrics, forkMetrics, catalogMetrics, contentMetrics} {
 		var sample dto.Metric
 		if err := metrics.latency.Write(&sample); err != nil {
 			return nil, err
 		}
-		traffic := api.OperationTraffic{RequestCount: sample.Histogram.GetSampleCount()}
+		traffic := api.OperationTraffic{RequestCount: sample.Histogram.GetSampleCount(), ErrorCount: metrics.serverErrorCount.Load()}
 		for _, bucket := range sample.Histogram.Bucket {
 			traffic.LatencyCounts = append(traffic.LatencyCounts, bucket.GetCumulativeCount())
 		}
-		operations[metrics.name] = traffic
+		node.Operations[metrics.name] = traffic
 	}
-	data, err := json.Marshal(operations)
+	data, err := json.Marshal(node)
 	return &actorapi.Payload{Data: data}, err
 }
 
@@ -45,27 +41,21 @@ func encodeLocalTraffic(context.Context, *actorapi.Empty) (*actorapi.Payload, er
 func (s *Server) getTraffic(c *call) error {
 	ctx, cancel := context.WithTimeout(c.ctx, trafficTimeout)
 	defer cancel()
-	nodes := s.config.Directory.ListLiveNodes()
-	traffic := api.Traffic{LatencyBounds: latencyBounds, Nodes: make([]api.NodeTraffic, len(nodes)), HotRepos: []api.HotRepository{}}
-	var group errgroup.Group
-	group.SetLimit(trafficConcurrency)
-	group.Go(func() error {
-		for _, rate := range s.backend.ListHotRepositories(ctx) {
-			traffic.HotRepos = append(traffic.HotRepos, api.HotRepository(rate))
-		}
-		return nil
-	})
-	for i, node := range nodes {
-		group.Go(func() error {
-			payload, err := getTrafficMethod.Call(ctx, s.config.Network.Peer(node), &actorapi.Empty{})
-			if err != nil {
-				return err
-			}
-			traffic.Nodes[i].ID = s.config.Directory.GetNodeName(node)
-			return json.Unmarshal(payload.Data, &traffic.Nodes[i].Operations)
-		})
+	collected, err := s.backend.CollectTraffic(ctx, s.config.Cluster.ListRunningNodes())
+	if err != nil {
+		return err
 	}
-	_ = group.Wait() // A node that fails to answer is omitted.
-	traffic.Nodes = slices.DeleteFunc(traffic.Nodes, func(node api.NodeTraffic) bool { return node.Operations == nil })
+	traffic := api.Traffic{
+		ServedBy: s.config.Network.Self().String(), LatencyBounds: latencyBounds,
+		Nodes: make([]api.NodeTraffic, len(collected.NodeCounters)), HotRepos: []api.HotRepository{},
+	}
+	for index, counters := range collected.NodeCounters {
+		if err := json.Unmarshal(counters, &traffic.Nodes[index]); err != nil {
+			return err
+		}
+	}
+	for _, rate := range collected.HotRepositories {
+		traffic.HotRepos = append(traffic.HotRepos, api.HotRepository(rate))
+	}
 	return c.sendJSON(http.StatusOK, traffic)
 }

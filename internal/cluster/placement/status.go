@@ -38,6 +38,17 @@ func (s *Service) GetStatus(ctx context.Context) (*api.Cluster, error) {
 	return cluster, json.Unmarshal(response.JSON, cluster)
 }
 
+// ListRunningNodes returns the nodes that may be serving clients. Unlike Directory.ListLiveNodes, it
+// includes those that are draining.
+func (s *Service) ListRunningNodes() (nodes []model.NodeID) {
+	for _, node := range s.getMap().Nodes {
+		if node.Liveness == plan.Live && !node.Removed || node.ID == s.self {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
 func (s *Service) handleGetStatus(ctx context.Context, _ *empty) (*statusResponse, error) {
 	if _, _, err := s.getLedGroup(model.SystemShard); err != nil {
 		return nil, err
@@ -91,6 +102,11 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 		if preferred := shard.Replicas[0]; shard.Leader != preferred && slices.Contains(shard.FullReplicas, preferred) {
 			cluster.Recovery.Balanced = false
 		}
+		for _, holder := range m.Shards[i].ListHolders() {
+			if !observed.responded[holder] {
+				shard.UnreachableReplicas = append(shard.UnreachableReplicas, m.GetNode(holder).Name)
+			}
+		}
 		shard.Unknown = shard.Leader == "" && observed.isShardUnknown(m, &m.Shards[i])
 		switch {
 		case shard.Unknown:
@@ -103,6 +119,7 @@ func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation
 	}
 	unhealthy := slices.Concat(leaderless, unknown, underReplicated)
 	cluster.LeaderlessShards, cluster.UnknownShards, cluster.UnderReplicatedShards = len(leaderless), len(unknown), len(unhealthy)
+	cluster.Recovery.Balanced = cluster.Recovery.Balanced && len(unhealthy) == 0
 	cluster.UnhealthyShards = append([]api.UnhealthyShard{}, unhealthy[:min(len(unhealthy), maxListedShards)]...)
 	cluster.Nodes = summarizeNodes(m, members, observed, leaderCounts)
 	cluster.Keys = summarizeKeys(m, observed)

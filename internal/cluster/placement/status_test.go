@@ -47,6 +47,7 @@ func TestSummarizeCluster_countsOnlyFullCopies(t *testing.T) {
 			require.Equal(t, testCase.expectedLeaderless, cluster.LeaderlessShards)
 			require.Equal(t, testCase.expectedUnderReplicated, cluster.UnderReplicatedShards)
 			require.Len(t, cluster.UnhealthyShards, testCase.expectedUnderReplicated)
+			require.Equal(t, testCase.expectedUnderReplicated == 0, cluster.Recovery.Balanced)
 		})
 	}
 }

@@ -37,7 +37,7 @@ func HandleBroadcasts(network *transport.Network) {
 	listBroadcast.handleCalls(network)
 	revokeBroadcast.handleCalls(network)
 	usageBroadcast.handleCalls(network)
-	hotRepositoriesBroadcast.handleCalls(network)
+	trafficBroadcast.handleCalls(network)
 }
 
 func (b *broadcast[Request, Response]) handleCalls(network *transport.Network) {

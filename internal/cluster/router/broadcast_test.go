@@ -62,6 +62,32 @@ func TestBuildTree_reachesEveryShardInFewHopsBetweenReplicaPeers(t *testing.T) {
 	}
 }
 
+// The nodes form a chain, so the first has one peer.
+func TestCollectTraffic_callsOnlyReplicaPeers(t *testing.T) {
+	const nodeCount = 20
+	cluster := &transporttest.Cluster{}
+	directory := staticDirectory{Directory: cluster}
+	var networks []*transport.Network
+	for node := model.NodeID(1); node <= nodeCount; node++ {
+		network := cluster.StartNetwork(t, node)
+		networks, directory.replicas = append(networks, network), append(directory.replicas, []model.NodeID{node, min(node+1, nodeCount)})
+		HandleBroadcasts(network)
+		shardapi.GetRequestCounters.Handle(network.Mux(), func(context.Context, *actorapi.Empty) (*actorapi.Payload, error) {
+			return &actorapi.Payload{Data: []byte{byte(node)}}, nil
+		})
+		shardapi.ListHotRepositories.Handle(network.Mux(), func(context.Context, *actorapi.Empty) (*shardapi.RepoRates, error) {
+			return &shardapi.RepoRates{{Name: fmt.Sprintf("team/%d", node), RequestsPerSecond: float64(node)}}, nil
+		})
+	}
+	directory.liveNodes = cluster.ListLiveNodes()
+	traffic, err := New(networks[0], directory).CollectTraffic(t.Context(), directory.liveNodes)
+	require.NoError(t, err)
+	require.Len(t, traffic.NodeCounters, nodeCount)
+	require.Len(t, traffic.HotRepositories, 10)
+	require.Equal(t, "team/20", traffic.HotRepositories[0].Name)
+	require.Equal(t, []model.NodeID{2}, networks[0].ChooseConnectedPeers(nodeCount))
+}
+
 func TestRevokeToken_reachesEveryShardThroughPeers(t *testing.T) {
 	for name, breakCluster := range map[string]func(*transporttest.Cluster, []*transport.Network){
 		"healthy":         func(*transporttest.Cluster, []*transport.Network) {},

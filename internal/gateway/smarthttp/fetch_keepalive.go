@@ -49,7 +49,7 @@ func (e *exchange) scheduleKeepalives(ctx context.Context, call shardapi.FetchCa
 // sendKeepalives runs until ctx ends. A keepalive is valid only where the pack is expected, so
 // it first asks the owner for the lines that precede the pack, which need no plan.
 func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) (sentPrefix []byte) {
-	call.OmitsPack = true
+	call.OmitsPack, call.Target.IsAuxiliary = true, true
 	negotiated, err := e.Backend.Fetch(ctx, call)
 	backoff := wait.Backoff{Initial: time.Second, Max: keepaliveInterval}
 	for err != nil && backoff.Wait(ctx) {

@@ -54,6 +54,7 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 	}
 	commands, packStart, err := parsePush(data)
 	if status.GetCode(err) == status.LimitExceeded && e.discardBody(rest) {
+		refRejections.Inc()
 		return e.sendFatalError(notAppliedPrefix + err.Error())
 	}
 	if err != nil {
@@ -209,6 +210,7 @@ func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
 		return e.sendFatalError(err.Error())
 	}
 	if err == nil {
+		countRejection(result)
 		return e.reservation.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	}
 	if isRefusal(status.GetCode(err)) && !e.request.mayBeResent {

@@ -51,7 +51,7 @@ type spooledPush struct {
 // serveSpooledPush serves a push whose commands are head, and whose pack is packStart followed by body.
 func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte, body io.Reader, hasSideBand bool) (err error) {
 	p := &spooledPush{exchange: e}
-	p.repository, err = e.Backend.Get(ctx, e.target)
+	p.repository, err = e.Backend.Get(ctx, e.target.AsAuxiliary())
 	if err != nil {
 		return err
 	}

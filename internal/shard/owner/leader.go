@@ -110,7 +110,7 @@ func (l leader) getRepository(ctx context.Context, target *shardapi.Target) (rep
 	if err != nil {
 		return nil, err
 	}
-	l.service.requests.recordRequest(repository.Name)
+	l.service.requests.recordRequest(target)
 	return repository, nil
 }
 

@@ -34,6 +34,7 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 			return nil, err
 		}
 	}
+	l.service.requests.recordRequest(&request.Target)
 	response, err := l.submitPush(ctx, repository, call)
 	if err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ type Service struct {
 	forwarder    forwarder
 	tipProposals singleflight.Group
 	resends      resendCaches
-	requests     requestSampler
+	requests     requestCounter
 
 	compactionSlots *scheduler.Queue
 	maintenanceRate *rate.Limiter

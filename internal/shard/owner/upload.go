@@ -20,7 +20,7 @@ const uploadClaimTimeout = 15 * time.Second
 // uploadSpool validates and replicates the pack that a gateway is spooling.
 func (l leader) uploadSpool(ctx context.Context, call *shardapi.PushCall) (*shardapi.UploadResponse, error) {
 	request := &call.Request
-	repository, err := l.readRepository(ctx, &request.Target)
+	repository, err := l.readRepository(ctx, new(request.Target.AsAuxiliary()))
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,6 @@ type Backend interface {
 	GetIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error)
 	// PutIdempotencyRecord records idempotencyRecord unless one exists, and returns the recorded one.
 	PutIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error)
-	// ListHotRepositories returns the cluster's busiest repositories, busiest first.
-	ListHotRepositories(ctx context.Context) []RepoRate
+	// CollectTraffic returns the traffic of those of nodes that answer before ctx ends.
+	CollectTraffic(ctx context.Context, nodes []model.NodeID) (Traffic, error)
 }

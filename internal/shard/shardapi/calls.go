@@ -123,6 +123,13 @@ type Repositories []*model.Repository
 // RepoRates is a list of request rates, highest first.
 type RepoRates []RepoRate
 
+// Traffic describes the requests to a set of nodes.
+type Traffic struct {
+	// NodeCounters holds the result of GetRequestCounters for each node.
+	NodeCounters    [][]byte
+	HotRepositories RepoRates
+}
+
 // RevokeCall holds the arguments of Backend.RevokeToken for one shard.
 type RevokeCall struct {
 	Shard     model.ShardID
@@ -159,6 +166,8 @@ const maxRepoRates = 10
 
 // KeepHighest sorts the list in place and returns its first elements.
 func (r RepoRates) KeepHighest() RepoRates {
-	slices.SortFunc(r, func(a, b RepoRate) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
+	slices.SortFunc(r, func(a, b RepoRate) int {
+		return cmp.Or(cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond), cmp.Compare(a.Name, b.Name))
+	})
 	return r[:min(len(r), maxRepoRates)]
 }

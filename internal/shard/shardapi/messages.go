@@ -25,6 +25,15 @@ type Target struct {
 	TokenLabel string `msg:"l,omitempty"`
 	// TokenHome is set if a repository token reads Name through a grant. It must be readable too.
 	TokenHome *Target `msg:"h,omitempty"`
+	// IsAuxiliary leaves the call out of the repository's request rate. It is set for monitoring, and
+	// for all but one of the calls that serve a client's request.
+	IsAuxiliary bool `msg:"x,omitempty"`
+}
+
+// AsAuxiliary returns t with IsAuxiliary set.
+func (t Target) AsAuxiliary() Target {
+	t.IsAuxiliary = true
+	return t
 }
 
 // CreateRequest creates the repository Target.Name, as a fork if Parent is set.

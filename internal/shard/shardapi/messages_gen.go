@@ -3394,8 +3394,8 @@ func (z *RevokeCall) Msgsize() (s int) {
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.TokenFamily.IsZero() {
 		zb0001Len--
@@ -3408,6 +3408,10 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.TokenHome == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.IsAuxiliary == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3464,6 +3468,11 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "x"
+			o = append(o, 0xa1, 0x78)
+			o = msgp.AppendBool(o, z.IsAuxiliary)
 		}
 	}
 	return
@@ -3540,6 +3549,12 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "x":
+			z.IsAuxiliary, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsAuxiliary")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3560,6 +3575,7 @@ func (z *Target) Msgsize() (s int) {
 	} else {
 		s += z.TokenHome.Msgsize()
 	}
+	s += 2 + msgp.BoolSize
 	return
 }
 
@@ -3646,6 +3662,141 @@ func (z TokenIDs) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize
 	for zb0003 := range z {
 		s += z[zb0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Traffic) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "NodeCounters"
+	o = append(o, 0x82, 0xac, 0x4e, 0x6f, 0x64, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NodeCounters)))
+	for za0001 := range z.NodeCounters {
+		o = msgp.AppendBytes(o, z.NodeCounters[za0001])
+	}
+	// string "HotRepositories"
+	o = append(o, 0xaf, 0x48, 0x6f, 0x74, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x69, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.HotRepositories)))
+	for za0002 := range z.HotRepositories {
+		// map header, size 2
+		// string "Name"
+		o = append(o, 0x82, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.HotRepositories[za0002].Name)
+		// string "RequestsPerSecond"
+		o = append(o, 0xb1, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x73, 0x50, 0x65, 0x72, 0x53, 0x65, 0x63, 0x6f, 0x6e, 0x64)
+		o = msgp.AppendFloat64(o, z.HotRepositories[za0002].RequestsPerSecond)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Traffic) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "NodeCounters":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NodeCounters")
+				return
+			}
+			if cap(z.NodeCounters) >= int(zb0002) {
+				z.NodeCounters = (z.NodeCounters)[:zb0002]
+			} else {
+				z.NodeCounters = make([][]byte, zb0002)
+			}
+			for za0001 := range z.NodeCounters {
+				z.NodeCounters[za0001], bts, err = msgp.ReadBytesBytes(bts, z.NodeCounters[za0001])
+				if err != nil {
+					err = msgp.WrapError(err, "NodeCounters", za0001)
+					return
+				}
+			}
+		case "HotRepositories":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HotRepositories")
+				return
+			}
+			if cap(z.HotRepositories) >= int(zb0003) {
+				z.HotRepositories = (z.HotRepositories)[:zb0003]
+			} else {
+				z.HotRepositories = make(RepoRates, zb0003)
+			}
+			for za0002 := range z.HotRepositories {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "HotRepositories", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "HotRepositories", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.HotRepositories[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "HotRepositories", za0002, "Name")
+							return
+						}
+					case "RequestsPerSecond":
+						z.HotRepositories[za0002].RequestsPerSecond, bts, err = msgp.ReadFloat64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "HotRepositories", za0002, "RequestsPerSecond")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "HotRepositories", za0002)
+							return
+						}
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Traffic) Msgsize() (s int) {
+	s = 1 + 13 + msgp.ArrayHeaderSize
+	for za0001 := range z.NodeCounters {
+		s += msgp.BytesPrefixSize + len(z.NodeCounters[za0001])
+	}
+	s += 16 + msgp.ArrayHeaderSize
+	for za0002 := range z.HotRepositories {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.HotRepositories[za0002].Name) + 18 + msgp.Float64Size
 	}
 	return
 }

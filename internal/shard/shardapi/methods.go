@@ -36,6 +36,9 @@ var (
 // ListHotRepositories returns the busiest repositories that one node owns.
 var ListHotRepositories = transport.NewMethod[actorapi.Empty, RepoRates](104).WithTimeout(transport.ShortTimeout)
 
+// GetRequestCounters returns the api.NodeTraffic of one node as JSON. It replaces method 140.
+var GetRequestCounters = transport.NewMethod[actorapi.Empty, actorapi.Payload](145).WithTimeout(transport.ShortTimeout)
+
 // GetTermReport returns the term of any replica, or zero if it may not answer a ReadIndex round.
 var GetTermReport = transport.NewMethod[TermReportCall, model.TermReport](105)
 
