@@ -86,22 +86,24 @@ func TestBadPackGetsClearErrorAndChangesNothing(t *testing.T) {
 	}
 }
 
-// startTLSCluster returns a cluster that serves HTTPS, a stopped server with the same certificate, and its path.
-func startTLSCluster(t *testing.T) (*testcluster.Cluster, *httptest.Server, string) {
-	// httptest supplies a certificate for 127.0.0.1 and a client that trusts it.
-	issuer := httptest.NewTLSServer(nil)
+// writeTestCertificate returns a stopped server whose client trusts a certificate for 127.0.0.1, and
+// a file with that certificate and its key.
+func writeTestCertificate(t *testing.T) (issuer *httptest.Server, pemPath string) {
+	issuer = httptest.NewTLSServer(nil)
 	issuer.Close()
 	certificate := issuer.TLS.Certificates[0]
 	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
 	require.NoError(t, err)
-	writePEM := func(blockType string, data []byte) string {
-		path := filepath.Join(t.TempDir(), "file.pem")
-		require.NoError(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: data}), 0o600))
-		return path
-	}
-	certificatePath := writePEM("CERTIFICATE", certificate.Certificate[0])
-	cluster := testcluster.Start(t, testcluster.Options{NodeFlags: []string{"--tls-certificate=" + certificatePath, "--tls-key=" + writePEM("PRIVATE KEY", key)}})
-	return cluster, issuer, certificatePath
+	pemPath = filepath.Join(t.TempDir(), "certificate.pem")
+	content := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})
+	require.NoError(t, os.WriteFile(pemPath, append(content, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	return issuer, pemPath
+}
+
+// startTLSCluster returns a cluster that serves HTTPS, and the results of writeTestCertificate.
+func startTLSCluster(t *testing.T) (*testcluster.Cluster, *httptest.Server, string) {
+	issuer, pemPath := writeTestCertificate(t)
+	return testcluster.Start(t, testcluster.Options{NodeFlags: []string{"--tls-certificate=" + pemPath, "--tls-key=" + pemPath}}), issuer, pemPath
 }
 
 func TestClientTLS(t *testing.T) {

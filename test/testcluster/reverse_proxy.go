@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,9 +25,23 @@ listen git
 	server node %[2]s
 `
 
-const nginxTemplate = `daemon off;
-master_process off;
+const nginxTemplate = `server {
+	client_max_body_size 0;
+	listen %s;
+	location / {
+		proxy_pass http://%s;
+		%s
+	}
+}
+`
+
+// nginxMainConfiguration keeps the user of the test, because only that can use the working directory.
+// nginx ignores "user" unless it runs as root.
+const nginxMainConfiguration = `daemon off;
+user root;
 pid nginx.pid;
+error_log stderr;
+error_log notices.log notice;
 events {}
 http {
 	access_log off;
@@ -34,35 +50,46 @@ http {
 	fastcgi_temp_path fastcgi;
 	uwsgi_temp_path uwsgi;
 	scgi_temp_path scgi;
-	client_max_body_size 0;
-	server {
-		listen %s;
-		location / {
-			proxy_pass http://%s;
-			%s
-		}
-	}
+	include proxy.conf;
 }
 `
 
+var proxyArguments = map[string][]string{"haproxy": {"-db", "-f", "proxy.conf"}, "nginx": {"-p", ".", "-e", "stderr", "-c", "nginx.conf"}}
+
 // StartHAProxy returns the address of a haproxy in HTTP mode for the address target. directives extend its defaults.
 func StartHAProxy(t testing.TB, target, directives string) string {
-	return startReverseProxy(t, haproxyTemplate, target, directives, "haproxy", "-db", "-f", "proxy.conf")
+	address := reserveProxyAddress(t)
+	startProxyProcess(t, "haproxy", address, fmt.Sprintf(haproxyTemplate, address, target, directives))
+	return address
 }
 
-// StartNginx returns the address of an nginx for the address target. directives extend its location block.
+// StartNginx returns the address of an nginx for the address target, to which it speaks HTTP/1.0.
+// directives extend its location block.
 func StartNginx(t testing.TB, target, directives string) string {
-	return startReverseProxy(t, nginxTemplate, target, directives, "nginx", "-p", ".", "-e", "stderr", "-c", "proxy.conf")
+	address := reserveProxyAddress(t)
+	startProxyProcess(t, "nginx", address, fmt.Sprintf(nginxTemplate, address, target, "proxy_http_version 1.0;"+directives))
+	return address
 }
 
-func startReverseProxy(t testing.TB, template, target, directives, program string, arguments ...string) (address string) {
+func reserveProxyAddress(t testing.TB) string { return fmt.Sprint("127.0.0.1:", ReservePorts(t)) }
+
+type proxyProcess struct {
+	command *exec.Cmd
+	// configuration is the initial content of proxy.conf.
+	configuration string
+}
+
+// startProxyProcess returns when program listens on address. The end of the test stops it.
+func startProxyProcess(t testing.TB, program, address, configuration string) *proxyProcess {
 	t.Helper()
-	address = fmt.Sprint("127.0.0.1:", ReservePorts(t))
-	command := exec.CommandContext(t.Context(), program, arguments...)
+	command := exec.CommandContext(t.Context(), program, proxyArguments[program]...)
 	command.Dir, command.Stderr = t.TempDir(), t.Output()
-	require.NoError(t, os.WriteFile(filepath.Join(command.Dir, "proxy.conf"), fmt.Appendf(nil, template, address, target, directives), 0o600))
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) } // SIGKILL would leave nginx's worker.
+	p := &proxyProcess{command: command, configuration: configuration}
+	p.writeConfiguration(t, configuration)
+	require.NoError(t, os.WriteFile(filepath.Join(command.Dir, "nginx.conf"), []byte(nginxMainConfiguration), 0o600))
 	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() }) // The end of the test kills it.
+	t.Cleanup(func() { _ = command.Wait() }) // The status is the signal.
 	WaitUntil(t, func() error {
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
@@ -70,5 +97,14 @@ func startReverseProxy(t testing.TB, template, target, directives, program strin
 		}
 		return conn.Close()
 	})
-	return address
+	return p
+}
+
+func (p *proxyProcess) writeConfiguration(t testing.TB, configuration string) {
+	require.NoError(t, os.WriteFile(filepath.Join(p.command.Dir, "proxy.conf"), []byte(configuration), 0o600))
+}
+
+func (p *proxyProcess) countLogMatches(text string) int {
+	log, _ := os.ReadFile(filepath.Join(p.command.Dir, "notices.log")) // A missing log has no match.
+	return strings.Count(string(log), text)
 }
