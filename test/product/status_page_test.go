@@ -2,106 +2,114 @@ package product
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
+	"gitfleet/internal/gateway/statuspage"
+	"gitfleet/internal/support/wait"
 	"gitfleet/test/testcluster"
 )
 
-// browser is one tab of headless Chromium.
-type browser struct {
-	t   *testing.T
-	ctx context.Context
+// startPageServer returns the URL of handler. It stops after a browser that starts later.
+func startPageServer(t *testing.T, handler http.Handler) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	t.Cleanup(server.CloseClientConnections)
+	return server.URL
 }
 
-func startBrowser(t *testing.T) browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
+// The proxy adds a path prefix, and never answers for the repository team/slow.
+func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
+	f, mux := startFixture(t), http.NewServeMux()
+	mux.Handle("/git/", http.StripPrefix("/git", f.newProxy()))
+	for _, pattern := range []string{"/git/v1/repos/team/slow", "/git/v1/repos/team/slow/"} {
+		mux.HandleFunc(pattern, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
 	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.DisableGPU,
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), testcluster.Timeout)
-	t.Cleanup(cancelTimeout)
-	ctx, stopProcess := chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(stopProcess)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	return browser{t, ctx}
-}
-
-func (b browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
-}
-
-func (b browser) evaluateText(expression string) string {
-	b.t.Helper()
-	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-	require.NoError(b.t, err)
-	return text
-}
-
-func (b browser) checkText(selector, expected string) error {
-	if text := b.evaluateText(fmt.Sprintf("document.querySelector(%q)?.innerText", selector)); !strings.Contains(text, expected) {
-		return fmt.Errorf("%s has the text %q: expected %q", selector, text, expected)
-	}
-	return nil
-}
-
-func (b browser) waitForText(selector, expected string) {
-	b.t.Helper()
-	testcluster.WaitUntil(b.t, func() error { return b.checkText(selector, expected) })
-}
-
-// saveScreenshot writes a file that `go test -artifacts` keeps.
-func (b browser) saveScreenshot(name string) {
-	image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-	require.NoError(b.t, err)
-	require.NoError(b.t, os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), image, 0o644))
-}
-
-func TestStatusPage(t *testing.T) {
-	f, b := startFixture(t), startBrowser(t)
+	pageURL, b := startPageServer(t, mux)+"/git/", startBrowser(t)
 	const markup = "<b>bold</b>"
-	f.createWithReadme("team/baseline")
+	_, tip := f.createWithReadme("team/baseline")
 	f.Nodes[0].ForkRepository("team/baseline", "team/parent")
 	token := f.Nodes[0].ForkRepository("team/parent", "team/app").Token
 	f.createCommit("team/app", newOrphanRequest(markup, "page.html", "<!doctype html>"+markup))
 	f.Nodes[0].DeleteRepository("team/baseline")
 	f.Nodes[0].CreateRepository("team/baseline")
+	for index := 10; index < 40; index++ {
+		f.Nodes[0].Call("POST", "/v1/repos", api.CreateRequest{Name: fmt.Sprint("batch/agent", index), Labels: api.Labels{"task": fmt.Sprint(index)}}, nil)
+		tip = f.createCommit("team/app", newCommitRequest("main", tip, fmt.Sprint("<b>file", index), ""))
+		f.Nodes[0].Call("PUT", fmt.Sprint("/v1/repos/team/app/refs/refs/heads/topic", index), api.RefRequest{Target: tip}, nil)
+	}
 
-	b.runActions(chromedp.Navigate(f.Nodes[0].URL), chromedp.SendKeys("#token", token+"\r"))
-	b.waitForText("#error", "requires the admin token")
+	b.runActions(chromedp.Navigate(pageURL))
+	for text, expected := range map[string]string{token: "requires the admin token", "gf1\u2019s": "U+2019"} {
+		b.submitText("#token", text)
+		b.waitForText("#error", expected)
+		require.NotContains(t, b.readText("body"), "Sign out")
+	}
 	b.saveScreenshot("sign-in")
-	b.runActions(chromedp.SendKeys("#token", f.AdminToken+"\r"))
+	b.submitText("#token", " \u201c"+f.AdminToken+"\u201d,")
 	b.waitForText("#health", "Healthy")
-	testcluster.WaitUntil(t, func() error {
-		f.Nodes[1].Call("GET", "/team/app.git/info/refs?service=git-upload-pack", nil, nil)
-		return errors.Join(b.checkText("#rate-chart", "advertise"), b.checkText("#latency-chart", "advertise"), b.checkText("#hot", "team/app"))
-	})
-	b.runActions(chromedp.SendKeys("#repository-name", "team/app\r"))
-	b.waitForText("#repository", "refs/heads/"+markup)
-	b.waitForText("#repository ol", "team/parent\nteam/baseline (deleted)")
-	require.Equal(t, "null", b.evaluateText(`document.querySelector("b")`))
-	b.saveScreenshot("healthy")
 
-	f.Nodes[2].Kill()
-	b.waitForText("#summary", "2 / 3")
-	b.waitForText("#shards", "n2")
-	b.saveScreenshot("degraded")
+	b.clickLink("header", "Repositories")
+	b.waitForText("#repository-list", "batch/agent10")
+	b.saveScreenshot("list")
+	b.clickLink("#repository-list", "Next")
+	b.waitForText("#repository-list", "team/parent")
+	b.submitText("#search", "task=17")
+	b.waitForText("#repository-list tr:last-child", "batch/agent17")
+	b.submitText("#search", "batch/agent2")
+	b.waitForText("#repository-list tr:last-child", "batch/agent29")
+	b.submitText("#search", "https://git:password@git.test/team/app.git")
+	b.waitForText("#repository-list tr:last-child", "team/app")
+	require.NotContains(t, b.evaluateText("location.hash"), "password")
+
+	b.clickLink("#repository-list", "team/app")
+	b.waitForText("#details", fmt.Sprint(f.Nodes[0].GetPlacement("team/app").Shard, ", led by n"))
+	b.waitForText("#refs", "refs/heads/"+markup)
+	b.waitForText("#ancestry", "team/parent\nteam/baseline (deleted)")
+	b.waitForText("#commits", "Change <b>file39")
+	require.Equal(t, "null", b.evaluateText(`document.querySelector("b")`))
+	b.saveScreenshot("repository")
+
+	// A new commit changes the row of the focused link, and moves the selected row down.
+	b.evaluateText(`[document.querySelectorAll("#refs a")[1].focus(), getSelection().selectAllChildren(document.querySelector("#commits code"))]`)
+	newTip := f.createCommit("team/app", newCommitRequest("main", tip, "newest", ""))
+	b.waitForText("#commits", "Change newest")
+	b.waitForText("#refs", newTip[:12])
+	require.Equal(t, "refs/heads/main,"+tip[:12], b.evaluateText("[document.activeElement.textContent, getSelection()]"))
+
+	b.clickLink("#refs", "Next")
+	b.waitForText("#refs", "topic37")
+	b.clickLink("#commits", "Next")
+	b.waitForText("#commits", "file11")
+	require.Contains(t, b.readText("#refs"), "topic37")
+	b.clickLink("#refs", "Previous")
+	b.clickLink("#refs", "refs/heads/"+markup)
+	b.waitForText("#commits", "Change page.html")
+	b.submitText("#ref-prefix", "topic39")
+	b.waitForText("#refs", "refs/heads/topic39")
+
+	b.evaluateText(`location.hash = "team/slow"`)
+	b.waitForText("#repository-name", "team/slow")
+	require.NotRegexp(t, "topic39|page.html|team/parent|led by", b.readText("#repository"))
+	b.evaluateText(`location.hash = "team/parent"`)
+	b.waitForText("#details", "led by")
+	f.Nodes[0].DeleteRepository("team/parent")
+	b.waitForText("#details .alert.bad", "team/parent")
+	require.NotContains(t, b.readText("#details"), "led by")
 
 	// Navigation cannot carry a Bearer header, so a proxy adds it, as a platform's would.
 	target, err := url.Parse(f.Nodes[0].URL)
@@ -113,4 +121,109 @@ func TestStatusPage(t *testing.T) {
 	defer proxy.Close()
 	b.runActions(chromedp.Navigate(proxy.URL + "/v1/repos/team/app/raw?path=page.html&ref=" + url.QueryEscape(markup)))
 	require.Equal(t, "<!doctype html>"+markup, b.evaluateText("document.body.innerText"))
+}
+
+func TestStatusPage_showsFailuresDirectlyAndBehindNginx(t *testing.T) {
+	f, b := startFixture(t), startBrowser(t)
+	f.createWithReadme("team/app")
+	survivor := f.Nodes[1]
+	const advertisementPath = "/team/app.git/info/refs?service=git-upload-pack"
+	b.runActions(chromedp.Navigate(f.Nodes[0].URL))
+	b.submitText("#token", f.AdminToken)
+	testcluster.WaitUntil(t, func() error {
+		survivor.Send("GET", advertisementPath, nil)
+		return errors.Join(b.checkText("#rate-chart", "advertise"), b.checkText("#latency-chart", "advertise"), b.checkText("#hot", "team/app"),
+			b.checkText("#traffic", "On 3 of 3 nodes"), b.checkText("#traffic", "\n0%"), b.checkText("#recovery", "The placement is balanced"))
+	})
+	b.saveScreenshot("healthy")
+
+	f.Nodes[0].Kill()
+	b.waitForText("#error", "Node n0, which serves this page at "+getAddress(f.Nodes[0])+", is unreachable")
+	require.Contains(t, b.readText("#nodes"), "n0\tunreachable")
+	require.NotRegexp(t, "live|Healthy|balanced|3 / 3", b.readText("body"))
+	require.Contains(t, b.evaluateText(`[...document.querySelectorAll("#error a")]`), survivor.URL+"/status/")
+	b.saveScreenshot("unreachable")
+
+	proxy := testcluster.StartShippedProxy(t, "nginx", "", getAddress(f.Nodes[0]), getAddress(f.Nodes[1]), getAddress(f.Nodes[2]))
+	b.runActions(chromedp.Navigate("http://" + proxy.Address))
+	b.submitText("#token", f.AdminToken)
+	b.waitForText("#summary", "2 / 3")
+	b.waitForText("#shards", "n0 unreachable n1 current n2 current")
+	require.NotContains(t, b.readText("#recovery"), "balanced")
+	b.saveScreenshot("degraded")
+
+	f.Nodes[2].Kill()
+	var requests sync.WaitGroup
+	var failure atomic.Pointer[testcluster.Response]
+	ctx, stopRequests := context.WithCancel(t.Context())
+	defer requests.Wait()
+	defer survivor.Kill()
+	defer stopRequests()
+	requests.Go(func() {
+		for wait.Sleep(ctx, 500*time.Millisecond) {
+			requests.Go(func() {
+				response, _ := survivor.TrySend("GET", advertisementPath, nil, nil) // It fails only after the test.
+				failure.CompareAndSwap(nil, response)
+			})
+		}
+	})
+	b.waitForText("#health", "Shards unavailable")
+	b.waitForText("#shards", "n0 unreachable n1 reachable n2 unreachable")
+	b.waitForText("#traffic", "100%")
+	require.NotRegexp(t, "balanced|n1 unreachable", b.readText("body"))
+	b.saveScreenshot("outage")
+	require.Eventually(t, func() bool { return failure.Load() != nil }, testcluster.Timeout, time.Millisecond)
+	require.NotRegexp(t, `(node|peer|relay)s?[ =]\[?\d{6}`, failure.Load().Error()+survivor.ReadLogTail())
+
+	survivor.Kill()
+	b.waitForText("#error", "a proxy answered with HTTP 502")
+	require.NotContains(t, b.readText("#nodes"), "live")
+}
+
+// newLargeClusterHandler serves the page for 1,000 nodes, each of which serves 10 pushes and fails one every second.
+// Node n999 is down, and n0 restarts before each poll.
+func newLargeClusterHandler() http.Handler {
+	cluster := api.Cluster{ShardCount: 16_000, PlacementLeader: "n1", UnhealthyShards: []api.UnhealthyShard{}}
+	for index := range 1000 {
+		cluster.Nodes = append(cluster.Nodes, api.Node{ID: fmt.Sprint("n", index), State: api.NodeLive})
+	}
+	cluster.Nodes[999].State = api.NodeDown
+	var pollCount atomic.Uint64
+	hasRates := make(chan struct{})
+	mux := http.NewServeMux()
+	mux.Handle("/status/", http.StripPrefix("/status", statuspage.NewHandler()))
+	mux.HandleFunc("/v1/cluster", func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case <-hasRates: // The page polls more slowly once it knows the cluster's size.
+			_ = json.NewEncoder(writer).Encode(cluster) // The browser is gone if this fails.
+		case <-request.Context().Done():
+		}
+	})
+	mux.HandleFunc("/v1/cluster/traffic", func(writer http.ResponseWriter, _ *http.Request) {
+		seconds := pollCount.Add(1)
+		if seconds == 3 {
+			close(hasRates)
+		}
+		traffic := api.Traffic{ServedBy: "n1", LatencyBounds: []float64{0.1}, HotRepos: []api.HotRepository{}}
+		operations := map[string]api.OperationTraffic{"push": {RequestCount: 10 * seconds, ErrorCount: seconds, LatencyCounts: []uint64{10 * seconds}}}
+		for _, node := range cluster.Nodes[:999] {
+			traffic.Nodes = append(traffic.Nodes, api.NodeTraffic{ID: node.ID, UptimeSeconds: float64(seconds), Operations: operations})
+		}
+		traffic.Nodes[0].UptimeSeconds = 1 / float64(seconds)
+		_ = json.NewEncoder(writer).Encode(traffic) // The browser is gone if this fails.
+	})
+	return mux
+}
+
+func TestStatusPage_summarizes1000Nodes(t *testing.T) {
+	t.Parallel()
+	serverURL, b := startPageServer(t, newLargeClusterHandler()), startBrowser(t)
+	b.runActions(chromedp.Navigate(serverURL + "/status/"))
+	b.submitText("#token", "token")
+	b.waitForText("#summary", "999 / 1,000")
+	b.waitForText("#nodes tr:nth-child(2)", "n999\tdown")
+	for expected := range strings.SplitSeq("9,980|10%|0–100 ms", "|") {
+		b.waitForText("#traffic", expected)
+	}
+	b.saveScreenshot("large")
 }

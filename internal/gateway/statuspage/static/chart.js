@@ -1,26 +1,27 @@
 // Draws a time series chart as SVG.
 
-import { createElement, createNote, formatNumber } from "./dom.js";
+import { createElement, createNote } from "./dom.js";
+import { formatNumber } from "./format.js";
 
 /**
  * A series without a value in a sample has a gap there.
  * @typedef {{time: number, values: Record<string, number>}} Sample
  */
 
-const WIDTH = 580;
-const HEIGHT = 190;
-const PLOT = { left: 52, right: WIDTH - 6, top: 8, bottom: HEIGHT - 22 };
+const WIDTH = 380;
+const HEIGHT = 160;
+const PLOT = { left: 48, right: WIDTH - 6, top: 8, bottom: HEIGHT - 22 };
 const TICK_COUNT = 4;
 
 /**
- * @param {string} label
+ * @param {string} subject A plural noun.
  * @param {Sample[]} samples Oldest first.
  * @returns {Element[]}
  */
-export function createChart(label, samples) {
+export function createChart(subject, samples) {
   const names = [...new Set(samples.flatMap((sample) => Object.keys(sample.values).filter((name) => sample.values[name] > 0)))].sort();
   if (samples.length < 2) return [createNote("Collecting samples…")];
-  if (names.length === 0) return [createNote("No recent requests.")];
+  if (names.length === 0) return [createNote(`No ${subject} were measured since ${new Date(samples[0].time).toLocaleTimeString()}.`)];
 
   const first = samples[0];
   const last = samples[samples.length - 1];
@@ -30,7 +31,7 @@ export function createChart(label, samples) {
   /** @type {(value: number) => number} */
   const scaleValue = (value) => PLOT.bottom - (value / (step * TICK_COUNT)) * (PLOT.bottom - PLOT.top);
 
-  const svg = createElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": label });
+  const svg = createElement("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": `Chart of ${subject}` });
   for (let tick = 0; tick <= TICK_COUNT; tick++) {
     const y = scaleValue(tick * step);
     svg.append(

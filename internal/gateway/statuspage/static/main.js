@@ -1,72 +1,99 @@
-// Handles sign-in and polls the cluster.
+// Handles sign-in and navigation.
 
-import { ApiError, TOKEN_KEY, describeError, fetchJson } from "./api.js";
-import { renderCluster } from "./cluster.js";
-import { getElement, getInput } from "./dom.js";
-import { renderRepository } from "./repository.js";
-import { renderTraffic } from "./traffic.js";
+import { TOKEN_KEY, describeError, fetchJson } from "./api.js";
+import { createNote, getElement, getInput, updateContent } from "./dom.js";
+import { pollOverview } from "./overview.js";
+import { hideRepository, showRepository } from "./repository.js";
+import { hideRepositoryList, showRepositoryList } from "./repository_list.js";
+import { LIST_PATH, changeParameters, getRoute, updateParameterLinks } from "./route.js";
 
-const POLL_INTERVAL_MS = 2000;
+/** @type {AbortController | undefined} It is set while the user is signed in. */
+let session;
 
-/** @param {string} message The empty message hides the banner. */
-function showError(message) {
-  getElement("error").textContent = message;
-  getElement("error").hidden = !message;
+function renderRoute() {
+  const { path, parameters } = getRoute();
+  let view = "repository";
+  if (!session) view = "sign-in";
+  else if (path === "") view = "overview";
+  else if (path === LIST_PATH) view = "list";
+
+  for (const id of ["sign-in", "overview", "list", "repository"]) getElement(id).hidden = id !== view;
+  getElement("session").hidden = !session;
+  getElement("overview-tab").ariaCurrent = view === "overview" ? "page" : null;
+  getElement("list-tab").ariaCurrent = view === "overview" ? null : "page";
+  if (view === "list") showRepositoryList(parameters);
+  else hideRepositoryList();
+  if (view === "repository") showRepository(path, parameters);
+  else hideRepository();
+  updateParameterLinks();
 }
 
-/** @param {boolean} isSignedIn */
-function showView(isSignedIn) {
-  getElement("sign-in").hidden = isSignedIn;
-  getElement("sign-out").hidden = !isSignedIn;
-  getElement("dashboard").hidden = !isSignedIn;
+function startSession() {
+  session?.abort();
+  session = new AbortController();
+  for (const id of ["error", "health", "updated"]) updateContent(id);
+  pollOverview(session.signal, rejectSession);
+  renderRoute();
+}
+
+/** @param {unknown} error */
+function rejectSession(error) {
+  session?.abort();
+  session = undefined;
+  sessionStorage.removeItem(TOKEN_KEY);
+  document.title = "gitfleet";
+  updateContent("error", createNote(`Sign-in failed: ${describeError(error)}`, "alert bad"));
+  renderRoute();
 }
 
 /**
- * Refreshes the page until the server rejects the token.
- * @returns {Promise<void>}
+ * Removes the white space, quotation marks and comma that come with a token copied from a document.
+ * @param {string} text
+ * @returns {string}
  */
-async function pollCluster() {
-  try {
-    await Promise.all([fetchJson("cluster").then(renderCluster), fetchJson("cluster/traffic").then((traffic) => renderTraffic(traffic, Date.now()))]);
-    getElement("updated").textContent = `Updated ${new Date().toLocaleTimeString()}`;
-    showError("");
-  } catch (error) {
-    // A stale health badge would be misleading.
-    getElement("health").replaceChildren();
-    if (error instanceof ApiError && (error.statusCode === 401 || error.statusCode === 403)) {
-      sessionStorage.removeItem(TOKEN_KEY);
-      showError(`Sign-in failed: ${error.message}`);
-      showView(false);
-      return;
-    }
-    showError(`The figures below are out of date: ${describeError(error)}`);
-  }
-  setTimeout(pollCluster, POLL_INTERVAL_MS);
+function parseToken(text) {
+  const token = text.replace(/^[\s\p{Quotation_Mark}`]+|[\s\p{Quotation_Mark}`,]+$/gu, "");
+  const invalid = token.match(/[^!-~]/u);
+  if (!invalid) return token;
+  const codePoint = invalid[0].codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0");
+  throw new Error(`a token cannot contain the character "${invalid[0]}" (U+${codePoint})`);
 }
 
-/** @returns {void} */
-function startSession() {
-  showView(true);
-  pollCluster();
-  renderRepository();
-}
-
-getElement("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, getInput("token").value.trim());
+/** @returns {Promise<void>} */
+async function submitToken() {
+  const text = getInput("token").value;
   getInput("token").value = "";
-  startSession();
-});
+  try {
+    sessionStorage.setItem(TOKEN_KEY, parseToken(text));
+    await fetchJson("cluster/traffic", {});
+    startSession();
+  } catch (error) {
+    rejectSession(error);
+  }
+}
+
+/** Reduces a pasted Git URL to the repository's name, which keeps its token out of the browser's history. */
+function submitSearch() {
+  const text = getInput("search").value.trim();
+  const search = text.includes("://") ? text.replace(/(\.git)?\/*$/, "").split("/").slice(3).slice(-2).join("/") : text;
+  location.hash = changeParameters({ search, cursor: "" });
+}
+
+function submitRefPrefix() {
+  location.hash = changeParameters({ ref_prefix: getInput("ref-prefix").value.trim(), ref_cursor: "" });
+}
+
+for (const [id, submitForm] of Object.entries({ "sign-in": submitToken, "search-form": submitSearch, "ref-form": submitRefPrefix })) {
+  getElement(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    submitForm();
+  });
+}
 getElement("sign-out").addEventListener("click", () => {
   sessionStorage.removeItem(TOKEN_KEY);
   location.reload();
 });
-getElement("lookup").addEventListener("submit", (event) => {
-  event.preventDefault();
-  history.pushState(null, "", `#${getInput("repository-name").value.trim()}`);
-  renderRepository();
-});
-addEventListener("hashchange", renderRepository);
+addEventListener("hashchange", renderRoute);
 
 if (sessionStorage.getItem(TOKEN_KEY)) startSession();
-else showView(false);
+else renderRoute();

@@ -1,31 +1,38 @@
-// Renders the repository that the URL fragment names: settings, placement, ancestry and refs.
+// Renders one repository: settings, placement, ancestry, refs and commits.
 
-import { ApiError, describeError, fetchJson } from "./api.js";
-import { createElement, createNote, createTable, formatNumber, getElement, getInput } from "./dom.js";
+import { fetchJson, hasStatus } from "./api.js";
+import { createElement, createNote, createProperties, createTable, getInput, updateContent } from "./dom.js";
+import { formatSize, formatTime } from "./format.js";
+import { Panel } from "./poll.js";
+import { createPagination, createParameterLink, createRepositoryLink } from "./route.js";
 
-/** @import { Placement, RefList, Repository } from "./api.js" */
+/** @import { CommitList, Placement, RefList, Repository } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 
+const INTERVAL_MS = 3000;
 const MAX_ANCESTOR_COUNT = 20;
-const MAX_REF_COUNT = 1000;
-const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
+const PAGE_SIZE = "15";
+
+const details = new Panel("details", INTERVAL_MS);
+const ancestry = new Panel("ancestry", INTERVAL_MS);
+const refs = new Panel("refs", INTERVAL_MS);
+const commits = new Panel("commits", INTERVAL_MS);
 
 /**
  * @param {string} name
- * @returns {Element}
+ * @param {Record<string, string>} parameters
  */
-export function createRepositoryLink(name) {
-  return createElement("a", { href: `#${name}` }, name);
+export function showRepository(name, { ref = "", ref_prefix: prefix = "", ref_cursor: refCursor = "", commit_cursor: commitCursor = "" }) {
+  updateContent("repository-name", name);
+  getInput("ref-prefix").value = prefix;
+  details.showQuery([name], (signal) => loadDetails(name, signal));
+  ancestry.showQuery([name], (signal) => loadAncestry(name, signal));
+  refs.showQuery([name, prefix, refCursor], (signal) => loadRefs(name, prefix, refCursor, signal));
+  commits.showQuery([name, ref, commitCursor], (signal) => loadCommits(name, ref, commitCursor, signal));
 }
 
-/** @returns {Promise<void>} */
-export async function renderRepository() {
-  const fragment = location.hash;
-  const name = fragment.slice(1);
-  getInput("repository-name").value = name;
-  const sections = name ? await loadSections(name).catch((error) => [createElement("p", { class: "alert" }, describeError(error))]) : [];
-  // The user may have selected another repository in the meantime.
-  if (location.hash === fragment) getElement("repository").replaceChildren(...sections);
+export function hideRepository() {
+  for (const panel of [details, ancestry, refs, commits]) panel.stopPolling();
 }
 
 /**
@@ -33,42 +40,70 @@ export async function renderRepository() {
  * @returns {string}
  */
 function buildPath(name) {
-  return `repos/${name.split("/", 2).map(encodeURIComponent).join("/")}`;
+  if (!/^\w[^/]*\/\w[^/]*$/.test(name)) throw new Error(`"${name}" is not of the form namespace/name`);
+  return `repos/${name.split("/").map(encodeURIComponent).join("/")}`;
+}
+
+/**
+ * @param {string} id
+ * @returns {Element}
+ */
+function createObjectId(id) {
+  return createElement("code", { title: id }, id.slice(0, 12));
 }
 
 /**
  * @param {string} name
+ * @param {AbortSignal} signal
  * @returns {Promise<Element[]>}
  */
-async function loadSections(name) {
-  if (!/^\w[^/]*\/\w/.test(name)) throw new Error(`"${name}" is not of the form namespace/name`);
+async function loadDetails(name, signal) {
   const path = buildPath(name);
-  /** @type {[Repository, Placement, RefList]} */
-  const [repository, placement, page] = await Promise.all([fetchJson(path), fetchJson(`${path}/placement`), fetchJson(`${path}/refs?limit=${MAX_REF_COUNT}`)]);
-  const ancestors = await listAncestors(repository);
-  const refRows = page.refs.map((ref) => [createElement("code", {}, ref.name), createElement("code", { title: ref.id }, ref.id.slice(0, 12))]);
+  /** @type {[Repository, Placement]} */
+  const [repository, placement] = await Promise.all([fetchJson(path, {}, signal), fetchJson(`${path}/placement`, {}, signal)]);
+  const policies = [repository.read_only && "read-only", repository.deny_force_push && "no force push"].filter(Boolean);
+  const labels = Object.entries(repository.labels ?? {}).map((label) => label.join("="));
   return [
-    createProperties(repository, placement),
-    createElement("h3", {}, "Ancestry, parent first"),
-    ancestors.length ? createElement("ol", {}, ...ancestors.map((ancestor) => createElement("li", {}, ancestor))) : createNote("Not a fork."),
-    createElement("h3", {}, page.next_cursor ? `First ${formatNumber(MAX_REF_COUNT)} refs` : "Refs"),
-    createElement("div", { class: "scroll" }, createTable(["Ref", "Object"], refRows, "No refs.")),
+    createProperties([
+      ["Id", createElement("code", {}, repository.id)],
+      ["Created", formatTime(repository.created_at)],
+      ["Shard", `${placement.shard}, led by ${placement.owner}`],
+      ["Last push", formatTime(repository.last_push_at)],
+      ["Replicas", placement.replicas.toSorted().join(", ")],
+      ["Expires", formatTime(repository.expires_at)],
+      ["Own size", `${formatSize(repository.size_bytes)} of ${formatSize(repository.max_bytes)}`],
+      ["Default branch", repository.default_branch],
+      ["Inherited size", formatSize(repository.inherited_bytes)],
+      ["Policy", policies.join(", ") || "none"],
+      ["Labels", labels.join(", ") || "none"],
+    ]),
   ];
+}
+
+/**
+ * @param {string} name
+ * @param {AbortSignal} signal
+ * @returns {Promise<Element[]>}
+ */
+async function loadAncestry(name, signal) {
+  const ancestors = await listAncestors(await fetchJson(buildPath(name), {}, signal), signal);
+  return [ancestors.length > 0 ? createElement("ol", {}, ...ancestors.map((ancestor) => createElement("li", {}, ancestor))) : createNote("Not a fork.")];
 }
 
 /**
  * Follows parents by name. The id tells a parent from a later repository of the same name.
  * @param {Repository} repository
+ * @param {AbortSignal} signal
  * @returns {Promise<Child[]>}
  */
-async function listAncestors(repository) {
+async function listAncestors(repository, signal) {
   /** @type {Child[]} */
   const ancestors = [];
   for (let child = repository; child.parent; ) {
     if (ancestors.length === MAX_ANCESTOR_COUNT) return [...ancestors, "…"];
     /** @type {Repository | undefined} */
-    const parent = await fetchJson(buildPath(child.parent)).catch((error) => {
-      if (!(error instanceof ApiError && error.statusCode === 404)) throw error;
+    const parent = await fetchJson(buildPath(child.parent), {}, signal).catch((error) => {
+      if (!hasStatus(error, 404)) throw error;
     });
     if (parent?.id !== child.parent_id) return [...ancestors, `${child.parent} (deleted)`];
     ancestors.push(createRepositoryLink(parent.name));
@@ -78,38 +113,44 @@ async function listAncestors(repository) {
 }
 
 /**
- * @param {Repository} repository
- * @param {Placement} placement
- * @returns {Element}
+ * @param {string} name
+ * @param {string} filter The start of a ref's full name, or of a branch's name.
+ * @param {string} cursor
+ * @param {AbortSignal} signal
+ * @returns {Promise<Element[]>}
  */
-function createProperties(repository, placement) {
-  const policies = [repository.read_only && "read-only", repository.deny_force_push && "no force push"].filter(Boolean);
-  const properties = [
-    ["Id", repository.id],
-    ["Owner", `${placement.owner} (replicas ${placement.replicas.join(", ")})`],
-    ["Default branch", repository.default_branch],
-    ["Size", `${formatSize(repository.size_bytes)} own, ${formatSize(repository.inherited_bytes)} inherited`],
-    ["Policy", policies.join(", ") || "none"],
-    ["Created", formatTime(repository.created_at)],
-    ["Last push", formatTime(repository.last_push_at)],
-    ["Expires", formatTime(repository.expires_at)],
-  ];
-  return createElement("dl", {}, ...properties.flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]));
+async function loadRefs(name, filter, cursor, signal) {
+  const prefix = filter === "" || filter.startsWith("refs/") ? filter : `refs/heads/${filter}`;
+  /** @type {RefList} */
+  const page = await fetchJson(`${buildPath(name)}/refs`, { prefix, cursor, limit: PAGE_SIZE }, signal);
+  const rows = page.refs.map((ref) => [
+    createParameterLink({ ref: ref.name_base64 ? ref.id : ref.name, commit_cursor: "" }, createElement("code", { class: "wrap" }, ref.name)),
+    createObjectId(ref.id),
+  ]);
+  return [createTable(["Ref", "Object"], rows, prefix ? `No ref starts with "${prefix}".` : "No refs."), createPagination("ref_cursor", filter, page.next_cursor)];
 }
 
 /**
- * @param {number} byteCount
- * @returns {string}
+ * @param {string} name
+ * @param {string} selectedRef It defaults to the default branch.
+ * @param {string} cursor
+ * @param {AbortSignal} signal
+ * @returns {Promise<Element[]>}
  */
-function formatSize(byteCount) {
-  const exponent = Math.min(Math.floor(Math.log2(byteCount || 1) / 10), SIZE_UNITS.length - 1);
-  return `${formatNumber(byteCount / 1024 ** exponent)} ${SIZE_UNITS[exponent]}`;
-}
-
-/**
- * @param {string | null} time
- * @returns {string}
- */
-function formatTime(time) {
-  return time ? new Date(time).toLocaleString() : "never";
+async function loadCommits(name, selectedRef, cursor, signal) {
+  updateContent("commits-title", `Commits of ${selectedRef || "the default branch"}`);
+  /** @type {CommitList | Error} */
+  const page = await fetchJson(`${buildPath(name)}/commits`, { ref: selectedRef, cursor, limit: PAGE_SIZE }, signal).catch((error) => {
+    // An empty repository has no default branch, which is no failure.
+    if (hasStatus(error, 404)) return error;
+    throw error;
+  });
+  if (page instanceof Error) return [createNote(page.message)];
+  const rows = page.commits.map((commit) => [
+    createObjectId(commit.id),
+    createElement("span", { class: "subject", title: commit.message }, commit.message.split("\n", 1)[0]),
+    commit.author.name,
+    formatTime(commit.committer.time),
+  ]);
+  return [createTable(["Commit", "Subject", "Author", "Committed"], rows, "No commits."), createPagination("commit_cursor", selectedRef, page.next_cursor)];
 }
