@@ -100,6 +100,7 @@ func TestClusterCommand_writesManifestAndWorkingExample(t *testing.T) {
 		log, err := os.ReadFile(node.LogPath)
 		require.NoError(t, err)
 		require.NotContains(t, string(log), p.AdminToken)
+		require.Contains(t, string(log), node.URL+"/status/")
 	}
 }
 
