@@ -27,7 +27,7 @@ func startBrowser(t *testing.T) browser {
 		t.Skip("chromium is not on PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1280, 900), chromedp.DisableGPU,
-chromedp.WSURLReadTimeout(testcluster.Timeout), 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.WSURLReadTimeout(testcluster.Timeout), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), 5*testcluster.Timeout)
 	t.Cleanup(cancelTimeout)

@@ -131,8 +131,8 @@ func TestStatusPage_showsFailuresDirectlyAndBehindNginx(t *testing.T) {
 	b.runActions(chromedp.Navigate(f.Nodes[0].URL))
 	b.submitText("#token", f.AdminToken)
 	testcluster.WaitUntil(t, func() error {
-		survivor.Send("GET", advertisementPath, nil)
-		return errors.Join(b.checkText("#rate-chart", "advertise"), b.checkText("#latency-chart", "advertise"), b.checkText("#hot", "team/app"),
+		err := survivor.TryCall("GET", advertisementPath, nil, nil)
+		return errors.Join(err, b.checkText("#rate-chart", "advertise"), b.checkText("#latency-chart", "advertise"), b.checkText("#hot", "team/app"),
 			b.checkText("#traffic", "On 3 of 3 nodes"), b.checkText("#traffic", "\n0%"), b.checkText("#recovery", "The placement is balanced"))
 	})
 	b.saveScreenshot("healthy")

@@ -53,7 +53,7 @@ func TestTraffic_countsEachRequestOnceAndRejectedPushes(t *testing.T) {
 	require.NotContains(t, rates, "team/monitored")
 	require.LessOrEqual(t, traffic.Nodes[0].Operations["content"].RequestCount, uint64(2*roundCount+1))
 
-	sendPush(node, "team/pushed", zeroID, tip, "This is not a pack, but it is long enough for one.")
+	require.NotContains(t, string(sendPush(node, "team/pushed", zeroID, tip, strings.Repeat("not a pack", 5)).Body), "unpack ok")
 	require.EqualValues(t, 1, node.ReadMetric(`gitfleet_push_rejections_total{reason="pack"}`))
 	require.EqualValues(t, roundCount, node.ReadMetric(`gitfleet_push_rejections_total{reason="stale"}`))
 	require.EqualValues(t, model.FindShard("team/read", 8), node.GetPlacement("team/read").Shard)
