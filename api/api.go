@@ -113,3 +113,6 @@ func ParseFlag(query url.Values, name string) (bool, error) {
 	}
 	return value, nil
 }
+
+// BackupMediaType is the type of the requests and responses of /v1/backup.
+const BackupMediaType = "application/vnd.gitfleet.backup.v1"

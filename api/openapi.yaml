@@ -429,6 +429,23 @@ paths:
         "204":
           description: No node accepts the token.
         default: { $ref: "#/components/responses/Error" }
+  /v1/backup/{operation}:
+    post:
+      operationId: callBackupOperation
+      summary: Read or import stored layers for `gitfleet backup`
+      description: It needs the admin token, and every operation is safe to repeat. docs/formats.md describes the binary messages.
+      parameters:
+        - name: operation
+          in: path
+          required: true
+          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import] }
+      requestBody:
+        content: { application/vnd.gitfleet.backup.v1: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: The result of the operation.
+          content: { application/vnd.gitfleet.backup.v1: { schema: { type: string, format: binary } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/cluster:
     get:
       operationId: getCluster

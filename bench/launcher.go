@@ -32,6 +32,8 @@ type launcher struct {
 	cpus            string
 	pinsNodes       bool
 	parentDirectory string
+	// clusterFlags are further flags of `gitfleet cluster`.
+	clusterFlags []string
 	// directory is a temporary directory beneath parentDirectory.
 	directory string
 }
@@ -40,6 +42,10 @@ func (l *launcher) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&l.targets, "targets", []string{"gitfleet", "peer"},
 		"what to start and measure in turn: gitfleet (built from this checkout), peer, or the path of a gitfleet binary; append +tls for client TLS")
 	addCountFlag(flags, &l.repeatCount, "repeats", 1, "rounds through --targets")
+	l.addClusterFlags(flags)
+}
+
+func (l *launcher) addClusterFlags(flags *pflag.FlagSet) {
 	addCountFlag(flags, &l.nodeCount, "nodes", 3, "nodes of a started cluster")
 	addCountFlag(flags, &l.port, "port", 8500, "first port of a started target")
 	flags.StringVar(&l.cpus, "server-cpus", "", "pin a started target to these CPUs, such as 0-7")
@@ -109,7 +115,7 @@ func (l *launcher) buildCommandLine(ctx context.Context, program string) ([]stri
 			return nil, err
 		}
 	}
-	return []string{program, "cluster", "--nodes", strconv.Itoa(l.nodeCount)}, nil
+	return append([]string{program, "cluster", "--nodes", strconv.Itoa(l.nodeCount)}, l.clusterFlags...), nil
 }
 
 // buildGitfleet builds this checkout into directory and returns the path of the binary.

@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
 	root.AddCommand(newMixedCommand(), newFleetCommand(), newSessionCommand(), newOverloadCommand(), newColdCommand(), newHotRepositoryCommand(), newHotBranchCommand(), newLandingCommand(), newBurstCommand(), newGrowthCommand(),
-		newEvaluationCommand(), newSoakCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newPackSizesCommand(), newPinnedVersionsCommand(), newStorageGrowthCommand(), newNeighboursCommand(), newNeighbourCommand(), newMergeCommand(), newPeerCommand())
+		newEvaluationCommand(), newSoakCommand(), newBackupCommand(), newPopulateCommand(), newOperationsCommand(), newLargeCommand(), newLargePushesCommand(), newPackSizesCommand(), newPinnedVersionsCommand(), newStorageGrowthCommand(), newNeighboursCommand(), newNeighbourCommand(), newMergeCommand(), newPeerCommand())
 	root.AddCommand(listScaleCommands()...)
 	return root
 }

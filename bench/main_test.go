@@ -97,6 +97,15 @@ func TestMixed_reportsEveryKindOfLoad(t *testing.T) {
 	}
 }
 
+func TestBackup_restoresWhatWasPushedMeanwhile(t *testing.T) {
+	t.Parallel()
+	arguments := strings.Fields("backup --forks=20 --scale=0.001 --samples=1 --shards=2 --restored-shards=3 --checkpoint-wait=0s --duration=0s")
+	output, err := runBench(t, append(arguments, "--gitfleet", testcluster.GetExecutable(t),
+		"--port", strconv.Itoa(testcluster.ReservePorts(t)), "--data-dir", t.TempDir(), "--dataset-dir", t.TempDir())...)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "21 repositories have a tip from the time of the backup")
+}
+
 func TestNeighbours_runsEveryTenant(t *testing.T) {
 	t.Parallel()
 	arguments := "neighbours --scale=0.002 --rate=50 --sessions=8 --clients=4 --warmup=0s --duration=200ms"

@@ -81,6 +81,20 @@ func (c *Client) WithToken(token string) *Client {
 	return &copied
 }
 
+// withoutResponseTimeout returns a client without the ResponseHeaderTimeout of an *http.Transport.
+func (c *Client) withoutResponseTimeout() (waiting *Client, closeConnections func()) {
+	shared, isStandard := c.config.HTTPClient.Transport.(*http.Transport)
+	if !isStandard {
+		return c, func() {}
+	}
+	transport := shared.Clone()
+	transport.ResponseHeaderTimeout = 0
+	waiting = new(*c)
+	waiting.config.HTTPClient = new(*c.config.HTTPClient)
+	waiting.config.HTTPClient.Transport = transport
+	return waiting, transport.CloseIdleConnections
+}
+
 // CloseIdleConnections closes the connections that c keeps for later calls. c remains usable.
 func (c *Client) CloseIdleConnections() { c.config.HTTPClient.CloseIdleConnections() }
 
@@ -100,6 +114,9 @@ type request struct {
 	key          string
 	// mediaTypes lists the types of a successful response. It is empty if that has no body.
 	mediaTypes []string
+	// bodyType defaults to JSON. openFiles, unless it is nil, returns the bytes that follow body.
+	bodyType  string
+	openFiles func() io.Reader
 	// isCreation makes 201 the only success. A 200 is the listing at the same path, which a proxy
 	// returns if it follows a redirect with GET.
 	isCreation bool
@@ -111,14 +128,18 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 	if strings.Contains(r.path+"/", "//") {
 		return nil, &Error{Code: CodeInvalid, Message: fmt.Sprintf("a name in %q is empty; a repository name has the form namespace/name", r.path)}
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, bytes.NewReader(r.body))
+	var body io.Reader = bytes.NewReader(r.body)
+	if r.openFiles != nil {
+		body = io.MultiReader(body, r.openFiles())
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, baseURL+r.path, body)
 	if err != nil {
 		return nil, err
 	}
 	httpRequest.URL.RawQuery = r.query.Encode()
 	httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
 	if r.body != nil {
-		httpRequest.Header.Set("Content-Type", jsonType)
+		httpRequest.Header.Set("Content-Type", cmp.Or(r.bodyType, jsonType))
 	}
 	if r.key != "" {
 		httpRequest.Header.Set(api.IdempotencyKeyHeader, r.key)

@@ -17,7 +17,7 @@ import (
 // which the feeds record. Unlike the log of failures, it has no rate limit.
 func (s *Server) serveAuditedRoute(c *call, route *route) error {
 	err := s.serveRoute(c, route)
-	if route.method == http.MethodGet || route.permission == auth.Push {
+	if route.method == http.MethodGet || route.permission == auth.Push || route.metrics == backupMetrics && c.input == nil {
 		return err
 	}
 	outcome := "applied"

@@ -63,6 +63,8 @@ func (s *Server) listRoutes() []route {
 		{"POST", "/v1/tokens", auth.Manage, s.mintToken, initial, catalogMetrics, ""},
 		{"DELETE", "/v1/tokens/{id}", auth.Read, s.revokeToken, initial, catalogMetrics, "keep_derived"},
 
+		{"POST", "/v1/backup/{operation}", auth.Administer, s.serveBackupCall, nil, backupMetrics, ""},
+
 		{"GET", "/v1/cluster", auth.Administer, s.getCluster, nil, adminMetrics, ""},
 		{"GET", "/v1/cluster/traffic", auth.Administer, s.getTraffic, nil, adminMetrics, ""},
 		{"POST", "/v1/cluster/nodes/{node}/drain", auth.Administer, s.drainNode, nil, adminMetrics, ""},

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/auth"
@@ -22,6 +23,7 @@ import (
 	"gitfleet/internal/gateway/smarthttp"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/connlimit"
 )
@@ -54,6 +56,9 @@ type Config struct {
 	Network   *transport.Network
 	Directory model.Directory
 	Cluster   Cluster
+	// Router and Chunks serve backups and restores.
+	Router *router.Router
+	Chunks *chunkcache.Cache
 	// TemporaryDirectory holds the bytes that wait for slow clients.
 	TemporaryDirectory string
 	// WorkerProfiles serves /debug/pprof/ requests that have a worker parameter. It may be nil.

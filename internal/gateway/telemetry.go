@@ -54,6 +54,7 @@ var (
 	catalogMetrics   = newOperationMetrics("catalog")
 	contentMetrics   = newOperationMetrics("content")
 	feedMetrics      = newOperationMetrics("feed")
+	backupMetrics    = newOperationMetrics("backup")
 	adminMetrics     = newOperationMetrics("admin")
 )
 

@@ -83,6 +83,8 @@ const (
 	Deleted
 	// Restorable is deleted for clients, but keeps all its data until ExpiresAt.
 	Restorable
+	// Importing is being restored from a backup, and has no name yet.
+	Importing
 )
 
 // Repository is the catalog record of a repository. Times are Unix milliseconds; 0 means none.
@@ -99,7 +101,8 @@ type Repository struct {
 	// SizeBytes is the size of the repository's own packs; InheritedBytes that of its ancestors'.
 	SizeBytes      int64 `msg:"z,omitempty"`
 	InheritedBytes int64 `msg:"y,omitempty"`
-	// PinCount is the number of forks that hold a snapshot of this repository, plus one for its GarbageMark.
+	// PinCount is the number of forks that hold a snapshot of this repository, plus one for its
+	// GarbageMark and for each version that an import pins.
 	PinCount int `msg:"k,omitempty"`
 	// PinnedAncestors lists what the fork pins besides its parent, which is deleted or was dropped by a forced recovery.
 	PinnedAncestors []RepoID `msg:"A,omitempty"`
@@ -120,6 +123,8 @@ type Repository struct {
 	IsSelfProtected bool `msg:"P,omitempty"`
 	// DeletedIndex is the log index at which the repository became Restorable.
 	DeletedIndex uint64 `msg:"D,omitempty"`
+	// Origin is set if the repository was restored from a backup. It then pins every ancestor itself.
+	Origin *VersionMapping `msg:"O,omitempty"`
 }
 
 // IsProtected reports whether deleting the repository would remove history that a push cannot.

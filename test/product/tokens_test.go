@@ -68,6 +68,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 		{"POST", "/v1/tokens", api.TokenRequest{Repo: name, Access: api.AccessWrite}, managers, 201},
 		{"POST", "/v1/tokens", api.TokenRequest{Namespace: namespace, Access: api.AccessRead}, administrators, 201},
 		{"DELETE", "/v1/tokens/" + spareTokenID, nil, administrators, 204},
+		{"POST", "/v1/backup/list-records", nil, administrators, 400},
 		{"GET", "/v1/cluster", nil, administrators, 200},
 		{"GET", "/v1/cluster/traffic", nil, administrators, 200},
 		{"POST", "/v1/cluster/nodes/absent/drain", nil, administrators, 404},

@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -35,6 +36,7 @@ const (
 	lookupRowSize    = 8
 	wordSize         = 4
 
+	keyField       = 28
 	flagsField     = 7
 	commitDiffFlag = 1
 	connectedFlag  = 2
@@ -112,7 +114,7 @@ func ParseIndex(data []byte) (*Index, error) {
 		flags:     data[flagsField],
 		count:     byteOrder.Uint32(data[8:]),
 		endOffset: int64(byteOrder.Uint64(data[20:])),
-		key:       Key(data[28:]),
+		key:       Key(data[keyField:]),
 	}
 	count, externalCount, commitWords := int(x.count), int(byteOrder.Uint32(data[12:])), int(byteOrder.Uint32(data[16:]))
 	sizes := [...]int{
@@ -167,6 +169,16 @@ func (x *Index) WriteTo(output io.Writer) (int64, error) {
 
 // Len returns the number of entries.
 func (x *Index) Len() uint32 { return x.count }
+
+// RenewIndexKey gives the encoded index that starts with data a new Key. A copy of a pack needs one,
+// because results that are cached under the key name the extents of the original.
+func RenewIndexKey(data []byte) error {
+	if len(data) < indexHeaderSize || string(data[:4]) != indexSignature || byteOrder.Uint16(data[4:]) != IndexVersion {
+		return fmt.Errorf("pack index of %d bytes lacks the %s header of format version %d", len(data), indexSignature, IndexVersion)
+	}
+	_, _ = rand.Read(data[keyField:][:len(Key{})]) // crypto/rand.Read never fails.
+	return nil
+}
 
 // GetKey returns the identity of the index.
 func (x *Index) GetKey() Key { return x.key }

@@ -131,6 +131,8 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		return c.deleteRepository(command)
 	case command.Restore != nil:
 		return c.restoreRepository(command)
+	case command.Import != nil:
+		return Outcome{Err: c.applyImport(command.Import, command.Time)}
 	case command.EndRestoreWindow != nil:
 		return c.endRestoreWindow(command)
 	case command.Derive != nil:

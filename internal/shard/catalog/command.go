@@ -36,6 +36,8 @@ type Command struct {
 	Delete     *model.RepoID     `msg:"de,omitempty"`
 	Unpin      *PinKey           `msg:"un,omitempty"`
 	Restore    *Restore          `msg:"rt,omitempty"`
+	// Import restores from a backup. It needs cluster version 3.
+	Import *Import `msg:"im,omitempty"`
 	// EndRestoreWindow deletes a restorable repository finally.
 	EndRestoreWindow *model.RepoID `msg:"rr,omitempty"`
 	// Purge removes a released repository. Its pin on its parent must be gone.
@@ -261,6 +263,8 @@ func (c *Command) GetEffect() *Effect {
 		return &c.Commit.Effect
 	case c.FinishFork != nil:
 		return c.FinishFork.Effect
+	case c.Import != nil:
+		return c.Import.Effect
 	}
 	return nil
 }

@@ -214,8 +214,8 @@ func (z *ClonedTips) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(37)
+	var zb0001Mask uint64 /* 37 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -269,97 +269,101 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.EndRestoreWindow == nil {
+	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Purge == nil {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Commit == nil {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.OpenStage == 0 {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.DiscardStage == 0 {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Resolve == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Revoke == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Derive == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.AppendEvents == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.TrimOutbox == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Recovery == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.RestorePins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.RecordPins == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.ClearLost == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.ReviewLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.FinishReview == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.FinishCollection == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.AddClonedTips == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -548,6 +552,19 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "im"
+			o = append(o, 0xa2, 0x69, 0x6d)
+			if z.Import == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Import.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Import")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "rr"
 			o = append(o, 0xa2, 0x72, 0x72)
 			if z.EndRestoreWindow == nil {
@@ -560,7 +577,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -573,7 +590,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -586,17 +603,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -609,7 +626,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -622,7 +639,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "dt"
 			o = append(o, 0xa2, 0x64, 0x74)
 			if z.Derive == nil {
@@ -648,7 +665,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
@@ -664,7 +681,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
@@ -672,7 +689,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.TrimOutbox[za0003])
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -691,7 +708,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
@@ -703,7 +720,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "ra"
 			o = append(o, 0xa2, 0x72, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
@@ -715,7 +732,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "ml"
 			o = append(o, 0xa2, 0x6d, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
@@ -737,7 +754,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "ul"
 			o = append(o, 0xa2, 0x75, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
@@ -759,7 +776,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -772,7 +789,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -785,7 +802,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
@@ -822,7 +839,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -835,7 +852,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
@@ -872,17 +889,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1184,6 +1201,23 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							return
 						}
 					}
+				}
+			}
+		case "im":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Import = nil
+			} else {
+				if z.Import == nil {
+					z.Import = new(Import)
+				}
+				bts, err = z.Import.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Import")
+					return
 				}
 			}
 		case "rr":
@@ -1812,6 +1846,12 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Restore.Name) + 2 + msgp.Int64Size
+	}
+	s += 3
+	if z.Import == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Import.Msgsize()
 	}
 	s += 3
 	if z.EndRestoreWindow == nil {

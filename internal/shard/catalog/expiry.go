@@ -57,6 +57,8 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 				expired = append(expired, repository)
 			}
 			c.deleteWithWindow(*repository, command)
+		case importTable:
+			c.expireImport(key[1:])
 		case feedTable:
 			c.removeFeedRow(key)
 		default:

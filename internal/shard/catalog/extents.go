@@ -1,6 +1,10 @@
 package catalog
 
-import "gitfleet/internal/model"
+import (
+	"slices"
+
+	"gitfleet/internal/model"
+)
 
 // PublishedExtent is a file that each replica of the shard must hold, unless IsLost.
 type PublishedExtent struct {
@@ -74,6 +78,19 @@ func (c *Catalog) ListVisibleExtents(id model.RepoID, rowCount int) (extents []m
 		}
 		if rowCount--; rowCount == 0 {
 			break
+		}
+	}
+	return extents
+}
+
+// ListExtentsAddedAt returns the extents that the effects of a repository at seqs have added.
+func (c *Catalog) ListExtentsAddedAt(id model.RepoID, seqs []uint64) (extents []model.ExtentID) {
+	if len(seqs) == 0 {
+		return nil
+	}
+	for _, row := range scanRows[extentRow](&c.overlay, makeRepoKey(extentTable, id), "") {
+		if slices.Contains(seqs, row.AddedSeq) {
+			extents = append(extents, row.Extent.ID)
 		}
 	}
 	return extents

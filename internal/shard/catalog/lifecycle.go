@@ -16,7 +16,7 @@ func (c *Catalog) checkNameFree(name string) error {
 	return status.Errorf(status.NameExists, "repository %s already exists", name)
 }
 
-// indexRepository adds the rows that lead to a record in any phase but model.Deleted.
+// indexRepository adds the rows that lead to a record in any phase but model.Deleted and model.Importing.
 func (c *Catalog) indexRepository(repository *model.Repository) {
 	id := repository.State.ID
 	c.scheduleExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, id))
@@ -32,6 +32,9 @@ func (c *Catalog) indexRepository(repository *model.Repository) {
 
 // unindexRepository reverses indexRepository.
 func (c *Catalog) unindexRepository(repository *model.Repository) {
+	if repository.Phase == model.Importing {
+		return
+	}
 	c.cancelExpiry(repository.ExpiresAt, makeRepoKey(repositoryTable, repository.State.ID))
 	if repository.Phase == model.Restorable {
 		for _, key := range listRestorableKeys(repository) {

@@ -23,6 +23,7 @@ const (
 	feedOriginTable        = "h" // shard -> Origin of its last event in this shard's feeds
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
 	clonedTipTable         = "j" // repository id -> ClonedTips
+	importTable            = "I" // key and nonce of an import -> importRow
 	derivationTable        = "k" // issuing token id, derived token id -> numberRow (unused)
 	labelTable             = "l" // KEY=VALUE, NUL, name -> numberRow (unused)
 	housekeepingTable      = "m" // time of a garbage mark or 0, repository id -> numberRow (log index of the last request)
@@ -34,6 +35,7 @@ const (
 	stageTable             = "s" // log index -> numberRow (nonce)
 	revocationTable        = "t" // token id -> numberRow (0 or keptDerivedTokens)
 	unfinalizedTable       = "u" // id of a pending or released repository -> numberRow (unused)
+	importPinTable         = "J" // key and nonce of an import, backed-up seq -> model.VersionMapping
 	restorableSizeTable    = "w" // ^SizeBytes, repository id -> model.RepoID
 	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)
 )

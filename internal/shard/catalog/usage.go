@@ -49,7 +49,7 @@ func (s *NamespaceScan) readDeletedAncestors(c *Catalog, limit int) (page []*mod
 		}
 		id := parseRepoID(suffix)
 		s.start = string(id[:]) + "\xff"
-		if repository := c.GetRepository(id); repository.Phase == model.Deleted && strings.HasPrefix(repository.Name, s.prefix) {
+		if repository := c.GetRepository(id); (repository.Phase == model.Deleted || repository.Phase == model.Importing) && strings.HasPrefix(repository.Name, s.prefix) {
 			page = append(page, repository)
 		}
 	}

@@ -35,7 +35,7 @@ func (l leader) claimPins(ctx context.Context, call *claimPinsCall) (*claimPinsR
 	}
 	claims, err = replica.QueryCatalog(l.replica, func(c *catalog.Catalog) (direct []catalog.PinClaim) {
 		for _, fork := range forks {
-			if withoutAncestors[fork.ParentID] || fork.IsLineageFrozen {
+			if withoutAncestors[fork.ParentID] || fork.IsLineageFrozen || fork.Origin != nil {
 				direct = append(direct, c.ListAncestorClaims(fork)...)
 			}
 		}

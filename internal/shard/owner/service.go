@@ -138,6 +138,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	shardapi.GetTermReport.HandleInline(network.Mux(), func(call *shardapi.TermReportCall) *model.TermReport { return new(host.GetTermReport(call.Shard)) })
 	router.HandleBroadcasts(network)
 	s.handleListCalls(host)
+	s.handleBackupCalls()
 	shardapi.ListHotRepositories.Handle(network.Mux(), s.requests.listHighestRates)
 	clockMethod.Handle(network.Mux(), readWallClock)
 	network.HandleHTTP("POST "+shardapi.ContentPath, transport.StreamHandler(s.serveContent))

@@ -25,7 +25,7 @@ func (l leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*sharda
 		return nil, err
 	}
 	usage := new(shardapi.Usage)
-	byPhase := map[model.Phase]*shardapi.PhaseUsage{model.Live: &usage.Live, model.Restorable: &usage.Restorable, model.Deleted: &usage.DeletedAncestors}
+	byPhase := map[model.Phase]*shardapi.PhaseUsage{model.Live: &usage.Live, model.Restorable: &usage.Restorable, model.Deleted: &usage.DeletedAncestors, model.Importing: &usage.DeletedAncestors}
 	for scan := catalog.NewNamespaceScan(call.Namespace); !scan.IsComplete(); {
 		page, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []*model.Repository { return scan.ReadPage(c, usagePageSize) })
 		if err := cmp.Or(err, ctx.Err()); err != nil {

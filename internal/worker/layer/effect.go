@@ -96,7 +96,8 @@ type Effect struct {
 	Time int64
 	// Totals holds after the effect.
 	Totals Totals
-	// CopiedRefs are taken over from flattened ancestors, before Changes apply in order.
+	// CopiedRefs are taken over from flattened ancestors or from a backup, before Changes apply in order.
+	// One that is not stored removes the layer's entry, so that the inherited ref applies again.
 	CopiedRefs []RefEntry
 	Changes    []RefChange
 	// RetiredPacks are removed before AddedPacks are inserted.

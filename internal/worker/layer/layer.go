@@ -106,6 +106,7 @@ func (l *Layer) Apply(effects []Effect) (*Layer, error) {
 	next := *l
 	next.Packs = append(make([]*Pack, 0, len(l.Packs)+len(effects)), l.Packs...)
 	var entries []RefEntry
+	removesOverride := false
 	for index := range effects {
 		effect := &effects[index]
 		var err error
@@ -114,8 +115,12 @@ func (l *Layer) Apply(effects []Effect) (*Layer, error) {
 		}
 		next.applyPacks(effect)
 		entries = effect.AppendRefEntries(entries)
+		removesOverride = removesOverride || slices.ContainsFunc(effect.CopiedRefs, func(entry RefEntry) bool { return !entry.IsStored() })
 	}
 	next.runs = appendRun(l.runs, entries)
+	if removesOverride { // In a newer run, that entry would hide the inherited ref.
+		next.runs = appendUnlessEmpty(nil, flattenRuns(next.runs))
+	}
 	return &next, nil
 }
 

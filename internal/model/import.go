@@ -1,0 +1,30 @@
+package model
+
+// ImportID names one attempt to bring the layers of a backed-up repository into Repo.
+type ImportID struct {
+	// Key is equal for the repetitions of a restore, and Nonce is random.
+	Key   [16]byte `msg:"k"`
+	Nonce uint64   `msg:"n"`
+	Repo  RepoID   `msg:"r"`
+}
+
+// VersionMapping states that the layer Restored has the content of the backed-up layer Source.
+type VersionMapping struct {
+	Source   Snapshot `msg:"s"`
+	Restored Snapshot `msg:"r"`
+}
+
+// SelectBackedUpFields returns the part of the record that a backup keeps. The other fields describe
+// this cluster's pins, tokens, sequence numbers or catalog rows.
+func (r *Repository) SelectBackedUpFields() Repository {
+	s := &r.State
+	return Repository{
+		State: RepoState{
+			ID: s.ID, Seq: s.Seq, EffectID: s.EffectID, Format: s.Format, DefaultBranch: s.DefaultBranch, DenyForcePush: s.DenyForcePush,
+			Lineage: s.Lineage, Collected: s.Collected, ForkPoint: s.ForkPoint,
+		},
+		Name: r.Name, ParentID: r.ParentID, ParentName: r.ParentName, ReadOnly: r.ReadOnly, IsSelfProtected: r.IsSelfProtected,
+		CreatedAt: r.CreatedAt, ExpiresAt: r.ExpiresAt, LastPushAt: r.LastPushAt, SizeBytes: r.SizeBytes, InheritedBytes: r.InheritedBytes,
+		GarbageMark: r.GarbageMark, Labels: r.Labels, MaxBytes: r.MaxBytes,
+	}
+}

@@ -1,0 +1,181 @@
+// Package backupapi defines the requests with which a backup reads layers from a cluster, and a
+// restore imports them. A client posts them to a gateway, which forwards most to a shard's leader.
+// All need cluster version 3.
+package backupapi
+
+import (
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/worker/layer"
+)
+
+//go:generate go tool msgp -io=false -tests=false
+
+// The operations, which are the last segment of the REST path /v1/backup/OPERATION.
+const (
+	ListOperation    = "list-records"
+	ExportOperation  = "export-layer"
+	ReadOperation    = "read-extent"
+	BeginOperation   = "begin-import"
+	StepOperation    = "import-step"
+	FinishOperation  = "finish-import"
+	ReleaseOperation = "release-import"
+)
+
+// The methods that a shard's leader serves. Each is safe to repeat.
+var (
+	Export  = transport.NewMethod[ExportCall, ExportResponse](230).WithTimeout(transport.WorkTimeout)
+	Begin   = transport.NewMethod[BeginCall, BeginResponse](231).WithTimeout(transport.WorkTimeout)
+	Step    = transport.NewMethod[StepCall, Empty](232)
+	Finish  = transport.NewMethod[FinishCall, Empty](233).WithTimeout(transport.WorkTimeout)
+	Release = transport.NewMethod[ReleaseCall, Empty](234).WithTimeout(transport.ShortTimeout)
+)
+
+// LimiterKey is the share of all backups and restores among the elastic work of a node.
+var LimiterKey = scheduler.NewKey(".backup/")
+
+const (
+	// MaxListedRecords bounds ListCall.Limit.
+	MaxListedRecords = 4096
+	// MaxReadBytes is the length of the ranges in which an extent is read.
+	MaxReadBytes = 4 << 20
+	// MaxRequestBytes bounds an encoded request.
+	MaxRequestBytes = 15 << 20
+)
+
+// Empty is a response without content.
+type Empty struct{}
+
+// Hash is a SHA-256.
+type Hash [32]byte
+
+// ListCall asks for up to Limit records of live repositories, in name order.
+type ListCall struct {
+	Prefix, AfterName string
+	Limit             int
+}
+
+// ExportCall asks for a pinned layer or, if Name is set, for the current layer of that live repository.
+// A layer that no longer exists is status.NotFound.
+type ExportCall struct {
+	Snapshot model.Snapshot
+	Name     string
+	// KnownHashes lists the parts whose Data the caller has.
+	KnownHashes []Hash
+}
+
+// ExportResponse is a layer and the record of its repository.
+type ExportResponse struct {
+	Repository model.Repository
+	Snapshot   model.Snapshot
+	Totals     layer.Totals
+	// Each of RefParts is an encoded layer.Contents with consecutive refs, and each of Packs an encoded layer.Pack.
+	RefParts, Packs []Part
+}
+
+// Part is a piece of a layer that its other versions are likely to have too.
+//
+//msgp:tuple Part
+type Part struct {
+	Hash Hash
+	Data []byte
+}
+
+// ReadCall asks for up to MaxReadBytes of an extent. Offset is a multiple of MaxReadBytes.
+type ReadCall struct {
+	Extent model.Extent
+	Offset int64
+}
+
+// BeginCall starts the import of the backed-up repository Source. Name selects the shard.
+type BeginCall struct {
+	// Key is equal for the repetitions of one restore of Source.
+	Key    [16]byte
+	Source model.RepoID
+	Name   string
+	// IsPublished is false if only forks need the repository.
+	IsPublished bool
+	// SharedVersions lists the layers of Source that forks are going to inherit.
+	SharedVersions []model.Snapshot
+}
+
+// BeginResponse answers a BeginCall.
+type BeginResponse struct {
+	// Holder is the live repository that has the name, or nil. With one, the import cannot be published.
+	Holder *model.Repository
+	// Import is nil if there is nothing to copy. Versions then locates BeginCall.SharedVersions.
+	Import   *model.ImportID
+	Versions []model.VersionMapping
+}
+
+// StepCall adds one effect to an import. A repetition succeeds and changes nothing.
+type StepCall struct {
+	Import model.ImportID
+	// Seq and EffectID are those of the new effect.
+	Seq, EffectID uint64
+	Totals        layer.Totals
+	SizeBytes     int64
+	Refs          []layer.RefEntry
+	// Packs replace the packs in Ordinals. RetiredSeqs lists the steps that added the files of those.
+	Ordinals    layer.OrdinalRange
+	RetiredSeqs []uint64
+	Packs       []ImportedPack
+	// SharedVersion, unless it is nil, is the backed-up layer that this step completes. It stays pinned until Release.
+	SharedVersion *model.Snapshot
+	// Spools is set by the gateway, and parallels ListFileSizes.
+	Spools []model.Extent
+}
+
+// ImportedPack is a pack and its index. If FileBytes or IndexFileBytes is set, the pack is the only one
+// of its step, and those bytes follow the request in place of Data or Index.
+type ImportedPack struct {
+	Ordinal                   int64
+	Data, Index               []byte
+	IsRows                    bool
+	FileBytes, IndexFileBytes int64
+}
+
+// ListFileSizes returns the sizes of the files that follow the request.
+func (c *StepCall) ListFileSizes() (sizes []int64) {
+	for _, imported := range c.Packs {
+		for _, size := range []int64{imported.FileBytes, imported.IndexFileBytes} {
+			if size != 0 {
+				sizes = append(sizes, size)
+			}
+		}
+	}
+	return sizes
+}
+
+// FinishCall ends the steps of an import.
+type FinishCall struct {
+	Import model.ImportID
+	// Repository, unless it is nil, has the settings and the lineage with which the import becomes live.
+	Repository *model.Repository
+}
+
+// ReleaseCall unpins the versions of the imports that a BeginCall with these fields has started.
+type ReleaseCall struct {
+	Key  [16]byte
+	Name string
+}
+
+// FindShard implements shardapi.Routable.
+func (c *ExportCall) FindShard(int) model.ShardID { return c.Snapshot.Repo.Shard() }
+
+// FindShard implements shardapi.Routable.
+func (c *BeginCall) FindShard(shardCount int) model.ShardID {
+	return model.FindShard(c.Name, shardCount)
+}
+
+// FindShard implements shardapi.Routable.
+func (c *StepCall) FindShard(int) model.ShardID { return c.Import.Repo.Shard() }
+
+// FindShard implements shardapi.Routable.
+func (c *FinishCall) FindShard(int) model.ShardID { return c.Import.Repo.Shard() }
+
+// FindShard implements shardapi.Routable.
+func (c *ReleaseCall) FindShard(shardCount int) model.ShardID {
+	return model.FindShard(c.Name, shardCount)
+}

@@ -1,0 +1,159 @@
+package owner
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/layer"
+)
+
+func (s *Service) handleBackupCalls() {
+	handleOnLeader(s, backupapi.Export, leader.exportForBackup)
+	handleOnLeader(s, backupapi.Begin, leader.beginImport)
+	handleOnLeader(s, backupapi.Step, leader.commitImportStep)
+	handleOnLeader(s, backupapi.Finish, leader.finishImport)
+	handleOnLeader(s, backupapi.Release, leader.releaseImport)
+}
+
+// waitForBackupShare charges a call with message as elastic work.
+func waitForBackupShare(ctx context.Context, message msgp.Sizer) error {
+	return limiter.Get().WaitForCPU(ctx, backupapi.LimiterKey, limiter.RequestCost+limiter.EstimateMessageCost(message.Msgsize()))
+}
+
+// exportForBackup pins nothing. If an extent of the layer is gone before the caller has read it, the caller starts again.
+func (l leader) exportForBackup(ctx context.Context, call *backupapi.ExportCall) (*backupapi.ExportResponse, error) {
+	response := &backupapi.ExportResponse{Snapshot: call.Snapshot}
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		if call.Name != "" {
+			live, err := findTarget(c, &shardapi.Target{Name: call.Name})
+			if err != nil {
+				return err
+			}
+			response.Snapshot = live.State.GetSnapshot()
+		} else if !c.RetainsVersion(call.Snapshot.Repo, call.Snapshot.Seq) {
+			return status.Errorf(status.NotFound, "version %d of repository %s no longer exists", call.Snapshot.Seq, call.Snapshot.Repo)
+		}
+		response.Repository = *c.GetRepository(response.Snapshot.Repo)
+		return nil
+	})
+	if err != nil || response.Snapshot.Seq == 0 {
+		return response, err
+	}
+	exported, err := l.service.config.Replicas.ExportLayer(ctx, response.Snapshot, new(layer.Layer))
+	if status.GetCode(err) == status.NotFound && call.Name != "" {
+		return nil, status.Errorf(status.Unavailable, "%v", err) // Only a confirmed read may report a deletion.
+	} else if err != nil {
+		return nil, err
+	}
+	response.Totals = exported.Totals
+	response.RefParts, response.Packs = backupapi.SplitLayer(exported, call.KnownHashes)
+	return response, waitForBackupShare(ctx, response)
+}
+
+func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*backupapi.BeginResponse, error) {
+	if err := waitForBackupShare(ctx, call); err != nil {
+		return nil, err
+	}
+	response := new(backupapi.BeginResponse)
+	var retained []model.VersionMapping
+	needsImport := false
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		response.Holder, _ = findTarget(c, &shardapi.Target{Name: call.Name}) // The only error is NotFound.
+		needsImport = call.IsPublished && response.Holder == nil
+		if !needsImport && len(call.SharedVersions) > 0 {
+			response.Versions = c.FindImportedVersions(call.Key, call.SharedVersions)
+			retained = c.FindRetainedVersions(response.Holder, call.SharedVersions)
+			needsImport = response.Versions == nil
+		}
+		return nil
+	})
+	if err != nil || !needsImport {
+		return response, err
+	}
+	if err := l.service.config.Disk.CheckOwnerSpace(diskspace.MinForWrites); err != nil {
+		return nil, err
+	}
+	command := &catalog.Import{ID: model.ImportID{Key: call.Key, Nonce: rand.Uint64()}, ReleasesKey: true, Begins: true}
+	if retained != nil && l.canReadVersions(ctx, retained) {
+		command.ID.Repo, command.Pins, command.Finishes = retained[0].Restored.Repo, retained, true
+		response.Versions = retained
+	} else {
+		command.ID.Repo = model.NewRepoID(l.shard.id)
+		command.Create = &model.Repository{State: model.RepoState{ID: command.ID.Repo}, Name: call.Name, Phase: model.Importing}
+		response.Import = &command.ID
+	}
+	_, err = l.propose(&catalog.Command{Import: command})
+	return response, err
+}
+
+// canReadVersions is false if the database is damaged, or if a forced recovery has given a sequence number another content.
+func (l leader) canReadVersions(ctx context.Context, versions []model.VersionMapping) bool {
+	if model.GetRecoveryEpoch(l.term) == 0 {
+		versions = versions[:1]
+	}
+	return !slices.ContainsFunc(versions, func(version model.VersionMapping) bool {
+		_, err := l.service.config.Replicas.ExportLayer(ctx, version.Restored, new(layer.Layer))
+		return err != nil
+	})
+}
+
+func (l leader) getImportingRepository(ctx context.Context, id model.ImportID) (repository *model.Repository, err error) {
+	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		repository, err = c.GetImportingRepository(id)
+		return err
+	})
+	return repository, err
+}
+
+func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*backupapi.Empty, error) {
+	if err := waitForBackupShare(ctx, call); err != nil {
+		return nil, err
+	}
+	if _, err := l.getImportingRepository(ctx, call.Import); err != nil {
+		return nil, err
+	}
+	if call.Repository != nil {
+		if err := l.pinImportedLineage(ctx, call.Import.Repo, call.Repository); err != nil {
+			return nil, err
+		}
+	}
+	_, err := l.propose(&catalog.Command{Import: &catalog.Import{ID: call.Import, Finishes: true, Publish: call.Repository}})
+	return nil, err
+}
+
+// pinImportedLineage gives the import id a direct pin on each layer of fork, because imported ancestors pin nothing.
+// A fork whose parent is not in the cluster gets a ParentID without a record, as if that had been collected.
+func (l leader) pinImportedLineage(ctx context.Context, id model.RepoID, fork *model.Repository) error {
+	var claims []catalog.PinClaim
+	for _, snapshot := range fork.State.Lineage.ListSnapshots() {
+		claims = append(claims, catalog.PinClaim{Key: catalog.PinKey{Parent: snapshot.Repo, Fork: id}, Seq: snapshot.Seq, IsDirect: true})
+	}
+	isPinned, err := l.pinLayers(claims)
+	switch {
+	case err != nil:
+	case !isPinned:
+		err = status.Errorf(status.Conflict, "a layer that %s inherits was released during the restore; run the restore again", fork.Name)
+	case fork.ParentID.IsZero():
+		if fork.ParentName != "" || len(claims) > 0 {
+			fork.ParentID = model.NewRepoID(l.shard.id)
+		}
+	case !slices.ContainsFunc(claims, func(claim catalog.PinClaim) bool { return claim.Key.Parent == fork.ParentID }):
+		_, err = l.sendClaims(ctx, []catalog.PinClaim{{Key: catalog.PinKey{Parent: fork.ParentID, Fork: id}, IsDirect: true}})
+	}
+	return err
+}
+
+func (l leader) releaseImport(_ context.Context, call *backupapi.ReleaseCall) (*backupapi.Empty, error) {
+	_, err := l.propose(&catalog.Command{Import: &catalog.Import{ID: model.ImportID{Key: call.Key}, ReleasesKey: true}})
+	return nil, err
+}

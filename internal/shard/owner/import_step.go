@@ -1,0 +1,103 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+// commitImportStep needs no actor, because the packs of a backup have been validated and have their indexes.
+func (l leader) commitImportStep(ctx context.Context, call *backupapi.StepCall) (*backupapi.Empty, error) {
+	if err := cmp.Or(l.service.config.Disk.CheckOwnerSpace(diskspace.MinForWrites), waitForBackupShare(ctx, call)); err != nil {
+		return nil, err
+	}
+	snapshot := model.Snapshot{Repo: call.Import.Repo, Seq: call.Seq, EffectID: call.EffectID}
+	repository, err := l.getImportingRepository(ctx, call.Import)
+	if err != nil || repository.State.GetSnapshot() == snapshot {
+		return nil, err
+	}
+	if call.Seq != repository.State.Seq+1 {
+		return nil, status.Errorf(status.Conflict, "the step has seq %d, expected %d", call.Seq, repository.State.Seq+1)
+	}
+	command := &catalog.Import{ID: call.Import, ExpectedSeq: repository.State.Seq}
+	if call.SharedVersion != nil {
+		command.Pins = []model.VersionMapping{{Source: *call.SharedVersion, Restored: snapshot}}
+	}
+	var files []model.Extent
+	if len(call.Spools) > 0 {
+		s, err := l.openStage(snapshot.Repo)
+		if err != nil {
+			return nil, err
+		}
+		defer s.release()
+		if err := s.replicateSpools(ctx, call); err != nil {
+			return nil, err
+		}
+		l.shard.membershipMutex.RLock()
+		defer l.shard.membershipMutex.RUnlock()
+		if !s.hasQuorum(l.group.GetStatus()) {
+			return nil, status.Errorf(status.Unavailable, "the replicas of shard %d changed while they stored an imported pack", l.shard.id)
+		}
+		command.Stage, files = s.id.Index, s.extents
+	}
+	command.Effect = newImportEffect(call, snapshot, repository.State.EffectID, files)
+	command.Effect.Change.RetiredExtents, err = replica.QueryCatalog(l.replica, func(c *catalog.Catalog) []model.ExtentID {
+		return c.ListExtentsAddedAt(snapshot.Repo, call.RetiredSeqs)
+	})
+	if err == nil {
+		_, err = l.propose(&catalog.Command{Import: command})
+	}
+	return nil, err
+}
+
+// replicateSpools stores the spools of call as the extents of the stage.
+func (s *stage) replicateSpools(ctx context.Context, call *backupapi.StepCall) error {
+	_, err := s.buildAndReplicate(ctx, &call.Spools[0], func() (*actorapi.StageResponse, error) {
+		// No actor reads PendingPack. It only states that there are extents to replicate.
+		response := &actorapi.StageResponse{PendingPack: []byte{0}}
+		for ordinal, size := range call.ListFileSizes() {
+			extent := model.Extent{ID: s.id.NewExtentID(uint64(ordinal)), Size: size}
+			_, err := s.leader.service.config.Replicas.PullExtent(ctx, &replica.PullExtentCall{ID: extent.ID, Source: call.Spools[ordinal], Repo: s.repo})
+			if err != nil {
+				return nil, err
+			}
+			response.Extents = append(response.Extents, extent)
+		}
+		return response, nil
+	})
+	return err
+}
+
+// newImportEffect returns the effect that produces snapshot. files parallels call.ListFileSizes.
+func newImportEffect(call *backupapi.StepCall, snapshot model.Snapshot, parentID uint64, files []model.Extent) *catalog.Effect {
+	logged := &catalog.Effect{Change: model.Change{EffectID: call.EffectID, SizeBytes: call.SizeBytes, AddedExtents: files}}
+	effect := &layer.Effect{
+		ID: call.EffectID, ParentID: parentID, Time: time.Now().UnixMilli(), Totals: call.Totals, CopiedRefs: call.Refs, RetiredPacks: call.Ordinals,
+	}
+	for _, imported := range call.Packs {
+		added := &layer.Pack{Ordinal: imported.Ordinal, Index: imported.Index}
+		switch {
+		case imported.IndexFileBytes > 0:
+			added.DataExtent, added.IndexExtent = &files[0], &files[1]
+		case imported.FileBytes > 0:
+			added.DataExtent = &files[0]
+		case imported.IsRows:
+			added.DataExtent = new(model.NewRowExtent(snapshot, uint8(len(logged.Rows)), int64(len(imported.Data))))
+			logged.Rows = append(logged.Rows, catalog.RowBytes{Data: imported.Data})
+		default:
+			added.Data = imported.Data
+		}
+		effect.AddedPacks = append(effect.AddedPacks, added)
+	}
+	logged.Data = layer.Encode(effect)
+	return logged
+}

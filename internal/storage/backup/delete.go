@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/storage/objectstore"
+)
+
+const maxConcurrentDeletions = 16
+
+// bundlePattern also matches the file of an interrupted upload to a directory.
+var bundlePattern = regexp.MustCompile(`^bundles/[0-9a-f]{24}(\.tmp)?$`)
+
+// DeleteOptions selects the backups to delete. The zero value selects none.
+type DeleteOptions struct {
+	ID string
+	// KeptCount, unless it is 0, selects the backups before the newest KeptCount complete ones.
+	KeptCount int
+}
+
+// Deletion is the result of Delete.
+type Deletion struct {
+	Deleted    []string `json:"deleted"`
+	FreedBytes int64    `json:"freed_bytes"`
+	Warning    string   `json:"warning,omitempty"`
+}
+
+// Delete removes the selected backups and all checkpoints, and then every bundle that no backup needs.
+func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions) (*Deletion, error) {
+	lock, err := acquireLock(ctx, store, deleteLock)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.release()
+	unused, err := listBundleSizes(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	summaries, err := List(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	result, completeCount := &Deletion{Deleted: []string{}}, 0
+	var names []string
+	for _, summary := range slices.Backward(summaries) {
+		name := path.Join(manifestDirectory, summary.ID)
+		if summary.ID == options.ID || options.KeptCount > 0 && completeCount == options.KeptCount {
+			result.Deleted, names = append(result.Deleted, summary.ID), append(names, name)
+			continue
+		}
+		if summary.Status == StatusComplete {
+			completeCount++
+		}
+		kept, err := readManifest(ctx, store, name)
+		if errors.Is(err, errDamaged) {
+			clear(unused)
+			result.Warning = fmt.Sprintf("no space is freed until backup %s is deleted, because its bundles are unknown: %v", summary.ID, err)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, usage := range kept.Bundles {
+			delete(unused, usage.Bundle.getObjectName())
+		}
+	}
+	if options.ID != "" && !slices.Contains(result.Deleted, options.ID) {
+		return nil, newUnknownBackupError(options.ID)
+	}
+	checkpoints, err := listIDs(ctx, store, checkpointDirectory)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range checkpoints {
+		names = append(names, path.Join(checkpointDirectory, id))
+	}
+	// Without these objects, no later backup can come to need an unused bundle.
+	if err := deleteObjects(ctx, lock, names); err != nil {
+		return nil, err
+	}
+	names = nil
+	for name, size := range unused {
+		if bundlePattern.MatchString(name) {
+			names = append(names, name)
+			result.FreedBytes += size
+		}
+	}
+	return result, deleteObjects(ctx, lock, names)
+}
+
+func deleteObjects(ctx context.Context, lock *storeLock, names []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentDeletions)
+	for _, name := range names {
+		group.Go(func() error {
+			if err := cmp.Or(ctx.Err(), lock.checkHeld()); err != nil {
+				return err
+			}
+			return lock.store.Delete(ctx, name)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,177 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+
+	"gitfleet/internal/storage/objectstore"
+)
+
+// A stored manifest is manifestSignature, formatVersion, the compressed value, and the SHA-256 of those.
+// The version also covers every block that the manifest leads to.
+const (
+	manifestSignature = "GFBK"
+	formatVersion     = 1
+)
+
+// The values of Summary.Status.
+const (
+	StatusComplete = "complete"
+	// StatusPartial is a finished backup without the repositories in Summary.Omitted.
+	StatusPartial = "partial"
+	// StatusDamaged is a backup whose manifest is unreadable, or of which a bundle is missing or has another size.
+	StatusDamaged = "damaged"
+)
+
+// Ids sort by the start of their backups.
+var idPattern = regexp.MustCompile(`^\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{6}$`)
+
+func newBackupID(start time.Time) string {
+	return fmt.Sprintf("%s-%06x", start.UTC().Format("20060102T150405.000Z"), rand.N(1<<24))
+}
+
+// Summary describes a backup.
+type Summary struct {
+	ID              string    `json:"id"`
+	Status          string    `json:"status"`
+	StartedAt       time.Time `json:"started_at,omitzero"`
+	FinishedAt      time.Time `json:"finished_at,omitzero"`
+	RepositoryCount int64     `json:"repo_count"`
+	// TotalBytes is the size of the bundles that the backup needs, and AddedBytes that of those which it wrote.
+	TotalBytes int64     `json:"total_bytes"`
+	AddedBytes int64     `json:"added_bytes"`
+	Omitted    []Failure `json:"omitted,omitempty"`
+	// Error is the reason for StatusDamaged.
+	Error string `json:"error,omitempty"`
+}
+
+func (m *manifest) getSummary(id string) *Summary {
+	summary := &Summary{
+		ID: id, Status: StatusComplete, StartedAt: time.UnixMilli(m.StartedAt).UTC(), FinishedAt: time.UnixMilli(m.FinishedAt).UTC(),
+		RepositoryCount: m.RepositoryCount, AddedBytes: m.AddedBytes, Omitted: m.Omitted,
+	}
+	if len(m.Omitted) > 0 {
+		summary.Status = StatusPartial
+	}
+	for _, usage := range m.Bundles {
+		summary.TotalBytes += usage.Size
+	}
+	return summary
+}
+
+func writeManifest(ctx context.Context, store objectstore.Store, name string, m *manifest) error {
+	data := getCompressor().EncodeAll(encodeValue(m), append([]byte(manifestSignature), formatVersion))
+	checksum := sha256.Sum256(data)
+	return store.Put(ctx, name, append(data, checksum[:]...))
+}
+
+func readManifest(ctx context.Context, store objectstore.Store, name string) (*manifest, error) {
+	data, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - sha256.Size
+	if end <= len(manifestSignature) || !bytes.HasPrefix(data, []byte(manifestSignature)) || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+		return nil, fmt.Errorf("%w: %s does not match its checksum", errDamaged, name)
+	}
+	if version := data[len(manifestSignature)]; version != formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d: use the release that wrote it", name, version, formatVersion)
+	}
+	return decodeValue[manifest](getDecompressor().DecodeAll(data[len(manifestSignature)+1:end], nil))
+}
+
+// listIDs returns the ids of the manifests or checkpoints in directory, oldest first.
+func listIDs(ctx context.Context, store objectstore.Store, directory string) (ids []string, err error) {
+	objects, err := store.List(ctx, directory)
+	for _, object := range objects {
+		if id := path.Base(object.Name); idPattern.MatchString(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// bundleSizes maps object names to sizes.
+type bundleSizes map[string]int64
+
+func listBundleSizes(ctx context.Context, store objectstore.Store) (bundleSizes, error) {
+	objects, err := store.List(ctx, bundleDirectory)
+	sizes := make(bundleSizes, len(objects))
+	for _, object := range objects {
+		sizes[object.Name] = object.Size
+	}
+	return sizes, err
+}
+
+func (s bundleSizes) checkBundles(usages ...bundleUsage) error {
+	for _, usage := range usages {
+		name := usage.Bundle.getObjectName()
+		if size, found := s[name]; !found {
+			return fmt.Errorf("%w: %s is missing", errDamaged, name)
+		} else if size != usage.Size {
+			return fmt.Errorf("%w: %s has %d bytes, expected %d", errDamaged, name, size, usage.Size)
+		}
+	}
+	return nil
+}
+
+// List describes the finished backups of store, oldest first. It reads no bundle.
+func List(ctx context.Context, store objectstore.Store) ([]*Summary, error) {
+	ids, err := listIDs(ctx, store, manifestDirectory)
+	if err != nil {
+		return nil, err
+	}
+	sizes, err := listBundleSizes(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	summaries := []*Summary{}
+	for _, id := range ids {
+		summary := &Summary{ID: id}
+		m, err := readManifest(ctx, store, path.Join(manifestDirectory, id))
+		if err == nil {
+			summary, err = m.getSummary(id), sizes.checkBundles(m.Bundles...)
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // It was deleted meanwhile.
+			continue
+		case errors.Is(err, errDamaged):
+			summary.Status, summary.Error = StatusDamaged, err.Error()
+		case err != nil:
+			return nil, err
+		}
+		summaries = append(summaries, summary)
+	}
+	return summaries, nil
+}
+
+// openBackup reads the manifest with id. For an empty id it reads the newest one, whatever its status,
+// because choosing an older one is the operator's decision.
+func openBackup(ctx context.Context, store objectstore.Store, id string) (string, *manifest, error) {
+	ids, err := listIDs(ctx, store, manifestDirectory)
+	switch {
+	case err != nil:
+		return "", nil, err
+	case len(ids) == 0:
+		return "", nil, errors.New("the store has no finished backup")
+	case id == "":
+		id = ids[len(ids)-1]
+	case !slices.Contains(ids, id):
+		return "", nil, newUnknownBackupError(id)
+	}
+	m, err := readManifest(ctx, store, path.Join(manifestDirectory, id))
+	return id, m, err
+}
+
+func newUnknownBackupError(id string) error {
+	return fmt.Errorf("the store has no backup %q; `gitfleet backup list` prints the ids", id)
+}

@@ -1,0 +1,332 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"gitfleet/client"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/storage/objectstore"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+//msgp:ignore RestoreOptions RestoreReport restoration inheritedFailure
+
+const (
+	maxConcurrentImports = 64
+	// maxLoggedBytes bounds the steps that are on their way into the logs, and maxConcurrentFiles the other ones.
+	maxLoggedBytes     = 8 << 20
+	maxConcurrentFiles = 4
+	// expiredLifetime is the lifetime of a restored repository whose expiry has passed.
+	expiredLifetime = 24 * time.Hour
+)
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	// ID is empty for the newest backup.
+	ID string
+	// Selection is a repository, a namespace, or empty for everything. NewName, unless it is empty, replaces it.
+	Selection, NewName string
+	Log                LogFunc
+}
+
+// RestoreReport is the result of Restore.
+type RestoreReport struct {
+	ID            string `json:"id"`
+	RestoredCount int64  `json:"restored_count"`
+	// PresentCount counts the repositories that an earlier run has restored, and those that the cluster has unchanged.
+	PresentCount int64 `json:"present_count"`
+	// ExtendedCount counts the restored repositories whose expiry had passed.
+	ExtendedCount int64 `json:"extended_expiry_count"`
+	FailureList
+}
+
+// restoration is a running restore.
+type restoration struct {
+	cluster Cluster
+	store   objectstore.Store
+	options RestoreOptions
+	plan    restorePlan
+	records *recordCache
+	// outcomes has an importOutcome for each finished repository id, and versions the model.Snapshot that replaces each shared layer.
+	outcomes, versions     scratchTable
+	repositoryLocks        repositoryLocks
+	loggedBytes, fileSlots *semaphore.Weighted
+
+	mutex               sync.Mutex
+	report              RestoreReport
+	clusterFailureCount int
+	loggedAt            time.Time
+}
+
+type importOutcome struct {
+	// ParentID is the repository that the forks of the imported one get as their parent, or zero.
+	ParentID model.RepoID
+	// Failure is empty, or why those forks cannot be restored.
+	Failure string
+}
+
+// inheritedFailure is the importOutcome.Failure of an ancestor.
+type inheritedFailure string
+
+func (f inheritedFailure) Error() string { return string(f) }
+
+// Restore creates the selected repositories. It changes no existing one, and can be repeated after an interruption.
+// A repository whose name is taken or whose data is damaged is in the report, and does not stop the others.
+func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, options RestoreOptions) (*RestoreReport, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	id, m, err := openBackup(ctx, store, options.ID)
+	if err != nil {
+		return nil, err
+	}
+	scratch, err := openScratchDatabase()
+	if err != nil {
+		return nil, err
+	}
+	defer scratch.remove()
+	r := &restoration{
+		cluster: cluster, store: store, records: newRecordCache(store), options: options, report: RestoreReport{ID: id}, loggedAt: time.Now(),
+		plan: restorePlan{
+			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
+			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"),
+		},
+		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"),
+		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),
+	}
+	if err := r.buildPlan(ctx, m); err != nil {
+		return nil, err
+	}
+	err = visitConcurrently(ctx, r.plan.records, func(ctx context.Context, id model.RepoID) error {
+		_, err := r.importOnce(ctx, id, "")
+		return err
+	})
+	// If a repetition may restore more forks, it needs the pins of this run.
+	if err == nil && r.clusterFailureCount == 0 {
+		err = visitConcurrently(ctx, r.plan.ancestors, r.releaseVersions)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the restore stopped after %d repositories; run the command again with --backup %s to continue it: %w", r.report.RestoredCount, id, err)
+	}
+	slices.SortFunc(r.report.Failures, func(a, b Failure) int { return strings.Compare(a.Name, b.Name) })
+	return &r.report, nil
+}
+
+func visitConcurrently(ctx context.Context, ids scratchTable, visit func(context.Context, model.RepoID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentImports)
+	err := ids.visitEntries(func(entry tableEntry) error {
+		group.Go(func() error { return visit(ctx, model.RepoID([]byte(entry.Key))) })
+		return context.Cause(ctx)
+	})
+	return cmp.Or(group.Wait(), err)
+}
+
+func (r *restoration) computeImportKey(id model.RepoID) [16]byte {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %s", r.report.ID, r.options.Selection, r.options.NewName, id))
+	return [16]byte(digest[:])
+}
+
+func (r *restoration) releaseVersions(ctx context.Context, id model.RepoID) error {
+	name, err := r.plan.findName(id)
+	if err == nil {
+		_, err = callWithRetries(ctx, r.cluster, backupapi.ReleaseOperation, &backupapi.ReleaseCall{Key: r.computeImportKey(id), Name: name})
+	}
+	return err
+}
+
+func (r *restoration) updateReport(update func(*RestoreReport)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.report)
+	if time.Since(r.loggedAt) > progressInterval {
+		r.loggedAt = time.Now()
+		r.options.Log("restored %d repositories, %d were present, %d failed", r.report.RestoredCount, r.report.PresentCount, r.report.FailedCount)
+	}
+}
+
+func (r *restoration) recordTakenName(source, holder *model.Repository) {
+	r.updateReport(func(report *RestoreReport) {
+		if snapshot := source.State.GetSnapshot(); holder.State.GetSnapshot() == snapshot || holder.Origin != nil && holder.Origin.Source == snapshot {
+			report.PresentCount++
+		} else {
+			report.addFailure(holder.Name, "a repository with this name already exists: delete it, or restore under another name with --as")
+		}
+	})
+}
+
+// importOnce imports a selected repository or an ancestor, after those that it depends on. Those are older, so
+// the locks form no cycle. defaultName is for a parent that the plan does not know. An error ends the restore.
+func (r *restoration) importOnce(ctx context.Context, id model.RepoID, defaultName string) (*importOutcome, error) {
+	defer r.repositoryLocks.lock(id)()
+	outcome, err := decodeValue[importOutcome](r.outcomes.getValue(string(id[:])))
+	if outcome != nil || err != nil {
+		return outcome, err
+	}
+	name, nameErr := r.plan.findName(id)
+	source, sourceErr := decodeValue[model.Repository](r.plan.records.getValue(string(id[:])))
+	versions, err := r.plan.listSharedVersions(id)
+	if err := cmp.Or(nameErr, sourceErr, err); err != nil {
+		return nil, err
+	}
+	call := &backupapi.BeginCall{Key: r.computeImportKey(id), Source: id, Name: cmp.Or(name, defaultName), IsPublished: source != nil, SharedVersions: versions}
+	outcome = new(importOutcome)
+	// A conflict follows a lost answer or a concurrent creation. The next BeginCall finds out which.
+	isConflict := func(err error) bool {
+		return client.GetCode(err) == client.CodeConflict || client.GetCode(err) == client.CodeNameExists
+	}
+	err = repeatWhile(ctx, isConflict, func() error {
+		outcome.ParentID, err = r.importRepository(ctx, call, source)
+		return err
+	})
+	if err != nil {
+		outcome.Failure, err = r.recordFailure(call, cmp.Or(context.Cause(ctx), err))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return outcome, r.outcomes.putValue(string(id[:]), encodeValue(outcome))
+}
+
+// recordFailure returns the importOutcome.Failure, or cause if that is not confined to one repository and its forks.
+func (r *restoration) recordFailure(call *backupapi.BeginCall, cause error) (failure string, err error) {
+	inherited, isInherited := errors.AsType[inheritedFailure](cause)
+	if !isInherited && !isClusterError(cause) && !errors.Is(cause, errDamaged) {
+		return "", cause
+	}
+	r.updateReport(func(report *RestoreReport) {
+		if call.IsPublished {
+			report.addFailure(call.Name, cause.Error())
+		}
+		if isClusterError(cause) {
+			r.clusterFailureCount++
+		}
+		if r.clusterFailureCount >= maxConcurrentImports {
+			err = cause
+		}
+	})
+	return cmp.Or(string(inherited), fmt.Sprintf("it inherits from %s: %v", call.Name, cause)), err
+}
+
+// importRepository returns importOutcome.ParentID. source is nil if only forks need the repository.
+func (r *restoration) importRepository(ctx context.Context, call *backupapi.BeginCall, source *model.Repository) (id model.RepoID, err error) {
+	var published *model.Repository
+	if source != nil {
+		if published, err = r.translateRecord(ctx, *source, call.Name); err != nil {
+			return id, err
+		}
+	}
+	begun, err := decodeValue[backupapi.BeginResponse](callWithRetries(ctx, r.cluster, backupapi.BeginOperation, call))
+	if err != nil {
+		return id, err
+	}
+	holder, versions := begun.Holder, begun.Versions
+	if holder != nil {
+		published = nil
+	}
+	if begun.Import != nil {
+		if versions, err = r.importLayers(ctx, *begun.Import, call.SharedVersions, published); err != nil {
+			return id, err
+		}
+		id = begun.Import.Repo
+	}
+	for _, version := range versions {
+		id = version.Restored.Repo
+		err = cmp.Or(err, r.versions.putValue(makeLayerKey(version.Source), []byte(makeLayerKey(version.Restored))))
+	}
+	if holder != nil && source != nil {
+		r.recordTakenName(source, holder)
+	}
+	if holder != nil && (holder.State.ID == call.Source || holder.Origin != nil && holder.Origin.Source.Repo == call.Source) {
+		id = holder.State.ID
+	}
+	return id, err
+}
+
+// translateRecord imports the parent and the ancestors of record, and returns it with their new ids.
+func (r *restoration) translateRecord(ctx context.Context, record model.Repository, name string) (*model.Repository, error) {
+	record.Name, record.Origin = name, &model.VersionMapping{Source: record.State.GetSnapshot()}
+	for _, snapshots := range []*[]model.Snapshot{&record.State.Lineage.Ancestors, &record.State.Lineage.Flattened} {
+		*snapshots = slices.Clone(*snapshots)
+		for index, snapshot := range *snapshots {
+			ancestor, err := r.importOnce(ctx, snapshot.Repo, "")
+			if err != nil {
+				return nil, err
+			} else if ancestor.Failure != "" {
+				return nil, inheritedFailure(ancestor.Failure)
+			}
+			key, err := r.versions.getValue(makeLayerKey(snapshot))
+			if err != nil {
+				return nil, err
+			}
+			(*snapshots)[index] = parseLayerKey(string(key))
+		}
+	}
+	if record.ParentID.IsZero() {
+		return &record, nil
+	}
+	parent, err := r.importOnce(ctx, record.ParentID, record.ParentName)
+	if err != nil {
+		return nil, err
+	}
+	parentName, err := r.plan.findName(record.ParentID)
+	record.ParentID, record.ParentName = parent.ParentID, cmp.Or(parentName, record.ParentName)
+	return &record, err
+}
+
+// importLayers sends the shared versions and then, unless published is nil, the current one, and finishes the import.
+func (r *restoration) importLayers(ctx context.Context, id model.ImportID, shared []model.Snapshot, published *model.Repository) (versions []model.VersionMapping, err error) {
+	importer := &layerImporter{restoration: r, id: id, current: model.Snapshot{Repo: id.Repo}}
+	for _, source := range shared {
+		if err := importer.importVersion(ctx, source, true); err != nil {
+			return nil, err
+		}
+		versions = append(versions, model.VersionMapping{Source: source, Restored: importer.current})
+	}
+	isExpired := false
+	if published != nil {
+		if source := published.Origin.Source; source.Seq > 0 && !slices.Contains(shared[max(len(shared)-1, 0):], source) {
+			if err := importer.importVersion(ctx, source, false); err != nil {
+				return nil, err
+			}
+		}
+		published.Origin.Restored = importer.current
+		published.State.Collected = translateRange(published.State.Collected, versions, importer.current.Seq)
+		isExpired = published.ExpiresAt != 0 && published.ExpiresAt <= time.Now().UnixMilli()
+	}
+	if isExpired {
+		published.ExpiresAt = time.Now().Add(expiredLifetime).UnixMilli()
+	}
+	_, err = callWithRetries(ctx, r.cluster, backupapi.FinishOperation, &backupapi.FinishCall{Import: id, Repository: published})
+	if err == nil && published != nil {
+		r.updateReport(func(report *RestoreReport) {
+			report.RestoredCount++
+			if isExpired {
+				report.ExtendedCount++
+			}
+		})
+	}
+	return versions, err
+}
+
+// translateRange returns the smallest range before currentSeq with the restored versions whose source is in collected.
+func translateRange(collected model.SeqRange, versions []model.VersionMapping, currentSeq uint64) (translated model.SeqRange) {
+	for _, version := range versions {
+		if collected.Contains(version.Source.Seq) && version.Restored.Seq < currentSeq {
+			translated = model.SeqRange{Start: cmp.Or(translated.Start, version.Restored.Seq), End: version.Restored.Seq + 1}
+		}
+	}
+	return translated
+}

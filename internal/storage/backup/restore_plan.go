@@ -1,0 +1,158 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+)
+
+const omittedPrefix = "it is not in this backup, because the cluster could not supply it: "
+
+// restorePlan is what a restore has to do. Its keys are repository ids and layer keys of the backup.
+type restorePlan struct {
+	// records has the selected repositories whose names are free, and names the new name of every selected one.
+	records, names scratchTable
+	// sharedLayers has a key for each layer that one of records inherits.
+	sharedLayers scratchTable
+	// ancestors maps each repository that this or an earlier run pins to the key of one of its layers.
+	ancestors scratchTable
+	// layers has the layerEntry of each layer that the other tables lead to.
+	layers scratchTable
+}
+
+func (o *RestoreOptions) selectsOneRepository() bool { return strings.Contains(o.Selection, "/") }
+
+func (o *RestoreOptions) validate() error {
+	validateName := api.ValidateNamespace
+	switch {
+	case o.Selection == "" && o.NewName != "":
+		return errors.New("a new name needs the repository or namespace to restore")
+	case o.Selection == "":
+		return nil
+	case o.selectsOneRepository():
+		validateName = api.ValidateName
+	}
+	return cmp.Or(validateName(o.Selection), validateName(cmp.Or(o.NewName, o.Selection)))
+}
+
+// getPrefixes returns the start of the selected names, and what replaces it. The replacement keeps their order.
+func (o *RestoreOptions) getPrefixes() (source, target string) {
+	source, target = o.Selection, cmp.Or(o.NewName, o.Selection)
+	if source != "" && !o.selectsOneRepository() {
+		return source + "/", target + "/"
+	}
+	return source, target
+}
+
+// getNewName returns "" unless name is selected.
+func (o *RestoreOptions) getNewName(name string) string {
+	source, target := o.getPrefixes()
+	if rest, found := strings.CutPrefix(name, source); found && (rest == "" || !o.selectsOneRepository()) {
+		return target + rest
+	}
+	return ""
+}
+
+// buildPlan compares the selected records with those of the cluster. Both are in name order.
+func (r *restoration) buildPlan(ctx context.Context, m *manifest) error {
+	sourcePrefix, targetPrefix := r.options.getPrefixes()
+	existing, err := openRecordScanner(ctx, r.cluster, targetPrefix)
+	if err != nil {
+		return err
+	}
+	for _, omitted := range m.Omitted {
+		if r.options.getNewName(omitted.Name) != "" {
+			r.report.addFailure(omitted.Name, omittedPrefix+omitted.Error)
+		}
+	}
+	isFound := r.options.Selection == "" || r.report.FailedCount > 0
+	err = m.Repositories.visitEntries(ctx, r.store, sourcePrefix, func(entry tableEntry) error {
+		name := r.options.getNewName(entry.Key)
+		if name == "" {
+			return nil
+		}
+		isFound = true
+		holder, err := existing.seekRecord(ctx, name)
+		source, err := decodeValue[model.Repository](entry.Value, err)
+		if err != nil {
+			return err
+		}
+		isFree := holder == nil || holder.Name != name
+		if !isFree {
+			r.recordTakenName(source, holder)
+		}
+		return r.plan.addRepository(source, name, isFree)
+	})
+	if err == nil && !isFound {
+		return fmt.Errorf("backup %s has no repository or namespace %s", r.report.ID, r.options.Selection)
+	} else if err != nil {
+		return err
+	}
+	return r.plan.loadLayerEntries(ctx, r.store, m.Layers)
+}
+
+func (p *restorePlan) addRepository(source *model.Repository, name string, isFree bool) error {
+	id := string(source.State.ID[:])
+	err := p.names.putValue(id, []byte(name))
+	for _, snapshot := range source.State.Lineage.ListSnapshots() {
+		key := makeLayerKey(snapshot)
+		err = cmp.Or(err, p.layers.putValue(key, nil), p.ancestors.putValue(string(snapshot.Repo[:]), []byte(key)))
+		if isFree {
+			err = cmp.Or(err, p.sharedLayers.putValue(key, nil))
+		}
+	}
+	if isFree {
+		err = cmp.Or(err, p.records.putValue(id, encodeValue(source)), p.layers.putValue(makeLayerKey(source.State.GetSnapshot()), nil))
+	}
+	return err
+}
+
+// loadLayerEntries gives the keys of p.layers their values. It reads only the pages that have one of them.
+func (p *restorePlan) loadLayerEntries(ctx context.Context, source rangeReader, layers table) error {
+	var pages table
+	err := p.layers.visitEntries(func(entry tableEntry) error {
+		if index := layers.searchPage(entry.Key); index < len(layers) && (pages == nil || pages[len(pages)-1].LastKey < entry.Key) {
+			pages = append(pages, layers[index])
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return pages.visitEntries(ctx, source, "", func(entry tableEntry) error {
+		if value, err := p.layers.getValue(entry.Key); value == nil {
+			return err
+		}
+		return p.layers.putValue(entry.Key, entry.Value)
+	})
+}
+
+// findName returns the name under which a repository is imported, or "" if it is neither selected nor an ancestor.
+func (p *restorePlan) findName(id model.RepoID) (string, error) {
+	if name, err := p.names.getValue(string(id[:])); name != nil || err != nil {
+		return string(name), err
+	}
+	key, err := p.ancestors.getValue(string(id[:]))
+	if key == nil {
+		return "", err
+	}
+	entry, err := decodeValue[layerEntry](p.layers.getValue(string(key)))
+	if err != nil {
+		return "", err
+	}
+	return entry.Name, nil
+}
+
+// listSharedVersions returns the layers of a repository that restored forks inherit, oldest first.
+func (p *restorePlan) listSharedVersions(id model.RepoID) (versions []model.Snapshot, err error) {
+	err = p.sharedLayers.selectPrefix(string(id[:])).visitEntries(func(entry tableEntry) error {
+		versions = append(versions, parseLayerKey(string(id[:])+entry.Key))
+		return nil
+	})
+	return versions, err
+}

@@ -1,0 +1,81 @@
+package objectstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"gitfleet/internal/storage/durable"
+)
+
+type directoryStore string
+
+func (s directoryStore) getPath(name string) string { return filepath.Join(string(s), name) }
+
+func (s directoryStore) Put(ctx context.Context, name string, data []byte) error {
+	if err := cmp.Or(context.Cause(ctx), createDirectory(filepath.Dir(s.getPath(name)))); err != nil {
+		return err
+	}
+	return durable.WriteFile(s.getPath(name), data)
+}
+
+// createDirectory is os.MkdirAll that makes each new directory durable.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(path) == path {
+		return err
+	}
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	return cmp.Or(os.MkdirAll(path, 0o700), durable.SyncDirectory(filepath.Dir(path)))
+}
+
+func (s directoryStore) Get(_ context.Context, name string) ([]byte, error) {
+	return os.ReadFile(s.getPath(name))
+}
+
+func (s directoryStore) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	file, err := os.Open(s.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, length)
+	count, err := file.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:count], cmp.Or(err, context.Cause(ctx))
+}
+
+func (s directoryStore) List(_ context.Context, directory string) (objects []Object, err error) {
+	entries, err := os.ReadDir(s.getPath(directory))
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if ignoreAbsence(err) != nil {
+			return nil, err
+		}
+		if err == nil && !info.IsDir() {
+			objects = append(objects, Object{Name: directory + "/" + entry.Name(), Size: info.Size(), ModifiedAt: info.ModTime()})
+		}
+	}
+	return objects, ignoreAbsence(err)
+}
+
+func (s directoryStore) Delete(ctx context.Context, name string) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return ignoreAbsence(cmp.Or(os.Remove(s.getPath(name)), durable.SyncDirectory(filepath.Dir(s.getPath(name)))))
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
