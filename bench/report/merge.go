@@ -62,4 +62,5 @@ func (s *Series) merge(other *Series) {
 	s.Latency.Merge(other.Latency)
 	s.PackBytes += other.PackBytes
 	s.ServerCPUSeconds += other.ServerCPUSeconds
+	s.IdleCPUSeconds += other.IdleCPUSeconds
 }

@@ -68,11 +68,12 @@ func (r *Report) Print(output io.Writer) {
 
 // printCosts writes the means of the operations that ran alone.
 func (r *Report) printCosts(output io.Writer) {
-	table, header := newTable(output), "operation, alone\tserver CPU ms\tpack bytes\n"
+	table, header := newTable(output), "operation, alone\tserver CPU ms\tpack bytes\tidle CPU ms\n"
 	for _, name := range slices.Sorted(maps.Keys(r.Operations)) {
 		if series := r.Operations[name]; series.ServerCPUSeconds > 0 {
 			count := series.Outcomes[Completed]
-			fmt.Fprintf(table, "%s%s\t%.1f\t%d\n", header, name, series.ServerCPUSeconds*1e3/float64(count), series.PackBytes/max(count, 1))
+			fmt.Fprintf(table, "%s%s\t%.1f\t%d\t%.1f\n", header, name, series.ServerCPUSeconds*1e3/float64(count), series.PackBytes/max(count, 1),
+				series.IdleCPUSeconds*1e3/float64(count))
 			header = ""
 		}
 	}

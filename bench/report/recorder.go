@@ -71,6 +71,13 @@ func (r *Recorder) AddServerCPU(operation string, used time.Duration) {
 	getOrCreateSeries(r.report.Operations, operation).ServerCPUSeconds += used.Seconds()
 }
 
+// AddIdleCPU adds to Series.IdleCPUSeconds of operation.
+func (r *Recorder) AddIdleCPU(operation string, seconds float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	getOrCreateSeries(r.report.Operations, operation).IdleCPUSeconds += seconds
+}
+
 // CountCompleted returns how often operation has completed in the measured window so far.
 func (r *Recorder) CountCompleted(operation string) int64 {
 	r.mutex.Lock()

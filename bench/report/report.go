@@ -52,6 +52,8 @@ type Series struct {
 	PackBytes int64     `json:"pack_bytes"`
 	// ServerCPUSeconds is known only for an operation that ran alone.
 	ServerCPUSeconds float64 `json:"server_cpu_seconds,omitempty"`
+	// IdleCPUSeconds is what the servers use without any request in as long a time as ServerCPUSeconds covers.
+	IdleCPUSeconds float64 `json:"idle_cpu_seconds,omitempty"`
 }
 
 func newSeries() *Series { return &Series{Outcomes: map[Outcome]int64{}, Latency: Histogram{}} }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -71,7 +72,9 @@ type gitSession struct {
 	ancestors []object.ID
 	// upstream is the tip of the branch that another writer pushes to.
 	upstream object.ID
-	err      error
+	// idleCores is the CPU use of the servers without any request.
+	idleCores float64
+	err       error
 }
 
 // runSessions runs one session for each kind of clone, each in a fork at another commit.
@@ -100,11 +103,22 @@ func (r *evaluationRun) runSessions(ctx context.Context) error {
 			return err
 		}
 	}
-	// The servers' CPU time during a command includes what they use without any request.
-	return r.timeSteps("one idle second", func() error { return sleepUntil(ctx, time.Now().Add(time.Second)) })
+	return nil
+}
+
+// measureIdleCores returns the lowest CPU use of the servers in one of several seconds without a request.
+func (r *evaluationRun) measureIdleCores(ctx context.Context) (cores float64, err error) {
+	cores = math.Inf(1)
+	for range min(r.RoundCount, 3) {
+		meter, start := r.run.Deployment.NewCPUMeter(), time.Now()
+		err = sleepUntil(ctx, start.Add(time.Second))
+		cores = min(cores, meter.Sum().Seconds()/time.Since(start).Seconds())
+	}
+	return cores, err
 }
 
 func (s *gitSession) runAllSteps(ctx context.Context) error {
+	s.idleCores, s.err = s.measureIdleCores(ctx)
 	s.cloneFork("clone")
 	if s.kind.depth > 0 && s.kind.depth < roundDepth {
 		s.timeGit("fetch --deepen", "fetch", fmt.Sprint("--deepen=", roundDepth-s.kind.depth))
@@ -247,20 +261,21 @@ func (s *gitSession) timeGitAgainst(repository, operation string, arguments ...s
 		return
 	}
 	packFile, requestFile := filepath.Join(s.directory, "received.pack"), filepath.Join(s.directory, "requests.log")
-	meter := s.run.Deployment.NewCPUMeter()
+	meter, start := s.run.Deployment.NewCPUMeter(), time.Now()
 	a := s.run.beginAttempt(s.kind.name+" "+operation, repository, time.Now())
 	err := a.runGit(s.workTree, []string{"GIT_TRACE_PACKFILE=" + packFile, "GIT_TRACE_CURL=" + requestFile, "GIT_TRACE_CURL_NO_DATA=1"}, arguments...)
 	a.stopTimer()
 	if measureAndRemoveFile(requestFile) == 0 && err == nil {
 		return
 	}
-	serverCPU := meter.Sum()
+	serverCPU, elapsed := meter.Sum(), time.Since(start)
 	a.PackBytes = measureAndRemoveFile(packFile)
 	if a.recordResult(err) != nil {
 		s.err = fmt.Errorf("%s: %w", a.Operation, err)
 		return
 	}
 	s.run.Recorder.AddServerCPU(a.Operation, serverCPU)
+	s.run.Recorder.AddIdleCPU(a.Operation, s.idleCores*elapsed.Seconds())
 }
 
 // measureAndRemoveFile returns 0 if the file does not exist.
