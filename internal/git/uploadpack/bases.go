@@ -64,7 +64,7 @@ func (w *entryWriter) chooseNewBase(ordinal int) (base deltaBase, err error) {
 		if base, err = w.describeBase(candidate, w.table.findOrdinal(candidate, ordinal)); err != nil {
 			return base, err
 		}
-		if base.state != unusableBase && base.depth < maxNewDeltaDepth && !w.dependsOnPendingEntry(base.ordinal) {
+		if w.acceptsNewDelta(base) {
 			return base, nil
 		}
 		if step == maxCounterpartSteps {
@@ -73,6 +73,10 @@ func (w *entryWriter) chooseNewBase(ordinal int) (base deltaBase, err error) {
 		candidate, _ = w.counterparts.getLinks(base.ordinal)
 	}
 	return deltaBase{}, nil
+}
+
+func (w *entryWriter) acceptsNewDelta(base deltaBase) bool {
+	return base.state != unusableBase && base.depth < maxNewDeltaDepth && !w.dependsOnPendingEntry(base.ordinal)
 }
 
 // dependsOnPendingEntry reports whether the encoded deltas lead from ordinal, which may be -1,

@@ -25,6 +25,9 @@ func (l *counterpartLog) addPair(selected, counterpart odb.Location) {
 	l.pairs.Append(pair[:])
 }
 
+// isEmpty is true for a clone of one commit or of a whole history, and for a sequence of stored pushes.
+func (l *counterpartLog) isEmpty() bool { return l.pairs == nil }
+
 func (l *counterpartLog) release() { l.pairs.Release() }
 
 // pairWantedObjects finds counterparts for the trees and blobs that are wanted by id, whose paths are

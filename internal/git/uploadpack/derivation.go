@@ -85,7 +85,9 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPa
 	selection := revwalk.Selection{RecordCounterpart: counterparts.addPair}
 	walker, objects := revwalk.NewWalker(store, environment.CheckCost), &selection.Objects
 	encoder := objectEncoder{store: store, walker: walker}
-	selection.MeasureDelta = encoder.measureDelta
+	if len(commits.Exclude) == 0 { // The whole rest of a history has the bases of nearly all its stored deltas.
+		selection.MeasureDelta = encoder.measureDelta
+	}
 	repeated, err := walker.SelectHistory(&selection, &commits, protocol.Filter{Kind: d.FilterKind, BlobLimit: d.BlobLimit}, openChangeTable)
 	if err != nil {
 		return nil, err
@@ -122,6 +124,7 @@ func (d *Derivation) Build(store *odb.Store, environment Environment, neighborPa
 		neighbors:          neighbors,
 		allowsOffsetDeltas: d.AllowsOffsetDeltas,
 		isThinBase:         newThinBaseTest(&selection, d.AllowsThin),
+		similar:            similarBases{objects: objects, clientObjects: &selection.Bases, usesOnlyChains: counterparts.isEmpty()},
 	}
 	return derived, derived.writeEntries(writer, objects, counterparts, rowBytes)
 }

@@ -50,6 +50,11 @@ func (e *objectEncoder) estimateWholeCost(location odb.Location) revwalk.Cost {
 	return estimateLoadCost(e.store, location) + deflateByteCost*revwalk.Cost(e.store.GetEntry(location).Size)
 }
 
+// estimateDeltaCost returns the cost of encodeDelta without a cache.
+func (e *objectEncoder) estimateDeltaCost(target, base odb.Location) revwalk.Cost {
+	return estimateLoadCost(e.store, target) + estimateLoadCost(e.store, base) + deltaByteCost*revwalk.Cost(e.store.GetEntry(target).Size)
+}
+
 // getCached returns the result of compute for the object at location. variant, an object id or
 // nil, distinguishes the results for one object.
 func (e *objectEncoder) getCached(location odb.Location, variant []byte, compute func() ([]byte, error)) ([]byte, error) {
@@ -104,8 +109,7 @@ func (e *objectEncoder) encodeDelta(target, base odb.Location) (stream []byte, d
 		return nil, 0, nil
 	}
 	encoded, err := e.getCached(target, e.store.ListPacks()[base.Pack].Index.GetHash(base.Position), func() ([]byte, error) {
-		cost := estimateLoadCost(e.store, target) + estimateLoadCost(e.store, base) + deltaByteCost*revwalk.Cost(targetSize)
-		if err := e.walker.Spend(cost); err != nil {
+		if err := e.walker.Spend(e.estimateDeltaCost(target, base)); err != nil {
 			return nil, err
 		}
 		delta, err := e.computeDelta(target, base)

@@ -22,9 +22,17 @@ type encodedEntry struct {
 	baseDistance int64
 }
 
+// chosenDelta has the length of a zlib stream and its inflated dataSize. stream is nil for an encoded
+// entry that is reused. The zero value stands for the whole object.
+type chosenDelta struct {
+	base             deltaBase
+	stream           []byte
+	length, dataSize int64
+}
+
 // entryWriter adds the pack entries of selected objects to a segmentWriter, in storage order
 // except that a base precedes its deltas. It reuses an encoded delta whenever the client can
-// resolve it, and otherwise tries one new delta on another version of the same path. A delta
+// resolve it, and otherwise tries a new delta on another version of its path or a similar object. A delta
 // whose base is in the pack is an offset delta if the client accepts those.
 type entryWriter struct {
 	segmentWriter
@@ -37,6 +45,7 @@ type entryWriter struct {
 	// isThinBase reports whether a delta may depend on an object outside the pack. It is nil
 	// for a self-contained pack.
 	isThinBase func(base odb.Location) bool
+	similar    similarBases
 	// recordEntry, unless nil, receives each written entry, with its offset among the entries.
 	recordEntry func(ordinal int, written encodedEntry)
 
@@ -99,24 +108,27 @@ func (w *entryWriter) tryAddEntry(ordinal int) (base deltaBase, err error) {
 	}
 
 	location, offset := w.table.getLocation(ordinal), w.size
-	var newDelta []byte
-	dataSize := entry.dataSize
-	if !isReused && base.state != unusableBase {
-		if newDelta, dataSize, err = w.encoder.encodeDelta(location, base.location); err != nil {
-			return base, err
-		}
-		if dataSize == 0 {
-			base = deltaBase{}
-		}
+	var delta chosenDelta
+	if isReused {
+		delta = chosenDelta{base: base, length: entry.length - int64(entry.headerLength), dataSize: entry.dataSize}
+	} else if base.state != unusableBase {
+		delta, err = w.tryNewDelta(location, base, delta)
 	}
-	header := w.buildHeader(location, &base, dataSize)
+	if err == nil && (!isReused || w.isThinBase != nil) {
+		delta, err = w.improveDelta(ordinal, delta)
+	}
+	if err != nil || delta.base.state == unwrittenBase {
+		return delta.base, err
+	}
+	base, isReused = delta.base, isReused && delta.stream == nil
+	header := w.buildHeader(location, &base, delta.dataSize)
 	var headerLength int
 	if shared, found := w.neighbors.findEntry(location, header, base.location); found {
 		headerLength, err = w.copyEntry(&shared, header)
 	} else if isReused || !header.Kind.IsDelta() && !entry.kind.IsDelta() {
 		headerLength, err = w.copyEntry(&entry, header)
 	} else {
-		headerLength, err = w.addNewEntry(location, header, newDelta)
+		headerLength, err = w.addNewEntry(location, header, delta.stream)
 	}
 	written, depth := encodedEntry{offset: offset, length: w.size - offset, headerLength: headerLength, kind: header.Kind, dataSize: header.DataSize, base: noBase}, 0
 	if header.Kind.IsDelta() {
@@ -126,6 +138,15 @@ func (w *entryWriter) tryAddEntry(ordinal int) (base deltaBase, err error) {
 		w.recordEntry(ordinal, written)
 	}
 	return base, err
+}
+
+// tryNewDelta returns the smaller of best and a new delta of the object at location on base.
+func (w *entryWriter) tryNewDelta(location odb.Location, base deltaBase, best chosenDelta) (chosenDelta, error) {
+	stream, dataSize, err := w.encoder.encodeDelta(location, base.location)
+	if dataSize > 0 && (best.dataSize == 0 || int64(len(stream)) < best.length) {
+		best = chosenDelta{base: base, stream: stream, length: int64(len(stream)), dataSize: dataSize}
+	}
+	return best, err
 }
 
 // buildHeader returns the header of a delta of deltaSize bytes, or of the whole object if base is unusable.

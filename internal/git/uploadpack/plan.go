@@ -34,6 +34,10 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 	if err != nil {
 		return nil, err
 	}
+	if derived == nil || derived.isCopiedWhole {
+		usesOnlyChains := counterparts.isEmpty() && !e.request.Deepen.IsRequested()
+		writer.similar = similarBases{objects: remaining, clientObjects: &e.selection.Bases, usesOnlyChains: usesOnlyChains}
+	}
 	if err := writer.addObjects(remaining, counterparts); err != nil {
 		return nil, err
 	}

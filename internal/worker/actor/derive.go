@@ -29,7 +29,7 @@ const (
 	// key, so workers of different versions never use each other's results.
 	reachableSetVersion = 1
 	changeTableVersion  = 128
-	derivedCloneVersion = 5
+	derivedCloneVersion = 6
 )
 
 // derivedCache holds the results that the actors of one worker share.
