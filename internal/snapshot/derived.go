@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/cluster/health"
 	"gitfleet/internal/model"
+	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
@@ -36,10 +37,17 @@ type (
 // derivedCaches holds the results that this node built, and those it was told of.
 type derivedCaches struct{ built, located *derivedCache }
 
+func getIdleTimeout(entry otter.Entry[derivedKey, *actorapi.DeriveResponse]) time.Duration {
+	if slices.ContainsFunc(entry.Value.Extents, chunkcache.IsLongLived) {
+		return chunkcache.LongLivedRetention
+	}
+	return derivedIdleTimeout
+}
+
 func newDerivedCaches() derivedCaches {
 	options := otter.Options[derivedKey, *actorapi.DeriveResponse]{
 		MaximumWeight:    uint64(quota.DerivedCache.GetBytes()),
-		ExpiryCalculator: otter.ExpiryAccessing[derivedKey, *actorapi.DeriveResponse](derivedIdleTimeout),
+		ExpiryCalculator: otter.ExpiryAccessingFunc(getIdleTimeout),
 		Weigher:          func(_ derivedKey, response *actorapi.DeriveResponse) uint32 { return uint32(256 + response.Msgsize()) },
 	}
 	expiring := options

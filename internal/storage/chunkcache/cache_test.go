@@ -308,3 +308,20 @@ func TestCache_fullDiskIsUnavailable(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Equal(t, status.Unavailable, status.GetCode(err))
 }
+
+func TestCache_earlyExpirySparesLongLivedExtents(t *testing.T) {
+	nodes := startNodes(t, 2)
+	id := newLocalID(true)
+	id[len(id)-1] |= longLivedBit
+	nodes[0].writeExtent(t, id, testContent[:100])
+	nodes[0].writeExtent(t, newLocalID(true), testContent[:100])
+	countFilesAfter := func(duration time.Duration) int {
+		nodes[0].evictFiles(time.Now().Add(duration))
+		return nodes[0].countFiles()
+	}
+	require.Equal(t, 2, countFilesAfter(minOwnRetention))
+	nodes[1].RequestEarlyExpiry()
+	require.Eventually(t, func() bool { return countFilesAfter(minOwnRetention) == 1 }, time.Minute, time.Millisecond)
+	require.Equal(t, 1, countFilesAfter(time.Hour))
+	require.Zero(t, countFilesAfter(LongLivedRetention))
+}

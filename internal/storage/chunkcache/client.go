@@ -62,6 +62,14 @@ func (c *Client) CreateLocal(ctx context.Context, shared bool) (*Writer, error) 
 	return c.createWriter(ctx, newLocalID(false), localDirtyBytes)
 }
 
+// CreateLongLived is CreateLocal for a shared extent that is small and costly to compute. It must not hold
+// the content of any object, because it outlasts a garbage collection.
+func (c *Client) CreateLongLived(ctx context.Context) (*Writer, error) {
+	id := newLocalID(true)
+	id[len(id)-1] |= longLivedBit
+	return c.createWriter(ctx, id, chunkfile.DurableDirtyBytes)
+}
+
 func (c *Client) createWriter(ctx context.Context, id model.ExtentID, dirtyBytes int64) (*Writer, error) {
 	file, err := chunkfile.NewWriter(c.directories.selectDirectory(id), dirtyBytes)
 	if err != nil {

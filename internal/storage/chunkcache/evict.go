@@ -85,6 +85,8 @@ func (c *Cache) getRetention(extent model.Extent, now time.Time, overLimit bool)
 	switch {
 	case overLimit && !c.isOwn(extent):
 		return 0
+	case !overLimit && c.isOwn(extent) && IsLongLived(extent):
+		return LongLivedRetention
 	case overLimit || IsOneOff(extent.ID) || now.UnixMilli() < c.earlyExpiryEnd.Load():
 		return minOwnRetention
 	}

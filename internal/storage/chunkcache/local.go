@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"time"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
@@ -11,12 +12,23 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-// oneOffBit, in the last byte of a node-local id, marks an extent that is read only once.
-const oneOffBit = 1
+// The flags in the last byte of a node-local id.
+const (
+	// oneOffBit marks an extent that is read only once.
+	oneOffBit = 1 << iota
+	// longLivedBit marks a result of Client.CreateLongLived. In the ids of release 679e562 it is random.
+	longLivedBit
+)
+
+// LongLivedRetention is how long its origin keeps an unused long-lived extent, unless the cache is full.
+const LongLivedRetention = 24 * time.Hour
+
+// IsLongLived reports whether an extent of this node was created by Client.CreateLongLived.
+func IsLongLived(extent model.Extent) bool { return extent.ID[len(extent.ID)-1]&longLivedBit != 0 }
 
 func newLocalID(shared bool) model.ExtentID {
 	id := filestore.NewLocalID()
-	id[len(id)-1] |= oneOffBit
+	id[len(id)-1] = id[len(id)-1]&^longLivedBit | oneOffBit
 	if shared {
 		id[len(id)-1] &^= oneOffBit
 	}

@@ -66,10 +66,16 @@ func (e *fetchEnvironment) OpenExtent(extent model.Extent) (uploadpack.ExtentRea
 }
 
 func (e *fetchEnvironment) CreateExtent() (uploadpack.ExtentWriter, error) {
+	return e.createSpool(func(ctx context.Context) (*chunkcache.Writer, error) {
+		return e.host.extents.CreateLocal(ctx, e.view == nil)
+	})
+}
+
+func (e *fetchEnvironment) createSpool(createFile func(context.Context) (*chunkcache.Writer, error)) (uploadpack.ExtentWriter, error) {
 	if err := quota.FromContext(e.ctx).Charge(spoolBytes); err != nil {
 		return nil, err
 	}
-	file, err := e.host.extents.CreateLocal(e.ctx, e.view == nil)
+	file, err := createFile(e.ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -98,7 +98,7 @@ func (e *fetchEnvironment) openChangeTable(store *odb.Store, spec *deriveSpec) (
 
 // buildChangeTable returns the extent of a pack's change table, and no data if the pack has none.
 func (e *fetchEnvironment) buildChangeTable(store *odb.Store, packIndex int) (*actorapi.DeriveResponse, error) {
-	output, err := e.CreateExtent()
+	output, err := e.createSpool(e.host.extents.CreateLongLived)
 	if err != nil {
 		return nil, err
 	}
