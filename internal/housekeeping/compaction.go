@@ -14,7 +14,7 @@ const (
 	compactionRowBytes    = sealedBytes
 	inlineBytesPerWeight  = compactionInlineBytes / CompactionPackCount
 	rowBytesPerWeight     = compactionRowBytes / CompactionPackCount
-	// extentPackWeight is the number of inline packs that one mergeable file counts as.
+	// extentPackWeight is the number of inline packs that one mergeable file of MajorPackBytes counts as.
 	extentPackWeight = 8
 
 	// Pushes wait for compaction at any of these limits, which bound an actor and its database.
@@ -71,6 +71,15 @@ func IsBacklogged(own *layer.Layer) bool {
 
 func isFile(stored *layer.Pack) bool { return !stored.IsInline() && !stored.IsRows() }
 
+// getRowLikeBytes returns the size of a row extent, or of a file that is small enough to be one, and otherwise 0.
+// Both wait for a merge until they fill a sealed pack.
+func getRowLikeBytes(stored *layer.Pack) int64 {
+	if isFile(stored) && stored.GetSize() < MajorPackBytes {
+		return stored.GetSize()
+	}
+	return stored.GetRowBytes()
+}
+
 // MergeRange is packs[First:End]. Its weight measures what merging it would save.
 type MergeRange struct{ First, End, weight int }
 
@@ -79,7 +88,7 @@ type MergeRange struct{ First, End, weight int }
 func chooseMergeRange(packs []*layer.Pack) (best MergeRange, totalWeight int) {
 	var rowBytes int64
 	for _, stored := range packs {
-		rowBytes += stored.GetRowBytes()
+		rowBytes += getRowLikeBytes(stored)
 	}
 	for end := len(packs); end > 0; {
 		candidate := extendMergeRange(packs, end, rowBytes < compactionRowBytes)
@@ -102,18 +111,19 @@ func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) MergeRange {
 		if !older.IsInline() && (size >= sealedBytes || mergedBytes > 0 && size > mergeFactor*mergedBytes) {
 			break
 		}
-		if keepsRows && older.IsRows() && mergedBytes <= model.MaxRowMergeBytes && mergedBytes+size > model.MaxRowMergeBytes {
+		if keepsRows && getRowLikeBytes(older) > 0 && mergedBytes <= model.MaxRowMergeBytes && mergedBytes+size > model.MaxRowMergeBytes {
 			break
 		}
-		if mergedBytes += size; isFile(older) {
+		mergedBytes += size
+		if isFile(older) && size >= MajorPackBytes {
 			candidate.weight += extentPackWeight
 			continue
 		}
 		candidate.weight++
-		inlineBytes, rowBytes = inlineBytes+older.GetInlineBytes(), rowBytes+older.GetRowBytes()
+		inlineBytes, rowBytes = inlineBytes+older.GetInlineBytes(), rowBytes+getRowLikeBytes(older)
 	}
 	if candidate.End-candidate.First == 1 && isFile(packs[candidate.First]) {
-		candidate.weight = 0
+		return MergeRange{First: candidate.First, End: end}
 	}
 	candidate.weight = max(candidate.weight, int((inlineBytes+inlineBytesPerWeight-1)/inlineBytesPerWeight))
 	if !keepsRows {

@@ -49,3 +49,16 @@ func TestPlanMerge_boundsPacksAndRewrites(t *testing.T) {
 		require.Less(t, rewrittenBytes, 10*pushedBytes, name)
 	}
 }
+
+func TestPlanMerge_rewritesSmallFilesOnce(t *testing.T) {
+	for _, size := range []int64{model.MaxSmallPushBytes + 1, 500_000, model.MaxRowPackBytes - 1} {
+		var packs []*layer.Pack
+		chosen, isDue := MergeRange{}, false
+		for !isDue {
+			packs = append(packs, &layer.Pack{DataExtent: &model.Extent{Size: size}})
+			chosen, isDue = PlanMerge(packs, false)
+		}
+		require.GreaterOrEqual(t, int64(chosen.End-chosen.First)*size, int64(sealedBytes), "files of %d bytes", size)
+		require.LessOrEqual(t, len(packs), CompactionPackCount)
+	}
+}

@@ -17,3 +17,10 @@ func (b *Extent) IsRows() bool { return !b.Repo.IsZero() }
 func (b *Extent) GetRowKey() (seq uint64, position uint8) {
 	return b.ID.Stage().Index, b.ID[len(b.ID)-1]
 }
+
+// WouldPinRows reports whether forks are likely to keep a new row extent in the repository's database after a
+// compaction has moved it to a file. Its bytes would be written three times. See journal/appended-pages.md.
+func (r *Repository) WouldPinRows() bool {
+	const minPinCount, minSizeBytes = 2, 8 << 20
+	return r.PinCount >= minPinCount && r.SizeBytes >= minSizeBytes
+}

@@ -66,7 +66,7 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 	if len(commands.Updates) == 0 || !commands.HasPack() && len(packStart) > model.MaxRowPackBytes {
 		return status.Errorf(status.Invalid, "the push contains a pack but neither creates nor updates a ref")
 	}
-	if len(packStart) > model.MaxRowPackBytes {
+	if commands.HasPack() && e.needsFile(ctx, len(packStart)) {
 		received.Close()
 		return e.serveSpooledPush(ctx, data[:len(data)-len(packStart)], packStart, rest, commands.SideBand)
 	}

@@ -48,6 +48,15 @@ type spooledPush struct {
 	push *pendingPush
 }
 
+// needsFile reports whether a pack of at least size bytes bypasses the log.
+func (e *exchange) needsFile(ctx context.Context, size int) bool {
+	if size <= model.MaxSmallPushBytes || size > model.MaxRowPackBytes {
+		return size > model.MaxRowPackBytes
+	}
+	repository, err := e.Backend.Get(ctx, e.target)
+	return err == nil && repository.WouldPinRows() // The push reports an error that persists.
+}
+
 // serveSpooledPush serves a push whose commands are head, and whose pack is packStart followed by body.
 func (e *exchange) serveSpooledPush(ctx context.Context, head, packStart []byte, body io.Reader, hasSideBand bool) (err error) {
 	p := &spooledPush{exchange: e}
