@@ -93,7 +93,7 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 
 func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
 	t.Parallel()
-	const pushBytes, forkCount = 1000 << 10, 34
+	const pushBytes, forkCount = 250 << 10, 136 // A larger pack would be a file.
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
 	node := cluster.Nodes[0]
 	created, source := node.CreateRepository(repositoryName), testcluster.NewWorkTree(t)
@@ -106,7 +106,7 @@ func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
 		}
 		if index == forkCount {
 			waitForCompaction(t, cluster)
-			waitForStoredBytes(t, cluster, pushBytes, 2*forkCount*pushBytes)
+			waitForStoredBytes(t, cluster, 1000<<10, 2*forkCount*pushBytes)
 		}
 	}
 	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size > forkCount*pushBytes })
@@ -114,6 +114,23 @@ func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
 	for index := range forkCount {
 		node.DeleteRepository(fmt.Sprint("team/fork-", index))
 	}
-	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size < 3*pushBytes })
+	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size < 3000<<10 })
 	require.Equal(t, source.RunGit("for-each-ref"), cloneAndListRefs(t, node, repositoryName))
+}
+
+func TestSessionThatForksToCheckpoint_storesMidSizedPushesAsFiles(t *testing.T) {
+	t.Parallel()
+	const pushBytes, rowPushCount, filePushCount = 1000 << 10, 9, 3
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	node, source := cluster.Nodes[0], testcluster.NewWorkTree(t)
+	node.CreateRepository(repositoryName)
+	var checkpoint string
+	for index := range rowPushCount + filePushCount {
+		source.CommitFile("file", testcluster.GenerateBytes(uint64(index), pushBytes))
+		source.RunGit("push", cluster.Nodes[index%len(cluster.Nodes)].GetRemote(repositoryName), "main")
+		checkpoint = fmt.Sprint("team/checkpoint-", index)
+		node.ForkRepository(repositoryName, checkpoint)
+	}
+	waitForStoredBytes(t, cluster, filePushCount*pushBytes, (filePushCount+1)*pushBytes)
+	require.Equal(t, source.RunGit("for-each-ref"), cloneAndListRefs(t, node, checkpoint))
 }

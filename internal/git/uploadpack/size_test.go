@@ -22,8 +22,9 @@ const generatedBranchCount = 4
 
 // historyGenerator writes a fast-import stream of branches that edit, rename, copy, revert and merge files.
 type historyGenerator struct {
-	random *rand.Rand
-	stream []byte
+	random       *rand.Rand
+	minFileCount int
+	stream       []byte
 	// trees has the files of each commit. The mark of a commit is its index plus 1.
 	trees []map[string][]byte
 }
@@ -43,7 +44,7 @@ func (g *historyGenerator) editText(text []byte) []byte {
 func (g *historyGenerator) changeFile(tree map[string][]byte) {
 	newPath := fmt.Sprintf("directory%d/file%d.txt", g.random.IntN(4), g.random.IntN(1000))
 	paths, kind := slices.Sorted(maps.Keys(tree)), g.random.IntN(16)
-	if len(paths) < 8 || kind == 0 {
+	if len(paths) < g.minFileCount || kind == 0 {
 		tree[newPath] = g.generateText(10 << g.random.IntN(8))
 		return
 	}
@@ -91,9 +92,9 @@ func (g *historyGenerator) addCommit(changeCount int, parents ...int) int {
 }
 
 // pushRandomHistory pushes the same packs to s and to a new stock repository. It returns that, and the commits, oldest first.
-func (s *server) pushRandomHistory(random *rand.Rand) (stock *gittest.Repository, commits []string) {
-	generator := &historyGenerator{random: random}
-	tips := slices.Repeat([]int{generator.addCommit(12)}, generatedBranchCount)
+func (s *server) pushRandomHistory(random *rand.Rand, minFileCount int) (stock *gittest.Repository, commits []string) {
+	generator := &historyGenerator{random: random, minFileCount: minFileCount}
+	tips := slices.Repeat([]int{generator.addCommit(minFileCount + 4)}, generatedBranchCount)
 	for range 40 {
 		branch, other := random.IntN(len(tips)), random.IntN(len(tips))
 		parents := []int{tips[branch]}
@@ -173,7 +174,7 @@ func TestServe_shallowFetchesAreAboutAsSmallAsStockGits(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(9) {
 		s, random := newServer(t), rand.New(rand.NewPCG(seed, 0))
-		stock, commits := s.pushRandomHistory(random)
+		stock, commits := s.pushRandomHistory(random, 8)
 		client := gittest.NewRepository(t, object.SHA1)
 		s.runShallowFetches(random, commits[len(commits)/2:], func(arguments []string, data []byte) {
 			requireStructure(t, client, data, arguments)
