@@ -46,6 +46,8 @@ type Collection struct {
 	DependentCounts []int
 	// IsImmediate makes every unreachable object invisible, whatever that costs.
 	IsImmediate bool
+	// OpenChangeTable, which may be nil, lets the forks of one ancestor share a walk of its history.
+	OpenChangeTable revwalk.ChangeTableOpener
 }
 
 // Plan is what a collection has to write.

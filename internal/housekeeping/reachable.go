@@ -122,7 +122,7 @@ func (c *Collection) selectReachable(plan *Plan, walker *revwalk.Walker, start *
 	var selection revwalk.Selection
 	history := start.getHistory()
 	history.Exclude = inheritedCommits
-	if err := walker.SelectRange(&selection, history, protocol.Filter{}); err != nil {
+	if _, err := walker.SelectHistory(&selection, history, protocol.Filter{}, c.OpenChangeTable); err != nil {
 		return nil, err
 	}
 	hasAdded, err := start.selectContents(walker, &selection)

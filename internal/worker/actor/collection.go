@@ -37,7 +37,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	input := &housekeeping.Collection{
 		Store: store, Lineage: inherited.lineage, Roots: listTargets(committed.refs), IsProtected: func(odb.Location) bool { return false },
 		MinKeptCount: len(inherited.layers) - len(request.DependentCounts), MaxKeptCount: maxKeptCount,
-		DependentCounts: request.DependentCounts, IsImmediate: request.IsImmediate,
+		DependentCounts: request.DependentCounts, IsImmediate: request.IsImmediate, OpenChangeTable: h.newInheritedTableOpener(ctx, store, inherited),
 	}
 	for layerCount := range len(inherited.layers) + 1 {
 		input.FirstPacks = append(input.FirstPacks, inherited.countPacks(layerCount))

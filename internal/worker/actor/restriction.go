@@ -76,6 +76,18 @@ func (e *fetchEnvironment) newChangeTableOpener(store *odb.Store, spec *deriveSp
 	}
 }
 
+// newInheritedTableOpener opens no table for the packs of store that follow those of inherited.
+func (h *Host) newInheritedTableOpener(ctx context.Context, store *odb.Store, inherited *inheritance) revwalk.ChangeTableOpener {
+	spec := &deriveSpec{Format: inherited.format, Lineage: model.Lineage{Ancestors: inherited.lineage.Ancestors}}
+	openTable := (&fetchEnvironment{ctx: ctx, host: h}).newChangeTableOpener(store, spec)
+	return func(packIndex int) (io.ReadCloser, error) {
+		if packIndex >= len(inherited.packs) {
+			return nil, nil
+		}
+		return openTable(packIndex)
+	}
+}
+
 // openChangeTable returns nil if the pack has no table, or if that is unavailable.
 func (e *fetchEnvironment) openChangeTable(store *odb.Store, spec *deriveSpec) (io.ReadCloser, error) {
 	data, err := e.requestOptional(store, spec, actorapi.HistoryPosition{})
