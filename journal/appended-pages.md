@@ -41,3 +41,28 @@ extent is written to the log and to the database. The database is no smaller: it
 
 A wrong guess: a checkpoint was expected to write little more than its new rows. SQLite rewrites a whole row to retire it,
 so a pinned pack is written to the database twice.
+
+## Files for the packs that forks pin
+
+The session pushes 433 MB, which is 1,298 MB on three replicas. This table attributes the writes. The totals are measured, and the
+parts are computed from the stored sizes and from the number of copies that each step makes.
+
+| Written, MB | Rows | Files |
+| --- | --: | --: |
+| The log | 1,298 | 27 |
+| Database pages | 1,292 | 27 |
+| The owner's cache, from which a compaction reads rows | 411 | 9 |
+| The gateway's spool | | 424 |
+| A file for each push | | 1,271 |
+| Merged files | 1,234 | 1,231 |
+| The rest: page maps, catalog, indexes, file system metadata | 240 | 282 |
+| Total (0b2bdf3: 3,524) | 4,475 | 3,271 |
+
+| Option | Verdict |
+| --- | --- |
+| Do not merge pinned rows | Not built. It writes least, but every lookup and every fork's layer would grow with the number of pushes |
+| Lower the limit of row extents for everyone | Not built. A short session would lose what [rows gain](chunked-rows.md) |
+| Store a pack above 256 KiB as a file once its repository has two pins and 8 MiB | Chosen. It uses the path of larger packs, and costs such a push one more read of the record |
+
+The quarters are now 833, 817, 812 and 809 MB. Sixteen files used to start a merge, whose result of 14 MB would have been merged again.
+Files below 1 MiB now wait like rows until they fill a sealed pack. Pinned packs of up to 256 KiB still stay in the database and are written three times.

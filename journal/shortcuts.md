@@ -56,8 +56,16 @@ The removals cost about 1.4% in all and delete 190 lines besides tests.
 | Leading packs, taken whole | Full clones | [0.34 s instead of 3.5 to the first byte](object-selection.md) |
 | A derived clone; one of a nearby commit; a boundary by difference | Clones of shared packs | [derived-clones.md](derived-clones.md), [new-deltas.md](new-deltas.md) |
 
-The last three rows were not measured again. They serve clones and the few fetches that reach the actor. Nor were the
-buffer pools, or the caches of layers, open indexes, reachable sets, rebuilt entries and remote chunks, which hold
+The last three rows serve clones and the few fetches that reach the actor. Each was later switched off by itself, on a generated history of
+5,000 files, 500 commits and 54 pushes. The table has the median of 31 plans with an empty object cache, on a busy machine. None was removed.
+
+| Way | Request | With, ms | Without, ms |
+| --- | --- | --: | --: |
+| A commit's diff | 5 pushes behind; 54 behind | 0.04; 0.54 | 2.1; 19 |
+| Leading packs | The first full clone | 1.9 | 17 |
+| A boundary by difference | A depth-1 clone after one push | 1.3 | 3.9 |
+
+Not measured again were the buffer pools, or the caches of layers, open indexes, reachable sets, rebuilt entries and remote chunks, which hold
 what the forks of one parent share.
 
 ## CPU of a small push
