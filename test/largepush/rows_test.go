@@ -93,28 +93,38 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 
 func TestDatabase_shrinksOnceItsPinsAreGone(t *testing.T) {
 	t.Parallel()
-	const pushBytes, forkCount = 250 << 10, 136 // A larger pack would be a file.
+	const bytesPerFork, forkCount = 1000 << 10, 34
 	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1})
 	node := cluster.Nodes[0]
 	created, source := node.CreateRepository(repositoryName), testcluster.NewWorkTree(t)
-	// The large pushes start a compaction into a file, and the small ones make it an old version.
-	for index := range forkCount + 2*housekeeping.RecentVersionCount {
-		source.CommitFile("file", testcluster.GenerateBytes(uint64(index), []int{pushBytes, 10}[min(index/forkCount, 1)]))
+	var pushCount uint64
+	pushFile := func(size int) {
+		pushCount++
+		source.CommitFile("file", testcluster.GenerateBytes(pushCount, size))
 		source.RunGit("push", node.GetRemote(repositoryName), "main")
-		if index < forkCount {
-			node.ForkRepository(repositoryName, fmt.Sprint("team/fork-", index))
-		}
-		if index == forkCount {
-			waitForCompaction(t, cluster)
-			waitForStoredBytes(t, cluster, 1000<<10, 2*forkCount*pushBytes)
-		}
 	}
-	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size > forkCount*pushBytes })
+	for index := range forkCount {
+		partCount := 1
+		if index >= 8 {
+			partCount = 4 // From this size of the repository, a larger pack would be a file.
+		}
+		for range partCount {
+			pushFile(bytesPerFork / partCount)
+		}
+		node.ForkRepository(repositoryName, fmt.Sprint("team/fork-", index))
+	}
+	// The large pushes have started a compaction into a file, and the small ones make it an old version.
+	waitForCompaction(t, cluster)
+	waitForStoredBytes(t, cluster, bytesPerFork, 2*forkCount*bytesPerFork)
+	for range 2 * housekeeping.RecentVersionCount {
+		pushFile(10)
+	}
+	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size > forkCount*bytesPerFork })
 	require.NotEmpty(t, cloneAndListRefs(t, node, "team/fork-5"))
 	for index := range forkCount {
 		node.DeleteRepository(fmt.Sprint("team/fork-", index))
 	}
-	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size < 3000<<10 })
+	waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size < 3*bytesPerFork })
 	require.Equal(t, source.RunGit("for-each-ref"), cloneAndListRefs(t, node, repositoryName))
 }
 
