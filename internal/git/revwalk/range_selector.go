@@ -47,6 +47,8 @@ type rangeSelector struct {
 	commits   *Range
 	// isClone is set if no commit is complete at the start.
 	isClone bool
+	// deepensHistory is set if a selected commit is behind the client's shallow boundary.
+	deepensHistory bool
 	// previous is the last completed commit, if hasPrevious is set.
 	previous    odb.Location
 	hasPrevious bool
@@ -89,6 +91,7 @@ func (s *rangeSelector) addCommits() (err error) {
 		}
 		children.addChild(commit, parents)
 		bases := make([]odb.Location, 0, maxBaseTrees)
+		s.deepensHistory = !s.isClone
 		if hasChild {
 			bases = append(bases, child)
 		}

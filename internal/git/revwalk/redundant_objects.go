@@ -14,6 +14,8 @@ const (
 	storedByteCost    Cost = 1000
 	inflatedByteCost  Cost = 100
 	maxClientCommits       = 64
+	// The objects of an old branch appear in any of the client's commits from its merge onwards.
+	maxDeepeningClientCommits = 1024
 )
 
 // removeRedundantObjects removes what the client has at another path, as after a rename, or in another commit.
@@ -47,10 +49,14 @@ func (s *rangeSelector) removeRedundantObjects() error {
 func (s *rangeSelector) listSearchedCommits() ([]odb.Location, error) {
 	first := slices.Concat(s.edges, s.commits.Exclude)
 	slices.SortStableFunc(first, s.compareGenerations)
+	maxCommitCount := maxClientCommits
+	if s.deepensHistory {
+		maxCommitCount = maxDeepeningClientCommits
+	}
 	var others []odb.Location
 	err := s.walker.WalkCommits(&Range{Include: first, Grafts: s.commits.Grafts}, func(commit odb.Location) (bool, error) {
 		others = append(others, commit)
-		return len(others) < maxClientCommits, nil
+		return len(others) < maxCommitCount, nil
 	})
 	slices.Reverse(others)
 	return append(others, first...), err

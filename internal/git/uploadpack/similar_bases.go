@@ -21,7 +21,7 @@ const (
 	// A search tries triedBaseCount objects of each group, among the examinedCandidateCount of the nearest sizes.
 	triedBaseCount         = 4
 	examinedCandidateCount = 64
-	// maxCandidateCount and maxSearchCost apply to one pack.
+	// maxCandidateCount applies to the entries of a pack and to its client's objects, and maxSearchCost to all its searches.
 	maxCandidateCount              = 1 << 15
 	maxSearchCost     revwalk.Cost = 100_000_000
 	candidateCost     revwalk.Cost = 1000
@@ -60,7 +60,7 @@ func (s *similarBases) getMinBytes(store *odb.Store) int64 {
 		return s.minBytes
 	}
 	s.minBytes = math.MaxInt64
-	if s.objects != nil && s.objects.Len()+s.clientObjects.Len() <= maxCandidateCount {
+	if s.objects != nil && s.objects.Len() <= maxCandidateCount {
 		var storedBytes int64
 		for location := range s.objects.All() {
 			storedBytes += store.GetEntry(location).Length
@@ -81,7 +81,9 @@ func listGroups(store *odb.Store, location odb.Location) (groups [2]candidateGro
 func (s *similarBases) buildGroups(store *odb.Store, walker *revwalk.Walker) error {
 	var candidates revwalk.Set
 	candidates.AddAll(s.objects)
-	candidates.AddAll(s.clientObjects)
+	if s.clientObjects.Len() <= maxCandidateCount {
+		candidates.AddAll(s.clientObjects)
+	}
 	if err := walker.Spend(candidateCost * revwalk.Cost(candidates.Len())); err != nil {
 		return err
 	}
