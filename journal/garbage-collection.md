@@ -76,3 +76,6 @@ and each case ran once. In the last three, a clone then passed `git fsck --conne
 
 A chain of 150 steps replaced a 1.5 MB file by a forced push, forked, and purged the parent. Forks took 4.6 ms at the median
 and at most 29 ms. After 80 s the namespace used 1.5 MB of the 225 MB that were pushed, and the cache directory was empty.
+
+A purged copy of git/git with 100 forks at different old commits cost 9 s of CPU for their 100 decisions, which share one
+[change table](restricted-forks.md). None copied. With all but the two oldest forks deleted, the namespace went from 346 MB to 72 MB.

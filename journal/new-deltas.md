@@ -40,6 +40,29 @@ Removing the objects of 16 more of the client's commits improved one of the nine
 Before these changes 54 of 505 random fetches exceeded 1.25 times git's size plus 2 KB. With new seeds afterwards 7 of 599 did,
 by up to 2.3 times, all into shallow clones. The total was 0.94 of git's.
 
+## Better bases for large entries
+
+A comparison of each entry with stock git's, in random sequences of six shallow fetches, found three more causes.
+
+| Cause | Worst ratio | Change |
+| --- | --: | --- |
+| A stored delta was reused whenever the client had its base, although another of the client's objects was much closer | 59 | In a thin pack, a large stored delta is compared with one on its counterpart and on its origin |
+| A renamed or copied file has no counterpart | 16 | Try four objects of about its size whose stored deltas end in the same object, and four others |
+| Objects of an old branch were in one of the client's commits beyond the 64 that were searched | 6.9 | A deepening searches 1,024 |
+
+An entry is large from 1/256 of its pack, and the searches of one pack end at an estimated 100 ms. A full clone and a derived depth-1 clone try
+only the first four objects, and only for a delta that they would have to rebuild. By itself, the first change took the fetches from redis and libgit2
+above 1.25 times git's size from 17 of 240 to 1. The second took those from generated histories from 26 of 384 to 7 of 1,440. The third took those from git/git
+from 3 of 120 to 1, an `--unshallow` at 2.1 times. The next table has seeds that were not used for these changes.
+
+| History | Fetches | Above 1.25, before and after | Worst ratio | CPU, s (git) |
+| --- | --: | --- | --- | --- |
+| Generated, with many renames and copies | 2,400 | 231, 2 | 16, 4.3 | |
+| redis | 120 | 16, 0 | 15, 1.21 | 10.2, 11.8 (25) |
+| libgit2 | 120 | 4, 0 | 1.64, 1.15 | 9.6, 11.2 (25) |
+
+Two attempts made that `--unshallow` worse. Searching 8,192 commits gave 3.7 times git's size, and comparing each of them with its parents gave 5.2.
+
 ## The encoder
 
 It skips the common prefix and suffix, indexes the rest of the base in blocks of 16 bytes, and probes up to 16 blocks for each position. It takes 14% of the planning time; loading objects through their stored chains takes 42%. The index is at most 2 MiB, and both objects spill to files beyond 4 MiB. Results share the worker's cache of rebuilt entries, keyed by object and base.

@@ -49,6 +49,9 @@ The last row and the separate traversal for clones were removed for simplicity. 
 
 ## Left open
 
-Change tables and derived packs expire after 3 idle minutes, so a later clone or a fetch of a very old object builds them again.
+A change table now stays for an idle day. In git/git on a very busy machine, the first old blob took 6.8 s, one in another fork 0.8 s, and one
+in a third fork 1.05 s after 215 idle seconds. The first walk remains, and its profile has no large avoidable part. Starting it with the first
+restricted fork was rejected: most batches never need it, and it would hold an exclusive worker while their first clones are derived.
+
 After 25 deepenings of sympy, the client had about twice as much on disk as stock git's, for similar bytes received. The probable
 cause is that more entries are thin, and git appends their bases.
