@@ -9,7 +9,6 @@ import (
 
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/pktline"
-	"gitfleet/internal/git/uploadpack"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
@@ -22,13 +21,6 @@ const negotiationDelay = keepaliveInterval - time.Second
 // e.response until it has called stop, which may be repeated. It returns nil, or the prefix with
 // which the response has begun.
 func (e *exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
-	if call.ProtocolV2 && uploadpack.IsListRefsRequest(call.Body) {
-		return func() []byte { return nil } // A list of refs has no side-band.
-	}
-	return e.scheduleKeepalives(ctx, call)
-}
-
-func (e *exchange) scheduleKeepalives(ctx context.Context, call shardapi.FetchCall) (stop func() (sentPrefix []byte)) {
 	ctx, cancel := context.WithCancel(ctx)
 	var sentPrefix []byte
 	var running sync.WaitGroup
@@ -49,7 +41,7 @@ func (e *exchange) scheduleKeepalives(ctx context.Context, call shardapi.FetchCa
 // sendKeepalives runs until ctx ends. A keepalive is valid only where the pack is expected, so
 // it first asks the owner for the lines that precede the pack, which need no plan.
 func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) (sentPrefix []byte) {
-	call.OmitsPack, call.Target.IsAuxiliary = true, true
+	call.OmitsPack = true
 	negotiated, err := e.Backend.Fetch(ctx, call)
 	backoff := wait.Backoff{Initial: time.Second, Max: keepaliveInterval}
 	for err != nil && backoff.Wait(ctx) {
