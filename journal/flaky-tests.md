@@ -26,6 +26,8 @@ Every test was read for races and timing assumptions, and then run under stress:
 | The fan-out test of the chunk cache failed 1 of 9 runs, and 4 of 6 with `-race`. | Thirty nodes in one process starved each other with TLS handshakes, so peers timed out. | Ten readers, and one more chunk is allowed for each counted timeout. |
 | `TestForceRecover_restoresDroppedPins` could not find a fork that it had made. It passed 88 runs on loaded cores, and failed 2 of 27 with every seventh sync delayed by 20 to 120 ms. | The test killed the owner as the survivor, and assumed that it had stored every acknowledged entry. Two followers are a quorum, so the owner had not always written the last one, and the forced recovery rightly dropped it. | The test first makes a write with one follower paused. |
 | `TestDatabase_shrinksOnceItsPinsAreGone` left 36 MB on two replicas in CI, and in 3 of 3 concurrent runs. | The forks were deleted during a checkpoint, which then kept exactly its 16 newest versions. The compaction and the later pushes went to the journal, and the decision to prune ignored the journal. | The product: versions that the journal supersedes count as unused. |
+| Nodes of two benchmark tests got SIGTERM at the same moment. | A third test ended a thread whose priority it had lowered. That thread had started the nodes, and the parent-death signal follows the thread. | A process is started and awaited on a locked thread. |
+| The CPU meter counted nothing for a new process. | Its clock was still 0, which meant unreadable. | A readable clock counts as at least 1 ns. |
 | None; found by reading. | In-process clusters shared one secret, so a reused ephemeral port could connect two tests. | A secret for each cluster. |
 | None; found by reading. | An fsync of 1.5 s moves a leader, and the Raft tests assume that only they do. | Their logs are on tmpfs. |
 | None; found by reading. | Tags and notes of the differential test had the current time, so its object ids varied. | Fixed dates, and one pack thread. |

@@ -93,7 +93,8 @@ func addGroupCPU(groups map[int]*time.Duration) {
 			continue
 		}
 		if stat, err := process.Stat(); err == nil && groups[stat.PGRP] != nil {
-			*groups[stat.PGRP] += ReadProcessCPU(process.PID) + time.Duration(stat.CUTime+stat.CSTime)*clockTick
+			// The clock of a new process is 0 until its first context switch, and 0 would mean unreadable.
+			*groups[stat.PGRP] += max(ReadProcessCPU(process.PID), time.Nanosecond) + time.Duration(stat.CUTime+stat.CSTime)*clockTick
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"gitfleet/internal/node/localcluster"
 )
 
 const (
@@ -42,14 +44,9 @@ func Start(ctx context.Context, commandLine []string, directory, cpus string) (*
 	}
 	defer log.Close()
 	p.command.Stdout, p.command.Stderr = log, log
-	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
-	if err := p.command.Start(); err != nil {
+	if err := localcluster.StartChild(p.command, func(error) { close(p.exited) }); err != nil {
 		return nil, err
 	}
-	go func() {
-		_ = p.command.Wait() // The result is also in ProcessState.
-		close(p.exited)
-	}()
 	if err := p.waitUntilReady(ctx, filepath.Join(directory, clusterFileName)); err != nil {
 		p.Stop()
 		return nil, fmt.Errorf("start %v: %w\n%s", commandLine, err, p.ReadLogTail())

@@ -44,16 +44,15 @@ func (n *Node) Start() error {
 	command := exec.Command(n.Command[0], n.Command[1:]...)
 	command.Env = append(os.Environ(), n.variables...)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
-	if err := command.Start(); err != nil {
+	started := &process{exited: make(chan struct{})}
+	err = StartChild(command, func(err error) {
+		started.err = err
+		close(started.exited)
+	})
+	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.ID, err)
 	}
-	started := &process{exited: make(chan struct{})}
 	n.PID, n.process = command.Process.Pid, started
-	go func() {
-		started.err = command.Wait()
-		close(started.exited)
-	}()
 	return nil
 }
 
