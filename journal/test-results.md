@@ -37,8 +37,9 @@ closing it needs replicated advertisements. The check now allows one such answer
 
 **Seed 3130** timed out after `hung-disk`, while waiting two minutes for four moves to end. Every shard had three copies. Tasks on the
 machine were stalled on I/O for up to 87% of the time, and the node on the loop image had 20 more syncs of 1 to 7 s and became faulty four more times.
-Each time that it returned from the dead state, the planner gave it replicas again. Nothing was changed, so **a disk that keeps stalling keeps
-causing moves**. The saved history has no violation, but lacks the final audit.
+Each time that it returned from the dead state, the planner gave it replicas again. The saved history has no violation, but lacks the final audit.
+A node that was faulty now reports its space as limited for a doubling time, as one whose disk was full already did. In a model where a node fails
+whenever it has replicas, it is refilled 6 times in an hour instead of once in every grace period.
 
 ### Gaps in the checks that were closed
 

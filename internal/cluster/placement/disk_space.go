@@ -23,32 +23,53 @@ const (
 	freeBytesHysteresis = 128 << 20
 )
 
-// maxLimitedDuration caps the time for which a disk that was full receives no replicas.
-const maxLimitedDuration = 24 * time.Hour
+// These cap the time for which a node receives no replicas after its disk was full, or after it was faulty.
+const (
+	maxFullDiskCooldown = 24 * time.Hour
+	maxFaultCooldown    = time.Hour
+)
 
-// spaceClassifier derives a node's plan.Space. The planner balances replica counts, not bytes, so
-// a disk that is too small for its share fills again. Each time, it stays Limited twice as long.
-type spaceClassifier struct {
-	space           plan.Space
-	limitedDuration time.Duration
-	lastFullTime    time.Time
+// cooldown outlasts a recurring condition, twice as long each time that the condition returns after it.
+type cooldown struct {
+	isActive bool
+	duration time.Duration
+	lastTime time.Time
 }
 
-func (c *spaceClassifier) classify(freeBytes int64, now time.Time, minLimitedDuration time.Duration) plan.Space {
-	switch {
-	case freeBytes < minLeaderFreeBytes || c.space == plan.Full && freeBytes < minLeaderFreeBytes+freeBytesHysteresis:
-		if now.Sub(c.lastFullTime) > 2*maxLimitedDuration {
-			c.limitedDuration = minLimitedDuration
-		} else if c.space == plan.Sufficient {
-			c.limitedDuration = min(2*c.limitedDuration, maxLimitedDuration)
+// update reports whether the condition holds, or did so within the current duration. That
+// returns to minDuration after twice maxDuration without the condition.
+func (c *cooldown) update(hasCondition bool, now time.Time, minDuration, maxDuration time.Duration) bool {
+	if hasCondition {
+		if now.Sub(c.lastTime) > 2*maxDuration {
+			c.duration = minDuration
+		} else if !c.isActive {
+			c.duration = min(2*c.duration, maxDuration)
 		}
-		c.space, c.lastFullTime = plan.Full, now
-	case now.Sub(c.lastFullTime) < c.limitedDuration:
-		c.space = plan.Limited
-	default:
-		c.space = plan.Sufficient
+		c.lastTime = now
 	}
-	return c.space
+	c.isActive = hasCondition || now.Sub(c.lastTime) < c.duration
+	return c.isActive
+}
+
+// spaceClassifier derives a node's plan.Space. The planner balances replica counts, so it would
+// refill a disk that is too small for its share, or that stalls under it, and then empty it again.
+type spaceClassifier struct {
+	isFull                          bool
+	fullDiskCooldown, faultCooldown cooldown
+}
+
+func (c *spaceClassifier) classify(freeBytes int64, isFaulty bool, now time.Time, minCooldown time.Duration) plan.Space {
+	c.isFull = freeBytes < minLeaderFreeBytes || c.isFull && freeBytes < minLeaderFreeBytes+freeBytesHysteresis
+	wasFull := c.fullDiskCooldown.update(c.isFull, now, minCooldown, maxFullDiskCooldown)
+	wasFaulty := c.faultCooldown.update(isFaulty, now, minCooldown, maxFaultCooldown)
+	switch {
+	case c.isFull:
+		return plan.Full
+	case wasFull || wasFaulty:
+		return plan.Limited
+	default:
+		return plan.Sufficient
+	}
 }
 
 // transferToAnyVoter gives the leadership of shard to a target voter with minFreeBytes of space.

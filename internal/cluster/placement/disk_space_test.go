@@ -44,14 +44,35 @@ func TestSpaceClassifier_limitsADiskLongerEachTimeItFills(t *testing.T) {
 	const sufficientBytes = minLeaderFreeBytes + freeBytesHysteresis
 	var classifier spaceClassifier
 	now := time.Now()
-	require.Equal(t, plan.Sufficient, classifier.classify(minLeaderFreeBytes, now, time.Minute))
+	require.Equal(t, plan.Sufficient, classifier.classify(minLeaderFreeBytes, false, now, time.Minute))
 	for _, limitedDuration := range []time.Duration{time.Minute, 2 * time.Minute, 4 * time.Minute} {
-		require.Equal(t, plan.Full, classifier.classify(minLeaderFreeBytes-1, now, time.Minute))
-		require.Equal(t, plan.Full, classifier.classify(sufficientBytes-1, now, time.Minute))
+		require.Equal(t, plan.Full, classifier.classify(minLeaderFreeBytes-1, false, now, time.Minute))
+		require.Equal(t, plan.Full, classifier.classify(sufficientBytes-1, false, now, time.Minute))
 		now = now.Add(limitedDuration)
-		require.Equal(t, plan.Limited, classifier.classify(sufficientBytes, now.Add(-time.Second), time.Minute))
-		require.Equal(t, plan.Sufficient, classifier.classify(sufficientBytes, now, time.Minute))
+		require.Equal(t, plan.Limited, classifier.classify(sufficientBytes, false, now.Add(-time.Second), time.Minute))
+		require.Equal(t, plan.Sufficient, classifier.classify(sufficientBytes, false, now, time.Minute))
 	}
+}
+
+func TestSpaceClassifier_boundsTheMovesToANodeThatFailsUnderItsReplicas(t *testing.T) {
+	var classifier spaceClassifier
+	m, detector := plan.NewMap("test", createMap(5).Nodes, 9), newFailureDetector(1, time.Now(), testGracePeriod)
+	failing, refillCount := m.Nodes[0].ID, 0
+	for elapsed := time.Duration(0); elapsed < time.Hour; elapsed += time.Second {
+		reports, hasReplicas := createReports(m.Nodes), m.CountReplicas()[failing] > 0
+		reports[failing].IsFaulty = hasReplicas
+		reports[failing].Space = classifier.classify(testDiskBytes, hasReplicas, detector.startedAt.Add(elapsed), testGracePeriod)
+		m = runDetector(detector, m, reports, elapsed)
+		moves := plan.PlanMoves(m, len(m.Shards), nil)
+		for index := range moves {
+			moves[index] = moves[index].CompleteMove()
+		}
+		m = m.Apply(m.NewUpdate(nil, moves))
+		if !hasReplicas && m.CountReplicas()[failing] > 0 {
+			refillCount++
+		}
+	}
+	require.Equal(t, 6, refillCount, "the cooldown doubles from 30 s")
 }
 
 func TestService_IsReady_isFalseOnlyForAMinorityWithoutSpace(t *testing.T) {

@@ -58,9 +58,10 @@ func (s *Service) buildReport() *report {
 	freeBytes := s.Shards.GetFreeBytes()
 	s.isOutOfSpace.Store(freeBytes < minReadyFreeBytes)
 	built := &report{
-		CallerInfo: s.getCallerInfo(), Space: s.space.classify(freeBytes, time.Now(), s.GracePeriod),
-		IsFaulty: s.Network.GetFault() != nil || s.Host.IsLogFailing(),
+		CallerInfo: s.getCallerInfo(),
+		IsFaulty:   s.Network.GetFault() != nil || s.Host.IsLogFailing(),
 	}
+	built.Space = s.space.classify(freeBytes, built.IsFaulty, time.Now(), s.GracePeriod)
 	for id, group := range s.iterateGroups {
 		if int(id) >= len(view.Shards) {
 			break // The cached map was lost.

@@ -42,7 +42,7 @@ const (
 // Space is what a node reports about its disk.
 type Space uint8
 
-// The replicas of a Full node move to Sufficient ones. A Limited node was Full a short time ago and
+// The replicas of a Full node move to Sufficient ones. A Limited node was Full or faulty a short time ago and
 // keeps its replicas. Both receive a replica only if a repair or drain finds no Sufficient node.
 const (
 	Sufficient Space = iota
