@@ -58,7 +58,8 @@ func (h *harness) requireNoFailures(inject func(), faulty ...*testcluster.Node) 
 // isRepeatedSwap reports whether swap was taken for a copy, and an identical swap may have been applied
 // before it. A new owner must answer that way, because it has no record of the advertisement.
 func isRepeatedSwap(swap *history.Operation, operations []*history.Operation) bool {
-	return swap.Kind == history.SwapRegister && swap.IsPossibleCopy() && slices.ContainsFunc(operations, func(other *history.Operation) bool {
+	isUnknownSwap := swap.Kind == history.SwapRegister && swap.Outcome == history.Unknown
+	return isUnknownSwap && swap.IsPossibleCopy() && slices.ContainsFunc(operations, func(other *history.Operation) bool {
 		return other.Register == swap.Register && other.Start < swap.Start && other.MayBeApplied()
 	})
 }

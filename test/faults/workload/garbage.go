@@ -12,7 +12,7 @@ import (
 // fork that inherits it. An earlier fork must keep the commit, and a later one must not get it. The
 // other actions use these repositories only afterwards, because they expect former tips to stay.
 func (s *session) collectGarbage() {
-	if s.isDroppingWrites.Load() {
+	if s.rollback.Load() != nil {
 		return
 	}
 	parent, _ := s.createRepository(history.Operation{Kind: history.Create, Name: s.generateName("collected")})

@@ -18,7 +18,7 @@ const rootCommit = "commit refs/heads/main\ncommitter Client <client@example.com
 
 // landingTargets are outside the workload's namespace, because the checker's model of refs needs commit
 // ids that clients choose. Each landing on shared adds one commit with a unique message. follower is a
-// fork of shared that merges from it. The checker does not model their rollback, so nothing lands during a Rollback.
+// fork of shared that merges from it. The checker does not model their rollback, so nothing lands during a Rollback of their shards.
 type landingTargets struct{ shared, follower *repository }
 
 func (w *Workload) getLandingNamespace() string { return w.namespace + "-landing" }
@@ -40,7 +40,7 @@ func (s *session) createLandingTargets(local gitRepository) error {
 
 // landWithGit lands a child of the root commit up to three times, whatever the answers are.
 func (s *session) landWithGit(local gitRepository) error {
-	if s.isDroppingWrites.Load() {
+	if s.isDroppingWrites(s.landing.shared.name) {
 		return nil
 	}
 	message := fmt.Sprint("git-", s.serial.Add(1))
@@ -88,10 +88,10 @@ func (s *session) sendLandingRequest(operation history.Operation, path string, b
 
 // landOverREST commits to the shared branch, directly or by merging a fork that it then deletes, and updates the follower.
 func (s *session) landOverREST(gitRepository) error {
-	if s.isDroppingWrites.Load() {
+	landing := history.Operation{Kind: history.Land, Message: fmt.Sprint("rest-", s.serial.Add(1))}
+	if s.isDroppingWrites(s.landing.shared.name, s.landing.follower.name, s.getLandingNamespace()+"/"+landing.Message) {
 		return nil
 	}
-	landing := history.Operation{Kind: history.Land, Message: fmt.Sprint("rest-", s.serial.Add(1))}
 	content := make([]byte, []int{smallFileBytes, smallFileBytes, smallFileBytes, rowFileBytes}[s.random.IntN(4)])
 	if s.random.IntN(40) == 0 {
 		content = make([]byte, largeFileBytes)

@@ -239,14 +239,17 @@ func (s *session) revokeToken() {
 	target := s.pickRepository()
 	input := api.TokenRequest{Repo: target.name, Access: api.AccessRead}
 	if s.random.IntN(4) == 0 {
-		input = api.TokenRequest{Namespace: s.namespace, Access: api.AccessWrite}
+		input = api.TokenRequest{Namespace: s.namespace, Access: api.AccessRead}
+		if s.random.IntN(2) == 0 {
+			input.Access = api.AccessWrite
+		}
 	}
 	token, err := s.mintToken(s.config.AdminToken, input)
 	if err != nil {
 		return
 	}
 	secrets := []string{token.Token}
-	if input.Namespace != "" {
+	if input.Access == api.AccessWrite {
 		derived, err := s.mintToken(token.Token, api.TokenRequest{Repo: target.name, Access: api.AccessRead})
 		if err == nil {
 			secrets = append(secrets, derived.Token)

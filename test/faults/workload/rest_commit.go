@@ -54,7 +54,7 @@ func (s *session) commitOverREST() {
 		return &attempt
 	}).Outcome
 	switch {
-	case err == nil && s.isDroppingWrites.Load(): // A replay could apply the commit again.
+	case err == nil && s.rollback.Load() != nil: // A replay could apply the commit again.
 	case err == nil:
 		s.replays.addItem(func(later *session) {
 			if defect, err := send(later.pickEndpoint()); defect != "" || classifyError(err) == history.NameExists {

@@ -32,9 +32,15 @@ func (w *Workload) BeginRollback(ctx context.Context, hasName func(name string) 
 	w.writeMutex.Lock()
 	defer w.writeMutex.Unlock()
 	stopReplica()
-	w.isDroppingWrites.Store(true)
+	w.rollback.Store(r)
 	r.operation = history.Operation{Kind: history.Rollback, Start: w.getTime()}
 	return r, nil
+}
+
+// isDroppingWrites reports whether a forced recovery is going to drop a write to one of names.
+func (w *Workload) isDroppingWrites(names ...string) bool {
+	rollback := w.rollback.Load()
+	return rollback != nil && slices.ContainsFunc(names, rollback.hasName)
 }
 
 func (r *Rollback) generateName(prefix string, isRolledBack bool) string {
@@ -64,7 +70,7 @@ func (r *Rollback) EndPeriod() {
 		}
 	}
 	r.session.recordOperation(r.operation, nil)
-	r.session.isDroppingWrites.Store(false)
+	r.session.rollback.Store(nil)
 }
 
 // DeleteParents deletes the parents of CreateForks.

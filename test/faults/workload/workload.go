@@ -62,8 +62,9 @@ type Workload struct {
 	operations list[*history.Operation]
 
 	// writeMutex is read-locked by each running action that may write.
-	writeMutex       sync.RWMutex
-	isDroppingWrites atomic.Bool
+	writeMutex sync.RWMutex
+	// rollback is not nil during the period of a Rollback.
+	rollback atomic.Pointer[Rollback]
 	// restoreWindow is the time.Duration of SetRestoreWindow.
 	restoreWindow atomic.Int64
 
