@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/storage/durable/durabletest"
 	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/testcluster"
 )
@@ -112,9 +114,14 @@ func corruptFile(random *rand.Rand, path string, size int64) error {
 func (h *harness) failWrites() {
 	node := h.pickLostNode()
 	setFileSizeLimit(node, 0)
+	h.holdWriteFailures(node, func() { setFileSizeLimit(node, unix.RLIM_INFINITY) })
+}
+
+// holdWriteFailures requires service without node, calls endFault, and starts node if it has exited.
+func (h *harness) holdWriteFailures(node *testcluster.Node, endFault func()) {
 	h.checkLiveness(node)
 	h.holdFault()
-	setFileSizeLimit(node, unix.RLIM_INFINITY)
+	endFault()
 	if h.runLoadFor(time.Second, time.Second); !node.IsRunning() {
 		h.logf("  %s has exited", node.ID)
 		h.startNodes(node)
@@ -159,11 +166,34 @@ func (h *harness) delaySyncs() {
 	h.holdFault()
 }
 
-// startSyncDelay delays each fsync of nodes and their workers with strace, until endDelay is called.
+// failSyncs makes every sync of a node and its workers fail. The node may exit.
+func (h *harness) failSyncs() {
+	node := h.pickLostNode()
+	h.holdWriteFailures(node, h.traceSyncs(durabletest.ListSyncFailureOptions(), node))
+}
+
+// startSyncDelay delays each sync of nodes and their workers until endDelay is called.
 func (h *harness) startSyncDelay(delay string, nodes ...*testcluster.Node) (endDelay func()) {
-	command := exec.CommandContext(h.t.Context(), "strace", "-f", "-qq", "-o", os.DevNull,
-		"-e", "trace=fsync,fdatasync,io_submit", "-e", "inject=fsync,fdatasync:delay_enter="+delay,
-		"-e", "inject=io_submit:error=EAGAIN") // strace cannot delay an asynchronous sync, so the log must use fdatasync.
+	var paths []string
+	for _, node := range nodes {
+		path := filepath.Join(getFailpointDirectory(node), string(failpoint.AsyncSync))
+		require.NoError(h.t, os.WriteFile(path, []byte(delay), 0o600))
+		paths = append(paths, path)
+	}
+	stopTrace := h.traceSyncs([]string{"--inject=fsync,fdatasync:delay_enter=" + delay}, nodes...)
+	return func() {
+		stopTrace()
+		for index, path := range paths {
+			require.NoError(h.t, os.Remove(path))
+			err := os.Remove(path + failpoint.ReachedSuffix)
+			h.logf("  %s had a delayed asynchronous sync: %t", nodes[index].ID, err == nil)
+		}
+	}
+}
+
+// traceSyncs attaches strace with options to nodes and their workers, until stopTrace is called.
+func (h *harness) traceSyncs(options []string, nodes ...*testcluster.Node) (stopTrace func()) {
+	command := exec.CommandContext(h.t.Context(), "strace", append(options, "-f", "-qq", "-o", os.DevNull, "--trace=fsync,fdatasync,io_getevents")...)
 	for _, node := range nodes {
 		for _, pid := range append(listWorkers(node), node.PID) {
 			command.Args = append(command.Args, "-p", strconv.Itoa(pid))

@@ -56,6 +56,7 @@ var faults = map[string]func(*harness){
 	"lost-response":       (*harness).dropResponses,
 	"random-links":        (*harness).cutRandomLinks,
 	"slow-disk":           (*harness).delaySyncs,
+	"failed-sync":         (*harness).failSyncs,
 	"full-disk":           (*harness).failWrites,
 	"low-disk-space":      (*harness).fillDisk,
 	"empty-disk":          (*harness).emptyDisk,

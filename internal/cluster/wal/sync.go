@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/threads"
 )
 
@@ -113,5 +114,6 @@ func (l *Log) syncBatch(file *os.File) error {
 		threads.RequestAll()
 		return syncData(file)
 	}
+	failpoint.WaitForDelay(failpoint.AsyncSync)
 	return l.asyncSyncer.waitForSync()
 }

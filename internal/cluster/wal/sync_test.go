@@ -31,3 +31,22 @@ func TestLog_Sync_isDurableWithAsynchronousIO(t *testing.T) {
 	require.EqualValues(t, 64, unsafe.Sizeof(aioRequest{}))
 	require.ErrorIs(t, aioEvent{result: -int64(syscall.EIO)}.getError(), syscall.EIO)
 }
+
+func TestLog_Sync_writesTheBatchAgainAfterAFailedAsynchronousSync(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	log.needsAsyncSync = func() bool { return true }
+	log.writeBatch(t, "a")
+	location := log.Append(nil, []byte("b"))
+	restoreSyncs := durabletest.FailSyncs(t)
+	offset, err := log.Sync()
+	restoreSyncs()
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Equal(t, location.Offset, offset)
+
+	durabletest.RequireDurable(t, log.directory, func() error {
+		offset, err = log.Sync()
+		return err
+	})
+	require.Equal(t, location.GetEnd(), offset)
+	require.NoError(t, log.Close())
+}

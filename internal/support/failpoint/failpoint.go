@@ -32,6 +32,9 @@ const LowDiskSpace Name = "low-disk-space"
 // DiskProbe holds a node's probe of its disk.
 const DiskProbe Name = "disk-probe"
 
+// AsyncSync delays the result of each asynchronous sync of the Raft log, which strace cannot do.
+const AsyncSync Name = "async-sync"
+
 const (
 	// DirectoryVariable is the environment variable that names the directory of the control files.
 	DirectoryVariable = "GITFLEET_FAILPOINT_DIRECTORY"
@@ -55,5 +58,18 @@ func IsSet(name Name) bool {
 func WaitIfHeld(step Name) {
 	for ; IsSet(step); time.Sleep(pollInterval) {
 		_ = os.WriteFile(filepath.Join(directory, string(step))+ReachedSuffix, nil, 0o600) // The next iteration repeats a failed write.
+	}
+}
+
+// WaitForDelay blocks for the duration that the file of step contains, or until that file is removed.
+func WaitForDelay(step Name) {
+	for start := time.Now(); IsSet(step); time.Sleep(pollInterval) {
+		path := filepath.Join(directory, string(step))
+		content, _ := os.ReadFile(path) // A file that is being written or removed causes no delay.
+		delay, _ := time.ParseDuration(string(content))
+		if time.Since(start) >= delay {
+			return
+		}
+		_ = os.WriteFile(path+ReachedSuffix, nil, 0o600) // The next iteration repeats a failed write.
 	}
 }

@@ -126,10 +126,17 @@ func RequireDurableOrError(t testing.TB, prepare func(directory string) (write f
 // FailSyncs makes the syncs of paths, or all syncs if there are none, fail until restore is called.
 func FailSyncs(t testing.TB, paths ...string) (restore func()) {
 	t.Helper()
-	options := []string{"--inject=fsync,fdatasync:error=EIO"}
+	options := ListSyncFailureOptions()
 	for _, path := range paths {
 		options = append(options, "--trace-path="+path)
 	}
 	stop := startTrace(t, options...)
 	return func() { stop() }
+}
+
+// ListSyncFailureOptions returns the options with which strace makes every sync fail with EIO. For an
+// asynchronous sync, it overwrites the io_event with two zero words and the little-endian result -EIO.
+func ListSyncFailureOptions() []string {
+	failedEvent := strings.Repeat("00", 16) + "fbffffffffffffff"
+	return []string{"--inject=fsync,fdatasync:error=EIO", "--inject=io_getevents:poke_exit=@arg4=" + failedEvent}
 }
