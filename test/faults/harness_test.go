@@ -81,6 +81,9 @@ func (h *harness) startLoad(seed uint64) {
 func (h *harness) configureNode(node *testcluster.Node) {
 	h.routeThroughProxy(node)
 	require.NoError(h.t, os.MkdirAll(getFailpointDirectory(node), 0o700))
+	if node.Index%2 == 0 { // A loaded node has several threads, and would never sync asynchronously.
+		h.setFailpoint(node, failpoint.ForcedAsyncSync)
+	}
 	node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+getFailpointDirectory(node))
 }
 

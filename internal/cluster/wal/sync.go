@@ -98,7 +98,8 @@ func syncData(file *os.File) error {
 
 // syncBatch is syncData, but blocks no thread while Config.NeedsAsyncSync, if the kernel allows that.
 func (l *Log) syncBatch(file *os.File) error {
-	if l.needsAsyncSync == nil || !l.needsAsyncSync() {
+	isAsync := l.needsAsyncSync != nil && l.needsAsyncSync() || failpoint.IsSet(failpoint.ForcedAsyncSync)
+	if !isAsync {
 		return syncData(file)
 	}
 	// Starting the writeback here charges most of the CPU time to this process. Without a flag

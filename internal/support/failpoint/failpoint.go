@@ -35,6 +35,9 @@ const DiskProbe Name = "disk-probe"
 // AsyncSync delays the result of each asynchronous sync of the Raft log, which strace cannot do.
 const AsyncSync Name = "async-sync"
 
+// ForcedAsyncSync makes the Raft log sync asynchronously at any number of threads.
+const ForcedAsyncSync Name = "forced-async-sync"
+
 const (
 	// DirectoryVariable is the environment variable that names the directory of the control files.
 	DirectoryVariable = "GITFLEET_FAILPOINT_DIRECTORY"
