@@ -1,0 +1,71 @@
+package auth
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+)
+
+func TestClaims_Authorize_grantsExactlyThePermissionsOfItsScopeAndAccess(t *testing.T) {
+	permissions := map[string]Permission{"read": Read, "push": Push, "fork": Fork, "write": Write, "list": List, "manage": Manage, "administer": Administer}
+	const managing, all = "fork list manage push read write", "administer fork list manage push read write"
+	subjects := [...]string{"team/app", "team/app2", "shared/granted", "team2/app"}
+	for _, test := range []struct {
+		claims   Claims
+		expected [len(subjects)]string
+	}{
+		{Claims{Scope: RepositoryScope, Access: ReadAccess, Subject: "team/app"}, [...]string{"read", "", "read", ""}},
+		{Claims{Scope: RepositoryScope, Access: PushAccess, Subject: "team/app"}, [...]string{"push read", "", "read", ""}},
+		{Claims{Scope: RepositoryScope, Access: WriteAccess, Subject: "team/app"}, [...]string{"fork push read write", "", "read", ""}},
+		{Claims{Scope: NamespaceScope, Access: ReadAccess, Subject: "team"}, [...]string{"list read", "list read", "read", ""}},
+		{Claims{Scope: NamespaceScope, Access: PushAccess, Subject: "team"}, [...]string{"list push read", "list push read", "read", ""}},
+		{Claims{Scope: NamespaceScope, Access: WriteAccess, Subject: "team"}, [...]string{managing, managing, "fork read", ""}},
+		{Claims{Scope: AdminScope, Access: WriteAccess}, [...]string{all, all, all, all}},
+	} {
+		test.claims.Grants = []Grant{NewGrant("shared/granted", model.RepoID{1})}
+		for index, subject := range subjects {
+			granted := slices.DeleteFunc(slices.Sorted(maps.Keys(permissions)), func(name string) bool {
+				return test.claims.Authorize(permissions[name], subject) != nil
+			})
+			require.Equal(t, test.expected[index], strings.Join(granted, " "), "%+v on %s", test.claims, subject)
+		}
+		require.NoError(t, test.claims.AuthorizeForkName("team/fork"))
+		require.Equal(t, test.claims.Scope == AdminScope, test.claims.AuthorizeForkName("team2/fork") == nil)
+	}
+}
+
+func TestClaims_NewTarget_carriesEveryIDThatCanEndItsAccess(t *testing.T) {
+	claims := Claims{
+		Scope: RepositoryScope, Subject: "team/app", ID: model.TokenID{1}, Family: model.TokenID{2}, Repo: model.RepoID{3},
+		Grants: []Grant{NewGrant("shared/granted", model.RepoID{4})},
+	}
+	home := shardapi.Target{Name: "team/app", TokenID: claims.ID, TokenFamily: claims.Family, TokenRepo: claims.Repo}
+	require.Equal(t, home, claims.NewTarget("team/app"))
+	granted := home
+	granted.Name, granted.TokenRepo, granted.TokenHome = "shared/granted", model.RepoID{4}, &home
+	require.Equal(t, granted, claims.NewTarget("shared/granted"))
+}
+
+func TestClaims_DeriveInitialClaims_inheritsTheExpiryAndFamilyOfItsIssuer(t *testing.T) {
+	issuer := Claims{Scope: NamespaceScope, Subject: "team", ID: model.NewTokenID(model.SystemShard), ExpiresAt: 1000}
+	derived := issuer
+	for generation := range byte(2) {
+		id := model.RepoID{1, generation}
+		derived = derived.DeriveInitialClaims(&model.Repository{Name: "team/app", State: model.RepoState{ID: id}, CreatedBy: derived.ID})
+		require.Equal(t, Claims{
+			Scope: RepositoryScope, Access: WriteAccess, ID: model.TokenID(id), Subject: "team/app", Repo: id, ExpiresAt: 1000, Family: issuer.ID.FamilyID(),
+		}, derived)
+	}
+}
+
+func TestClaims_IsExtended_isTrueForEachClaimThatTheFirstFormatLacks(t *testing.T) {
+	for _, claims := range []Claims{{Access: PushAccess}, {Family: model.TokenID{1}}, {Label: "label"}, {Grants: []Grant{{}}}} {
+		require.True(t, claims.IsExtended(), "%+v", claims)
+	}
+}
