@@ -95,7 +95,7 @@ func TestRevokeTokenAndDerived_succeedsOnlyIfEveryDescendantIsRevoked(t *testing
 			remaining := children[call.Issuer][slices.Index(children[call.Issuer], call.After)+1:]
 			return new(remaining[:min(len(remaining), 1)]), countCall()
 		})
-		code := status.GetCode(router.RevokeTokenAndDerived(t.Context(), tokens[0], 1))
+		code := status.GetCode(router.RevokeTokenAndDerived(t.Context(), tokens[0], 1, false))
 		switch failedCall {
 		case 0:
 			require.Empty(t, code)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
@@ -65,6 +66,8 @@ type faultInjector struct {
 	mutex sync.Mutex
 	// run is nil between operations.
 	run *faultRun
+	// attemptHook, if set, replaces the handler of the next call with a model.Attempt, whose outcome is then unknown.
+	attemptHook atomic.Pointer[func(ctx context.Context, runHandler func(context.Context) error)]
 }
 
 func (f *faultInjector) runWithFaults(plan faultPlan, operation func() error) (*faultRun, error) {
@@ -116,6 +119,11 @@ func (f *faultInjector) interceptCall(ctx context.Context, methodID uint8, reque
 	var deliverAttempt func(context.Context) error
 	if slices.Contains(attemptMethodIDs, methodID) {
 		deliverAttempt = runHandler
+		hook := f.attemptHook.Swap(nil)
+		if hook != nil {
+			(*hook)(ctx, runHandler)
+			return status.Errorf(status.OutcomeUnknown, "injected loss of an attempt")
+		}
 	}
 	runsCall, fault := f.chooseFault(fmt.Sprintf("method %d (%T)", methodID, request), deliverAttempt)
 	if fault == nil {

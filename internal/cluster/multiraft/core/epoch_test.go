@@ -1,0 +1,77 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"gitfleet/internal/model"
+)
+
+func TestForceRecover_isIgnoredByAReplicaWithALeader(t *testing.T) {
+	g, leader, follower, third := startThreeVoters(t)
+	g.blockLinks(follower, leader, third)
+	follower.ForceRecover()
+	g.runTicks(longTicks)
+	require.Nil(t, follower.leadership)
+	require.Zero(t, model.GetRecoveryEpoch(follower.log.term))
+}
+
+func TestForceRecover_neverMakesAnEmptyReplicaTheOnlyVoter(t *testing.T) {
+	g, first, second, emptied := startThreeVoters(t)
+	learner := g.addLearner()
+	g.blockLinks(emptied, first, second)
+	emptied.restartWithDisk(testDisk{})
+	emptied.ForceRecover()
+	g.runTicks(longTicks, emptied, learner)
+	require.Zero(t, emptied.log.getLast())
+}
+
+func TestForceRecover_rewritesTheMembershipOnOneOfTwoEqualSurvivors(t *testing.T) {
+	g, first, second, voter := startThreeVoters(t)
+	learner := g.addLearner()
+	require.Equal(t, voter.log.getLast(), learner.log.getLast())
+	g.blockLinks(first, g.nodes...)
+	g.blockLinks(second, g.nodes...)
+	g.runTicks(longTicks, voter, learner)
+	voter.ForceRecover()
+	learner.ForceRecover()
+	g.runTicks(longTicks, voter, learner)
+	require.NotNil(t, voter.leadership)
+	require.Nil(t, learner.leadership)
+	require.NotContains(t, learner.node.buildReport(testShard).latestVoters, learner.id)
+}
+
+func TestForceRecover_keepsTheVotersIfAMajoritySurvives(t *testing.T) {
+	g, lost, second, third := startThreeVoters(t)
+	g.blockLinks(lost, second, third)
+	for _, n := range []*testNode{second, third} {
+		n.restartWithDisk(n.copyDisk())
+		n.ForceRecover()
+	}
+	last := second.log.getLast()
+	g.runUntil(func() bool { return !second.isAwaitingReports() }, second, third)
+	require.Equal(t, last, second.log.getLast())
+}
+
+func TestDiscardDroppedHistory_needsALaterEpochAtACommittedIndex(t *testing.T) {
+	laterTerm := model.RecoveryEpoch(1).GetFirstTerm()
+	for name, test := range map[string]struct {
+		replacesCommitted, isOutdated, isDropped bool
+	}{
+		"replaces the committed entry": {true, false, true},
+		"follows the committed entry":  {false, false, false},
+		"comes from a deposed leader":  {true, true, false},
+	} {
+		_, leader, follower, _ := startThreeVoters(t)
+		if test.isOutdated {
+			follower.restartInTerm(laterTerm + 1)
+		}
+		previous := follower.log.commit - encodeBool(test.replacesCommitted)
+		request := newRaftMessage(raftpb.MsgApp, leader.id, follower.id, laterTerm)
+		*request.Index, *request.LogTerm = previous, follower.log.getTerm(previous)
+		request.Entries = []*raftpb.Entry{newEntry(entryID{previous + 1, laterTerm}, raftpb.EntryNormal, nil)}
+		require.Equal(t, test.isDropped, follower.discardDroppedHistory(request), name)
+	}
+}

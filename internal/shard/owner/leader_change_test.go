@@ -1,0 +1,91 @@
+package owner
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+)
+
+// transferShard gives the leadership of shard 1 to its other voter.
+func (c *routedCluster) transferShard() {
+	index := int(c.waitForLeader(1).service.config.Network.Self()) - 1
+	c.nodes[1-index].takeLeadership(c.nodes[index])
+}
+
+// The leader changes between the loss of an attempt or its response, and the router's next call.
+func TestWrites_areAppliedOnceAcrossAChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"create", "update", "push", "delete", "restore"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startRoutedCluster(t)
+			for _, runsCall := range []bool{false, true} {
+				write := writeCases[name](c)
+				heldAttempts, resume, result := make(chan func(context.Context) error, 1), make(chan struct{}), make(chan error, 1)
+				c.attemptHook.Store(new(func(ctx context.Context, runHandler func(context.Context) error) {
+					if runsCall {
+						_ = runHandler(ctx) // The fault is the loss of this result.
+					}
+					heldAttempts <- runHandler
+					<-resume
+				}))
+				go func() { result <- write.send() }()
+				deliverAttempt := <-heldAttempts
+				c.transferShard()
+				close(resume)
+				require.NoError(t, <-result)
+				require.Equal(t, write.appliedState, write.readState())
+
+				c.transferShard()
+				if !runsCall {
+					_ = deliverAttempt(t.Context()) // No caller waits for the response to a delayed request.
+				}
+				require.Equal(t, write.appliedState, write.readState())
+			}
+		})
+	}
+}
+
+func TestOutbox_deliversEachEventOnceAcrossFailuresAndTerms(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1, 2})
+	var isRepaired, wasRefused atomic.Bool
+	c.stepHook = func(kind stepKind, entry []byte) (runsStep bool, fault error) {
+		runsStep, fault = refuseProposals("AppendEvents")(kind, entry)
+		if runsStep || isRepaired.Load() {
+			return true, nil
+		}
+		wasRefused.Store(true)
+		return false, fault
+	}
+	first, second := c.startNode(1), c.startNode(2)
+	first.takeLeadership(second)
+	target := first.createTarget("a/b")
+	tip := first.pushCommit(target, object.ID{})
+	waitUntil(t, wasRefused.Load)
+	second.takeLeadership(first)
+	tip = second.pushCommit(target, tip)
+	l := first.takeLeadership(second)
+	first.pushCommit(target, tip)
+	waitUntil(t, func() bool { return l.shard.outbox.Load().leader.term == l.term })
+	current := l.shard.outbox.Load()
+	countDelivered := func() int {
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		return len(current.deliveredIndexes)
+	}
+	require.Zero(t, countDelivered())
+
+	isRepaired.Store(true)
+	waitUntil(t, func() bool { return countDelivered() == 3 })
+	require.EqualValues(t, 3, queryCatalog(t, l, func(c *catalog.Catalog) uint64 {
+		oldest, newest := c.GetFeedBounds("a")
+		return newest.Position - oldest.Position
+	}))
+}
