@@ -108,6 +108,12 @@ func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 	}
 }
 
+func TestCheckHistory_findsARestoredRepositoryUntilAnotherHasItsName(t *testing.T) {
+	failedRead := operation{Kind: history.Read, Outcome: history.NotFound, Name: "base", Repo: "base"}
+	require.NotEmpty(t, listFailedChecks([]operation{tokenDeletion, restoration, failedRead}))
+	require.Empty(t, listFailedChecks([]operation{tokenDeletion, restoration, tokenDeletion, recreation, failedRead}))
+}
+
 func TestCheckHistory_checksDefectOfWriteThatSpansRollback(t *testing.T) {
 	listViolations := func(parent, defect string) []Violation {
 		spanning := newPush("base", history.MissingObject, parent, "c")

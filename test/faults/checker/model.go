@@ -149,8 +149,10 @@ func (c *checker) addOperation(names partitions, operation *history.Operation) {
 	case outcome == history.NotFound && kind == history.Fork && c.hasDroppedParent(operation):
 	case outcome == history.NotFound && kind == history.Fork:
 		names.getPartition(operation.ParentName).addStep(operation, requireState(isFree))
-	case outcome == history.NotFound && (operation.Repo == "" || c.isRestored[operation.Repo]):
+	case outcome == history.NotFound && operation.Repo == "":
 		p.addStep(operation, requireState(isFree))
+	case outcome == history.NotFound && c.isRestored[operation.Repo]:
+		p.addStep(operation, requireState(func(s state) bool { return s.repo != operation.Repo }))
 	case outcome == history.NotFound:
 		p.addPermanentCondition(operation, func(s state) bool { return s.repo != operation.Repo })
 	case outcome == history.NameExists:
