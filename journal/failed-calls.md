@@ -28,5 +28,6 @@ The first test found one bug. A garbage collection was reported as refused altho
 after its commit was refused, or if its response was lost and the next try was refused. Both now have an unknown outcome.
 The second test found no difference. `test/rules/testdata/failed_calls.txt` has changes that each test catches.
 
-The tests do not cover the gateway's requests of several steps, such as a merge between repositories, the HTTP streams that copy
-extents, a change of leader, the rebase strategy, whose commits depend on the clock, or a compaction in a batch of pushes.
+Three smaller tests fail each backend call of the gateway's REST writes, damage the stream that copies an extent, and change the
+leader after a lost attempt or response. They found no bug. No such test covers a merge that sends a pack, the rebase strategy, whose
+commits depend on the clock, or a compaction in a batch of pushes.

@@ -43,3 +43,17 @@ func TestApplication_StartInstall_waitsForTheCheckpointOfTheReplacedState(t *tes
 		assert.Nil(t, a.install, "the snapshot was not installed")
 	})
 }
+
+func TestApplication_findLocation_locatesNoEntryOfAReplacedState(t *testing.T) {
+	a := newApplication(&Host{ctx: t.Context()}, nil, 4)
+	a.locations = []wal.Location{{Offset: 50}}
+	for index, expected := range map[uint64]bool{4: false, 5: true, 6: false} {
+		_, isFound := a.findLocation(index)
+		assert.Equal(t, expected, isFound, "index %d", index)
+	}
+	a.resetLocations(9)
+	for _, index := range []uint64{5, 10} {
+		_, isFound := a.findLocation(index)
+		assert.False(t, isFound, "index %d", index)
+	}
+}

@@ -9,11 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // refuseProposals returns a stepHook that refuses each catalog.Command in which field is set.
@@ -174,4 +177,36 @@ func TestCheckRedundant_failsUnlessTheFormerReplicaDeniesHavingALostExtent(t *te
 		answer.Store(name)
 		require.Error(t, n.CheckRedundant(t.Context(), 1, 2), name)
 	}
+}
+
+func TestCheckRejections_failsOnlyAPushOfWhichNothingWasApplied(t *testing.T) {
+	t.Parallel()
+	l := startSingleOwner(t).waitForLeader(1)
+	call := &shardapi.PushCall{Request: shardapi.PushRequest{Updates: make([]model.RefUpdate, 2), FollowsAdvertisement: true}}
+	for _, firstReason := range []string{"", protocol.StaleReason} {
+		result, err := (&model.PushResult{Rejections: []string{firstReason, protocol.StaleReason}}).MarshalMsg(nil)
+		require.NoError(t, err)
+		deleted := model.NewRepoID(1)
+		response, err := l.checkRejections(t.Context(), deleted, call, &shardapi.WriteResponse{Result: result})
+		require.Equal(t, firstReason == "", err == nil)
+		if err == nil {
+			require.Contains(t, string(response.Result), protocol.PossibleCopyReason)
+		}
+	}
+}
+
+func TestSampleClocks_ignoresOneWrongClockOfThree(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1, 2, 3})
+	n := c.startNodeWithoutMethods(1)
+	for index, network := range []*transport.Network{n.network, c.StartNetwork(t, 2), c.StartNetwork(t, 3)} {
+		clockMethod.Handle(network.Mux(), func(context.Context, *actorapi.Empty) (*unixMilliseconds, error) {
+			return &[]unixMilliseconds{200, 900, 100}[index], nil
+		})
+	}
+	l := leader{service: n.Service, group: n.host.GetGroup(1)}
+	waitUntil(t, func() bool { // A call can time out on a busy machine.
+		sample, _ := l.sampleClocks(t.Context())
+		return sample == timeRange{earliest: 200, latest: 200}
+	})
 }

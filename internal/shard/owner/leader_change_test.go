@@ -75,17 +75,16 @@ func TestOutbox_deliversEachEventOnceAcrossFailuresAndTerms(t *testing.T) {
 	first.pushCommit(target, tip)
 	waitUntil(t, func() bool { return l.shard.outbox.Load().leader.term == l.term })
 	current := l.shard.outbox.Load()
-	countDelivered := func() int {
-		current.mutex.Lock()
-		defer current.mutex.Unlock()
-		return len(current.deliveredIndexes)
-	}
-	require.Zero(t, countDelivered())
+	current.mutex.Lock()
+	deliveredCount := len(current.deliveredIndexes)
+	current.mutex.Unlock()
+	require.Zero(t, deliveredCount)
 
 	isRepaired.Store(true)
-	waitUntil(t, func() bool { return countDelivered() == 3 })
-	require.EqualValues(t, 3, queryCatalog(t, l, func(c *catalog.Catalog) uint64 {
+	countEvents := func(c *catalog.Catalog) uint64 {
 		oldest, newest := c.GetFeedBounds("a")
 		return newest.Position - oldest.Position
-	}))
+	}
+	waitForCatalog(t, l, func(c *catalog.Catalog) bool { return countEvents(c) >= 3 })
+	require.EqualValues(t, 3, queryCatalog(t, l, countEvents))
 }

@@ -16,6 +16,11 @@ import (
 	"gitfleet/internal/storage/chunkfile"
 )
 
+// deadlineRecorder accepts the write deadlines that chunkfile.NewHandler sets.
+type deadlineRecorder struct{ *httptest.ResponseRecorder }
+
+func (deadlineRecorder) SetWriteDeadline(time.Time) error { return nil }
+
 func TestPull_storesTheWholeExtentOrNothingWhereverItsStreamIsDamaged(t *testing.T) {
 	t.Parallel()
 	const frameBytes = 8 + chunkBytes
@@ -40,7 +45,7 @@ func TestPull_storesTheWholeExtentOrNothingWhereverItsStreamIsDamaged(t *testing
 				serveSpool := chunkfile.NewHandler(func(_ chunkfile.Request, send chunkfile.SendFunc) error { return send(spool.file, "spool") })
 				var wasDamaged atomic.Bool
 				cluster.StartNetwork(t, 2).HandleHTTP("GET "+chunksPath, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-					recorder := httptest.NewRecorder()
+					recorder := deadlineRecorder{httptest.NewRecorder()}
 					serveSpool.ServeHTTP(recorder, request)
 					stream := recorder.Body.Bytes()
 					if !wasDamaged.Swap(true) {
