@@ -23,20 +23,23 @@ func (s *rangeSelector) removeRedundantObjects() error {
 	if len(s.edges) == 0 {
 		return nil
 	}
-	savedCost := s.estimateSavedCost()
+	savedCost, oldestPack := s.estimateSavedCost()
 	if savedCost == 0 {
 		return nil
 	}
-	searched, err := s.listSearchedCommits()
+	searched, err := s.listSearchedCommits(oldestPack)
 	var clientObjects Set
 	collector := treeCollector{walker: s.walker, filter: s.filter, objects: &clientObjects}
 	maxCost := s.walker.spent + minRedundancyCost + savedCost
 	for end := len(searched); err == nil && s.walker.spent < maxCost && end+len(collector.pending) > 0; {
-		if len(collector.pending) > 0 {
-			err = collector.processNextTree()
-		} else {
+		switch last := len(collector.pending) - 1; {
+		case last < 0:
 			err = collector.queueCommitTree(searched[end-1], searched[end:min(end+1, len(searched))])
 			end--
+		case collector.pending[last].tree.Pack < oldestPack: // It reaches no selected object.
+			collector.pending = collector.pending[:last]
+		default:
+			err = collector.processNextTree()
 		}
 	}
 	s.objects.RemoveAll(&clientObjects)
@@ -45,8 +48,8 @@ func (s *rangeSelector) removeRedundantObjects() error {
 }
 
 // listSearchedCommits returns the edges and the excluded commits, which are searched first and so listed
-// last, and some of the client's other commits.
-func (s *rangeSelector) listSearchedCommits() ([]odb.Location, error) {
+// last, and some of the client's other commits from oldestPack on.
+func (s *rangeSelector) listSearchedCommits(oldestPack int) ([]odb.Location, error) {
 	first := slices.Concat(s.edges, s.commits.Exclude)
 	slices.SortStableFunc(first, s.compareGenerations)
 	maxCommitCount := maxClientCommits
@@ -55,6 +58,9 @@ func (s *rangeSelector) listSearchedCommits() ([]odb.Location, error) {
 	}
 	var others []odb.Location
 	err := s.walker.WalkCommits(&Range{Include: first, Grafts: s.commits.Grafts}, func(commit odb.Location) (bool, error) {
+		if commit.Pack < oldestPack {
+			return false, nil
+		}
 		others = append(others, commit)
 		return len(others) < maxCommitCount, nil
 	})
@@ -63,17 +69,19 @@ func (s *rangeSelector) listSearchedCommits() ([]odb.Location, error) {
 }
 
 // estimateSavedCost values the selected trees and blobs that the client's commits may reach. Links
-// never lead to a newer pack, so the objects of later pushes are not among them.
-func (s *rangeSelector) estimateSavedCost() (cost Cost) {
+// never lead to a newer pack, so the objects of later pushes are not among them. None is in a pack before oldestPack.
+func (s *rangeSelector) estimateSavedCost() (cost Cost, oldestPack int) {
 	newestPack := 0
 	for _, commit := range s.commits.Exclude {
 		newestPack = max(newestPack, commit.Pack)
 	}
+	oldestPack = newestPack
 	for location := range s.objects.iteratePacks(0, newestPack+1) {
 		entry := s.walker.store.GetEntry(location)
 		if entry.Type != object.TypeCommit {
 			cost += storedByteCost*Cost(entry.Length) + inflatedByteCost*Cost(entry.Size)
+			oldestPack = min(oldestPack, location.Pack)
 		}
 	}
-	return cost
+	return cost, oldestPack
 }
