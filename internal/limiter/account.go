@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/timeline"
+	"gitfleet/internal/support/wait"
 )
 
 // account is the recent cost of a repository or of a fork family. Each cheap request earns a quantum
@@ -14,13 +16,17 @@ import (
 type account struct {
 	// balance is negative for a deficit. reserved is the part of that for which requests wait in the bucket.
 	balance, reserved time.Duration
-	// withinShareAt is when the repository's cheap requests so far fit in maxRepositoryShare.
+	// withinShareAt is when the repository's cheap requests so far, or the credit that the family has spent, fit in their share.
 	withinShareAt time.Duration
 	// elasticAt is when the account last had elastic work.
 	elasticAt time.Duration
 	// requests and loadSpikeAt describe a family to detectLoadSpike.
 	requests    activity
 	loadSpikeAt time.Duration
+	// waiters are the requests that have reserved a part of the family's deficit.
+	waiters waiterGroup
+	// recentCredit was last updated at creditedAt.
+	recentCredit, creditedAt time.Duration
 	// pushCount counts the repository's running interactive pushes.
 	pushCount int
 	// backlogKey is the key under which pushBacklog counts the repository, or zero.
@@ -31,9 +37,16 @@ func (a *account) addBalance(amount time.Duration) {
 	a.balance = min(max(a.balance+amount, -maxBalance-a.reserved), maxBalance)
 }
 
-// reserveDeficit returns up to limit of the deficit for which no request waits yet.
+// getDeficit returns the part of a negative balance for which no request waits yet.
+func (a *account) getDeficit() time.Duration { return max(-a.balance-a.reserved, 0) }
+
+// getRecentCredit returns about what the family has earned during the last horizon.
+func (a *account) getRecentCredit(now time.Duration) time.Duration {
+	return scaleDuration(a.recentCredit, max(1-(now-a.creditedAt).Seconds()/horizon.Seconds(), 0))
+}
+
 func (a *account) reserveDeficit(limit time.Duration) time.Duration {
-	amount := min(max(-a.balance-a.reserved, 0), limit)
+	amount := min(a.getDeficit(), limit)
 	a.reserved += amount
 	return amount
 }
@@ -84,20 +97,9 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
 	switch {
 	case !IsCheap(cost):
-		repository.addBalance(-cost)
-		family.addBalance(-cost)
-		if repository.balance >= 0 {
-			return nil
-		}
-		return l.waitForFamilyDeficit(ctx, key, now)
-	case repository.balance < 0 && family.balance < 0:
-		family.elasticAt = now
-		repositoryDeficit := repository.reserveDeficit(maxBalance)
-		familyDeficit := family.reserveDeficit(repositoryDeficit)
-		err := l.cpu.waitForTokens(ctx, getOwnFlowKey(key), repositoryDeficit, now)
-		repository.endReservation(repositoryDeficit)
-		family.endReservation(familyDeficit)
-		return err
+		return l.admitCostlyRequest(ctx, key, cost, now)
+	case min(repository.getDeficit(), family.getDeficit()) > quantum:
+		return l.waitForDeficit(ctx, key, getOwnFlowKey(key), repository.getDeficit(), now)
 	case l.detectLoadSpike(key, family, now):
 		family.elasticAt = now
 		return l.cpu.waitForTokens(ctx, key, quantum, now)
@@ -107,7 +109,34 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	}
 	repository.withinShareAt = withinShareAt
 	repository.addBalance(quantum)
-	family.addBalance(quantum)
+	family.recentCredit, family.creditedAt = family.getRecentCredit(now)+quantum, now
+	family.addBalance(l.cpu.serveGroup(&family.waiters, quantum))
+	return nil
+}
+
+func (l *Limiter) admitCostlyRequest(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
+	repository, family := l.accounts.getAccounts(key)
+	repository.addBalance(-cost)
+	family.addBalance(-cost)
+	if repository.balance < 0 && family.getDeficit() > 0 {
+		return l.waitForDeficit(ctx, key, key, maxBalance, now)
+	}
+	if l.cpu.rate == unlimitedRate {
+		return nil
+	}
+	// A family spends its credit on maxRepositoryShare of the node's CPUs. Otherwise dozens of clones would start at once.
+	startAt := min(max(family.withinShareAt, now), now+horizon)
+	delay := startAt - now - 2*window
+	family.withinShareAt = startAt + scaleDuration(cost, 1/(l.cpu.rate+maxRepositoryShare*float64(l.cpuCount)))
+	if delay <= 0 {
+		return nil
+	}
+	defer timeline.RecordStage(ctx, "limiter", time.Now())
+	l.mutex.Unlock()
+	defer l.mutex.Lock()
+	if !wait.Sleep(ctx, delay) {
+		return ErrOverloaded
+	}
 	return nil
 }
 
@@ -126,32 +155,43 @@ func (l *Limiter) AdmitLongCall(ctx context.Context, key scheduler.Key) error {
 	repository, family := l.accounts.getAccounts(key)
 	l.pushes.removeRepository(repository)
 	family.addBalance(-longCallCost)
-	return l.waitForFamilyDeficit(ctx, key, now)
+	return l.waitForDeficit(ctx, key, key, maxBalance, now)
 }
 
-// TryAdmitCostlyCall reports whether a running call that cannot wait may become costly.
+// ChargeLongCall follows a call that AdmitLongCall has admitted. It delays the next costly work of the
+// family, and not the cheap requests of the repository.
+func (l *Limiter) ChargeLongCall(key scheduler.Key, cost time.Duration) {
+	now := l.lockAndAdvance()
+	defer l.mutex.Unlock()
+	_, family := l.accounts.getAccounts(key)
+	l.chargeFamily(family, cost, now)
+}
+
+// TryAdmitCostlyCall reports whether a running call that cannot wait may become costly. Repeating it
+// in an exclusive worker costs more, so a refusal would keep a family with many cheap requests in its deficit.
 func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
 	_, family := l.accounts.getAccounts(key)
-	if family.balance >= longCallCost {
+	if family.balance+family.getRecentCredit(now) >= longCallCost {
 		family.addBalance(-quantum)
 		return true
 	}
 	return l.cpu.takeSpareTokens(quantum, now) == quantum
 }
 
-func (l *Limiter) waitForFamilyDeficit(ctx context.Context, key scheduler.Key, now time.Duration) error {
+// waitForDeficit waits in the flow of flowKey until the bucket, or the credit that the family of key
+// earns meanwhile, has covered up to limit of the family's deficit.
+func (l *Limiter) waitForDeficit(ctx context.Context, key, flowKey scheduler.Key, limit, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)
-	if family.balance >= 0 {
+	if family.getDeficit() == 0 {
 		return nil
 	}
 	family.elasticAt = now
-	repositoryDeficit, familyDeficit := repository.reserveDeficit(maxBalance), family.reserveDeficit(maxBalance)
-	err := l.cpu.waitForTokens(ctx, key, familyDeficit, now)
-	repository.endReservation(repositoryDeficit)
-	family.endReservation(familyDeficit)
-	return err
+	familyDeficit := family.reserveDeficit(limit)
+	defer family.endReservation(familyDeficit)
+	defer repository.endReservation(repository.reserveDeficit(limit))
+	return l.cpu.waitInGroup(ctx, flowKey, &family.waiters, familyDeficit, now)
 }
 
 // ChargeWork charges work that has been done. It does not wait, but later requests of key may.
@@ -163,13 +203,20 @@ func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
 	defer l.mutex.Unlock()
 	repository, family := l.accounts.getAccounts(key)
 	repository.addBalance(-cost)
+	repository.addBalance(min(l.chargeFamily(family, cost, now), max(-repository.balance, 0)))
+}
+
+// chargeFamily returns the part of the resulting deficit that spare tokens have covered.
+func (l *Limiter) chargeFamily(family *account, cost, now time.Duration) (covered time.Duration) {
 	family.addBalance(-cost)
-	if deficit := -family.balance - family.reserved; deficit > 0 {
-		family.elasticAt = now
-		paid := l.cpu.takeSpareTokens(deficit, now)
-		repository.addBalance(min(paid, max(-repository.balance, 0)))
-		family.addBalance(paid)
+	deficit := family.getDeficit()
+	if deficit == 0 {
+		return 0
 	}
+	family.elasticAt = now
+	covered = l.cpu.takeSpareTokens(deficit, now)
+	family.addBalance(covered)
+	return covered
 }
 
 // IsCheap reports whether ChargeWork ignores cost.
@@ -199,5 +246,5 @@ func (l *Limiter) WaitForCPU(ctx context.Context, key scheduler.Key, cost time.D
 func (l *Limiter) WaitForDisk(ctx context.Context, key scheduler.Key, byteCount int64) error {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
-	return l.disk.waitForTokens(ctx, key, 2*EstimateStreamCost(byteCount), now)
+	return l.disk.waitForTokens(ctx, key, EstimateWriteCost(byteCount), now)
 }

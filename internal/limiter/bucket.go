@@ -79,6 +79,37 @@ func (b *bucket) takeSpareTokens(cost, now time.Duration) time.Duration {
 // waitForTokens releases Limiter.mutex while it waits. It refuses at once if it expects to wait for
 // more than maxWait. Otherwise it fails only when ctx ends.
 func (b *bucket) waitForTokens(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
+	return b.waitInGroup(ctx, key, nil, cost, now)
+}
+
+// waiterGroup lists, oldest first, waiters that have a second source of tokens. It may include some that have left.
+type waiterGroup []*waiter
+
+func (g *waiterGroup) removeFinished() {
+	for len(*g) > 0 && (*g)[0].heapIndex < 0 {
+		*g = (*g)[1:]
+	}
+}
+
+// serveGroup gives tokens to the waiters of group, and returns those that are left.
+func (b *bucket) serveGroup(group *waiterGroup, tokens time.Duration) time.Duration {
+	for len(*group) > 0 && tokens > 0 {
+		next := (*group)[0]
+		if next.heapIndex >= 0 {
+			taken := min(tokens, next.remaining)
+			tokens, next.remaining = tokens-taken, next.remaining-taken
+			if next.remaining == 0 {
+				b.removeWaiter(next)
+				close(next.served)
+			}
+		}
+		group.removeFinished()
+	}
+	return tokens
+}
+
+// waitInGroup is waitForTokens for a member of group, which may be nil.
+func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *waiterGroup, cost, now time.Duration) error {
 	cost -= b.takeSpareTokens(cost, now)
 	if cost == 0 && len(b.waiters) == 0 {
 		return nil
@@ -89,6 +120,10 @@ func (b *bucket) waitForTokens(ctx context.Context, key scheduler.Key, cost, now
 	}
 	defer timeline.RecordStage(ctx, "limiter", time.Now())
 	added := b.addWaiter(key, cost)
+	if group != nil {
+		*group = append(*group, added)
+		defer group.removeFinished()
+	}
 	b.serveWaiters(now)
 	b.limiter.mutex.Unlock()
 	select {

@@ -41,6 +41,9 @@ const (
 	streamKiBCost  = time.Microsecond
 )
 
+// MaxInteractiveBytes is the part of a transfer that does not wait. Copying it takes maxAddedDelay.
+const MaxInteractiveBytes = int(maxAddedDelay/streamKiBCost) << 10
+
 // EstimateMessageCost returns the CPU time that the nodes spend on byteCount bytes of a request or a response.
 func EstimateMessageCost(byteCount int) time.Duration {
 	return time.Duration(byteCount) * messageKiBCost >> 10
@@ -50,6 +53,9 @@ func EstimateMessageCost(byteCount int) time.Duration {
 func EstimateStreamCost(byteCount int64) time.Duration {
 	return time.Duration(byteCount) * streamKiBCost >> 10
 }
+
+// EstimateWriteCost returns the CPU time that one node spends on receiving byteCount bytes into a file.
+func EstimateWriteCost(byteCount int64) time.Duration { return 2 * EstimateStreamCost(byteCount) }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)

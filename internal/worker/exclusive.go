@@ -61,7 +61,9 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	}
 	// Other repositories wait for the calls on databases, and small pushes for maintenance.
 	isElastic := chosen.usesActor && !chosen.isMaintenance
+	chargeCall := limiter.Get().ChargeWork
 	if isElastic {
+		chargeCall = limiter.Get().ChargeLongCall
 		if err := limiter.Get().AdmitLongCall(ctx, chosen.key); err != nil {
 			permit.Release()
 			return lease{}, err
@@ -78,7 +80,7 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	endPriority := acquiredProcess.beginCallPriority(isElastic, hasBacklog(chosen.queue))
 	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
 		endPriority()
-		limiter.Get().ChargeWork(chosen.key, threads.ReadCPUTime(acquiredProcess.getPID())-initialCPUTime)
+		chargeCall(chosen.key, threads.ReadCPUTime(acquiredProcess.getPID())-initialCPUTime)
 		// An abandoned call would share the memory with the next one.
 		if !isFinished || acquiredProcess.hasLowPriority.Load() && !hasBacklog(chosen.queue) && !limiter.Get().HasInteractiveWork() && !chosen.affinity.isMoved {
 			acquiredProcess.stop()

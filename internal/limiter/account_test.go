@@ -1,0 +1,87 @@
+package limiter
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/scheduler"
+)
+
+func TestLimiter_familyOfCheapRequestsLeavesItsDeficit(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		s.startClients(100*time.Millisecond, listKeys("a", 0, 50)...)
+		time.Sleep(horizon)
+		sessions := listKeys("a", 1, 2000)
+		for _, key := range sessions {
+			s.ChargeWork(key, 10*quantum)
+		}
+		for _, key := range sessions {
+			s.tasks.Go(func() {
+				start := time.Now()
+				assert.NoError(t, s.AdmitRequest(s.ctx, key, RequestCost))
+				assert.Less(t, time.Since(start), horizon)
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		require.True(t, s.IsInteractive(sessions[0]))
+
+		s.ChargeLongCall(sessions[0], maxBalance+maxBalance/2)
+		require.True(t, s.TryAdmitCostlyCall(sessions[1]))
+		time.Sleep(horizon)
+		require.False(t, s.TryAdmitCostlyCall(sessions[1]), "without cheap requests")
+	})
+}
+
+func TestLimiter_ChargeLongCall_delaysOnlyCostlyWork(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		key := scheduler.NewKey("a/large")
+		s.ChargeLongCall(key, time.Minute)
+		require.Zero(t, s.measureWait(t, key, RequestCost))
+		require.Greater(t, s.measureWait(t, key, maxAddedDelay), horizon)
+	})
+}
+
+func TestLimiter_creditDoesNotStartManyClonesAtOnce(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		forks := listKeys("a", 1, 500)
+		for _, key := range forks {
+			s.measureWait(t, key, RequestCost)
+		}
+		var startedCount atomic.Int32
+		for _, key := range forks[:40] {
+			s.tasks.Go(func() {
+				_ = s.AdmitRequest(s.ctx, key, maxAddedDelay)
+				startedCount.Add(1)
+			})
+		}
+		time.Sleep(window)
+		require.InDelta(t, 2, startedCount.Load(), 1)
+		time.Sleep(scaleDuration(40*maxAddedDelay, 1/maxRepositoryShare))
+		require.EqualValues(t, 40, startedCount.Load())
+	})
+}
+
+// BenchmarkLimiter_fetch is the part of a gateway and of an owner in the three requests of a small fetch.
+func BenchmarkLimiter_fetch(b *testing.B) {
+	l, keys := New(1, func() time.Duration { return 0 }), listKeys("a", 1, 10_000)
+	for index := 0; b.Loop(); index++ {
+		key := keys[index%len(keys)]
+		l.AdmitOperation(key)
+		for step := range 3 {
+			request, _ := l.BeginClientRequest(b.Context(), key)
+			if step == 0 {
+				l.RecordAdvertisement("a/name", quantum, key.Family, !l.AdmitAtOwner(key) || !l.IsInteractive(key))
+			} else {
+				_ = l.AdmitRequest(b.Context(), key, RequestCost)
+			}
+			request.End()
+		}
+	}
+}
