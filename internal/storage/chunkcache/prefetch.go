@@ -5,8 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 )
@@ -16,10 +14,9 @@ const (
 	burstCallCount = 8
 	burstWindow    = 30 * time.Second
 	// maxPrefetchBytes excludes the packs of long histories, of which a shallow clone reads little.
-	maxPrefetchBytes       = 256 << 20
-	prefetchBytesPerSecond = 32 << 20
-	maxCountedExtents      = 16384
-	maxQueuedPrefetches    = 256
+	maxPrefetchBytes    = 256 << 20
+	maxCountedExtents   = 16384
+	maxQueuedPrefetches = 256
 )
 
 type prefetcher struct {
@@ -52,11 +49,10 @@ func (c *Cache) Prefetch(extents []model.Extent) {
 }
 
 func (c *Cache) runPrefetches() {
-	limiter := rate.NewLimiter(prefetchBytesPerSecond/chunkfile.ChunkBytes, chunkfile.ReadaheadChunks)
 	for {
 		select {
 		case extent := <-c.prefetcher.queue:
-			if err := c.prefetchExtent(extent, limiter); err != nil {
+			if err := c.prefetchExtent(extent); err != nil {
 				slog.Debug("prefetch extent", "extent", extent.ID, "error", err)
 			}
 		case <-c.lifetime.Done():
@@ -65,24 +61,14 @@ func (c *Cache) runPrefetches() {
 	}
 }
 
-// prefetchExtent takes one token of limiter for each missing chunk.
-func (c *Cache) prefetchExtent(extent model.Extent, limiter *rate.Limiter) error {
+func (c *Cache) prefetchExtent(extent model.Extent) error {
 	file, err := c.Acquire(extent)
 	if err != nil {
 		return err
 	}
 	defer file.Release()
-	end := chunkfile.CountChunks(extent.Size)
-	for index := 0; file.GetUsage().StoredBytes < extent.Size; index++ {
-		if index = file.GetLoaded().FindMissing(index, end); index == end {
-			break
-		}
-		if err := limiter.Wait(c.lifetime); err != nil {
-			return err
-		}
-		if err := file.Load(c.lifetime, index, index+1); err != nil {
-			return err
-		}
+	if file.GetUsage().StoredBytes == extent.Size {
+		return nil
 	}
-	return nil
+	return file.LoadElastically(c.lifetime, 0, chunkfile.CountChunks(extent.Size))
 }

@@ -25,7 +25,7 @@ func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResp
 		return nil, err
 	}
 	defer file.Release()
-	load := file.Load
+	load := file.LoadElastically
 	if request.Repair {
 		load = file.Repair
 	}

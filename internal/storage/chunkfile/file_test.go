@@ -147,3 +147,40 @@ func TestRemoveAbandoned_keepsFilesOfRunningWriters(t *testing.T) {
 	require.FileExists(t, running.Path())
 	require.NoFileExists(t, killed.Path())
 }
+
+func TestFile_LoadElastically_fetchesExactlyItsRange(t *testing.T) {
+	const size, first, end = 30*ChunkBytes + 1, 2, 29
+	var fetchCount atomic.Int32
+	file, err := CreateSparse(t.TempDir(), size, func(_ context.Context, index int, store func(Chunk) error) error {
+		fetchCount.Add(1)
+		return store(newChunk(make([]byte, getChunkLength(size, index))))
+	})
+	require.NoError(t, err)
+	defer file.Release()
+	require.NoError(t, file.Load(t.Context(), end-3, end-2))
+	require.NoError(t, file.LoadElastically(t.Context(), first, end))
+	require.Equal(t, end, file.GetLoaded().FindMissing(first, CountChunks(size)))
+	require.EqualValues(t, end-first, fetchCount.Load())
+	require.Error(t, file.LoadElastically(t.Context(), 0, CountChunks(size)+1))
+}
+
+func TestWriter_Write_mixesDirectAndBufferedWrites(t *testing.T) {
+	content := filetest.GenerateContent(5*ChunkBytes + 1)
+	writer, err := NewWriter(t.TempDir(), DurableDirtyBytes)
+	require.NoError(t, err)
+	defer writer.Close()
+	writer.isContended, writer.bypassesCache = true, true
+	// A copy of a chunk is aligned in memory unless it has padding.
+	for _, part := range []struct{ padding, length int }{{0, ChunkBytes}, {1, ChunkBytes}, {0, 5}, {0, ChunkBytes - 5}, {0, 2*ChunkBytes + 1}} {
+		padded := slices.Concat(make([]byte, part.padding), content[writer.Size():][:part.length])
+		_, err := writer.Write(padded[part.padding:])
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Finish())
+	file, err := Open(writer.Path(), nil)
+	require.NoError(t, err)
+	defer file.Release()
+	actual := make([]byte, file.Size())
+	require.NoError(t, ReadVerified(file.file, file.size, actual, 0))
+	require.True(t, bytes.Equal(content, actual))
+}

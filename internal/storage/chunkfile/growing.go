@@ -3,15 +3,21 @@ package chunkfile
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 )
 
+// cachedPrefixBytes of every Growing go through the page cache, which gives a reader the time to start.
+const cachedPrefixBytes = 32 << 20
+
 // Growing is a temporary file that one goroutine writes while others read its complete chunks.
 type Growing struct {
 	writer *Writer
+	// hasReader is set once a reader has waited for content, which then stays in the page cache.
+	hasReader atomic.Bool
 
 	mutex sync.Mutex
 	// size and checksums cover the complete chunks.
@@ -48,6 +54,7 @@ func (g *Growing) Write(data []byte) (written int, err error) {
 	// A file has at most one waiting write, which is never refused.
 	_ = limiter.Get().WaitForDisk(context.Background(), scheduler.Key{Repository: g.Inode()}, int64(len(data)))
 	g.writer.isContended = limiter.Get().HasInteractiveWork()
+	g.writer.bypassesCache = g.writer.isContended && g.writer.size >= cachedPrefixBytes && !g.hasReader.Load()
 	writeLock.Lock()
 	written, err = g.writer.Write(data)
 	writeLock.Unlock()
@@ -95,6 +102,9 @@ func (g *Growing) GetProgress() (size int64, complete bool, err error) {
 
 // WaitForBytes is GetProgress once the size exceeds offset or the file is complete or has failed.
 func (g *Growing) WaitForBytes(ctx context.Context, offset int64) (size int64, complete bool, err error) {
+	if offset >= 0 {
+		g.hasReader.Store(true)
+	}
 	for {
 		// Progress made before ctx ended takes precedence over the cancellation.
 		cause := context.Cause(ctx)

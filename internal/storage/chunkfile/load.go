@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
+	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
 )
@@ -64,6 +66,37 @@ func (f *File) Load(ctx context.Context, first, end int) error {
 		}
 		first = index + 1
 	}
+}
+
+// LoadElastically is Load for a range of any length. Beyond limiter.MaxInteractiveBytes, each chunk that has to
+// be fetched first waits for the limiter.
+func (f *File) LoadElastically(ctx context.Context, first, end int) error {
+	const interactiveCount = limiter.MaxInteractiveBytes / ChunkBytes
+	if end-first <= interactiveCount || checkRange(first, end, CountChunks(f.size)) != nil {
+		return f.Load(ctx, first, end)
+	}
+	// Concurrent callers would each pay for the same chunks.
+	f.elasticLoadMutex.Lock()
+	defer f.elasticLoadMutex.Unlock()
+	for index := first + interactiveCount; index < end; index++ {
+		if f.isStored(index) {
+			continue
+		}
+		if err := f.Load(ctx, first, index-ReadaheadChunks+1); err != nil {
+			return err
+		}
+		if err := limiter.Get().WaitForCPU(ctx, scheduler.Key{Repository: f.inode}, limiter.EstimateWriteCost(ChunkBytes)); err != nil {
+			return err
+		}
+		f.StartReadahead(index-ReadaheadChunks+1, index+1)
+	}
+	return f.Load(ctx, first, end)
+}
+
+func (f *File) isStored(index int) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.stored.contains(index)
 }
 
 // Repair is Load for chunks that may be damaged although they have been loaded.

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -41,6 +42,9 @@ type Writer struct {
 	// isContended makes the writeback of each chunk synchronous, so that a sync of the log
 	// finds at most two chunks of this process in the device's queue.
 	isContended bool
+	// bypassesCache makes whole chunks direct writes. Allocating the page cache is most of the
+	// CPU time of a write. See journal/mixed-scenario.md.
+	bypassesCache bool
 	// err is permanent: the kernel reports a failed writeback only once.
 	err error
 }
@@ -92,7 +96,7 @@ func (w *Writer) Write(data []byte) (int, error) {
 
 // writePart appends bytes that lie within one chunk.
 func (w *Writer) writePart(part []byte) error {
-	if _, err := w.file.Write(part); err != nil {
+	if err := w.appendBytes(part); err != nil {
 		return err
 	}
 	w.chunk.addContent(part)
@@ -103,6 +107,33 @@ func (w *Writer) writePart(part []byte) error {
 		return err
 	}
 	return w.startWriteback()
+}
+
+// appendBytes repeats a direct write through the page cache if the file system does not support it, or
+// if data is not aligned in memory.
+func (w *Writer) appendBytes(data []byte) error {
+	if w.bypassesCache && len(data) == ChunkBytes {
+		err := w.appendDirectly(data)
+		if !errors.Is(err, unix.EINVAL) {
+			return err
+		}
+	}
+	_, err := w.file.Write(data)
+	return err
+}
+
+func (w *Writer) appendDirectly(data []byte) error {
+	threads.RequestAll()
+	file, err := os.OpenFile(w.Path(), os.O_WRONLY|unix.O_DIRECT, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(data, w.size); err != nil {
+		return err
+	}
+	_, err = w.file.Seek(0, io.SeekEnd)
+	return err
 }
 
 func (w *Writer) endChunk() error {

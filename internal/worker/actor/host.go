@@ -48,6 +48,7 @@ type Host struct {
 	derived       *derivedCache
 	resident      *residentSet
 	extentPacks   extentPackCache
+	indexFlight   singleflight.Group
 
 	// A holder of ownLoads never waits for another worker, so ExportLayer, which
 	// holders of layerLoads wait for, always makes progress.
@@ -79,8 +80,9 @@ func NewHost(config Config) *Host {
 	}
 }
 
+// newLoadQueue leaves half of the loads to others while those of one repository wait for a large index.
 func newLoadQueue(name string) *scheduler.Queue {
-	return scheduler.NewQueue(scheduler.Config{Name: name, Capacity: quota.MaxLoads, MaxWaiting: scheduler.Unlimited})
+	return scheduler.NewQueue(scheduler.Config{Name: name, Capacity: quota.MaxLoads, Share: quota.MaxLoads / 2, MaxWaiting: scheduler.Unlimited})
 }
 
 // requireExclusive fails with status.NeedsExclusive in a shared worker.

@@ -80,10 +80,12 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 }
 
 func (h *Host) openIndex(stored *layer.Pack) (*pack.Index, error) {
-	if stored.IndexExtent != nil {
-		return h.mapIndex(*stored.IndexExtent)
+	if stored.IndexExtent == nil {
+		return pack.ParseIndex(stored.Index)
 	}
-	return pack.ParseIndex(stored.Index)
+	// The forks of a moving parent load many of its versions at once, and each mapping is verified whole.
+	index, err, _ := h.indexFlight.Do(string(stored.IndexExtent.ID[:]), func() (any, error) { return h.mapIndex(*stored.IndexExtent) })
+	return index.(*pack.Index), err
 }
 
 func (h *Host) mapIndex(extent model.Extent) (*pack.Index, error) {
