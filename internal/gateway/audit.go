@@ -55,7 +55,8 @@ func formatTokenID(id model.TokenID) string {
 // findClientAddress follows X-Forwarded-For from its end for as long as trusted proxies have extended
 // it. Earlier elements come from the client.
 func findClientAddress(request *http.Request, trustedProxies []netip.Prefix) netip.Addr {
-	address := getRemoteAddress(request).Addr().Unmap()
+	peer, _ := netip.ParseAddrPort(request.RemoteAddr) // It is the address of a TCP connection.
+	address := peer.Addr().Unmap()
 	for _, element := range slices.Backward(listHeaderValues(request.Header, "X-Forwarded-For")) {
 		sender, err := netip.ParseAddr(element)
 		if err != nil {

@@ -16,14 +16,14 @@ func openBody(ctx context.Context, writer http.ResponseWriter, request *http.Req
 	if request.ContentLength == 0 {
 		return http.NoBody
 	}
-	return &streamedBody{ctx: ctx, body: request.Body, controller: http.NewResponseController(writer), timeout: stallTimeout, deadline: time.Now().Add(stallTimeout)}
+	return &streamedBody{ctx: ctx, body: request.Body, writer: writer, timeout: stallTimeout, deadline: time.Now().Add(stallTimeout)}
 }
 
 type streamedBody struct {
-	ctx        context.Context
-	body       io.Reader
-	controller *http.ResponseController
-	timeout    time.Duration
+	ctx     context.Context
+	body    io.Reader
+	writer  http.ResponseWriter
+	timeout time.Duration
 	// deadline is that of the connection. It starts as set by the server, and moves in steps.
 	deadline time.Time
 }
@@ -39,7 +39,7 @@ func (b *streamedBody) Read(buffer []byte) (int, error) {
 	now := time.Now()
 	if deadline := now.Add(b.timeout); deadline.Sub(b.deadline).Abs() > time.Second {
 		b.deadline = deadline
-		_ = b.controller.SetReadDeadline(deadline) // On a closed connection the read fails too.
+		_ = http.NewResponseController(b.writer).SetReadDeadline(deadline) // On a closed connection the read fails too.
 	}
 	defer timeline.RecordStage(b.ctx, "receive", now)
 	return b.body.Read(buffer)

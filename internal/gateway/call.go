@@ -53,7 +53,7 @@ func (s *Server) serveCall(writer http.ResponseWriter, request *http.Request, me
 	ctx := &timeline.Timeline{Context: request.Context()}
 	c := &call{ctx: ctx, request: request, writer: writer}
 	c.requestRecord = requestRecord{
-		config: &s.config, method: request.Method, path: request.URL.Path, remoteAddress: getRemoteAddress(request),
+		config: &s.config, method: request.Method, path: request.URL.Path, remoteAddress: request.RemoteAddr,
 		id: chooseRequestID(request.Header.Get(api.RequestIDHeader)), metrics: metrics, start: time.Now(), statusCode: http.StatusOK,
 	}
 	header := writer.Header()

@@ -13,15 +13,25 @@ import (
 	"gitfleet/internal/support/timeline"
 )
 
+// gitCall holds the arguments of serveGit in one allocation.
+type gitCall struct {
+	timeline timeline.Timeline
+	request  smarthttp.Request
+	response gitResponse
+}
+
 // adaptGitRequest passes a Git request to package smarthttp.
 func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Request, operation smarthttp.Operation, name string) {
-	ctx := &timeline.Timeline{Context: request.Context()}
-	gitRequest := &smarthttp.Request{
+	call := &gitCall{
+		timeline: timeline.Timeline{Context: request.Context()},
+		response: gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)},
+	}
+	call.request = smarthttp.Request{
 		Operation:        operation,
 		Name:             name,
 		Method:           request.Method,
 		Path:             request.URL.Path,
-		RemoteAddress:    getRemoteAddress(request),
+		RemoteAddress:    request.RemoteAddr,
 		Authorization:    getField(request.Header, "Authorization"),
 		GitProtocol:      getField(request.Header, "Git-Protocol"),
 		UserAgent:        getField(request.Header, "User-Agent"),
@@ -31,10 +41,10 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		IsForwarded:      operation == smarthttp.Push && isForwarded(request.Header),
 		IsAdmitted:       httpserver.WasAdmitted(writer),
 		ContentLength:    request.ContentLength,
-		Body:             openBody(ctx, writer, request),
+		Body:             openBody(&call.timeline, writer, request),
 	}
-	httpserver.GetConnectionState[smarthttp.Connection](writer).RecordRequest(gitRequest)
-	s.serveGit(ctx, gitRequest, &gitResponse{ResponseWriter: writer, slot: limiter.FindSlot(writer)})
+	httpserver.GetConnectionState[smarthttp.Connection](writer).RecordRequest(&call.request)
+	s.serveGit(&call.timeline, &call.request, &call.response)
 }
 
 // getField is header.Get for a name that is already canonical.

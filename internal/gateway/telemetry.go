@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net/http"
-	"net/netip"
 	"regexp"
 	"strconv"
 	"sync/atomic"
@@ -76,11 +75,6 @@ func chooseRequestID(id string) string {
 	return rand.Text()[:16]
 }
 
-func getRemoteAddress(request *http.Request) netip.AddrPort {
-	address, _ := netip.ParseAddrPort(request.RemoteAddr) // It is the address of a TCP connection.
-	return address
-}
-
 // requestRecord is what metrics and logs record of a request. Headers, query and body are
 // never logged.
 type requestRecord struct {
@@ -88,7 +82,7 @@ type requestRecord struct {
 	method, path string
 	// repository is the name in the path, which may be empty or invalid.
 	repository    string
-	remoteAddress netip.AddrPort
+	remoteAddress string
 	metrics       *operationMetrics
 	start         time.Time
 	id            string

@@ -12,6 +12,8 @@ import (
 const (
 	garbageCollectionPercent = 200
 	heapBallastBytes         = 16 << 20
+	// heapSampleBytes is eight times the default, because each sample of the heap profile walks a deep stack.
+	heapSampleBytes = 4 << 20
 )
 
 // heapBallast is never written, so it is not resident. It counts as live heap, which stops a
@@ -20,6 +22,7 @@ var heapBallast []byte
 
 // configureRuntime applies the CPU and heap settings. GOGC and GOMEMLIMIT take precedence.
 func configureRuntime(cpuCount int, heapBytes int64) {
+	runtime.MemProfileRate = heapSampleBytes
 	if cpuCount > 0 {
 		runtime.GOMAXPROCS(cpuCount)
 	}

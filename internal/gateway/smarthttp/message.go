@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"io"
 	"net/http"
-	"net/netip"
 
 	"gitfleet/internal/model"
 )
@@ -15,8 +14,7 @@ type Request struct {
 	// Name is the repository name, without ".git" and not yet validated.
 	Name string
 	// Method, Path and RemoteAddress are for the log.
-	Method, Path  string
-	RemoteAddress netip.AddrPort
+	Method, Path, RemoteAddress string
 	// Authorization, GitProtocol, UserAgent, ContentEncoding and RequestID are the values of those headers.
 	Authorization, GitProtocol, UserAgent, ContentEncoding, RequestID string
 	// IsForwarded is set for a push that came through an HTTP proxy.
