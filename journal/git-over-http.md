@@ -30,7 +30,7 @@ connection after the push advertisement. With TLS that second handshake was 7% o
 | Treat every POST that starts a connection as a possible repeat | Rejected. Other clients and proxies send those all the time, and would lose `fetch first` |
 | Recognize the repeat by its TLS session ticket | Rejected. It depends on the client's TLS library |
 | Record recent pushes at the owner and look the repeat up | Rejected. A gateway's own refusal would still hide the first attempt |
-| **Mark the kept connection with a capability that git echoes** | Chosen for 679e562, and [removed](resent-pushes.md) because it applied a push twice |
+| **Mark the kept connection with a capability that git echoes** | Chosen for 679e562, and [removed](resent-pushes.md) because it applied a push twice. It returned for repositories without a rewind |
 
 The advertisement keeps its connection only for git 2.29 or later without a proxy's header, and only then offers
 `report-status-v2`. The original POST is never the first request of its connection, and the repeat always is. So a

@@ -16,7 +16,7 @@ packet 1.2%, and net/http's reader goroutine 0.6% plus its wake-ups.
 | net/http alone | Not built. By the profile it keeps about 7% for stacks, goroutines, timers and header copies |
 | fasthttp | Not built. A handler cannot write keepalives while it runs without a pipe and a goroutine |
 | **One connection loop on `net.Listener`, with `http.ReadRequest`** | Chosen: 9% less CPU per operation with TLS, by the [method](fleet-scenario.md#method) for a busy machine |
-| That loop with a parser of its own | Not built. `ReadRequest` is 2.2% of all CPU, and framing errors there are security holes |
+| That loop with a parser of its own | `ReadRequest` is 2.2% of all CPU, and framing errors there are security holes. [Later built](client-path.md) for the simplest requests only |
 | That loop on an epoll instance of its own | Not built. Accepting, closing and failed reads bound its gain at about 4% |
 
 Wrong guess: the gain would be 14%, the sum of the shares above and of net/http's frames. Much of that time was cache
