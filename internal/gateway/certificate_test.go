@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"log"
 	"net"
 	"os"
 	"path/filepath"
@@ -30,6 +31,11 @@ func writeCertificate(t *testing.T, certificatePath, keyPath string, expiry time
 
 func TestNewTLSConfig_servesNewestUsableCertificate(t *testing.T) {
 	certificatePath, keyPath := filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	defer logFile.Close()
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(logFile) // The default handler of slog writes there.
 	synctest.Test(t, func(t *testing.T) {
 		expired, renewed := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
 		writeCertificate(t, certificatePath, keyPath, expired)
@@ -45,6 +51,9 @@ func TestNewTLSConfig_servesNewestUsableCertificate(t *testing.T) {
 			return client.ConnectionState().PeerCertificates[0].NotAfter
 		}
 		require.WithinDuration(t, expired, readServedExpiry(), 0)
+		logged, err := os.ReadFile(logFile.Name())
+		require.NoError(t, err)
+		require.Regexp(t, "ERROR clients will refuse this node .* expired at", string(logged))
 		for _, changeFiles := range []func(){
 			func() { writeCertificate(t, certificatePath, keyPath, renewed) },
 			func() { writeCertificate(t, certificatePath, keyPath+".other", renewed.Add(time.Hour)) },

@@ -35,7 +35,15 @@ func startPageServer(t *testing.T, handler http.Handler) string {
 // The proxy adds a path prefix, and never answers for the repository team/slow.
 func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	f, mux := startFixture(t), http.NewServeMux()
-	mux.Handle("/git/", http.StripPrefix("/git", f.newProxy()))
+	var isFailing atomic.Bool
+	prefixProxy := http.StripPrefix("/git", f.newProxy())
+	mux.HandleFunc("/git/", func(writer http.ResponseWriter, request *http.Request) {
+		if isFailing.Load() {
+			http.Error(writer, "<html>Bad Gateway</html>", http.StatusBadGateway)
+			return
+		}
+		prefixProxy.ServeHTTP(writer, request)
+	})
 	for _, pattern := range []string{"/git/v1/repos/team/slow", "/git/v1/repos/team/slow/"} {
 		mux.HandleFunc(pattern, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
 	}
@@ -107,7 +115,11 @@ func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	require.NotRegexp(t, "topic39|page.html|team/parent|led by", b.readText("#repository"))
 	b.evaluateText(`location.hash = "team/parent"`)
 	b.waitForText("#details", "led by")
+	isFailing.Store(true)
+	b.waitForText("#details", "Not updated since")
+	b.waitForText("#details .stale", "led by")
 	f.Nodes[0].DeleteRepository("team/parent")
+	isFailing.Store(false)
 	b.waitForText("#details .alert.bad", "team/parent")
 	require.NotContains(t, b.readText("#details"), "led by")
 

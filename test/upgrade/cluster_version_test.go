@@ -2,11 +2,13 @@ package upgrade
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/api"
 	"gitfleet/internal/model"
 	"gitfleet/test/testcluster"
 )
@@ -46,6 +48,17 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 		node.Command[0] = executable
 		node.Restart()
 		cluster.WaitUntilHealthy()
+	}
+	// Each release reports the traffic of its own nodes.
+	for node, expectedCount := range map[*testcluster.Node]int{cluster.Nodes[0]: 3, last: 1} {
+		testcluster.WaitUntil(t, func() error {
+			var traffic api.Traffic
+			err := node.TryCall(http.MethodGet, "/v1/cluster/traffic", nil, &traffic)
+			if err == nil && len(traffic.Nodes) != expectedCount {
+				return fmt.Errorf("node %s reports the traffic of %d nodes: expected %d", node.ID, len(traffic.Nodes), expectedCount)
+			}
+			return err
+		})
 	}
 	last.Stop()
 	testcluster.WaitUntil(t, func() error {

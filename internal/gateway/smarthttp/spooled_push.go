@@ -53,7 +53,7 @@ func (e *exchange) needsFile(ctx context.Context, size int) bool {
 	if size <= model.MaxSmallPushBytes || size > model.MaxRowPackBytes {
 		return size > model.MaxRowPackBytes
 	}
-	repository, err := e.Backend.Get(ctx, e.target)
+	repository, err := e.Backend.Get(ctx, e.target.AsAuxiliary())
 	return err == nil && repository.WouldPinRows() // The push reports an error that persists.
 }
 
