@@ -39,9 +39,10 @@ const (
 )
 
 // IndexSmallPack admits a pack that is in memory. It returns the pack's encoded index, and store
-// with the pack. It caches the pack's trees and blobs, the likely bases of the next push.
+// with the pack. It caches the pack's trees, and in a busy repository its blobs: the likely bases of the next push.
 func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted ...object.ID) (encodedIndex []byte, extended *odb.Store, err error) {
-	encodedIndex, extended, err = addSmallPack(ctx, store, data, admitted, &cacheCandidates{includesBlobs: true})
+	includesBlobs := store.IsPushedFrequently()
+	encodedIndex, extended, err = addSmallPack(ctx, store, data, admitted, &cacheCandidates{includesBlobs: includesBlobs})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -49,7 +50,7 @@ func IndexSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted
 	if revwalk.IsCommitDiff(extended) {
 		index.MarkCommitDiff(encodedIndex)
 	}
-	store.EvictBases(index)
+	store.EvictBases(index, includesBlobs)
 	return encodedIndex, extended, nil
 }
 
@@ -78,7 +79,7 @@ func addSmallPack(ctx context.Context, store *odb.Store, data []byte, admitted [
 	for _, candidate := range candidates.objects {
 		store.GetCache().Add(index.GetKey(), candidate.position, candidate.content)
 	}
-	return encodedIndex, store.WithPack(odb.NewPack(index, pack.Bytes(data))), nil
+	return encodedIndex, store.WithPushedPack(index, data, int64(min(candidates.byteCount+candidates.omittedByteCount, maxCachedBytes))), nil
 }
 
 // IndexLargePack admits a pack of any size in bounded memory and writes its index. It reads
@@ -138,7 +139,8 @@ func classifyError(err error) error {
 type cacheCandidates struct {
 	includesBlobs bool
 	objects       []cacheCandidate
-	byteCount     int
+	// byteCount is the size of objects, and omittedByteCount that of the blobs that includesBlobs would add.
+	byteCount, omittedByteCount int
 }
 
 type cacheCandidate struct {
@@ -147,8 +149,13 @@ type cacheCandidate struct {
 }
 
 func (c *cacheCandidates) collectObject(visited *pack.Object) {
-	isLikelyBase := visited.Type == object.TypeTree || visited.Type == object.TypeBlob && c.includesBlobs
-	if isLikelyBase && c.byteCount+len(visited.Content) <= maxCachedBytes {
+	isLikelyBase := visited.Type == object.TypeTree || visited.Type == object.TypeBlob
+	if !isLikelyBase || c.byteCount+len(visited.Content) > maxCachedBytes {
+		return
+	}
+	if visited.Type == object.TypeBlob && !c.includesBlobs {
+		c.omittedByteCount += len(visited.Content)
+	} else {
 		c.byteCount += len(visited.Content)
 		c.objects = append(c.objects, cacheCandidate{visited.Position, bytes.Clone(visited.Content)})
 	}

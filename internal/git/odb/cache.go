@@ -3,6 +3,7 @@ package odb
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 
 	"gitfleet/internal/git/pack"
 )
@@ -37,6 +38,9 @@ const addedPassCount, usedPassCount = 2, 3
 type Cache struct {
 	maxBytes       int64
 	spillDirectory string
+
+	// pushedBytes counts the trees and blobs of all small pushes, cached or not.
+	pushedBytes atomic.Int64
 
 	mutex      sync.Mutex
 	usedBytes  int64
@@ -81,6 +85,12 @@ func (c *Cache) SetExtraBytes(size int64) {
 	defer c.mutex.Unlock()
 	c.extraBytes = size
 	c.evictExcess()
+}
+
+func (c *Cache) getCapacity() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.maxBytes + c.extraBytes
 }
 
 func (c *Cache) evictExcess() {

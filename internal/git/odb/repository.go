@@ -45,13 +45,33 @@ func (s *Store) estimateWork(chain []Location) (workBytes int64) {
 	return workBytes
 }
 
+// reuseDistanceFactor is the number of its repository's pushes for which a pushed blob should stay cached.
+const reuseDistanceFactor = 8
+
+// IsPushedFrequently reports whether the cache would keep a pushed blob until a later push changes it. Otherwise
+// blobs would only displace the trees, which are smaller and have longer delta chains. See journal/worker-cpu.md.
+func (s *Store) IsPushedFrequently() bool {
+	distance := s.cache.pushedBytes.Load()
+	if len(s.packs) > 0 {
+		distance -= s.packs[len(s.packs)-1].pushedBytes
+	}
+	return distance*reuseDistanceFactor < s.cache.getCapacity()
+}
+
+// WithPushedPack is WithPack for a small push with contentBytes of trees and blobs.
+func (s *Store) WithPushedPack(index *pack.Index, data []byte, contentBytes int64) *Store {
+	pushed := NewPack(index, pack.Bytes(data))
+	pushed.pushedBytes = s.cache.pushedBytes.Add(contentBytes)
+	return s.WithPack(pushed)
+}
+
 // EvictBases removes from the cache the objects of earlier small pushes that the deltas
 // of index, a newer pack, have superseded. Objects of larger packs stay, since many forks
 // may start from them.
-func (s *Store) EvictBases(index *pack.Index) {
+func (s *Store) EvictBases(index *pack.Index, includesBlobs bool) {
 	for position := range index.Len() {
 		entry := index.GetEntry(position)
-		if !entry.Kind.IsDelta() || !index.IsExternal(entry.Base) {
+		if !entry.Kind.IsDelta() || !index.IsExternal(entry.Base) || entry.Type == object.TypeBlob && !includesBlobs {
 			continue
 		}
 		if base, found := s.FindHash(index.GetHash(entry.Base)); found {

@@ -28,6 +28,8 @@ type Pack struct {
 	Data io.ReaderAt
 
 	filter filter
+	// pushedBytes is Cache.pushedBytes just after the push of the pack, or 0 if this process did not receive that.
+	pushedBytes int64
 }
 
 // filter is a blocked Bloom filter over the ids of a pack. Most packs hold one small

@@ -173,7 +173,7 @@ func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) er
 	if p.replacesPushedPack {
 		p.store.EvictNewestPack()
 	}
-	stored.EvictBases(extended.GetNewestIndex())
+	stored.EvictBases(extended.GetNewestIndex(), true)
 	p.store = extended
 	return nil
 }
