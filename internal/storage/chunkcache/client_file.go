@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
 	"gitfleet/internal/support/status"
@@ -184,7 +182,7 @@ func (f *File) Close() (err error) {
 	defer f.mutex.Unlock()
 	if mapped := f.mapping.Swap(nil); mapped != nil {
 		_ = f.client.unverified.verifyAll() // VerifyMappedReads reports a failure.
-		err = unix.Munmap(mapped.data)
+		err = mapped.close()
 	}
 	f.closed = true
 	return err

@@ -3,6 +3,7 @@ package chunkcache
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -19,8 +20,9 @@ import (
 // mapping is the content and the block table of an extent in memory. The kernel reads an evicted
 // page from the device again, so each page that was read is verified afterwards.
 type mapping struct {
-	data []byte
-	size int64
+	data       []byte
+	size       int64
+	descriptor int
 	// path and info describe the file at the time of the first verification.
 	path  string
 	info  os.FileInfo
@@ -45,11 +47,16 @@ func newMapping(file *os.File, size int64, unverified *mappedReads) (*mapping, e
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
-	if err := chunkfile.VerifyMapping(data, size); err != nil {
+	descriptor := 0
+	err = chunkfile.VerifyMapping(data, size)
+	if err == nil {
+		descriptor, err = unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	if err != nil {
 		_ = unix.Munmap(data) // It fails only for a range that is not mapped.
 		return nil, err
 	}
-	m := &mapping{data: data, size: size, path: file.Name(), info: info}
+	m := &mapping{data: data, size: size, descriptor: descriptor, path: file.Name(), info: info}
 	m.reads = pageset.New(data, &unverified.mutex, func() { unverified.mappings = append(unverified.mappings, m) })
 	return m, nil
 }
@@ -72,18 +79,17 @@ func (m *mapping) verifyReads() (err error) {
 	return nil
 }
 
-// hasOriginalTime reports whether path is known to have the modification time of info. It follows most calls
+// hasOriginalTime reports whether the file is known to have the modification time of info. It follows most calls
 // of a worker, so it bypasses the runtime, whose monitor thread would wake at several times its cost.
 func (m *mapping) hasOriginalTime() bool {
-	path, err := unix.BytePtrFromString(m.path)
-	if err != nil {
-		return false
-	}
+	var emptyPath byte
 	var result unix.Statx_t
-	directory := unix.AT_FDCWD
-	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, uintptr(directory), uintptr(unsafe.Pointer(path)), 0, unix.STATX_MTIME, uintptr(unsafe.Pointer(&result)), 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_STATX, uintptr(m.descriptor), uintptr(unsafe.Pointer(&emptyPath)), unix.AT_EMPTY_PATH,
+		unix.STATX_MTIME, uintptr(unsafe.Pointer(&result)), 0)
 	return errno == 0 && time.Unix(result.Mtime.Sec, int64(result.Mtime.Nsec)).Equal(m.info.ModTime())
 }
+
+func (m *mapping) close() error { return errors.Join(unix.Munmap(m.data), unix.Close(m.descriptor)) }
 
 func (r *mappedReads) verifyAll() error {
 	r.mutex.Lock()
