@@ -99,6 +99,7 @@ func (p *policy) isIdle() bool { return p.averageUsage < idleUsage }
 // Govern sets GOMAXPROCS until ctx ends. A process calls it once.
 func Govern(ctx context.Context) {
 	p := policy{limit: GetLimit()}
+	var heap collector
 	defer setThreadCount(p.limit)
 	startTime, startCPUTime := time.Now(), ReadCPUTime(0)
 	for {
@@ -110,10 +111,12 @@ func Govern(ctx context.Context) {
 		if !serveRequestsUntil(ctx, deadline) {
 			return
 		}
+		timerDelay := time.Since(deadline)
+		heap.collectIfDue()
 		endTime, endCPUTime := time.Now(), ReadCPUTime(0)
 		latest := sample{
 			usage:      (endCPUTime - startCPUTime).Seconds() / endTime.Sub(startTime).Seconds(),
-			timerDelay: endTime.Sub(deadline), hasLongWork: hasLongWork.Swap(false),
+			timerDelay: timerDelay, hasLongWork: hasLongWork.Swap(false),
 		}
 		startTime, startCPUTime = endTime, endCPUTime
 		setThreadCount(p.computeThreadCount(latest, runtime.GOMAXPROCS(0)))
