@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
@@ -198,6 +199,7 @@ func (r *Replica) verifyDatabase(ctx context.Context, snapshot model.Snapshot) e
 }
 
 func (r *Replica) lockDatabase(id model.RepoID) *sync.Mutex {
+	threads.RequestAll() // The caller writes, syncs or removes a file.
 	mutex := &r.databaseLocks[int(id[len(id)-1])%len(r.databaseLocks)]
 	mutex.Lock()
 	return mutex
