@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/google/btree"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -121,6 +122,9 @@ func getRow[T any, P rowPointer[T]](o *overlay, key string) P {
 	}
 	data := o.store.Get(key)
 	if data == nil {
+		if strings.HasPrefix(key, revocationTable) { // Every request asks for the row of its token.
+			o.storedRows.Add(key, P(nil))
+		}
 		return nil
 	}
 	value := decodeRow[T, P](key, data)
