@@ -14,6 +14,8 @@ const (
 	storedByteCost    Cost = 1000
 	inflatedByteCost  Cost = 100
 	maxClientCommits       = 64
+	// A fast-forward that could save less searches only its edge, as git does.
+	minFastForwardSavedCost = 10 * minRedundancyCost
 	// The objects of an old branch appear in any of the client's commits from its merge onwards.
 	maxDeepeningClientCommits = 1024
 )
@@ -27,7 +29,10 @@ func (s *rangeSelector) removeRedundantObjects() error {
 	if savedCost == 0 {
 		return nil
 	}
-	searched, err := s.listSearchedCommits(oldestPack)
+	searched, err := s.edges, error(nil)
+	if savedCost >= minFastForwardSavedCost || !s.isFastForward() {
+		searched, err = s.listSearchedCommits(oldestPack)
+	}
 	var clientObjects Set
 	collector := treeCollector{walker: s.walker, filter: s.filter, objects: &clientObjects}
 	maxCost := s.walker.spent + minRedundancyCost + savedCost
@@ -45,6 +50,12 @@ func (s *rangeSelector) removeRedundantObjects() error {
 	s.objects.RemoveAll(&clientObjects)
 	s.replaced.AddAll(&clientObjects)
 	return err
+}
+
+// isFastForward reports whether the selected commits extend only the client's newest commit.
+func (s *rangeSelector) isFastForward() bool {
+	return len(s.edges) == 1 && !s.deepensHistory &&
+		!slices.ContainsFunc(s.commits.Exclude, func(commit odb.Location) bool { return s.compareGenerations(commit, s.edges[0]) > 0 })
 }
 
 // listSearchedCommits returns the edges and the excluded commits, which are searched first and so listed

@@ -16,6 +16,9 @@ const (
 	// An entry gets a search if it has minSearchedBytes, and 1/searchedSizeDivisor of the stored size of all entries.
 	minSearchedBytes    = 128
 	searchedSizeDivisor = 256
+	// In a pack of up to maxSmallPackCount objects, a commit or a reused delta needs minSmallPackSearchedBytes. The
+	// search would otherwise take several times as long as the rest of an agent's fetch.
+	maxSmallPackCount, minSmallPackSearchedBytes = 32, 1024
 	// Other paths are searched unless a delta has under 1/dissimilarSizeDivisor of its object's size.
 	dissimilarSizeDivisor = 16
 	// A search tries triedBaseCount objects of each group, among the examinedCandidateCount of the nearest sizes.
@@ -116,6 +119,10 @@ func (w *entryWriter) improveDelta(ordinal int, best chosenDelta) (_ chosenDelta
 		return best, nil
 	}
 	stored := w.store.GetEntry(target)
+	isReused := !isWhole && best.stream == nil
+	if (isReused || stored.Type == object.TypeCommit) && stored.Length < minSmallPackSearchedBytes && w.table.countEntries() <= maxSmallPackCount {
+		return best, nil
+	}
 	isFinished := func() bool {
 		return cmp.Or(best.length, stored.Size) < s.getMinBytes(w.store) || s.spent > maxSearchCost
 	}
