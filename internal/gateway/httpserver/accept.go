@@ -36,14 +36,26 @@ func (s *clientSocket) RemoteAddr() net.Addr { return &s.remoteAddress }
 func (l *listener) Addr() net.Addr { return l.address }
 
 func (l *listener) Accept() (net.Conn, error) {
-	var result acceptResult
+	result, err := l.acceptDescriptor()
+	if err != nil {
+		return nil, err
+	}
+	return l.newClientSocket(result), nil
+}
+
+func (l *listener) acceptDescriptor() (*acceptResult, error) {
+	result := new(acceptResult)
 	if err := l.raw.Read(result.tryAccept); err != nil {
 		return nil, net.ErrClosed // The listener has no deadline.
 	}
 	if result.errno != 0 {
 		return nil, os.NewSyscallError("accept4", result.errno)
 	}
-	return &clientSocket{File: os.NewFile(result.descriptor, "client"), listener: l, remoteAddress: tcpAddress{result.getAddress()}}, nil
+	return result, nil
+}
+
+func (l *listener) newClientSocket(result *acceptResult) *clientSocket {
+	return &clientSocket{File: os.NewFile(result.descriptor, "client"), listener: l, remoteAddress: tcpAddress{result.getAddress()}}
 }
 
 type acceptResult struct {

@@ -1,6 +1,10 @@
 package httpserver
 
-import "net/http"
+import (
+	"net/http"
+
+	"gitfleet/internal/support/socket"
+)
 
 // ConnectionFilter refuses connections on the goroutine that accepts them, at about half the cost of a
 // response from the handler, and at a small fraction of that of a TLS handshake.
@@ -14,17 +18,21 @@ type ConnectionFilter interface {
 	FilterRequest(start []byte) (refusal []byte, isAdmitted bool)
 }
 
-// filterConnection does not block. It reports whether to serve the connection.
-func (c *connection) filterConnection(connectionFilter ConnectionFilter) bool {
-	if c.server.config.TLS != nil {
-		return connectionFilter.AdmitHandshake() // The unread ClientHello makes Close send a reset.
+// filterConnection decides on an accepted socket before the runtime's poller knows it. It does not block.
+func (s *Server) filterConnection(descriptor uintptr, buffer []byte) (isRefused, isAdmitted bool) {
+	connectionFilter := s.config.ConnectionFilter
+	switch {
+	case connectionFilter == nil || !connectionFilter.IsOverloaded():
+		return false, false
+	case s.config.TLS != nil:
+		return !connectionFilter.AdmitHandshake(), false // The unread ClientHello makes the close send a reset.
 	}
-	var refusal []byte
-	if refusal, c.wasAdmitted = connectionFilter.FilterRequest(c.socket.Peek()); refusal != nil {
-		c.socket.Discard()
-		_ = c.socket.WriteLast(refusal) // It fits in the empty send buffer, unless the client is gone.
+	start := socket.Peek(descriptor, buffer)
+	refusal, isAdmitted := connectionFilter.FilterRequest(start)
+	if refusal != nil {
+		socket.AnswerBeforeClose(descriptor, start, refusal)
 	}
-	return refusal == nil
+	return refusal != nil, isAdmitted
 }
 
 // WasAdmitted reports whether a ConnectionFilter has admitted the request that writer answers.

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,12 +83,13 @@ func New(config Config) *Server {
 }
 
 // Serve accepts the connections of a result of Listen until Shutdown.
-func (s *Server) Serve(listener net.Listener) {
-	context.AfterFunc(s.accepting, func() { listener.Close() })
+func (s *Server) Serve(listening net.Listener) {
+	context.AfterFunc(s.accepting, func() { listening.Close() })
+	l, buffer := listening.(*listener), make([]byte, inputBufferBytes)
 	for {
-		accepted, err := listener.Accept()
+		accepted, err := l.acceptDescriptor()
 		if err == nil {
-			s.startConnection(accepted)
+			s.startConnection(l, accepted, buffer)
 			continue
 		}
 		if errors.Is(err, net.ErrClosed) {
@@ -98,12 +100,14 @@ func (s *Server) Serve(listener net.Listener) {
 	}
 }
 
-func (s *Server) startConnection(accepted net.Conn) {
-	c := newConnection(s, accepted)
-	if connectionFilter := s.config.ConnectionFilter; connectionFilter != nil && connectionFilter.IsOverloaded() && !c.filterConnection(connectionFilter) {
-		c.socket.Close()
+func (s *Server) startConnection(l *listener, accepted *acceptResult, buffer []byte) {
+	isRefused, wasAdmitted := s.filterConnection(accepted.descriptor, buffer)
+	if isRefused {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_CLOSE, accepted.descriptor, 0, 0)
 		return
 	}
+	c := newConnection(s, l.newClientSocket(accepted))
+	c.wasAdmitted = wasAdmitted
 	// Close waits for the connection's goroutine, and the accept loop must not.
 	if c.entry = s.limiter.Add(func() { go c.abort() }); c.entry == nil {
 		return

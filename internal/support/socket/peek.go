@@ -1,18 +1,21 @@
 package socket
 
-// Peek returns the bytes that have arrived, without waiting or consuming them. They are valid
-// until the next Read or Discard.
-func (s *Conn) Peek() []byte {
-	if s.input == nil {
-		_ = s.raw.Control(func(descriptor uintptr) { s.tryRead(descriptor) }) // The next Read fails too if this does.
+import "golang.org/x/sys/unix"
+
+// Peek returns the prefix of buffer that the arrived bytes of a non-blocking socket fill. It does not consume them.
+func Peek(descriptor uintptr, buffer []byte) []byte {
+	count, errno := transferBytes(unix.SYS_RECVFROM, descriptor, buffer, unix.MSG_PEEK)
+	if errno != 0 {
+		return nil
 	}
-	return s.unread
+	return buffer[:count]
 }
 
-// Discard consumes the result of Peek.
-func (s *Conn) Discard() {
-	if s.input != nil {
-		readBuffers.Put(s.input)
-		s.input, s.unread = nil, nil
+// AnswerBeforeClose consumes request, the result of Peek, and queues a response that fits in the empty send
+// buffer. Closing the socket then sends it in one packet with the FIN. A failure means that the client is gone.
+func AnswerBeforeClose(descriptor uintptr, request, response []byte) {
+	if len(request) > 0 {
+		_, _ = transferBytes(unix.SYS_RECVFROM, descriptor, request, 0)
 	}
+	_, _ = transferBytes(unix.SYS_SENDTO, descriptor, response, unix.MSG_NOSIGNAL|unix.MSG_MORE)
 }
