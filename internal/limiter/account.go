@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"gitfleet/internal/support/scheduler"
-	"gitfleet/internal/support/timeline"
-	"gitfleet/internal/support/wait"
 )
 
 // account is the recent cost of a repository or of a fork family. Each cheap request earns a quantum
@@ -114,30 +112,21 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 	return nil
 }
 
+// admitCostlyRequest lets a family spend saved credit only at the rate of the bucket. Otherwise dozens of clones would start at once.
 func (l *Limiter) admitCostlyRequest(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)
+	if family.balance >= cost {
+		if family.withinShareAt > now+2*window {
+			return l.cpu.waitInGroup(ctx, key, &family.waiters, cost, now)
+		}
+		family.withinShareAt = max(family.withinShareAt, now) + scaleDuration(cost, 1/l.cpu.rate)
+	}
 	repository.addBalance(-cost)
 	family.addBalance(-cost)
-	if repository.balance < 0 && family.getDeficit() > 0 {
-		return l.waitForDeficit(ctx, key, key, maxBalance, now)
-	}
-	if l.cpu.rate == unlimitedRate {
+	if repository.balance >= 0 {
 		return nil
 	}
-	// A family spends its credit on maxRepositoryShare of the node's CPUs. Otherwise dozens of clones would start at once.
-	startAt := min(max(family.withinShareAt, now), now+horizon)
-	delay := startAt - now - 2*window
-	family.withinShareAt = startAt + scaleDuration(cost, 1/(l.cpu.rate+maxRepositoryShare*float64(l.cpuCount)))
-	if delay <= 0 {
-		return nil
-	}
-	defer timeline.RecordStage(ctx, "limiter", time.Now())
-	l.mutex.Unlock()
-	defer l.mutex.Lock()
-	if !wait.Sleep(ctx, delay) {
-		return ErrOverloaded
-	}
-	return nil
+	return l.waitForDeficit(ctx, key, key, maxBalance, now)
 }
 
 // getOwnFlowKey keeps the cheap requests of a repository from waiting behind the heavy work of its family.

@@ -63,7 +63,7 @@ func TestLimiter_creditDoesNotStartManyClonesAtOnce(t *testing.T) {
 		}
 		time.Sleep(window)
 		require.InDelta(t, 2, startedCount.Load(), 1)
-		time.Sleep(scaleDuration(40*maxAddedDelay, 1/maxRepositoryShare))
+		time.Sleep(scaleDuration(40*maxAddedDelay, 1/minElasticShare))
 		require.EqualValues(t, 40, startedCount.Load())
 	})
 }
