@@ -35,7 +35,7 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 		return nil, err
 	}
 	if derived == nil || derived.isCopiedWhole {
-		usesOnlyChains := counterparts.isEmpty() && !e.request.Deepen.IsRequested()
+		usesOnlyChains := len(e.commits.Include) == 0 || counterparts.isEmpty() && !e.request.Deepen.IsRequested()
 		writer.similar = similarBases{objects: remaining, clientObjects: &e.selection.Bases, usesOnlyChains: usesOnlyChains}
 	}
 	if err := writer.addObjects(remaining, counterparts); err != nil {
