@@ -47,6 +47,27 @@ times git's size to 1.0 to 1.1.
 
 The last row and the separate traversal for clones were removed for simplicity. Stored pushes answer nearly all small fetches.
 
+## Rows above stock git
+
+The session now measures the servers' idle CPU before each clone, and reports it for the duration of each command. These are all rows
+of two sessions that exceeded the peer. A second run repeated the sparse and shallow clones of redis on a less busy machine.
+
+| Server CPU, ms | gitfleet | Idle part | Peer | Second run, gitfleet / peer |
+| --- | --: | --: | --: | --- |
+| redis, shallow `--unshallow` | 3,102 | 530 | 2,712 | 2,184 / 2,732 |
+| redis, shallow `pull --rebase` | 31 | 11 | 25 | 15 / 25 |
+| redis, sparse `--unshallow` | 533 | 20 | 477 | 400 / 449 |
+| sympy, shallow `--unshallow` | 7,178 | 1,119 | 6,730 | |
+| sympy, sparse `--unshallow` | 1,883 | 78 | 1,745 | |
+| sympy, first sparse clone | 120 | 6 | 114 | |
+
+In the second run only the sparse `bisect` was above the peer: 23 ms, of which 12 were idle, against 21. A blobless `--unshallow` is a walk
+of all trees for both servers. Planning one of redis in a single process takes 350 ms, and took 480 while it also measured the deltas on several
+parents. Trying only the client's version for objects that are stored whole saved up to a fifth of the planning and sent 2 to 10% more, so it was dropped.
+
+The search for [better bases](new-deltas.md#better-bases-for-large-entries) first also ran for blobs that are wanted by id. A `diff` in a sparse clone
+then took 103 ms instead of 27, for 1% fewer bytes. Both runs above still had that cost.
+
 ## Left open
 
 A change table now stays for an idle day. In git/git on a very busy machine, the first old blob took 6.8 s, one in another fork 0.8 s, and one
