@@ -78,6 +78,15 @@ rewound or deleted. Both conditions are needed, so that writers that share a tok
 forced push still succeed. Only the actor knows which updates are forced, so a landing does not share a batch with an
 earlier ordinary update of its branch.
 
+## Faults that a review found
+
+| Sequence | Result | Fix |
+| --- | --- | --- |
+| A push of 1.2 MiB with a large `http.postBuffer` uses most of a quota, and is resent through nginx | The gateway's quota check printed `remote rejected` for the applied push | A pack error of a large possible copy is an unknown outcome, with its cause. Asking the owner would be exact, but needs another call |
+| The pack of a small copy no longer unpacks, and one of its updates is not stale | An unpack error for the applied push | The owner searches for the original, as it does after a rejection |
+| A marked copy shares a batch with the rewind of its ref, 4,096 updates after its original | It was applied again | A rewind in the batch counts like a committed one |
+| The default branch changes between a landing on `refs/land/HEAD` and its copy | By reading, it lands on both branches | None. The request does not name its branch, so the guarantees list this case |
+
 ## REST
 
 - net/http resends a request that has an `Idempotency-Key` if it can rewind the body or has none. The client now gives

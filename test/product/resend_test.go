@@ -143,6 +143,24 @@ func TestPush_onOneConnectionIsAppliedOnceWhateverItsTokenDoesMeanwhile(t *testi
 	}
 }
 
+// Git resends a large push too if http.postBuffer holds it. The gateway checks the quota before it asks the owner.
+func TestPush_copyBeyondTheQuotaIsNotReportedAsRejected(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	workTree := testcluster.NewWorkTree(t)
+	workTree.RunGit("config", "http.postBuffer", "10M")
+	commit := workTree.CommitFile("data", testcluster.GenerateBytes(1, 1200<<10))
+	for pathName, startPath := range lossyPaths {
+		t.Run(pathName, func(t *testing.T) {
+			address, lossy := startPath(t, getAddress(node))
+			name := node.CreateRepository("quota/" + pathName).Name
+			node.Call(http.MethodPatch, "/v1/repos/"+name, map[string]int{"max_bytes": 2 << 20}, nil)
+			direct := node.GetRemote(name)
+			requireUnknownOutcome(t, workTree, lossy, strings.Replace(direct, getAddress(node), address, 1), "HEAD:refs/heads/main", func() {})
+			require.Contains(t, workTree.RunGit("ls-remote", direct), commit)
+		})
+	}
+}
+
 // pushAfterRival pushes refspec while a hook pushes rivalRefspec between the advertisement and the POST.
 func pushAfterRival(t *testing.T, workTree *testcluster.WorkTree, remote, refspec, rivalRemote, rivalRefspec string) error {
 	hooks := t.TempDir()

@@ -82,5 +82,9 @@ func (r *Request) checkReport(commands *protocol.PushRequest, result *model.Push
 	if reason != "" && commands.HasMarker && r.mayBeResent && r.startsConnection && !r.IsForwarded {
 		return fmt.Errorf("git sent this push on a second connection, so %w; this copy failed: %s", errPossibleCopy, reason)
 	}
+	// A spooled pack can fail before the owner searches for its original, which may have used up the quota.
+	if result.UnpackError != "" && r.mayBeResent && r.ContentLength > model.MaxSmallPushBytes {
+		return fmt.Errorf("git or a proxy may have resent this push, so %w; this copy failed: %s", errPossibleCopy, reason)
+	}
 	return nil
 }

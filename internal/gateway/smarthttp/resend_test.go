@@ -57,5 +57,8 @@ func TestConnection_RecordRequest_hidesOnlyTheFailureOfAPossibleCopy(t *testing.
 		for _, result := range []model.PushResult{{UnpackError: "reason"}, {Rejections: []string{"", "reason"}}} {
 			require.Equal(t, test.isRejectionHidden, status.GetCode(push.checkReport(commands, &result)) == status.OutcomeUnknown, name)
 		}
+		push.ContentLength = model.MaxSmallPushBytes + 1
+		spoolErr := push.checkReport(commands, &model.PushResult{UnpackError: "reason"})
+		require.Equal(t, test.isRefusalHidden, status.GetCode(spoolErr) == status.OutcomeUnknown, name)
 	}
 }

@@ -37,6 +37,14 @@ func TestPush_copyIsNeitherAppliedAgainNorReportedAsRejected(t *testing.T) {
 	}
 }
 
+func newBatch(requests ...shardapi.PushRequest) (batch []*queuedWrite) {
+	for _, request := range requests {
+		call := &shardapi.PushCall{Attempt: newAttempt(), Request: request}
+		batch = append(batch, &queuedWrite{call: call, mutation: actorapi.Mutation{Updates: request.Updates, Pack: request.Pack}})
+	}
+	return batch
+}
+
 // Each batch has a push, its reversal by another client, and a copy of the push.
 func TestPush_copyInTheBatchOfItsOriginalIsNotApplied(t *testing.T) {
 	t.Parallel()
@@ -48,11 +56,7 @@ func TestPush_copyInTheBatchOfItsOriginalIsNotApplied(t *testing.T) {
 		original.FollowsAdvertisement, original.Idempotency = idempotency == nil, idempotency
 		update := original.Updates[0]
 		reversal := shardapi.PushRequest{Target: target, Updates: []model.RefUpdate{{Name: update.Name, Old: update.New, New: base}}}
-		var batch []*queuedWrite
-		for _, request := range []shardapi.PushRequest{original, reversal, original} {
-			call := &shardapi.PushCall{Attempt: newAttempt(), Request: request}
-			batch = append(batch, &queuedWrite{call: call, mutation: actorapi.Mutation{Updates: request.Updates, Pack: request.Pack}})
-		}
+		batch := newBatch(original, reversal, original)
 		require.NoError(t, n.waitForLeader(1).commitBatch(target.ID, batch))
 		require.Empty(t, batch[0].response.Result)
 		require.Empty(t, batch[1].response.Result)
@@ -171,4 +175,35 @@ func TestPush_forwardedRepetitionNeedsAnUnusedAdvertisement(t *testing.T) {
 	require.Contains(t, p.sendPush(request), protocol.PossibleCopyReason)
 	p.requestAdvertisement()
 	require.Empty(t, p.sendPush(request))
+}
+
+func TestPush_copyWithMarkerIsNotAppliedInTheBatchOfTheFirstRewind(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p := gitPusher{n, n.createTarget("a/b")}
+	base := n.pushCommit(p.target, object.ID{})
+	original := newPushCall(p.target, base, 0).Request
+	original.FollowsAdvertisement, original.HasMarker = true, p.requestAdvertisement()
+	require.Empty(t, p.sendPush(original))
+	p.pushUpdates(newTagUpdates("", maxHistoryLength, base)...)
+	update := original.Updates[0]
+	batch := newBatch(shardapi.PushRequest{Target: p.target, Updates: []model.RefUpdate{{Name: update.Name, Old: update.New, New: base}}}, original)
+	require.NoError(t, n.waitForLeader(1).commitBatch(p.target.ID, batch))
+	require.Equal(t, base, n.readTip(p.target))
+	require.Contains(t, string(batch[1].response.Result), protocol.PossibleCopyReason)
+}
+
+func TestPush_copyWhosePackNoLongerUnpacksIsNotReportedAsRejected(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p := gitPusher{n, n.createTarget("a/b")}
+	original := newPushCall(p.target, n.pushCommit(p.target, object.ID{}), 0).Request
+	original.HasMarker = p.requestAdvertisement()
+	// The truncation stands for the collection of a delta base. The actor reads a pack only for an update that is not stale.
+	invalid := original
+	invalid.Pack = original.Pack[:len(original.Pack)-1]
+	invalid.Updates = append(newTagUpdates("", 1, original.Updates[0].New), original.Updates...)
+	require.NotContains(t, p.sendPush(invalid), protocol.PossibleCopyReason)
+	require.Empty(t, p.sendPush(original))
+	require.Contains(t, p.sendPush(invalid), protocol.PossibleCopyReason)
 }

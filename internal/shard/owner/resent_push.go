@@ -108,9 +108,18 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 	}
 	// Only an update whose ref has returned to its old id can pass its compare-and-swap twice.
 	var reverted []model.RefUpdate
-	if observedSeq < state.Seq {
-		err := l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
-			reverted, err = history.listReverted(request.Updates, observedSeq, state.Seq, readEvents)
+	for _, update := range request.Updates {
+		if earlier.newValues[model.Ref{Name: update.Name, ID: update.Old}] {
+			if earlier.newValues[model.Ref{Name: update.Name, ID: update.New}] {
+				return true, nil
+			}
+			reverted = append(reverted, update)
+		}
+	}
+	if observedSeq < state.Seq || len(reverted) > 0 {
+		err := l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) error {
+			revertedInHistory, err := history.listReverted(request.Updates, observedSeq, state.Seq, readEvents)
+			reverted = append(reverted, revertedInHistory...)
 			if err == nil && request.HasMarker {
 				isCopy, err = history.mayHideOriginal(len(reverted) > 0, observedSeq, state.Seq, readEvents)
 			}
@@ -118,14 +127,6 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 		})
 		if isCopy || err != nil {
 			return isCopy, err
-		}
-	}
-	for _, update := range request.Updates {
-		if earlier.newValues[model.Ref{Name: update.Name, ID: update.Old}] {
-			if earlier.newValues[model.Ref{Name: update.Name, ID: update.New}] {
-				return true, nil
-			}
-			reverted = append(reverted, update)
 		}
 	}
 	return l.mayHaveApplied(l.ctx, state, request, reverted)
@@ -210,6 +211,9 @@ func (l leader) checkRejections(ctx context.Context, id model.RepoID, call *shar
 		if reason != "" && reason != protocol.PossibleCopyReason {
 			rejected = append(rejected, call.Request.Updates[index])
 		}
+	}
+	if result.UnpackError != "" {
+		rejected = call.Request.Updates
 	}
 	if len(rejected) == 0 {
 		return response, nil
