@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +32,40 @@ func TestServer_issuesNoTokenToACallerWhoseKeyEndsDuringTheRequest(t *testing.T)
 	server := newTestServer(t, backend)
 	backend.authority = server.authority
 	require.Equal(t, http.StatusUnauthorized, sendAsAdmin(server, http.MethodPost, "/v1/repos", `{"name": "a/b"}`).Code)
+}
+
+// revocationBackend records the expiry of the last revocation.
+type revocationBackend struct {
+	shardapi.Backend
+	expiresAt int64
+}
+
+func (b *revocationBackend) RevokeToken(_ context.Context, _ model.TokenID, expiresAt int64) error {
+	b.expiresAt = expiresAt
+	return nil
+}
+
+func (b *revocationBackend) RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, _ bool) error {
+	return b.RevokeToken(ctx, token, expiresAt)
+}
+
+func TestRevokeToken_outlastsTheLongestTokenOnAClockThatIsBehind(t *testing.T) {
+	backend := new(revocationBackend)
+	server := newTestServer(t, backend)
+	claims := auth.Claims{
+		Scope: auth.NamespaceScope, Access: auth.WriteAccess, Subject: "a",
+		ID: model.NewTokenID(model.SystemShard), ExpiresAt: time.Now().Add(auth.MaxLifetime).UnixMilli(),
+	}
+	ownToken := server.authority.Sign(claims)
+	for name, input := range map[string]struct{ callerToken, id string }{
+		"self": {ownToken, "self"}, "own id": {ownToken, claims.ID.String()}, "admin": {adminToken, claims.ID.String()},
+	} {
+		for _, query := range []string{"", "?keep_derived=true"} {
+			request := httptest.NewRequest(http.MethodDelete, "/v1/tokens/"+input.id+query, nil)
+			request.Header.Set("Authorization", "Bearer "+input.callerToken)
+			backend.expiresAt = 0
+			server.ServeHTTP(httptest.NewRecorder(), request)
+			require.Greater(t, backend.expiresAt, claims.ExpiresAt+time.Hour.Milliseconds(), name+query)
+		}
+	}
 }

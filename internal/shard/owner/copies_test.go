@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -89,4 +90,34 @@ func TestCheckRedundant_keepsAFormerReplicaUntilEveryVoterHasItsLostExtents(t *t
 	waitUntil(t, func() bool { return owner.CheckRedundant(t.Context(), 1, 3) == nil })
 	require.True(t, owner.extents.Has(extent.ID))
 	require.True(t, follower.extents.Has(extent.ID))
+}
+
+// Among two voters, a majority is all of them, so this needs a third.
+func TestGuardMembership_excusesOnlyAFullDiskBesideAMajorityOfCopies(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1, 2})
+	owner, follower := c.startNode(1), c.startNode(2)
+	var thirdReport atomic.Pointer[replica.Status]
+	replica.GetStatus.Handle(c.StartNetwork(t, 3).Mux(), func(context.Context, *model.ShardID) (*replica.Status, error) {
+		if report := thirdReport.Load(); report != nil {
+			return report, nil
+		}
+		return nil, status.Errorf(status.Unavailable, "the node is faulty")
+	})
+	owner.takeLeadership(follower)
+	changeVoters := func(report *replica.Status) error {
+		thirdReport.Store(report)
+		return owner.GuardMembership(t.Context(), 1, []model.NodeID{1, 2, 3}, func() error { return nil })
+	}
+	for name, report := range map[string]*replica.Status{
+		"missing a pack": {AppliedIndex: math.MaxUint64},
+		"unable to copy": {AppliedIndex: math.MaxUint64, IsStalled: true},
+		"behind the log": {AppliedIndex: 1, Complete: true},
+		"unreachable":    nil,
+	} {
+		waitUntil(t, func() bool {
+			return changeVoters(&replica.Status{AppliedIndex: math.MaxUint64, IsDiskFull: true}) == nil
+		})
+		require.Error(t, changeVoters(report), name)
+	}
 }

@@ -79,25 +79,27 @@ func TestHost_Prepare_updateFromTheParentRevealsOnlyItsSourceAndHidesNothing(t *
 	}
 }
 
+// addTreeOfFiles gives each file its name as its content.
+func addTreeOfFiles(builder *gittest.PackBuilder, names ...string) object.ID {
+	var tree []byte
+	for _, name := range names {
+		blob := builder.AddObject(object.TypeBlob, []byte(name))
+		tree = slices.Concat(tree, []byte("100644 "+name+"\x00"), blob.Bytes())
+	}
+	return builder.AddObject(object.TypeTree, tree)
+}
+
+func newCommitOfFiles(parent object.ID, names ...string) (object.ID, []byte) {
+	var builder gittest.PackBuilder
+	id := builder.AddCommitOfTree(addTreeOfFiles(&builder, names...), parent)
+	return id, builder.Encode()
+}
+
 func TestHost_Prepare_landingsOfOneBatchKeepEachOthersFiles(t *testing.T) {
-	// Each file has its name as its content.
-	addTree := func(builder *gittest.PackBuilder, names ...string) object.ID {
-		var tree []byte
-		for _, name := range names {
-			blob := builder.AddObject(object.TypeBlob, []byte(name))
-			tree = slices.Concat(tree, []byte("100644 "+name+"\x00"), blob.Bytes())
-		}
-		return builder.AddObject(object.TypeTree, tree)
-	}
-	newCommit := func(parent object.ID, names ...string) (object.ID, []byte) {
-		var builder gittest.PackBuilder
-		id := builder.AddCommitOfTree(addTree(&builder, names...), parent)
-		return id, builder.Encode()
-	}
 	node := newTestNode(t)
-	base, baseData := newCommit(object.ID{}, "a")
-	first, firstData := newCommit(base, "a", "b")
-	second, secondData := newCommit(base, "a", "c")
+	base, baseData := newCommitOfFiles(object.ID{}, "a")
+	first, firstData := newCommitOfFiles(base, "a", "b")
+	second, secondData := newCommitOfFiles(base, "a", "c")
 	for _, strategy := range []model.Strategy{model.StrategyRebase, model.StrategyMerge, model.StrategySquash} {
 		r := node.createRepository()
 		r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: mainBranch, New: base}))
@@ -107,10 +109,39 @@ func TestHost_Prepare_landingsOfOneBatchKeepEachOthersFiles(t *testing.T) {
 		view := r.openView()
 		_, tip, err := view.Store.ReadObject(collectRefs(view)[mainBranch])
 		require.NoError(t, err)
-		expectedTree := addTree(new(gittest.PackBuilder), "a", "b", "c")
+		expectedTree := addTreeOfFiles(new(gittest.PackBuilder), "a", "b", "c")
 		require.Contains(t, string(tip), "tree "+expectedTree.String())
 		for _, id := range []object.ID{expectedTree, gittest.ComputeID(object.TypeBlob, []byte("b")), gittest.ComputeID(object.TypeBlob, []byte("c"))} {
 			require.True(t, hasObject(view, id))
+		}
+	}
+}
+
+func TestHost_Prepare_landingKeepsTheObjectsOfTheOtherUpdatesOfItsPush(t *testing.T) {
+	node := newTestNode(t)
+	base, baseData := newCommitOfFiles(object.ID{}, "a")
+	tip, tipData := newCommitOfFiles(base, "a", "b")
+	source, sourceData := newCommitOfFiles(base, "a", "c")
+	rebase := model.RefUpdate{Name: protocol.LandingPrefix + "main", New: source}
+	// Each of these updates stores source itself, which the rebase replaces.
+	for pushedName, storedName := range map[string]string{
+		"refs/heads/topic": "refs/heads/topic", "refs/tags/topic": "refs/tags/topic", protocol.LandingPrefix + "behind": "refs/heads/behind",
+	} {
+		other := model.RefUpdate{Name: pushedName, New: source}
+		for _, updates := range [][]model.RefUpdate{{rebase, other}, {other, rebase}} {
+			r := node.createRepository()
+			r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: "refs/heads/behind", New: base}))
+			r.pushAccepted(newMutation(tipData, model.RefUpdate{Name: mainBranch, New: tip}))
+			require.Empty(t, r.push(newMutation(sourceData, updates...)).Results[0].Rejections)
+			r.checkpoint()
+			node.restartHosts()
+			view := r.openView()
+			refs := collectRefs(view)
+			require.Equal(t, source, refs[storedName])
+			var builder gittest.PackBuilder
+			for _, id := range []object.ID{source, addTreeOfFiles(&builder, "a", "c"), refs[mainBranch], addTreeOfFiles(&builder, "a", "b", "c")} {
+				require.True(t, hasObject(view, id), "%v", updates)
+			}
 		}
 	}
 }

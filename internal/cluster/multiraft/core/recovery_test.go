@@ -105,6 +105,8 @@ func TestEntryID_isBefore_comparesTermsBeforeIndexes(t *testing.T) {
 	for index, id := range ascending {
 		for otherIndex, other := range ascending {
 			require.Equal(t, index < otherIndex, id.isBefore(other), "%v and %v", id, other)
+			recovering := Replica{recovery: &recovery{floor: other}}
+			require.Equal(t, index >= otherIndex, recovering.canVoteFor(id), "log %v and floor %v", id, other)
 		}
 	}
 }
