@@ -16,8 +16,8 @@ import (
 const (
 	// settingsVariable is the environment variable that holds settings as JSON.
 	settingsVariable = "GITFLEET_WORKER_SETTINGS"
-	// callDescriptor is the worker's end of the socket pair for calls.
-	callDescriptor = 3
+	// callInputDescriptor and callOutputDescriptor are the worker's ends of the pipes for calls.
+	callInputDescriptor, callOutputDescriptor = 3, 5
 	// acceptDescriptor is the socket on which the worker receives HTTP connections.
 	acceptDescriptor = 4
 	// stateHeader carries the model.RepoState of a content request.

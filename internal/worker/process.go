@@ -48,14 +48,15 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	callSocket, callFile, err := newSocketPair()
+	callConn, inputFile, outputFile, err := newCallPipes(config.Exclusive)
 	if err != nil {
 		return nil, err
 	}
-	defer callFile.Close()
+	defer inputFile.Close()
+	defer outputFile.Close()
 	acceptSocket, acceptFile, err := newSocketPair()
 	if err != nil {
-		return nil, errors.Join(err, callSocket.Close())
+		return nil, errors.Join(err, callConn.Close())
 	}
 	defer acceptFile.Close()
 	variables := []string{settingsVariable + "=" + string(encodedSettings), "SQLITE_TMPDIR=" + config.SpillDirectory}
@@ -65,14 +66,14 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 		Args:       []string{os.Args[0], "worker"},
 		Env:        slices.Concat(os.Environ(), getBudget(config.Exclusive).listVariables(), variables),
 		Stderr:     os.Stderr,
-		ExtraFiles: []*os.File{callFile, acceptFile},
+		ExtraFiles: []*os.File{inputFile, acceptFile, outputFile},
 	}
 	if err := command.Start(); err != nil {
-		return nil, errors.Join(err, callSocket.Close(), acceptSocket.Close())
+		return nil, errors.Join(err, callConn.Close(), acceptSocket.Close())
 	}
 	return &process{
 		command:      command,
-		conn:         transport.NewConn(callSocket, mux),
+		conn:         transport.NewConn(callConn, mux),
 		acceptSocket: acceptSocket,
 		httpClient: &http.Transport{
 			DialContext:         func(context.Context, string, string) (net.Conn, error) { return dialSocket(acceptSocket) },

@@ -39,7 +39,7 @@ func Run() error {
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM)
 	_ = os.WriteFile("/proc/self/comm", []byte("gitfleet"), 0) // Otherwise ps shows "exe".
 
-	callSocket, err := openSocket(os.NewFile(callDescriptor, "calls"))
+	callConn, err := openCallPipes()
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func Run() error {
 		return err
 	}
 	mux := transport.NewMux()
-	node := transport.NewConn(callSocket, mux)
+	node := transport.NewConn(callConn, mux)
 	threads, waitForOutput := newExtraThreads(), func() { node.WaitForQueue(quota.UnsentBytes) }
 	var calls *quota.Pool
 	if !config.Exclusive {

@@ -1,15 +1,48 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/support/socket"
 )
 
-// A node reaches its workers only through socket pairs. They have no name in the file
+// A node reaches its workers only through pipes and socket pairs. They have no name in the file
 // system, so no other local user can connect and no path length limit applies.
+
+// sharedPipeBytes is twice the default, at which the pipes of all workers stay within fs.pipe-user-pages-soft.
+const sharedPipeBytes = 128 << 10
+
+// newCallPipes returns a connection and the files of its other end.
+func newCallPipes(isExclusive bool) (local net.Conn, remoteInput, remoteOutput *os.File, err error) {
+	remoteInput, localOutput, err := os.Pipe()
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	localInput, remoteOutput, err := os.Pipe()
+	if err != nil {
+		return nil, nil, nil, errors.Join(err, remoteInput.Close(), localOutput.Close())
+	}
+	if !isExclusive {
+		for _, pipe := range []*os.File{remoteInput, remoteOutput} {
+			_, _ = unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, sharedPipeBytes) // A failure costs only time.
+		}
+	}
+	return socket.JoinPipes(localInput, localOutput), remoteInput, remoteOutput, nil
+}
+
+// openCallPipes returns a worker's end of newCallPipes.
+func openCallPipes() (net.Conn, error) {
+	err := errors.Join(unix.SetNonblock(callInputDescriptor, true), unix.SetNonblock(callOutputDescriptor, true))
+	if err != nil {
+		return nil, fmt.Errorf("open the pipes to the node: %w", err)
+	}
+	return socket.JoinPipes(os.NewFile(callInputDescriptor, "call input"), os.NewFile(callOutputDescriptor, "call output")), nil
+}
 
 // newSocketPair returns a connection and the file of its other end.
 func newSocketPair() (*net.UnixConn, *os.File, error) {

@@ -32,6 +32,8 @@ type Conn struct {
 	// hasUnansweredInput is set between a read and the next write.
 	hasUnansweredInput atomic.Bool
 	raw                syscall.RawConn
+	// readTrap and writeTrap are the numbers of the system calls that transfer bytes.
+	readTrap, writeTrap uintptr
 	// stallLock, if set, is released before each wait for the peer to read.
 	stallLock Releaser
 
@@ -49,10 +51,13 @@ type Conn struct {
 	readCallback, writeCallback func(descriptor uintptr) bool
 }
 
-// Wrap takes over an open TCP or Unix connection.
+// Wrap takes over an open TCP or Unix connection, or a result of JoinPipes.
 func Wrap(conn net.Conn) *Conn {
 	raw, _ := conn.(syscall.Conn).SyscallConn() // It fails only for a nil connection.
-	s := &Conn{Conn: conn, raw: raw}
+	s := &Conn{Conn: conn, raw: raw, readTrap: unix.SYS_RECVFROM, writeTrap: unix.SYS_SENDTO}
+	if _, isPipe := conn.(*pipeConn); isPipe {
+		s.readTrap, s.writeTrap = unix.SYS_READ, unix.SYS_WRITE // The runtime ignores SIGPIPE.
+	}
 	s.readCallback, s.writeCallback = s.tryRead, s.tryWrite
 	return s
 }
@@ -86,7 +91,7 @@ func (s *Conn) Read(output []byte) (int, error) {
 
 func (s *Conn) tryRead(descriptor uintptr) (done bool) {
 	input := readBuffers.Get().(*[readBufferBytes]byte)
-	count, errno := transferBytes(unix.SYS_RECVFROM, descriptor, input[:], 0)
+	count, errno := transferBytes(s.readTrap, descriptor, input[:], 0)
 	if errno == 0 && count > 0 {
 		s.input, s.unread = input, input[:count]
 		s.hasUnansweredInput.Store(s.delaysAcknowledgments)
@@ -158,7 +163,7 @@ func (s *Conn) tryWrite(descriptor uintptr) (done bool) {
 		flags |= unix.MSG_MORE
 	}
 	for len(s.output) > 0 {
-		count, errno := transferBytes(unix.SYS_SENDTO, descriptor, s.output[:min(len(s.output), maxWriteBytes)], flags)
+		count, errno := transferBytes(s.writeTrap, descriptor, s.output[:min(len(s.output), maxWriteBytes)], flags)
 		if errno == unix.EAGAIN && s.keepsUnsent {
 			s.unsent = bytes.Clone(s.output)
 			break
