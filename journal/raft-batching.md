@@ -60,3 +60,26 @@ without the leader's disk. These runs used [the method of the thread count](thre
 The measured prototype waited for up to a tick. The kept form waits for at most 10 ms, and only if the responsive
 followers are a quorum and the node has needed another sync in the last 10 ms. So a lone writer and a group with a lost
 voter do not wait. A follower with a slow disk adds up to 10 ms to a push, where the leader's disk used to hide it.
+
+## Deferring the slowest follower
+
+That form was replaced. It still sent four messages for each push, made every push wait for the slower of two followers, and, by calculation,
+left about a quarter of the leader's entries with a sync of their own.
+
+Now the leader and its faster follower commit the entry. The other follower gets the append afterwards, with the commit index, so it appends and
+applies in one pass. The message stays in the connection's queue until another frame goes to that node, the record waits for the node's next sync, and
+the acknowledgment again waits for a frame. A tick ends each of those waits.
+
+| Question | Answer |
+| --- | --- |
+| Which follower is deferred? | The last one whose acknowledgment arrived after the commit. If the leader's own disk is the slowest, there is none |
+| What if the other follower or the leader's disk stalls? | The held append is sent after 8 to 16 ms, and the group stops deferring until it sees a late acknowledgment again |
+| Can the follower fall behind? | By at most eight entries of up to 16 KiB. Anything else, and every change of membership, is sent at once |
+| Why not send at once, with a flag? | A stall would then cost three timeouts in series, on two nodes |
+
+At 100 pushes/s a node, 98% of the appends were deferred and 0.2% timed out. With only pushes, at saturation, a fifth timed out. Against three
+syncs a push it [saves 2.5 to 5% at half load](thread-count.md#switching-variants-in-one-cluster), 3 to 5% on three saturated plain nodes, and nothing in
+the saturated fleet scenario. It was not compared directly with the form that it replaces.
+
+Wrong guess: that half as many appends would halve the cost of sending them. Their share of the profile did not change. The first write after a
+wake-up pays for cold caches, and a second one is cheap.

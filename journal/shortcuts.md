@@ -29,7 +29,7 @@ The second column is the rise of the fleet scenario's CPU without the shortcut.
 | --- | --- | --- | --- |
 | Identical concurrent fetches share a call | 0%: no call was shared | None in `hot-branch` either, where stored pushes answer the fetches | **Removed** |
 | Lookup hints and a filter array, shared between versions of a store | 0% (workers) | 0 to 3% (hot) | **Removed** |
-| Raw `preadv2` for short reads | 0.7 to 2.5%; 1.3 and 1.5% in the longest windows (workers) | 0% (hot) | **Removed** |
+| Raw `preadv2` for short reads | 0.7 to 2.5%; 1.3 and 1.5% in the longest windows (workers) | 0% (hot) | **Removed**, and [restored later](worker-cpu.md#useless-wake-ups) |
 | The leader's ref cache | 16% (switch) | | Kept |
 | Timer slack | 9 and 12% (switch) | | Kept |
 | The leader's stored pushes | 11% (switch), less 0.6% for proving and storing them | [17% cold](cold-repositories.md) | Kept |

@@ -59,7 +59,7 @@ Three alternating runs of commit 9501969, on 12 nodes at 4,500 operations/s:
 | **With it** | 1,631, 1,413, 1,413 | 60, 53, 52 | 10.1, 11.2, 11.1 | 13.6, 13.1, 14.3 | 17.9, 17.9, 19.2 |
 
 The governor saves 5, 11 and 14%, and adds 2 to 5 ms to the p99. It is kept because that stays far below the limit of 50 ms.
-The cause of the tail is unknown; collections, the disk probe and the start of a clone all hold the one thread.
+[Two causes of that tail](#the-tail-of-one-thread) were found later.
 
 At saturation this commit needs 30% more CPU than 679e562. That was not divided between the added requests, the other new
 work and the changes above, none of which was measured alone at saturation.
@@ -81,10 +81,75 @@ These are the shares of a profile of row 3, with four nodes on three vCPUs of a 
 The skeleton without Git, Raft and clones needed 922 to 1,162 µs on one thread, where 679e562 needed about 2,000. The
 target would have left 170 to 410 µs for those three, and validation alone takes about 200.
 
-Two planned changes were not built, because the profile bounds their gain. `http.ReadRequest` is 1.3%. Starting a
+Two planned changes were built only later, because the profile seemed to bound their gain. `http.ReadRequest` is 1.3%. Starting a
 handler's goroutine, with the decoding of its request, is 1.8%, and wakes no thread while there is only one; a handler on
 the reader could also stall Raft's messages behind the catalog's lock. Allocation is 8.6%, of which crypto/tls has 3.1 and
 no function of ours more than 0.4.
 
 Wrong guess: that the handoff to the writer goroutine caused many of the context switches. Removing it did not change their
 number, because the second thread had already been woken for the handler.
+
+## Switching variants in one cluster
+
+Even on an otherwise idle guest with 8 vCPUs, the saturation rate of one binary varied from 3,256 to 4,737 operations/s within
+half an hour. So the later variants were switches in one binary, which changed every second. Four nodes ran on four vCPUs, with
+client TLS and 500 sessions, at 1,500 or 1,900 operations/s. CPU time includes workers and kernel threads. Its standard error is 2 to 3%,
+and 4 to 6% at saturation. Dividing by the generator's CPU time in the same seconds removes some of the drift, so both are given.
+The error of that ratio was not computed. Most differences below are within two standard errors.
+
+| Against the kept form, at 1,500 operations/s | CPU per operation | Relative to the generator | At saturation |
+| --- | --- | --- | --- |
+| Without [deferring the slowest follower](raft-batching.md#deferring-the-slowest-follower), so three syncs a push | +4.9% | +2.5% | 0% |
+| Without [reads on the reader's goroutine](transport.md#handlers-on-the-readers-goroutine) | +4.5% | +3.6% | +2% |
+| Without [raw system calls in workers](worker-cpu.md#useless-wake-ups) | +3.0% | +1.2% | |
+| Without the governor | +8.3% | +6.6% | |
+| The writer goroutine sends every frame | +2.0% | -0.5% | -2% |
+| Log writes with `O_DIRECT` and `O_DSYNC`, in one `io_submit` | 0% | 0% | |
+| No `sync_file_range` before the asynchronous sync | +1.3% | -1.2% | |
+| Syncs never paced; always paced | +1.3%; -1.9% | +0.7%; +1.2% | |
+| Nothing asks for all threads | -1.9% | -1.3% | |
+| One thread, and the writer goroutine sends every frame | | | +2%, and 5% less throughput |
+
+Wrong guess: that `O_DIRECT` would save a third of the log's cost. It moved 15 µs from kernel threads to the node. On this ext4 without
+a journal, each sync makes three requests to the device either way: data, inode and flush.
+
+## The tail of one thread
+
+An execution trace showed no request that held the thread for 2 ms. But garbage collection marked for 19 to 35 ms in every 2.4 s,
+and an operation passes two or three nodes, so about 3% of the operations met one. `GOMAXPROCS` cannot rise once marking has begun.
+The governor therefore predicts the collection from the allocation rate, raises the count and starts it.
+
+With 10,000 sessions there was a second cause. A checkpoint synced each database's journal without asking for all threads, so
+each of those syncs stopped the node until the runtime's monitor noticed. Runs with few sessions have no checkpoint.
+
+| All operations | CPU per operation, µs | p99, ms | Median of the p99 of each second |
+| --- | --- | --- | --- |
+| 500 sessions: **the kept form** | 1,401 | 20.2 | 15.6 |
+| Collections on one thread | 1,433 | 21.8 | 17.4 |
+| No governor | 1,482 | 24.6 | 14.5 |
+| 10,000 sessions: **the kept form** | 1,855 | 31.0 | 21.2 |
+| Checkpoints on one thread | 1,886 | 44.5 | 27.8 |
+| No governor | 1,874 | 27.9 | 18.6 |
+
+So the governor now costs 1 to 3 ms of p99. It saves 5 to 8% with few sessions, but **only 1% in the one run with 10,000**, perhaps because
+checkpoints often hold all threads there. If a run of the full fleet scenario confirms that, it should be deleted, with the asynchronous sync.
+
+## The skeleton on the same machine
+
+The skeleton sends the scenario's messages through real sockets, TLS and syncs, without Git, Raft or clones. It was extended with an open loop,
+kernel threads, a fetch's request for capabilities, and two syncs a push. Three alternating runs on the guest above gave these µs per operation.
+
+| | 2,000 operations/s | Saturation |
+| --- | --- | --- |
+| 679e562 | 1,425, 1,376, 1,490 | 1,048, 936, 815 |
+| With all changes above, before [the pipes](worker-cpu.md#useless-wake-ups) | 1,429, 1,290, 1,258 | 1,070, 1,144, 896 |
+| The target, from the median of 679e562 | 950 | 749 |
+| Skeleton with goroutines: one thread at the lower rate, two at saturation | 845, 863, about 900 | 518, 552, 581 |
+| Skeleton as an event loop | 820, 750, 662 | 466, 466, 499 |
+| Not in the skeleton, by profile: workers, clones, Raft and applying | About 270 | About 190 |
+
+The third figure with goroutines assumes the kernel threads of the other two runs. Push p99 at the lower rate was 21, 20 and 20 ms for 679e562, and 54, 22 and 19 ms now.
+
+At the lower rate, even the event loop with that omitted work exceeds the target. At saturation the skeleton with goroutines leaves about 10 µs for
+tokens, routing, the limiter, the catalog and the owner, and the event loop about 90. An event loop would save at most 9% of the present cost, and every
+blocking call of the node would have to be rewritten for it. It was not built.

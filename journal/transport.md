@@ -54,3 +54,22 @@ outstanding. A silent tick sends a ping, and six in a row close the connection.
 - `TCP_USER_TIMEOUT` (3 s) replaces a connection that carries only one-way messages into a
   partition, where retransmission backoff would otherwise outlast the partition.
 - Worker connections have no timer, because a worker's exit closes them.
+
+## Handlers on the reader's goroutine
+
+An owner answers nearly every advertisement and fetch from memory. Passing each to a goroutine, and from there to Raft's executor and back, cost
+about as much as the answer. But the same handlers sometimes wait for a read round, the limiter, the catalog's store or a worker, and a waiting reader
+would delay every other call and all Raft messages from that node.
+
+| Option | Outcome |
+| --- | --- |
+| A second, non-blocking version of each handler, and the ordinary one if it fails | Not built. It repeats the checks, and charges the limiter twice |
+| A timer that starts another reader | Not built. Arming it wakes a thread, and others wait until it fires |
+| **The handler's context starts another reader when `Done` is first called** | Chosen. Every wait that can be canceled calls that first, so the handlers are unchanged |
+
+Three waits need an explicit call: a contended catalog lock or a read of its store, the start of a worker call, and the first request of a recovery epoch. Raft
+publishes its term, voters and commit index, so a term report is checked without the executor. In the fleet scenario with 500 sessions, 0.3% of these
+calls pass the connection on. The change [saves about 4% at half load and 2% at saturation](thread-count.md#switching-variants-in-one-cluster).
+
+A shard with any revocation read its store for every token that was not revoked. The row cache now also records that absence. The scenario has no
+revocations, so this was not timed.

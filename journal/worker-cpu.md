@@ -65,3 +65,39 @@ they kept its code pages cached.
 
 Separate runs, one each, showed no gain from pinning all workers to one CPU or from `SCHED_BATCH`. With one, two and
 four workers a node, worker CPU over node CPU was 0.22, 0.15 and 0.17.
+
+## Useless wake-ups
+
+A count of the kernel's wake-ups by call stack found 4.2 for each operation on the servers' CPUs. Two kinds did no work.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| A worker's first ordinary system call after a sleep wakes the runtime's monitor. Each call made one, to check that a mapped index had not been modified, and many read a delta base | Raw `statx` and `preadv2(RWF_NOWAIT)` | [1 to 3% of all CPU](thread-count.md#switching-variants-in-one-cluster); 12% of the workers' |
+| Reading from a Unix socket makes its other end writable, and Go polls for that too. So reading a response woke the worker again | Two pipes | 4 to 7% of a worker's CPU, with both kinds of workers in one cluster. The node's part was not measured |
+
+The lookup of the index's path still took 5% of a worker's profile, so a mapping now keeps a descriptor. The test for a forced update first looks at the new
+commit's parents, where a walk had taken 2%. Neither was timed by itself.
+
+## Which pushed objects to cache
+
+With 2,500 sessions a node, loading delta bases is a fifth of the workers' CPU. The files that 300 sessions edit take about 29 MB and their trees 2 MB, and
+the cache has 11 MB. So blobs were copied, evicted before their next use, and displaced trees, whose delta chains are several times longer.
+A push now caches its blobs only if little has been pushed to the worker since the same repository's previous push.
+
+| Worker CPU per push in µs; each worker of one cluster drew a policy | Always cache blobs | Never | **By the distance between pushes** |
+| --- | --- | --- | --- |
+| Each session pushes many times in a row, five windows of 20 s | 327, 348, 403, 483, 462 | 426, 445, 515, 588, 587 | 331, 348, 403, 473, 507 |
+| Uniform traffic over 8,000 sessions, with checkpoints, four windows | 1,561, 1,476, 1,363, 1,215 | 1,183, 1,319, 1,382, 1,045 | 1,406, 1,475, 1,328, 1,032 |
+
+That is about 7% of the workers' CPU, or 1.4% of all, under uniform traffic.
+
+## Suspects that were cheap
+
+These are µs of the 2,017 that an operation took in one profile at half load. None was changed.
+
+| Suspect | µs |
+| --- | --- |
+| The pack that the worker returns within the effect: encoding and decoding the whole response | 9 |
+| Checking all links and tree heights | 2 |
+| Checksums of the index pages that were read | 2 |
+| The outbox, the family key, quota accounts, reading the CPU clock | Each below 4 |
