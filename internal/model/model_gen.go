@@ -183,8 +183,8 @@ func (z Attributions) Msgsize() (s int) {
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.SizeBytes == 0 {
 		zb0001Len--
@@ -206,21 +206,25 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.ForkPoint == nil {
+	if z.CopiedBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.HasRewind == false {
+	if z.ForkPoint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.MayLeaveGarbage == false {
+	if z.HasRewind == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Collection == nil {
+	if z.MayLeaveGarbage == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Collection == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -274,6 +278,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.InheritedBytes)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "B"
+			o = append(o, 0xa1, 0x42)
+			o = msgp.AppendInt64(o, z.CopiedBytes)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			if z.ForkPoint == nil {
@@ -286,17 +295,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendBool(o, z.HasRewind)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBool(o, z.MayLeaveGarbage)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			if z.Collection == nil {
@@ -424,6 +433,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "InheritedBytes")
 				return
 			}
+		case "B":
+			z.CopiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedBytes")
+				return
+			}
 		case "F":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -529,7 +544,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Lineage.Msgsize()
 	}
-	s += 2 + msgp.Int64Size + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2
 	if z.ForkPoint == nil {
 		s += msgp.NilSize
 	} else {
@@ -3528,8 +3543,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -3587,25 +3602,29 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.CreatedBy.IsZero() {
+	if z.CopiedBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.ReadRepos == nil {
+	if z.CreatedBy.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.IsSelfProtected == false {
+	if z.ReadRepos == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.DeletedIndex == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Origin == nil {
+	if z.DeletedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3718,11 +3737,16 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.MaxBytes)
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "B"
+			o = append(o, 0xa1, 0x42)
+			o = msgp.AppendInt64(o, z.CopiedBytes)
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "I"
 			o = append(o, 0xa1, 0x49)
 			o = msgp.AppendBytes(o, (z.CreatedBy)[:])
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ReadRepos)))
@@ -3730,17 +3754,17 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, (z.ReadRepos[za0006])[:])
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -3959,6 +3983,12 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "MaxBytes")
 				return
 			}
+		case "B":
+			z.CopiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedBytes")
+				return
+			}
 		case "I":
 			bts, err = msgp.ReadExactBytes(bts, (z.CreatedBy)[:])
 			if err != nil {
@@ -4037,7 +4067,7 @@ func (z *Repository) Msgsize() (s int) {
 	for za0004 := range z.Labels {
 		s += msgp.StringPrefixSize + len(z.Labels[za0004])
 	}
-	s += 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2
+	s += 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {

@@ -115,6 +115,8 @@ type Repository struct {
 	Labels      Labels       `msg:"L,omitempty"`
 	// MaxBytes limits SizeBytes plus the size of the repository's own refs. With 0 the limit is the node's default.
 	MaxBytes int64 `msg:"M,omitempty"`
+	// CopiedBytes is the sum of Change.CopiedBytes, which does not count against MaxBytes.
+	CopiedBytes int64 `msg:"B,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
 	CreatedBy TokenID `msg:"I,omitzero"`
 	// ReadRepos has the ids of the read_repos of the first token, so that a repeated request returns the same token.
@@ -141,6 +143,8 @@ type Change struct {
 	Lineage *Lineage `msg:"l,omitempty"`
 	// InheritedBytes raises Repository.InheritedBytes.
 	InheritedBytes int64 `msg:"y,omitempty"`
+	// CopiedBytes is the size of the inherited objects and refs that become the repository's own. It needs cluster version 3.
+	CopiedBytes int64 `msg:"B,omitempty"`
 	// ForkPoint sets RepoState.ForkPoint if it is not nil.
 	ForkPoint *object.ID `msg:"F,omitempty"`
 	// HasRewind is set, from cluster version 3, if the effect deletes a ref or makes a forced update.

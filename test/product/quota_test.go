@@ -68,6 +68,48 @@ func TestQuotaRefusesPushesOfEverySize(t *testing.T) {
 	require.ErrorContains(t, pushBytes(2<<20), "quota exceeded")
 }
 
+func TestQuotaIgnoresInheritedDataThatTheServerCopies(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	node := f.Nodes[0]
+	base, _ := f.createWithLargePack("team/base")
+	clone := testcluster.CloneWorkTree(t, base.GetAuthenticatedRemote())
+	clone.CommitFile("junk", testcluster.GenerateBytes(2, 2<<20))
+	arguments := []string{"push", "origin", "HEAD:refs/heads/junk"}
+	for index := range 500 {
+		arguments = append(arguments, fmt.Sprint("origin/main:refs/tags/", index))
+	}
+	clone.RunGit(arguments...)
+	requireUnchangedQuota := func(name string) {
+		for index, expectsSuccess := range []bool{true, false} {
+			clone.RunGit("reset", "--hard", "origin/main")
+			clone.CommitFile(name, testcluster.GenerateBytes(uint64(len(name)*10+index), 20_000))
+			_, err := clone.TryGit("push", "--force", node.GetRemote(name), "main")
+			require.Equal(t, expectsSuccess, err == nil, "push %d to %s: %v", index, name, err)
+		}
+	}
+
+	// A collection copies the objects and refs of a deleted ancestor.
+	fork := f.forkWithToken(f.AdminToken, base.Name, api.ForkRequest{Name: "team/app", MaxBytes: 30_000})
+	clone.RunGit("push", node.GetRemote(fork.Name), ":junk")
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), base.Name))
+	require.Greater(t, pruneNow(node, fork.Name).SizeBytes, int64(2<<20))
+	requireUnchangedQuota(fork.Name)
+
+	// Flattening copies the newest layers of a long chain.
+	var parent api.Repository
+	for depth := range 18 {
+		parent = fork
+		fork = f.forkWithToken(f.AdminToken, parent.Name, api.ForkRequest{Name: fmt.Sprint("team/depth-", depth), MaxBytes: 30_000})
+		if depth < 16 {
+			clone.CommitFile("layer", testcluster.GenerateBytes(uint64(1000+depth), 5000))
+			clone.RunGit("push", "--force", node.GetRemote(fork.Name), "main")
+		}
+	}
+	flattened := decodeJSON[api.Repository](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+parent.Name, nil))
+	require.Greater(t, flattened.SizeBytes, int64(20_000))
+	requireUnchangedQuota(parent.Name)
+}
+
 func TestNamespaceUsageAddsUpToFilesOnDisk(t *testing.T) {
 	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--restore-window=1h"}})
 	for _, name := range []string{"team/live", "team/restorable", "team/ancestor"} {

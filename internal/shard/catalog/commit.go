@@ -104,6 +104,7 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	c.recordEpoch(state)
 	state.EffectID = change.EffectID
 	repository.SizeBytes = change.SizeBytes
+	repository.CopiedBytes += change.CopiedBytes
 	assignIfSet(&state.Lineage, change.Lineage)
 	repository.InheritedBytes = max(repository.InheritedBytes, change.InheritedBytes)
 	state.ForkPoint = cmp.Or(change.ForkPoint, state.ForkPoint)

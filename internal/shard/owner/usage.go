@@ -52,7 +52,7 @@ func (l leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*sharda
 // checkQuota fails if the prepared pushes would grow repository beyond its limit. A compaction by
 // itself is never refused, and neither is a push that only moves or deletes refs.
 func (l leader) checkQuota(repository *model.Repository, batch []*queuedWrite, prepared *actorapi.PrepareResponse) error {
-	addedBytes := prepared.Change.SizeBytes - repository.SizeBytes + prepared.AddedRefBytes
+	addedBytes := prepared.Change.SizeBytes - prepared.Change.CopiedBytes - repository.SizeBytes + prepared.AddedRefBytes
 	if addedBytes <= 0 || len(batch) == 1 && batch[0].call == nil {
 		return nil
 	}

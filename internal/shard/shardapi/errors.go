@@ -15,9 +15,10 @@ func NewNotFoundError(name string) error {
 // CheckQuota fails with LimitExceeded if addedBytes would take repository beyond its MaxBytes, or
 // beyond defaultMaxBytes if it has none.
 func CheckQuota(repository *model.Repository, defaultMaxBytes, addedBytes int64) error {
-	if maxBytes := cmp.Or(repository.MaxBytes, defaultMaxBytes); addedBytes > maxBytes-repository.SizeBytes {
+	storedBytes := max(repository.SizeBytes-repository.CopiedBytes, 0)
+	if maxBytes := cmp.Or(repository.MaxBytes, defaultMaxBytes); addedBytes > maxBytes-storedBytes {
 		return status.Errorf(status.LimitExceeded, "quota exceeded: repository %s stores %d bytes and the push adds at least %d, but its limit max_bytes is %d",
-			repository.Name, repository.SizeBytes, addedBytes, maxBytes)
+			repository.Name, storedBytes, addedBytes, maxBytes)
 	}
 	return nil
 }

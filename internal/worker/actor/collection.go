@@ -64,6 +64,9 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection); err != nil {
 		return nil, err
 	}
+	if work.Pack != nil {
+		work.Collection.CopiedBytes = max(work.Pack.GetSize()-measureCopies(store, &plan.Selection, len(inherited.packs), 0), 0)
+	}
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
 	return response, nil
@@ -71,16 +74,23 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 
 // writeReachableObjects returns nil for an empty selection. The result is never a row extent, which Prepare could not read.
 func (h *Host) writeReachableObjects(ctx context.Context, stage *actorapi.StageRequest, store *odb.Store, selection *repack.Selection) (*layer.Pack, error) {
-	var size int64
-	for location := range selection.Copies.All() {
-		size += store.GetEntry(location).Length + mergeBytesPerObject
-	}
+	size := measureCopies(store, selection, 0, mergeBytesPerObject)
 	if err := store.GetAccount().Spend(size / copySpeedup); err != nil || size == 0 {
 		return nil, err
 	}
 	return h.writeMergedPack(ctx, stage, model.MaxInlinePackBytes, func(data, index io.Writer) error {
 		return repack.Rewrite(ctx, store, selection, data, index)
 	})
+}
+
+// measureCopies returns the size of the selected entries in the packs from firstPack, each with overheadBytes more.
+func measureCopies(store *odb.Store, selection *repack.Selection, firstPack int, overheadBytes int64) (size int64) {
+	for location := range selection.Copies.All() {
+		if location.Pack >= firstPack {
+			size += store.GetEntry(location).Length + overheadBytes
+		}
+	}
+	return size
 }
 
 func listTargets(refs layer.Refs) (ids []object.ID) {
@@ -181,7 +191,7 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 		collected.addPack(work.Pack, ordinal)
 	}
 	if lineage := work.Collection.NewLineage; lineage != nil {
-		if err := collected.replaceLineage(ctx, *lineage); err != nil {
+		if err := collected.replaceLineage(ctx, *lineage, work.Collection.CopiedBytes); err != nil {
 			return err
 		}
 	}

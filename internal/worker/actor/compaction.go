@@ -170,10 +170,12 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 		if input.AncestorCount != len(d.inherited.layers) || input.KeyDigest != computeKeyDigest(d.inherited.packs) {
 			return nil
 		}
+		var copiedPackBytes int64
 		if merged != nil {
 			d.addPack(merged, d.getOrdinalBeforePacks())
+			copiedPackBytes = merged.GetSize()
 		}
-		return cmp.Or(d.replaceLineage(ctx, flattenLineage(d.inherited.lineage, input.KeptAncestorCount)), d.reloadStore(ctx))
+		return cmp.Or(d.replaceLineage(ctx, flattenLineage(d.inherited.lineage, input.KeptAncestorCount), copiedPackBytes), d.reloadStore(ctx))
 	}
 	replaced, isCurrent := d.retirePacks(input)
 	if !isCurrent {
@@ -249,7 +251,7 @@ func flattenLineage(lineage model.Lineage, keptCount int) model.Lineage {
 
 // replaceLineage takes a lineage with the oldest of the present ancestors. It moves the refs
 // that the repository would no longer inherit into the own layer.
-func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineage) error {
+func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineage, copiedPackBytes int64) error {
 	layers, firstCopied := d.inherited.layers, d.inherited.lineage.RestrictedCount
 	// The refs of the kept ancestors stay inherited unless all of those become restricted.
 	if keptCount := len(lineage.Ancestors); lineage.RestrictedCount < keptCount {
@@ -267,6 +269,9 @@ func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineag
 		if _, isInherited := inherited.refs.Find(entry.Ref.Name); !d.base.HasRefEntry(entry.Ref.Name) && (isInherited || !entry.HidesInherited) {
 			d.effect.CopiedRefs = append(d.effect.CopiedRefs, entry)
 		}
+	}
+	if d.clusterVersion >= model.ClusterVersion3 {
+		d.change.CopiedBytes = max(copiedPackBytes+inherited.measureAddedRefs(d.refs)-d.inherited.measureAddedRefs(d.refs), 0)
 	}
 	d.inherited, d.change.Lineage = inherited, &lineage
 	return nil

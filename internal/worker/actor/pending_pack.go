@@ -48,6 +48,8 @@ type collection struct {
 	// OldLineage is that of the collected version. NewLineage is nil if that stays.
 	OldLineage model.Lineage
 	NewLineage *model.Lineage
+	// CopiedBytes is the part of the new pack that is not from the own packs. It matters only with NewLineage.
+	CopiedBytes int64
 	// FirstSeq is that of model.CollectionChange.
 	FirstSeq uint64
 	// Seq is that of the collected version.

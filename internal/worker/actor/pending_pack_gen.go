@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *collection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "OldLineage"
-	o = append(o, 0x85, 0xaa, 0x4f, 0x6c, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = append(o, 0x86, 0xaa, 0x4f, 0x6c, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 	o, err = z.OldLineage.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "OldLineage")
@@ -31,6 +31,9 @@ func (z *collection) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "CopiedBytes"
+	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.CopiedBytes)
 	// string "FirstSeq"
 	o = append(o, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.FirstSeq)
@@ -84,6 +87,12 @@ func (z *collection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "CopiedBytes":
+			z.CopiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedBytes")
+				return
+			}
 		case "FirstSeq":
 			z.FirstSeq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -122,7 +131,7 @@ func (z *collection) Msgsize() (s int) {
 	} else {
 		s += z.NewLineage.Msgsize()
 	}
-	s += 9 + msgp.Uint64Size + 4 + msgp.Uint64Size + 12 + msgp.BoolSize
+	s += 12 + msgp.Int64Size + 9 + msgp.Uint64Size + 4 + msgp.Uint64Size + 12 + msgp.BoolSize
 	return
 }
 

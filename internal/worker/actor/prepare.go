@@ -108,7 +108,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		response.Effect, response.Change, response.CommitDiffs = layer.Encode(&d.effect), d.change, d.commitDiffs
 		response.RowMutations = d.rowMutations
 		response.RefBytes = committed.inherited.measureAddedRefs(committed.refs)
-		response.AddedRefBytes = committed.inherited.measureAddedRefs(result.refs) - response.RefBytes
+		response.AddedRefBytes = result.inherited.measureAddedRefs(result.refs) - response.RefBytes
 		response.Event = d.encodeFeedEvent()
 		requestCompactions(response, result.own)
 	}
