@@ -26,7 +26,11 @@ func (d *Directory) describeKeys() (described nodeKeys) {
 	keys, fileError := d.keys.GetKeyring()
 	described = nodeKeys{Lists: map[string]keyList{}, FileError: fileError}
 	for _, kind := range keyring.Kinds {
-		described.Lists[kind] = keyList{IDs: keys.ListIDs(kind), OverlapSeconds: keys.GetNewestKey(kind).OverlapSeconds}
+		list := keyList{IDs: keys.ListIDs(kind)}
+		for _, key := range keys[kind] {
+			list.OverlapSeconds = append(list.OverlapSeconds, key.OverlapSeconds)
+		}
+		described.Lists[kind] = list
 	}
 	return described
 }
@@ -55,12 +59,11 @@ func computeRetirements(current *plan.Map, reports map[model.NodeID]*report, now
 	}
 	var added keyring.Retirements
 	for _, kind := range keyring.Kinds {
-		ids, overlapSeconds := listReplacedKeys(current, reports, kind)
-		var expiresAt int64 // Without an overlap, no node's clock matters.
-		if overlapSeconds > 0 {
-			expiresAt = now.UnixMilli() + 1000*overlapSeconds
-		}
-		for _, id := range ids {
+		for id, overlapSeconds := range findReplacedKeys(current, reports, kind) {
+			var expiresAt int64 // Without an overlap, no node's clock matters.
+			if overlapSeconds > 0 {
+				expiresAt = now.UnixMilli() + 1000*overlapSeconds
+			}
 			if stored, isRetired := current.Retirements[id]; !isRetired || expiresAt < stored {
 				slog.Info("retiring a key", "kind", kind, "key", id, "overlap_seconds", overlapSeconds)
 				added = plan.MergeRetirements(added, keyring.Retirements{id: expiresAt})
@@ -70,9 +73,10 @@ func computeRetirements(current *plan.Map, reports map[model.NodeID]*report, now
 	return added
 }
 
-// listReplacedKeys returns the older keys of kind if every member has reported the same newest one. A dead
-// or removed node is not awaited, because it must not keep a leaked key valid.
-func listReplacedKeys(current *plan.Map, reports map[model.NodeID]*report, kind string) (ids []string, overlapSeconds int64) {
+// findReplacedKeys maps the older keys of kind to the shortest overlap of a later key, if every member has reported
+// the same newest one. A dead or removed node is not awaited, because it must not keep a leaked key valid.
+func findReplacedKeys(current *plan.Map, reports map[model.NodeID]*report, kind string) map[string]int64 {
+	overlapSeconds := map[string]int64{}
 	var newestID string
 	for _, node := range current.Nodes {
 		received := reports[node.ID]
@@ -80,21 +84,21 @@ func listReplacedKeys(current *plan.Map, reports map[model.NodeID]*report, kind 
 			continue
 		}
 		if received == nil {
-			return nil, 0
+			return nil
 		}
 		list := received.CallerInfo.Keys.Lists[kind]
 		_, isRetired := current.Retirements[list.getNewestID()]
 		if isRetired || len(list.IDs) == 0 || newestID != "" && list.getNewestID() != newestID {
-			return nil, 0
+			return nil
 		}
-		newestID, overlapSeconds = list.getNewestID(), max(overlapSeconds, list.OverlapSeconds)
-		for _, id := range list.IDs {
-			if id != newestID && !slices.Contains(ids, id) {
-				ids = append(ids, id)
+		newestID = list.getNewestID()
+		for index, id := range list.IDs {
+			if id != newestID {
+				overlapSeconds[id] = max(overlapSeconds[id], slices.Min(list.OverlapSeconds[index+1:]))
 			}
 		}
 	}
-	return ids, overlapSeconds
+	return overlapSeconds
 }
 
 // summarizeKeys describes the keys that the responding nodes hold.

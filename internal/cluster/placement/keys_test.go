@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,7 +31,7 @@ func TestComputeRetirements(t *testing.T) {
 		"the newest key was retired": {secondKeys: "abc", stored: keyring.Retirements{"c": 9000}},
 	} {
 		newReport := func(keys string) *report {
-			lists := map[string]keyList{api.KeyKindSecret: {IDs: strings.Split(keys, ""), OverlapSeconds: 5}}
+			lists := map[string]keyList{api.KeyKindSecret: {IDs: strings.Split(keys, ""), OverlapSeconds: slices.Repeat([]int64{5}, len(keys))}}
 			return &report{CallerInfo: callerInfo{Keys: nodeKeys{Lists: lists}}}
 		}
 		reports := map[model.NodeID]*report{1: newReport("abc")}
@@ -42,4 +43,11 @@ func TestComputeRetirements(t *testing.T) {
 		current.ClusterVersion = model.ClusterVersion2
 		require.Empty(t, computeRetirements(current, reports, time.Unix(1, 0)), name)
 	}
+}
+
+func TestComputeRetirements_laterRotationDoesNotExtendPendingOverlap(t *testing.T) {
+	lists := map[string]keyList{api.KeyKindSecret: {IDs: []string{"leaked", "second", "third"}, OverlapSeconds: []int64{9, 0, 5}}}
+	reports := map[model.NodeID]*report{1: {CallerInfo: callerInfo{Keys: nodeKeys{Lists: lists}}}}
+	current := &plan.Map{ClusterVersion: model.ClusterVersion3, Nodes: []plan.Node{{ID: 1}}}
+	require.Equal(t, keyring.Retirements{"leaked": 0, "second": 6000}, computeRetirements(current, reports, time.Unix(1, 0)))
 }

@@ -67,10 +67,10 @@ type nodeKeys struct {
 	FileError string             `msg:"e,omitempty"`
 }
 
-// keyList has the ids of the keys of one kind, oldest first, and the overlap of the newest.
+// keyList has the ids of the keys of one kind, oldest first, and the keyring.Key.OverlapSeconds of each.
 type keyList struct {
 	IDs            []string `msg:"i"`
-	OverlapSeconds int64    `msg:"o"`
+	OverlapSeconds []int64  `msg:"o"`
 }
 
 type discoverResponse struct {

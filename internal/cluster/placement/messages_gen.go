@@ -565,7 +565,10 @@ func (z *keyList) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	// string "o"
 	o = append(o, 0xa1, 0x6f)
-	o = msgp.AppendInt64(o, z.OverlapSeconds)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OverlapSeconds)))
+	for za0002 := range z.OverlapSeconds {
+		o = msgp.AppendInt64(o, z.OverlapSeconds[za0002])
+	}
 	return
 }
 
@@ -607,10 +610,23 @@ func (z *keyList) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "o":
-			z.OverlapSeconds, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OverlapSeconds")
 				return
+			}
+			if cap(z.OverlapSeconds) >= int(zb0003) {
+				z.OverlapSeconds = (z.OverlapSeconds)[:zb0003]
+			} else {
+				z.OverlapSeconds = make([]int64, zb0003)
+			}
+			for za0002 := range z.OverlapSeconds {
+				z.OverlapSeconds[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "OverlapSeconds", za0002)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -630,7 +646,7 @@ func (z *keyList) Msgsize() (s int) {
 	for za0001 := range z.IDs {
 		s += msgp.StringPrefixSize + len(z.IDs[za0001])
 	}
-	s += 2 + msgp.Int64Size
+	s += 2 + msgp.ArrayHeaderSize + (len(z.OverlapSeconds) * (msgp.Int64Size))
 	return
 }
 
@@ -790,16 +806,11 @@ func (z *nodeKeys) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendMapHeader(o, uint32(len(z.Lists)))
 		for za0001, za0002 := range z.Lists {
 			o = msgp.AppendString(o, za0001)
-			// map header, size 2
-			// string "i"
-			o = append(o, 0x82, 0xa1, 0x69)
-			o = msgp.AppendArrayHeader(o, uint32(len(za0002.IDs)))
-			for za0003 := range za0002.IDs {
-				o = msgp.AppendString(o, za0002.IDs[za0003])
+			o, err = za0002.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Lists", za0001)
+				return
 			}
-			// string "o"
-			o = append(o, 0xa1, 0x6f)
-			o = msgp.AppendInt64(o, za0002.OverlapSeconds)
 		}
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
 			// string "e"
@@ -849,52 +860,10 @@ func (z *nodeKeys) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Lists")
 					return
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = za0002.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lists", za0001)
 					return
-				}
-				for zb0003 > 0 {
-					zb0003--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lists", za0001)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "i":
-						var zb0004 uint32
-						zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lists", za0001, "IDs")
-							return
-						}
-						if cap(za0002.IDs) >= int(zb0004) {
-							za0002.IDs = (za0002.IDs)[:zb0004]
-						} else {
-							za0002.IDs = make([]string, zb0004)
-						}
-						for za0003 := range za0002.IDs {
-							za0002.IDs[za0003], bts, err = msgp.ReadStringBytes(bts)
-							if err != nil {
-								err = msgp.WrapError(err, "Lists", za0001, "IDs", za0003)
-								return
-							}
-						}
-					case "o":
-						za0002.OverlapSeconds, bts, err = msgp.ReadInt64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lists", za0001, "OverlapSeconds")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Lists", za0001)
-							return
-						}
-					}
 				}
 				z.Lists[za0001] = za0002
 			}
@@ -922,11 +891,7 @@ func (z *nodeKeys) Msgsize() (s int) {
 	if z.Lists != nil {
 		for za0001, za0002 := range z.Lists {
 			_ = za0002
-			s += msgp.StringPrefixSize + len(za0001) + 1 + 2 + msgp.ArrayHeaderSize
-			for za0003 := range za0002.IDs {
-				s += msgp.StringPrefixSize + len(za0002.IDs[za0003])
-			}
-			s += 2 + msgp.Int64Size
+			s += msgp.StringPrefixSize + len(za0001) + za0002.Msgsize()
 		}
 	}
 	s += 2 + msgp.StringPrefixSize + len(z.FileError)

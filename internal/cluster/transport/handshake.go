@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -76,6 +77,9 @@ func performHandshake(ctx context.Context, side *socket.SecureConn) (*socket.Sec
 	defer cancel()
 	if err := side.HandshakeContext(ctx); err != nil {
 		side.Close()
+		if errors.As(err, new(x509.UnknownAuthorityError)) {
+			err = fmt.Errorf("the nodes have no valid secret in common; compare their secret files: %w", err)
+		}
 		return nil, fmt.Errorf("TLS handshake with %s: %w", side.RemoteAddr(), err)
 	}
 	return side, nil

@@ -47,7 +47,7 @@ func TestSetSecrets_connectsNodesThatShareAnySecret(t *testing.T) {
 		_, client, server := startPair(t)
 		setSecrets(t, client, secrets[0]...)
 		setSecrets(t, server, secrets[1]...)
-		require.ErrorContains(t, callEcho(t, client.Peer(2)), "unknown authority")
+		require.ErrorContains(t, callEcho(t, client.Peer(2)), "no valid secret in common")
 	}
 }
 
