@@ -49,6 +49,11 @@ var Tenants = []Tenant{
 	{"pipelined-requests", "batches of 200 pipelined requests", 200, preparePipelinedRequests(true)},
 	{"invalid-tokens", "batches of 200 pipelined requests with an invalid token", 200, preparePipelinedRequests(false)},
 	{"abandoned-requests", "requests for an archive that are reset after 100 ms and repeated", 100, prepareAbandonedRequests},
+	{"merge-storm", "commits to forks, each squashed into one branch of their parent", 100, prepareMergeStorm},
+	{"code-searches", "searches of forks for a regular expression that matches nothing", 100, prepareCodeSearches},
+	{"garbage-collections", "a push, the deletion of its branch and then a garbage collection", 32, prepareGarbageCollections},
+	{"namespace-feeds", "feeds of all changes in the namespace", 100, prepareNamespaceFeeds},
+	{"label-polls", "listings of 5,000 repositories by a label that none has", 100, prepareLabelPolls},
 }
 
 // longHistory makes a selection of objects take a large fraction of a second.
