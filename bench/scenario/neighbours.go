@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,14 +65,13 @@ func (s *Neighbours) Execute(ctx context.Context, run *Run) error {
 			err := run.applyLoad(ctx, load, func(_ int, start time.Time) error { return sessions.runStep(run, start) })
 			return run.Recorder.GetReport(), err
 		}
-		if load.Rate == 0 {
-			peak, err := measure(ctx, "at its peak", Load{Warmup: load.Warmup, Duration: load.Duration, ClientCount: min(saturatingClientCount, load.ClientCount)})
-			if err != nil {
-				return err
-			}
-			load.Rate = s.LoadFraction * peak.GetThroughput()
+		// This also runs with a given rate, or the first tenant would be compared with the sessions' cold start.
+		peak, err := measure(ctx, "at its peak", Load{Warmup: load.Warmup, Duration: load.Duration, ClientCount: min(saturatingClientCount, load.ClientCount)})
+		if err != nil {
+			return err
 		}
-		fmt.Fprintf(s.output, "main job at %.0f operations/s on %s\n", load.Rate, run.Recorder.GetReport().Target)
+		load.Rate = cmp.Or(load.Rate, s.LoadFraction*peak.GetThroughput())
+		fmt.Fprintf(s.output, "main job at %.0f of %.0f operations/s on %s\n", load.Rate, peak.GetThroughput(), peak.Target)
 		fmt.Fprintf(s.output, neighbourRowFormat, "tenant", "failed", "p99 ms", "alone ms", "ratio", "probe s", "deaths", "done", "MB", "refused", "failed", "refusal s")
 		var missed []string
 		for _, name := range s.Tenants {
