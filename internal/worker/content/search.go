@@ -25,7 +25,7 @@ const (
 	searchWindowBytes = 1 << 20
 	// searchedFileBytes is what opening a file counts as, and regexpSlowdown the work of matching a byte.
 	searchedFileBytes = 512
-	regexpSlowdown    = 4
+	regexpSlowdown    = 16
 )
 
 // search collects one page of the lines that `git grep -I` prints.
@@ -82,32 +82,44 @@ func (s *search) parseQuery() (err error) {
 	if !isRegexp {
 		expression = regexp.QuoteMeta(expression)
 	}
-	programBytes, err := estimateProgramBytes(expression)
+	parsed, err := syntax.Parse(expression, syntax.Perl)
+	if err != nil {
+		return status.Errorf(status.Invalid, "q: %v", err)
+	}
+	programBytes, err := estimateProgramBytes(parsed)
 	if err := cmp.Or(err, s.account.Charge(programBytes)); err != nil {
 		return err
 	}
-	s.pattern, err = regexp.Compile(expression)
-	if err != nil {
-		return err
-	}
-	literal, _ := s.pattern.LiteralPrefix()
+	literal := findRequiredLiteral(parsed)
 	if s.ignoresCase {
 		// Outside ASCII, letters that match may have different lower-case forms.
 		literal = strings.ToLower(literal[:strings.IndexFunc(literal+"é", func(character rune) bool { return character >= utf8.RuneSelf })])
-		s.pattern, err = regexp.Compile("(?i)" + expression)
+		expression = "(?i)" + expression
 	}
 	s.literal = []byte(literal)
+	s.pattern, err = regexp.Compile(expression)
 	return err
 }
 
-// estimateProgramBytes returns the memory of a compiled expression, in which repetitions are expanded.
-func estimateProgramBytes(expression string) (int64, error) {
-	const instructionBytes, maxInstructionCount = 256, 10_000
-	parsed, err := syntax.Parse(expression, syntax.Perl)
-	if err != nil {
-		return 0, status.Errorf(status.Invalid, "q: %v", err)
+// findRequiredLiteral returns a text, possibly empty, that every match of expression contains.
+func findRequiredLiteral(expression *syntax.Regexp) (longest string) {
+	switch operator := expression.Op; {
+	case operator == syntax.OpLiteral && expression.Flags&syntax.FoldCase == 0:
+		longest, _, _ = strings.Cut(string(expression.Rune), string(utf8.RuneError)) // That also matches invalid bytes.
+	case operator == syntax.OpConcat, operator == syntax.OpCapture, operator == syntax.OpPlus, operator == syntax.OpRepeat && expression.Min > 0:
+		for _, part := range expression.Sub {
+			if literal := findRequiredLiteral(part); len(literal) > len(longest) {
+				longest = literal
+			}
+		}
 	}
-	count := countInstructions(parsed)
+	return longest
+}
+
+// estimateProgramBytes returns the memory of a compiled expression, in which repetitions are expanded.
+func estimateProgramBytes(expression *syntax.Regexp) (int64, error) {
+	const instructionBytes, maxInstructionCount = 256, 10_000
+	count := countInstructions(expression)
 	if count > maxInstructionCount {
 		return 0, status.Errorf(status.Invalid, "q: the repetitions of the expression expand to more than %d elements", maxInstructionCount)
 	}
@@ -199,7 +211,8 @@ func (s *search) searchLines(filePath string, text []byte, number int) error {
 
 func (s *search) containsLiteral(text []byte) bool {
 	if s.ignoresCase && len(s.literal) > 0 {
-		text = bytes.ToLower(text)
+		// The long s is a lower-case letter that matches s.
+		return bytes.Contains(bytes.ToLower(text), s.literal) || bytes.Contains(text, []byte("ſ"))
 	}
 	return bytes.Contains(text, s.literal)
 }

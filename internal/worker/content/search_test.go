@@ -1,0 +1,44 @@
+package content
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"gitfleet/internal/support/propertytest"
+)
+
+func newSearch(expression string, ignoresCase bool) (*search, error) {
+	s := &search{request: &request{query: url.Values{"q": {expression}, "regex": {"true"}, "ignore_case": {fmt.Sprint(ignoresCase)}}}}
+	return s, s.parseQuery()
+}
+
+func TestSearch_parseQuery_findsLongestRequiredLiteral(t *testing.T) {
+	for expression, expected := range map[string]string{`\w+Handler\(`: "Handler(", `^a.(bcd){2}`: "bcd", `(abc)?d`: "d", `ab|cd`: "", `(?i)abc`: ""} {
+		s, err := newSearch(expression, false)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(s.literal), expression)
+	}
+}
+
+func TestSearch_containsLiteral_acceptsEveryMatchingLine(t *testing.T) {
+	characters := []string{"s", "S", "ſ", "k", "\u212a", "\ufffd"}
+	operators := []string{".", "*", "+", "?", "|", "{0,2}", "{2}", "(?i)", "(sk)", "(S|k)", "[sS]"}
+	propertytest.Check(t, func(t *rapid.T) {
+		expression := "^" + strings.Join(rapid.SliceOfN(rapid.SampledFrom(append(operators, characters...)), 1, 4).Draw(t, "expression"), "")
+		s, err := newSearch(expression, rapid.Bool().Draw(t, "ignoresCase"))
+		if err != nil {
+			t.Skip(err)
+		}
+		for _, first := range append(characters, "\xff") {
+			for _, second := range characters {
+				line := []byte(strings.Repeat(first+second, 2))
+				require.True(t, s.containsLiteral(line) || !s.pattern.Match(line), "%q", line)
+			}
+		}
+	})
+}
