@@ -23,12 +23,7 @@ import (
 	"gitfleet/internal/support/timeline"
 )
 
-const (
-	jsonType = "application/json"
-	// creationEntryCount is the number of log entries of a fork, and listedRecordBytes the size of a repository in a listing.
-	creationEntryCount = 3
-	listedRecordBytes  = 400
-)
+const jsonType = "application/json"
 
 // call is one REST request.
 type call struct {
@@ -112,6 +107,12 @@ func (s *Server) serveRoute(c *call, route *route) error {
 			return err
 		}
 	}
+	if route.metrics == feedMetrics {
+		// Thousands reconnect together. Without a reservation, their connections can still be evicted.
+		if err := limiter.Get().WaitForCPU(c.ctx, c.getFeedKey(), feedStartCallCount*limiter.RequestCost); err != nil {
+			return err
+		}
+	}
 	c.reservation = s.admission.NewReservation(c.ctx, key)
 	defer c.reservation.Release()
 	if route.class == nil {
@@ -119,9 +120,9 @@ func (s *Server) serveRoute(c *call, route *route) error {
 	}
 	var err error
 	if hasOwner {
-		err = c.reservation.ChargeRepository(c.ctx)
+		err = c.reservation.ChargeRepository(c.ctx, c.countCalls())
 	} else {
-		err = limiter.Get().AdmitRequest(c.ctx, scheduler.NewKey(key), c.estimateCost())
+		err = limiter.Get().AdmitRequest(c.ctx, scheduler.NewKey(key), s.estimateCost(c))
 	}
 	if err != nil {
 		return err
@@ -130,15 +131,6 @@ func (s *Server) serveRoute(c *call, route *route) error {
 		return err
 	}
 	return route.handler(c)
-}
-
-// estimateCost returns the CPU time of a call that no owner charges, because it has no repository yet or has many.
-func (c *call) estimateCost() time.Duration {
-	if c.request.Method != http.MethodGet {
-		return creationEntryCount * limiter.RequestCost
-	}
-	limit, _ := api.ParseLimit(c.query.Get("limit")) // The handler reports an invalid one.
-	return limiter.RequestCost + limiter.EstimateMessageCost(limit*listedRecordBytes)
 }
 
 // authenticateCall accepts Basic credentials only for reads. A browser attaches cached Basic

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -68,13 +69,18 @@ func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(contex
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
 	// Write errors are sticky, so Flush reports them.
-	for http.NewResponseController(c.writer).Flush() == nil {
+	for pageBytes := 0; http.NewResponseController(c.writer).Flush() == nil; {
+		// The wait follows a page, and lets the next one grow. A stream that has begun is not refused.
+		if pageBytes > 0 {
+			_ = limiter.Get().AdmitRequest(ctx, c.getFeedKey(), limiter.RequestCost+limiter.EstimateMessageCost(pageBytes))
+		}
 		var output bytes.Buffer
 		err := readEvents(ctx, &output)
 		if ctx.Err() != nil {
 			break
 		}
-		if output.Len() == 0 {
+		pageBytes = output.Len()
+		if pageBytes == 0 {
 			output.WriteString(": keepalive\n\n")
 		}
 		// The owner checks revocation in every read, and this checks expiry.

@@ -21,6 +21,8 @@ type account struct {
 	// requests and loadSpikeAt describe a family to detectLoadSpike.
 	requests    activity
 	loadSpikeAt time.Duration
+	// isPrepaid is set if the repository's last request in a load spike has waited for the next one too.
+	isPrepaid bool
 	// waiters are the requests that have reserved a part of the family's deficit.
 	waiters waiterGroup
 	// recentCredit was last updated at creditedAt.
@@ -100,7 +102,13 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		return l.waitForDeficit(ctx, key, getOwnFlowKey(key), repository.getDeficit(), now)
 	case l.detectLoadSpike(key, family, now):
 		family.elasticAt = now
-		return l.cpu.waitForTokens(ctx, key, quantum, now)
+		// Every second request waits for both. In one queue, all advertisements would otherwise precede all
+		// pushes, which would then run at a rate that the controller has raised for the advertisements.
+		repository.isPrepaid = !repository.isPrepaid
+		if !repository.isPrepaid {
+			return nil
+		}
+		return l.cpu.waitForTokens(ctx, key, 2*quantum, now)
 	case withinShareAt > now+2*window:
 		repository.elasticAt = now
 		return l.cpu.waitForTokens(ctx, getOwnFlowKey(key), cost, now)
@@ -166,7 +174,7 @@ func (l *Limiter) TryAdmitCostlyCall(key scheduler.Key) bool {
 		family.addBalance(-quantum)
 		return true
 	}
-	return l.cpu.takeSpareTokens(quantum, now) == quantum
+	return now >= l.uncoveredUntil && l.cpu.takeSpareTokens(quantum, now) == quantum
 }
 
 // waitForDeficit waits in the flow of flowKey until the bucket, or the credit that the family of key
@@ -193,6 +201,8 @@ func (l *Limiter) ChargeWork(key scheduler.Key, cost time.Duration) {
 	repository, family := l.accounts.getAccounts(key)
 	repository.addBalance(-cost)
 	repository.addBalance(min(l.chargeFamily(family, cost, now), max(-repository.balance, 0)))
+	uncoveredTime := scaleDuration(min(cost, family.getDeficit()), 1/l.cpu.rate)
+	l.uncoveredUntil = min(max(l.uncoveredUntil, now)+uncoveredTime, now+horizon)
 }
 
 // chargeFamily returns the part of the resulting deficit that spare tokens have covered.

@@ -75,7 +75,7 @@ func BenchmarkLimiter_fetch(b *testing.B) {
 		key := keys[index%len(keys)]
 		l.AdmitOperation(key)
 		for step := range 3 {
-			request, _ := l.BeginClientRequest(b.Context(), key)
+			request, _ := l.BeginClientRequest(b.Context(), key, 1)
 			if step == 0 {
 				l.RecordAdvertisement("a/name", quantum, key.Family, !l.AdmitAtOwner(key) || !l.IsInteractive(key))
 			} else {
@@ -84,4 +84,35 @@ func BenchmarkLimiter_fetch(b *testing.B) {
 			request.End()
 		}
 	}
+}
+
+func TestLimiter_TryAdmitCostlyCall_boundsFirstCallsOfManyFamilies(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		start, total := time.Now(), time.Duration(0)
+		for _, key := range listKeys("a", 0, 2000) {
+			time.Sleep(5 * quantum)
+			if s.TryAdmitCostlyCall(key) {
+				s.ChargeWork(key, 20*quantum)
+				total += 20 * quantum
+			}
+		}
+		require.InEpsilon(t, minElasticShare, total.Seconds()/time.Since(start).Seconds(), 0.5)
+	})
+}
+
+func TestLimiter_AdmitBody_delaysOnlyLargeBodiesWithoutCredit(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		for _, sibling := range listKeys("a", 1, 100) {
+			s.measureWait(t, sibling, RequestCost)
+		}
+		s.RecordAdvertisement("a/session", quantum, 1, false)
+		start := time.Now()
+		require.NoError(t, s.AdmitBody(s.ctx, scheduler.NewKey("a/session"), 1<<20))
+		require.NoError(t, s.AdmitBody(s.ctx, scheduler.NewKey("a/other"), 100<<10))
+		require.Zero(t, time.Since(start))
+		require.NoError(t, s.AdmitBody(s.ctx, scheduler.NewKey("a/other"), 1<<20))
+		require.Greater(t, time.Since(start), window)
+	})
 }

@@ -80,8 +80,9 @@ type ClientRequest struct {
 }
 
 // BeginClientRequest charges a gateway's request for the repository of key. It waits if the repository's
-// clients do not pause while others need this node. The caller ends the request, also after an error.
-func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key) (ClientRequest, error) {
+// clients do not pause while others need this node, for the cost of callCount calls to owners. The caller
+// ends the request, also after an error.
+func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key, callCount int) (ClientRequest, error) {
 	family, hasCredit := l.clients.chargeRequest(key.Repository, l.advanceController())
 	request := ClientRequest{SlotKey: key, limiter: l, family: family}
 	// Each repository has a share, but the forks of a family that has most of a backlog have one together.
@@ -98,7 +99,7 @@ func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key) (Cl
 		return request, nil
 	}
 	// All such repositories of a namespace have one share.
-	return request, l.cpu.waitForTokens(ctx, scheduler.Key{Namespace: key.Namespace}, RequestCost, now)
+	return request, l.cpu.waitForTokens(ctx, scheduler.Key{Namespace: key.Namespace}, time.Duration(callCount)*RequestCost, now)
 }
 
 // End reports that the cluster has finished its work on the request. It is idempotent.
@@ -131,9 +132,18 @@ func (l *Limiter) RecordAdvertisement(name string, latency time.Duration, family
 	l.controller.reads.addSample(latency, now)
 }
 
-// findKey returns scheduler.NewKey(name) with the family of the repository, if that is known.
-func (l *Limiter) findKey(name string) scheduler.Key {
-	key := scheduler.NewKey(name)
+// AdmitBody precedes a gateway's work on byteCount bytes of a request for the repository of key. Receiving and
+// relaying them takes half of the cost of a message, and is over when the owner could first delay the request.
+func (l *Limiter) AdmitBody(ctx context.Context, key scheduler.Key, byteCount int64) error {
+	cost := EstimateMessageCost(int(byteCount)) / 2
+	if IsCheap(cost) {
+		return nil
+	}
+	return l.AdmitRequest(ctx, l.addFamily(key), cost)
+}
+
+// addFamily returns a result of scheduler.NewKey with the family of its repository, if that is known.
+func (l *Limiter) addFamily(key scheduler.Key) scheduler.Key {
 	account := l.clients.lockAccount(key.Repository, time.Since(l.epoch))
 	defer account.mutex.Unlock()
 	key.Family = account.family

@@ -45,6 +45,9 @@ type Limiter struct {
 	controller controller
 	operations operationBacklog
 	pushes     pushBacklog
+	// uncoveredUntil is when the rate of cpu will have covered the work that was charged without credit
+	// or tokens. That delays only its own family, so it would not limit the first calls of many families.
+	uncoveredUntil time.Duration
 }
 
 // Get returns the limiter of this process. It is first called after the node has set GOMAXPROCS.

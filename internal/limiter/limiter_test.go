@@ -196,7 +196,7 @@ func TestLimiter_delayedClientsStayInteractive(t *testing.T) {
 				time.Sleep(10 * time.Millisecond) // The next git process starts.
 			}
 			start := time.Now()
-			request, err := s.BeginClientRequest(s.ctx, key)
+			request, err := s.BeginClientRequest(s.ctx, key, 1)
 			require.NoError(t, err)
 			require.NoError(t, s.AdmitRequest(s.ctx, key, RequestCost))
 			require.Zero(t, time.Since(start))

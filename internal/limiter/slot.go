@@ -37,7 +37,7 @@ func (l *Limiter) countStreamSlots() int64 { return max(l.cpuCount-1, 1) }
 // BeginTransfer names the repository that the following calls of Acquire are charged to.
 func (s *Slot) BeginTransfer(name string) {
 	if s != nil {
-		s.key, s.cost, s.chargedCost = Get().findKey(name), 0, 0
+		s.key, s.cost, s.chargedCost = Get().addFamily(scheduler.NewKey(name)), 0, 0
 	}
 }
 

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
@@ -30,6 +31,8 @@ type route struct {
 	isLong bool
 	// isMaintenance is set for a compaction or a checkpoint, for which small pushes may have to wait.
 	isMaintenance bool
+	// isBackground is set for maintenance that no small push waits for if it needs an exclusive worker.
+	isBackground bool
 	// isDerivation is set for a call that calls on actors wait for.
 	isDerivation bool
 	// requestBytes is the memory that the call needs whatever the repository contains.
@@ -117,7 +120,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		if methodID == actorapi.Ingest.GetID() {
 			chosen.queue, chosen.isExclusive = p.queues.upload, true
 		} else {
-			chosen.isMaintenance = true
+			chosen.isMaintenance, chosen.isBackground = true, request.IsMajor
 		}
 	case *actorapi.DeriveRequest:
 		chosen.key, chosen.isDerivation = request.GetRequester(), true
@@ -129,6 +132,9 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 		}
 	case *actorapi.CheckpointRequest:
 		chosen.queue, chosen.usesActor, chosen.isMaintenance = p.queues.database, false, true
+		// Only thousands of refs make an effect this large, and writing those takes tens of milliseconds.
+		hasLargeEffect := slices.ContainsFunc(request.Effects, func(effect []byte) bool { return len(effect) > model.MaxSmallPushBytes })
+		chosen.isBackground, chosen.isExclusive = true, hasLargeEffect
 	case *actorapi.EventsRequest:
 		chosen.key, chosen.queue, chosen.usesActor = request.Repo.GetFamilyKey(), p.queues.database, false
 	case *model.Snapshot:

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"time"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/limiter"
@@ -19,18 +18,15 @@ type callRunner func(ctx context.Context, run func(context.Context) error) error
 
 // newMeteredRunner returns the runner of a shared worker, which tells node the cost of each call that
 // is not cheap. The node measures an exclusive worker itself.
-//
-// The process's CPU time includes that of other calls if this one blocks or runs beside them, so
-// what the call has charged to its quota bounds the cost.
 func newMeteredRunner(host *actor.Host, node *transport.Conn) callRunner {
 	return func(ctx context.Context, run func(context.Context) error) error {
 		var report costReport
 		err := host.RunCall(ctx, func(ctx context.Context) error {
-			start := threads.ReadCPUTime(0)
-			err := run(ctx)
 			account := quota.FromContext(ctx)
-			if maxCost := account.EstimateMaxCost(); !limiter.IsCheap(maxCost) {
-				report = newCostReport(account.Key, min(threads.ReadCPUTime(0)-start, maxCost))
+			account.StartCPUTime = threads.ReadCPUTime(0)
+			err := run(ctx)
+			if !limiter.IsCheap(account.EstimateMaxCost()) {
+				report = takeCostReport(account)
 			}
 			return err
 		})
@@ -41,7 +37,8 @@ func newMeteredRunner(host *actor.Host, node *transport.Conn) callRunner {
 	}
 }
 
-func newCostReport(key scheduler.Key, cost time.Duration) costReport {
+func takeCostReport(account *quota.Account) costReport {
+	key, cost := account.Key, account.TakeCost(threads.ReadCPUTime(0))
 	return costReport{Namespace: key.Namespace, Family: key.Family, Repository: key.Repository, Cost: cost}
 }
 
@@ -49,9 +46,10 @@ func (r *costReport) getKey() scheduler.Key {
 	return scheduler.Key{Namespace: r.Namespace, Family: r.Family, Repository: r.Repository}
 }
 
-// requestCostlyCall is the quota.Pool.AdmitCostlyCall of a shared worker.
-func requestCostlyCall(node *transport.Conn, key scheduler.Key) error {
-	_, err := costlyCallMethod.Call(context.Background(), node, new(newCostReport(key, 0)))
+// requestCostlyCall is the quota.Pool.AdmitCostlyCall of a shared worker. It reports the cost so far, so
+// that a call cannot run for many times the credit of its family.
+func requestCostlyCall(node *transport.Conn, account *quota.Account) error {
+	_, err := costlyCallMethod.Call(context.Background(), node, new(takeCostReport(account)))
 	return err
 }
 
@@ -64,6 +62,7 @@ func registerCostMethods(mux *transport.Mux) {
 	})
 	// A call cannot wait in a shared worker, where it holds memory and locks that others need.
 	costlyCallMethod.Handle(mux, func(_ context.Context, report *costReport) (*actorapi.Empty, error) {
+		limiter.Get().ChargeWork(report.getKey(), report.Cost)
 		if !limiter.Get().TryAdmitCostlyCall(report.getKey()) {
 			return nil, errElastic
 		}

@@ -77,7 +77,7 @@ func (e *exclusiveWorkers) acquireLease(ctx context.Context, chosen route) (acqu
 	}
 	exclusiveJobs.Inc()
 	initialCPUTime := threads.ReadCPUTime(acquiredProcess.getPID())
-	endPriority := acquiredProcess.beginCallPriority(isElastic, hasBacklog(chosen.queue))
+	endPriority := acquiredProcess.beginCallPriority(isElastic || chosen.isBackground, hasBacklog(chosen.queue))
 	acquired.process, acquired.release = acquiredProcess, func(isFinished bool) {
 		endPriority()
 		chargeCall(chosen.key, threads.ReadCPUTime(acquiredProcess.getPID())-initialCPUTime)

@@ -11,7 +11,6 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/support/quota"
-	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/worker/actor"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -58,7 +57,7 @@ func Run() error {
 			}
 			threads.addCalls(delta, 0)
 		})
-		calls.AdmitCostlyCall = func(key scheduler.Key) error { return requestCostlyCall(node, key) }
+		calls.AdmitCostlyCall = func(account *quota.Account) error { return requestCostlyCall(node, account) }
 	}
 	host := actor.NewHost(actor.Config{
 		DataDirectory:     config.DataDirectory,

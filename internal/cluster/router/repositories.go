@@ -2,10 +2,12 @@ package router
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -21,6 +23,9 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		if err != nil {
 			return r.findEarlierFork(ctx, request, err)
 		}
+		if err := admitLineage(ctx, parent); err != nil {
+			return nil, err
+		}
 		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
 		if request.Limits != nil {
 			bound.Limits = &shardapi.ForkLimits{TokenExpiresAt: request.Limits.TokenExpiresAt, ExpiresAt: parent.ExpiresAt, MaxBytes: parent.MaxBytes}
@@ -30,6 +35,17 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
 			return shardapi.Create.Call(ctx, leader, &shardapi.CreateCall{Attempt: attempt, Request: bound})
 		}))
+}
+
+// admitLineage charges the activation of a fork of parent, which requests a layer for each ancestor.
+// A client that extends a chain of forks in a loop uses each repository once, so no account would delay it.
+func admitLineage(ctx context.Context, parent *model.Repository) error {
+	cost := time.Duration(len(parent.State.Lineage.Ancestors)+1) * limiter.RequestCost
+	if limiter.IsCheap(cost) {
+		return nil
+	}
+	state := parent.GetActorState()
+	return limiter.Get().WaitForCPU(ctx, state.GetFamilyKey(), cost)
 }
 
 // findEarlierFork answers a repeated fork request whose parent has since been deleted.

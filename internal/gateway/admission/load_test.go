@@ -51,7 +51,7 @@ func (n *simulatedNode) useProcessor(work time.Duration) time.Duration {
 func (n *simulatedNode) serveRequest(t *testing.T, name string, backendLatency time.Duration) bool {
 	reservation := n.NewReservation(t.Context(), name)
 	defer reservation.Release()
-	if reservation.ChargeRepository(t.Context()) != nil || reservation.Enter(t.Context(), n.Initial) != nil {
+	if reservation.ChargeRepository(t.Context(), 1) != nil || reservation.Enter(t.Context(), n.Initial) != nil {
 		return false
 	}
 	latency := n.useProcessor(n.serviceTime) + backendLatency

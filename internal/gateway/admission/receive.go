@@ -17,7 +17,7 @@ func (t *Reservation) ReadBody(ctx context.Context, reader io.Reader, sizeHint, 
 	t.Leave()
 	body, isComplete, err := readPrefix(reader, sizeHint, min(limit, unreservedBytes))
 	if err == nil && !isComplete && int64(len(body)) <= limit {
-		body, err = t.readLargeBody(ctx, body, io.LimitReader(reader, limit+1-int64(len(body))))
+		body, err = t.readLargeBody(ctx, body, io.LimitReader(reader, limit+1-int64(len(body))), min(max(sizeHint, 0), limit))
 	}
 	if err == nil && class != nil {
 		err = t.Enter(ctx, class)
@@ -47,17 +47,28 @@ func readPrefix(reader io.Reader, sizeHint, limit int64) (prefix []byte, isCompl
 	return prefix, false, nil
 }
 
-func (t *Reservation) readLargeBody(ctx context.Context, prefix []byte, rest io.Reader) ([]byte, error) {
+func (t *Reservation) readLargeBody(ctx context.Context, prefix []byte, rest io.Reader, expectedBytes int64) ([]byte, error) {
 	buffer, err := t.HoldBytes(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}
 	defer buffer.Close()
+	if err := t.AdmitBody(ctx, expectedBytes); err != nil {
+		return nil, err
+	}
 	if _, err := io.CopyBuffer(buffer, rest, prefix); err != nil {
 		return nil, NewReadError(buffer.Size(), err)
 	}
+	if err := t.AdmitBody(ctx, buffer.Size()-expectedBytes); err != nil {
+		return nil, err
+	}
 	t.WaitForBackend()
 	return t.LoadBytes(ctx, buffer)
+}
+
+// AdmitBody charges byteCount bytes of the request body. The caller has begun a transfer, because it may wait.
+func (t *Reservation) AdmitBody(ctx context.Context, byteCount int64) error {
+	return t.controller.limiter.AdmitBody(ctx, t.key, byteCount)
 }
 
 // NewReadError describes a failure to copy a request body to a Buffer.

@@ -43,9 +43,9 @@ func (c *Controller) NewReservation(ctx context.Context, name string) Reservatio
 }
 
 // ChargeRepository precedes the first Enter of a request for a repository. It waits if the
-// repository's clients send requests without a pause.
-func (t *Reservation) ChargeRepository(ctx context.Context) (err error) {
-	t.request, err = t.controller.limiter.BeginClientRequest(ctx, t.key)
+// repository's clients send requests without a pause. callCount is the number of calls that the request makes to owners.
+func (t *Reservation) ChargeRepository(ctx context.Context, callCount int) (err error) {
+	t.request, err = t.controller.limiter.BeginClientRequest(ctx, t.key, callCount)
 	return err
 }
 

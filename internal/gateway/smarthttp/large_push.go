@@ -48,6 +48,9 @@ func (e *exchange) serveLargePush(ctx context.Context, prefix []byte, rest io.Re
 		return admission.NewReadError(received.Size(), err)
 	}
 	allowLongPause(e.request.Body, false)
+	if err := e.reservation.AdmitBody(ctx, received.Size()-int64(len(prefix))); err != nil {
+		return err
+	}
 	data, err := e.reservation.LoadBytes(ctx, received)
 	if err != nil {
 		return err

@@ -111,7 +111,7 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	}
 	e := exchange{Service: s, request: request, response: response, target: target, reservation: s.Admission.NewReservation(ctx, target.Name)}
 	defer e.reservation.Release()
-	if err := e.reservation.ChargeRepository(ctx); err != nil {
+	if err := e.reservation.ChargeRepository(ctx, 1); err != nil {
 		return err
 	}
 	switch request.Operation {

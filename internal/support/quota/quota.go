@@ -26,8 +26,9 @@ var (
 
 // Pool holds the budgets of the calls of one shared worker. It is safe for concurrent use.
 type Pool struct {
-	// AdmitCostlyCall, if set, decides whether a call with a Key may exceed cheapWorkBytes or become long.
-	AdmitCostlyCall func(scheduler.Key) error
+	// AdmitCostlyCall, if set, decides whether a call with a Key may exceed cheapWorkBytes or become long,
+	// and decides again whenever its work has doubled.
+	AdmitCostlyCall func(*Account) error
 	addLongCalls    func(delta int)
 
 	mutex                 sync.Mutex
@@ -46,12 +47,16 @@ func NewPool(addLongCalls func(delta int)) *Pool {
 type Account struct {
 	context.Context
 	// Key names the repository that the call works for, once that is known.
-	Key  scheduler.Key
-	pool *Pool
+	Key scheduler.Key
+	// StartCPUTime is the CPU time of the process at the start of the call.
+	StartCPUTime time.Duration
+	pool         *Pool
 
 	// pool.mutex guards these fields.
 	memoryBytes, peakBytes, workBytes int64
-	isCostly, isLong, isClosed        bool
+	admittedWorkBytes                 int64
+	takenCost                         time.Duration
+	isLong, isClosed                  bool
 	refusal                           error
 }
 
@@ -110,18 +115,19 @@ func (a *Account) addUsage(memoryBytes, workBytes int64) error {
 	return refusal
 }
 
-// requestAdmission calls Pool.AdmitCostlyCall if the given usage is the first to make the call costly.
+// requestAdmission calls Pool.AdmitCostlyCall if the given usage makes the call costly, or doubles its work.
 func (a *Account) requestAdmission(memoryBytes, workBytes int64) {
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isCostly := a.memoryBytes+memoryBytes > shortCallBytes || a.workBytes+workBytes > cheapWorkBytes
-	if !isCostly || a.isCostly || a.isClosed || p.AdmitCostlyCall == nil || a.Key == (scheduler.Key{}) {
+	isAdmitted := a.workBytes+workBytes < a.admittedWorkBytes
+	if !isCostly || isAdmitted || a.refusal != nil || a.isClosed || p.AdmitCostlyCall == nil || a.Key == (scheduler.Key{}) {
 		return
 	}
-	a.isCostly = true
+	a.admittedWorkBytes = 2 * max(a.workBytes+workBytes, cheapWorkBytes)
 	p.mutex.Unlock()
-	err := p.AdmitCostlyCall(a.Key)
+	err := p.AdmitCostlyCall(a)
 	p.mutex.Lock()
 	if a.refusal == nil && !a.isClosed {
 		a.refusal = err
@@ -155,6 +161,17 @@ func (a *Account) EstimateMaxCost() time.Duration {
 	a.pool.mutex.Lock()
 	defer a.pool.mutex.Unlock()
 	return time.Duration(a.workBytes+a.peakBytes) * maxByteCost
+}
+
+// TakeCost returns the cost of the call that no earlier TakeCost has returned. processCPUTime includes
+// that of other calls if this one blocks or runs beside them, so EstimateMaxCost bounds the sum.
+func (a *Account) TakeCost(processCPUTime time.Duration) time.Duration {
+	totalCost := min(processCPUTime-a.StartCPUTime, a.EstimateMaxCost())
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	cost := max(totalCost-a.takenCost, 0)
+	a.takenCost += cost
+	return cost
 }
 
 // GetRefusal returns the error of the first refused charge, or nil. It overrides the result of

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -42,7 +43,7 @@ func TestAccount_Charge_leavesRoomForShortCalls(t *testing.T) {
 func TestAccount_Spend_asksBeforeCallBecomesCostly(t *testing.T) {
 	threadCount := 0
 	pool := NewPool(func(delta int) { threadCount += delta })
-	pool.AdmitCostlyCall = func(scheduler.Key) error { return errExhausted }
+	pool.AdmitCostlyCall = func(*Account) error { return errExhausted }
 	refused, anonymous := pool.OpenAccount(t.Context()), pool.OpenAccount(t.Context())
 	refused.Key = scheduler.NewKey("a/b")
 	require.NoError(t, refused.Spend(cheapWorkBytes))
@@ -94,4 +95,25 @@ func TestPool_neverExceedsBudgets(t *testing.T) {
 		}
 		require.Equal(t, []int64{0, 0, 0, 0}, []int64{pool.shortBytes, pool.longBytes, int64(pool.longCallCount), int64(threadCount)})
 	})
+}
+
+func TestAccount_Spend_asksAgainWheneverWorkDoubles(t *testing.T) {
+	pool := NewPool(func(int) {})
+	var processCPUTime time.Duration
+	var costs []time.Duration
+	pool.AdmitCostlyCall = func(account *Account) error {
+		costs = append(costs, account.TakeCost(processCPUTime)/time.Millisecond)
+		if len(costs) == 4 {
+			return errExhausted
+		}
+		return nil
+	}
+	account := pool.OpenAccount(t.Context())
+	account.Key = scheduler.NewKey("a/b")
+	for account.Spend(cheapWorkBytes) == nil {
+		processCPUTime += time.Millisecond
+	}
+	require.Equal(t, []time.Duration{1, 2, 4, 8}, costs)
+	require.Equal(t, account.EstimateMaxCost()-processCPUTime, account.TakeCost(time.Hour), "the time of other calls")
+	require.Equal(t, errExhausted, account.Close())
 }

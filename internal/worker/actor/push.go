@@ -70,7 +70,7 @@ func (d *effectBuilder) addPush(ctx context.Context, mutationIndex int, mutation
 // chargeChanges accounts for the search for conflicting names, and for merging the changes into
 // the refs, which happens in checkCreations, in acceptChanges and for the new version.
 func (p *push) chargeChanges() error {
-	const mergeCount, lookupWorkBytes = 3, 256
+	const mergeCount, lookupWorkBytes = 3, 1024
 	nameBytes := 0
 	for _, update := range p.iterateRemaining {
 		nameBytes += len(update.Name)
