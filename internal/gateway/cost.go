@@ -17,16 +17,26 @@ const (
 	listedRecordBytes  = 400
 	// feedStartCallCount counts the connection of a feed, the read of its position and its first poll.
 	feedStartCallCount = 3
+	// A content request crosses two HTTP connections between the gateway and a worker, which costs contentCallCount calls.
+	contentCallCount = 3
 )
 
-// callCounts has, by pattern, the calls to owners and workers of the requests that make several.
+// callCounts has, by pattern, the calls to owners and workers of the requests that make the most.
 var callCounts = map[string]int{
-	"POST " + repositoryPath + "/commits": 5,
-	"POST " + repositoryPath + "/merges":  12,
+	"POST " + repositoryPath + "/commits": 6,
+	"POST " + repositoryPath + "/merges":  16,
 	"POST " + repositoryPath + "/gc":      8,
 }
 
-func (c *call) countCalls() int { return max(callCounts[c.request.Pattern], 1) }
+func (c *call) countCalls() int {
+	if count, isListed := callCounts[c.request.Pattern]; isListed {
+		return count
+	}
+	if c.metrics == contentMetrics {
+		return contentCallCount
+	}
+	return 1
+}
 
 // estimateCost returns the CPU time of a call that no owner charges, because it has no repository yet or has many.
 func (s *Server) estimateCost(c *call) time.Duration {

@@ -1,6 +1,7 @@
 package limiter
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -114,5 +115,34 @@ func TestLimiter_AdmitBody_delaysOnlyLargeBodiesWithoutCredit(t *testing.T) {
 		require.Zero(t, time.Since(start))
 		require.NoError(t, s.AdmitBody(s.ctx, scheduler.NewKey("a/other"), 1<<20))
 		require.Greater(t, time.Since(start), window)
+	})
+}
+
+func TestLimiter_BeginClientRequest_delaysOnlySuddenIncreaseOfNewRepositories(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		s.startClients(100*time.Millisecond, listKeys("b", 0, 50)...)
+		countDelayed := func(keys []scheduler.Key, interval time.Duration) int {
+			var requests sync.WaitGroup
+			var delayedCount atomic.Int32
+			for _, key := range keys {
+				time.Sleep(interval)
+				requests.Go(func() {
+					start := time.Now()
+					request, err := s.BeginClientRequest(s.ctx, key, 1)
+					defer request.End()
+					if assert.NoError(t, err) && time.Since(start) > 0 {
+						delayedCount.Add(1)
+					}
+				})
+			}
+			requests.Wait()
+			return int(delayedCount.Load())
+		}
+		require.Greater(t, countDelayed(listKeys("a", 1, 200), 0), 180)
+		s.tasks.Go(func() { countDelayed(listKeys("a", 3, 2000), 2*quantum) })
+		time.Sleep(2000 * 2 * quantum)
+		require.Zero(t, countDelayed(listKeys("a", 4, 500), 2*quantum))
+		time.Sleep(maxWait)
 	})
 }

@@ -32,6 +32,10 @@ type clientTable struct {
 	requestCount atomic.Int32
 	// familyCounts is indexed by the hash of a family.
 	familyCounts [1 << 12]atomic.Int32
+	// newCount counts the accounts that were opened in this window. The first maxNewCount start with credit.
+	newCount, maxNewCount atomic.Int64
+	// averageNewCount is guarded by Limiter.mutex.
+	averageNewCount float64
 }
 
 type clientEntry struct {
@@ -48,13 +52,24 @@ func (t *clientTable) lockAccount(name uint64, now time.Duration) *clientEntry {
 	entry := &t.entries[name%uint64(len(t.entries))]
 	entry.mutex.Lock()
 	if entry.name != name {
-		entry.clientAccount = clientAccount{name: name, credit: commandCost, idleAt: now}
+		entry.clientAccount = clientAccount{name: name, idleAt: now}
+		if t.newCount.Add(1) <= t.maxNewCount.Load() {
+			entry.credit = commandCost
+		}
 	}
 	return entry
 }
 
+// endWindow bounds the initial credit, or hundreds of clients that start together would each run a command at once.
+// The bound follows the usual number of new accounts, because to one of many gateways most repositories are new.
+func (t *clientTable) endWindow(elapsed time.Duration, cpuCount int64) {
+	count := float64(t.newCount.Swap(0)) * window.Seconds() / elapsed.Seconds()
+	t.averageNewCount += (count - t.averageNewCount) * min(elapsed.Seconds()/horizon.Seconds(), 1)
+	t.maxNewCount.Store(int64(2*t.averageNewCount) + cpuCount*int64(scaleDuration(window, maxRepositoryShare)/commandCost))
+}
+
 // chargeRequest counts a running request for the repository name. family is 0 if it is unknown.
-func (t *clientTable) chargeRequest(name uint64, now time.Duration) (family uint64, hasCredit bool) {
+func (t *clientTable) chargeRequest(name uint64, cost, now time.Duration) (family uint64, hasCredit bool) {
 	account := t.lockAccount(name, now)
 	defer account.mutex.Unlock()
 	if account.runningCount == 0 {
@@ -65,7 +80,7 @@ func (t *clientTable) chargeRequest(name uint64, now time.Duration) (family uint
 		account.elasticAt = now
 		return account.family, false
 	}
-	account.credit -= RequestCost
+	account.credit = max(account.credit-cost, 0)
 	return account.family, true
 }
 
@@ -83,7 +98,8 @@ type ClientRequest struct {
 // clients do not pause while others need this node, for the cost of callCount calls to owners. The caller
 // ends the request, also after an error.
 func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key, callCount int) (ClientRequest, error) {
-	family, hasCredit := l.clients.chargeRequest(key.Repository, l.advanceController())
+	cost := time.Duration(callCount) * RequestCost
+	family, hasCredit := l.clients.chargeRequest(key.Repository, cost, l.advanceController())
 	request := ClientRequest{SlotKey: key, limiter: l, family: family}
 	// Each repository has a share, but the forks of a family that has most of a backlog have one together.
 	familyCount, totalCount := l.clients.addRequests(family, 1)
@@ -99,7 +115,7 @@ func (l *Limiter) BeginClientRequest(ctx context.Context, key scheduler.Key, cal
 		return request, nil
 	}
 	// All such repositories of a namespace have one share.
-	return request, l.cpu.waitForTokens(ctx, scheduler.Key{Namespace: key.Namespace}, time.Duration(callCount)*RequestCost, now)
+	return request, l.cpu.waitForTokens(ctx, scheduler.Key{Namespace: key.Namespace}, cost, now)
 }
 
 // End reports that the cluster has finished its work on the request. It is idempotent.

@@ -22,6 +22,7 @@ func (l *Limiter) endWindow(now time.Duration) {
 	c.windowStart = now
 	l.windowEnd.Store(int64(now + window))
 	l.accounts.rotate(now)
+	l.clients.endWindow(elapsed, l.cpuCount)
 
 	used := max(l.cpu.endWindow(), l.disk.endWindow())
 	c.usage += (used.Seconds()/elapsed.Seconds() - c.usage) * min(gain*elapsed.Seconds()/window.Seconds(), 1)

@@ -52,7 +52,7 @@ func (m *latencyMeter) endWindow(now time.Duration, hasElasticLoad bool) bool {
 	m.average += scaleDuration(min(tail, 2*m.average+quantum)-m.average, gain)
 	allowedDelay := maxAddedDelay
 	if m.isFrequent {
-		allowedDelay = min(max(scaleDuration(m.baseline, maxSlowdown-1), quantum), maxAddedDelay)
+		allowedDelay = min(max(scaleDuration(m.baseline, maxSlowdown-1), quantum/2), maxAddedDelay)
 	}
 	target := m.baseline + allowedDelay
 	m.targetRatio = tail.Seconds() / target.Seconds()

@@ -95,7 +95,7 @@ func (b *commitBuilder) addObject(objectType object.Type, content []byte) (objec
 		return object.ID{}, status.Errorf(status.LimitExceeded, "the commit has more than %d new files and directories", maxNewObjectCount)
 	}
 	size := int64(len(content))
-	if err := cmp.Or(b.account.Charge(packedObjectBytes+2*size), b.account.SpendOnDeflate(size)); err != nil {
+	if err := cmp.Or(b.account.Charge(packedObjectBytes+2*size), b.account.SpendOnDeflate(packedObjectBytes+size)); err != nil {
 		return object.ID{}, err
 	}
 	id, err := b.format.ComputeID(objectType, content)
