@@ -23,9 +23,10 @@ const (
 	maxExcerptBytes = 500
 	// searchWindowBytes is how much of a file is in memory. A longer line is searched in parts.
 	searchWindowBytes = 1 << 20
-	// searchedFileBytes is what opening a file counts as, and regexpSlowdown the work of matching a byte.
+	// searchedFileBytes is what opening a file counts as. The others are the work of matching a byte, and of converting its case.
 	searchedFileBytes = 512
 	regexpSlowdown    = 16
+	lowerCaseSlowdown = 3
 )
 
 // search collects one page of the lines that `git grep -I` prints.
@@ -195,8 +196,12 @@ func (s *search) searchFile(file diff.Change) error {
 
 // searchLines searches text, which starts in the line with the given number.
 func (s *search) searchLines(filePath string, text []byte, number int) error {
-	if !s.containsLiteral(text) {
-		return nil
+	workBytes := int64(len(text))
+	if s.ignoresCase {
+		workBytes *= lowerCaseSlowdown
+	}
+	if err := s.account.Spend(workBytes); err != nil || !s.containsLiteral(text) {
+		return err
 	}
 	for line := range bytes.Lines(text) {
 		if number > s.position.Skip && s.containsLiteral(line) {
