@@ -177,3 +177,14 @@ func TestLanding_landsEveryCommitAtItsFirstAttempt(t *testing.T) {
 	require.Empty(t, reports[0].Errors)
 	require.Positive(t, reports[0].Total.Outcomes[report.Completed], output)
 }
+
+func TestSession_forksAndKeepsExistingParents(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Options{})
+	t.Setenv(tokenVariable, cluster.AdminToken)
+	const session = "session --parents=shared/base --sessions=4 --clients=2 --batch-setup --warmup=0s --duration=200ms"
+	for _, arguments := range []string{"populate --name=shared/base --seed=1 --forks=1", session, session} {
+		output, err := runBench(t, append(strings.Fields(arguments), "--files=48", "--commits=3", "--urls", cluster.Nodes[0].URL)...)
+		require.NoError(t, err, output)
+		require.Contains(t, output, "whole run: 0 wrong answers")
+	}
+}

@@ -52,6 +52,7 @@ func newSessionCommand() *cobra.Command {
 		addShapeFlags(flags, &s.Shape)
 		addCountFlag(flags, &s.SessionCount, "sessions", 1000, "live sessions")
 		addCountFlag(flags, &s.BaselineCount, "baselines", 4, "baselines that sessions fork")
+		flags.StringSliceVar(&s.Parents, "parents", nil, "existing baselines to fork instead; the Nth comes from populate --seed N with the same --files and --commits")
 		flags.Float64Var(&s.ZipfExponent, "zipf", 0.99, "exponent of the traffic's distribution over sessions; 0 is uniform")
 		flags.IntVar(&s.FullClonePercent, "full-clone-percent", 10, "sessions that clone the whole history instead of depth 1")
 		flags.BoolVar(&s.BatchSetup, "batch-setup", false, "stagger each session with one push instead of 27 on average")

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -24,7 +25,9 @@ type Session struct {
 	Load
 	Shape         workload.Shape
 	BaselineCount int
-	SessionCount  int
+	// Parents names existing baselines to use instead. Populate made the first with seed 1, the next with 2, and so on.
+	Parents      []string
+	SessionCount int
 	// ZipfExponent skews traffic towards a few sessions; 0 is uniform. A session runs one
 	// operation at a time, so a request that draws a busy session draws again.
 	ZipfExponent     float64
@@ -61,14 +64,15 @@ func (s *Session) Execute(ctx context.Context, run *Run) error {
 
 // runSessions calls measure between the setup and the final checks of the sessions.
 func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessionRun, Load) error) error {
+	baselineCount := cmp.Or(len(s.Parents), s.BaselineCount)
 	r := &sessionRun{
 		Session: s, run: run, slots: make([]sessionSlot, s.SessionCount),
-		baselines: make([]*workload.Baseline, s.BaselineCount), parents: make([]string, s.BaselineCount),
+		baselines: make([]*workload.Baseline, baselineCount), parents: make([]string, baselineCount),
 		cumulativeWeights: computeZipfWeights(s.SessionCount, s.ZipfExponent),
 	}
 	load, setupClients := s.Load, min(s.ClientCount, maxSetupClients)
 	load.ClientCount = min(s.ClientCount, s.SessionCount)
-	if err := runTasks(ctx, s.BaselineCount, setupClients, r.createParent); err != nil {
+	if err := runTasks(ctx, baselineCount, setupClients, r.createParent); err != nil {
 		return err
 	}
 	if err := runTasks(ctx, s.SessionCount, setupClients, r.staggerSlot); err != nil {
@@ -80,7 +84,7 @@ func (s *Session) runSessions(ctx context.Context, run *Run, measure func(*sessi
 	if err := measure(r, load); err != nil {
 		return err
 	}
-	if err := runTasks(ctx, s.SessionCount, setupClients, r.closeSlot); err != nil {
+	if err := runTasks(ctx, s.SessionCount, setupClients, r.closeSlot); err != nil || len(s.Parents) > 0 {
 		return err
 	}
 	return runTasks(ctx, s.BaselineCount, 1, func(ctx context.Context, index int) error {
@@ -112,6 +116,10 @@ func computeZipfWeights(count int, exponent float64) []float64 {
 }
 
 func (r *sessionRun) createParent(ctx context.Context, index int) error {
+	if len(r.Parents) > 0 {
+		r.baselines[index], r.parents[index] = workload.NewBaseline(uint64(index+1), r.Shape), r.Parents[index]
+		return nil
+	}
 	r.baselines[index] = workload.NewBaseline(workload.DeriveSeed(^r.run.Seed, uint64(index)), r.Shape)
 	r.parents[index] = r.run.formatName("baseline-%d", index)
 	_, err := r.run.createBaseline(ctx, r.parents[index], r.baselines[index])
