@@ -1,9 +1,10 @@
-# Fifty bugs planted by someone who wrote neither the code nor its tests
+# Bugs planted by someone who wrote neither the code nor its tests
 
 ## Problem
 
 All 358 changes in `test/rules` were caught, but their author had also written the tests. The target was that an independent
 reader plants ten new safety bugs and CI catches them all. **No round met it: 22 of 50 bugs were caught at the first try.**
+A [sixth round](#round-6) by another reader missed it too, with 8 of 11.
 
 ## Method
 
@@ -86,6 +87,32 @@ The next step is therefore a test that fails each call of the owner, the replica
 
 One end-to-end failure first looked like a catch, but was a fault of the unchanged code. If the log was truncated between two
 checkpoints, an idle node never dropped its last segment, which kept collected objects on its disk. Commit ef605c5 fixes that.
+
+## Round 6
+
+This round ran on ff937f3, after the tests that [fail each call](failed-calls.md). It has one bug for each of eleven areas, chosen
+before any test was read. Four repeated a change in `test/rules` and were replaced before the first run.
+**CI caught 8 of 11 at the first try**, seven of them with tests under `internal/`.
+
+| Area | Bug | Sequence that breaks a promise | Caught by |
+| --- | --- | --- | --- |
+| Replication | A recovering replica compares only the index of a log with its floor | A rolled-back voter elects a longer log of an older term (P1) | The simulation |
+| Log | A batch is not synced if asynchronous I/O is unavailable | The kernel refuses it, and power is lost after the acknowledgment (P1) | `wal` |
+| Packs | A replica counts as a holder although its copy of the spool failed | The owner has the only copy, and loses its disk (P1) | `owner` |
+| Removal | The check for copies is content with a majority of reports | The replacement lacks a pack and is silent, so a holder is removed and destroyed (P1) | **Nothing** |
+| Resent pushes | The catalog records the last rewind instead of the first | A copy follows the rewind of its ref and a deletion of another (P2) | `owner` |
+| Reads | Any error is returned without its term report | A deposed leader answers 404 for a new repository (P3) | `router` |
+| Pins | A fork is reported as released without a confirmed read | A deposed leader does not know a new fork, whose pin is then dropped (P5) | `owner` |
+| Collection | Only the newest concurrent pack is checked for dependencies | The first of two concurrent pushes needs collected objects (P1) | The model test of `actor` |
+| Landing | A rebase drops the pushed pack although the push has another update | That update loses its commit. A later check rejected it, so the observed effect was only a wrong rejection | `test/product` |
+| Tokens | A revocation by id lasts for the default lifetime | A token with a longer lifetime works again after 31 days | **Nothing** |
+| Backup | A deletion skips a kept manifest that it cannot read | One read of the store fails, and that backup's bundles are deleted | **Nothing** |
+
+The four bugs that passed their package tests were built into one server. It ran `test`, `test/product`, `test/backup`,
+`test/operations`, `test/largepush` and `test/faults`, but not the suites for upgrades, storms and Kubernetes, or the race detector.
+
+Those four and the first bug now have direct tests and changes in `test/rules`. The three gaps had different causes. The test of
+copies had two voters, of which a majority is all. The backup store failed each write in turn, but no read. No test looked at the expiry that a gateway gives to a revocation.
 
 ## Changes to existing fault tests since 679e562
 

@@ -66,6 +66,26 @@ A run without a restore window, with `keep_derived=true` and with misplaced land
 | Tokens and retries | Token expiry, `read_repos`, feeds of a revoked token, and replays that are older than 300 requests |
 | Failover | That a kill or pause does not reach clients. *No failure* covers only the partial failures |
 
+## Independent review of changed tests, on ff937f3
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 2cc2f26 | A restored repository may be reported as missing while another one has its name | As strict as is right. The workload records the successor's 403 as `NotFound`, and other repositories have the same rule. A 404 while the restored one has the name still fails |
+| 724cbdb | Four harness faults and the operations tests remove a node with `accept_data_loss` | As strict for safety: the checker excuses no lost write for it. Each has a second failure, so a plain removal may be refused. The removal of a node that is only cut off stays plain |
+| 724cbdb | Two tests of exemptions are deleted | Their mechanisms are gone. An operations test and a fault of the simulation cover their sequence |
+| 872f481 | The test of lost reports adds a push between the rewind and the copy | Stricter. The other changes are renames and additions. The design had [four gaps](resent-pushes.md#faults-that-a-review-found) |
+| e2bda0d | Pruning is expected earlier, and `TestDatabase_shrinksOnceItsPinsAreGone` waits for its compaction | As strict. The threshold is still asserted on both sides. The wait does not hide the fault: without it, six of six runs passed, three at a time |
+| c81029b | A `rebase` or `squash` from the parent may copy its update | Changed behavior. The bound is the update's size plus the former 4 KiB, and four rounds of the former sizes must still copy nothing |
+
+A plain `remove` then ran on clusters of five and six nodes under pushes of up to 12 MB, forks and collections. The nine sequences combined a lagging
+replica with an old or empty disk, a pause, a drain and restarts. In 17 rounds, 16 removals got 409 and 5 succeeded. After the stopped nodes had
+returned, all 2,234 acknowledged refs were present, and every clone passed its object checks.
+
+**Four of those removals succeeded although the node probably had the only copy of writes.** Only one other replica was reachable with data, and such a shard
+does not prevent a removal. It waited for the node and lost nothing, but an operator might have erased the disk. With `minSurvivorCount` at 1, both
+sequences got 409, and the recovery from three lost machines worked if `force-recover` came first. That was not adopted, because the documented order
+and `TestLostShardIsRecreated` remove the nodes first. The manual now says how long to keep the disk.
+
 ## The check on 5c07db8
 
 All runs used virtual machines with 4 or 8 vCPUs. The harness ran with `-rate 250` and cgroups.
