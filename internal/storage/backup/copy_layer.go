@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tinylib/msgp/msgp"
 	"golang.org/x/sync/errgroup"
@@ -18,25 +17,6 @@ import (
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
-
-// repositoryLocks lets one version of a repository be copied at a time, so that each finds the blocks of the others.
-type repositoryLocks struct {
-	held sync.Map // model.RepoID -> chan struct{}, closed by unlock
-}
-
-func (l *repositoryLocks) lock(id model.RepoID) (unlock func()) {
-	released := make(chan struct{})
-	for {
-		other, isHeld := l.held.LoadOrStore(id, released)
-		if !isHeld {
-			return func() {
-				l.held.Delete(id)
-				close(released)
-			}
-		}
-		<-other.(chan struct{})
-	}
-}
 
 // layerCopier copies a layer. Its maps hold the parts that are stored already, also those of
 // failed attempts on the same repository, so each attempt has less to copy than the last.
@@ -91,9 +71,7 @@ func (c *creation) reuseLayer(snapshot model.Snapshot) (bool, error) {
 }
 
 func (c *creation) copyCurrentVersion(ctx context.Context, listed *model.Repository) (*model.Repository, error) {
-	unlock := c.repositoryLocks.lock(listed.State.ID)
 	exported, err := c.copyLayer(ctx, &backupapi.ExportCall{Snapshot: listed.State.GetSnapshot(), Name: listed.Name})
-	unlock()
 	if exported == nil && isNotFound(err) {
 		return nil, nil
 	} else if err != nil {
@@ -111,7 +89,7 @@ func (c *creation) copyInheritedLayer(ctx context.Context, snapshot model.Snapsh
 	if isStored, err := c.reuseLayer(snapshot); isStored || err != nil {
 		return err
 	}
-	defer c.repositoryLocks.lock(snapshot.Repo)()
+	defer c.layerLocks.lock(snapshot)()
 	if isStored, err := c.reuseLayer(snapshot); isStored || err != nil {
 		return err
 	}
@@ -119,18 +97,27 @@ func (c *creation) copyInheritedLayer(ctx context.Context, snapshot model.Snapsh
 	return err
 }
 
-// copyLayer also returns the response with an error that follows it. The caller has locked the repository.
+// copyLayer also returns the response with an error that follows it. The versions of a repository are
+// exported concurrently but stored one at a time, so that each finds the blocks of the others.
 func (c *creation) copyLayer(ctx context.Context, call *backupapi.ExportCall) (*backupapi.ExportResponse, error) {
 	copier := &layerCopier{creation: c, refParts: map[backupapi.Hash]block{}, groups: map[backupapi.Hash]block{}, packs: map[backupapi.Hash]*storedPart{}}
-	if failed, found := c.failedCopiers.LoadAndDelete(call.Snapshot.Repo); found {
-		copier = failed.(*layerCopier)
-	}
 	exported, err := copier.exportLayer(ctx, call)
-	if err == nil && exported.Snapshot.Seq > 0 {
+	if err != nil || exported.Snapshot.Seq == 0 {
+		return exported, err
+	}
+	id := exported.Snapshot.Repo
+	defer c.repositoryLocks.lock(id)()
+	if unfinished, found := c.unfinishedPacks.LoadAndDelete(id); found {
+		for hash, stored := range unfinished.(map[backupapi.Hash]*storedPart) {
+			copier.addPack(hash, stored)
+		}
+	}
+	err = copier.loadNeighbors(ctx, c.layers, exported.Snapshot)
+	if err == nil {
 		err = copier.storeLayer(ctx, exported)
 	}
 	if err != nil && len(copier.packs) > 0 {
-		c.failedCopiers.Store(call.Snapshot.Repo, copier)
+		c.unfinishedPacks.Store(id, copier.packs)
 	}
 	return exported, err
 }
@@ -168,12 +155,21 @@ func (c *layerCopier) loadNeighbors(ctx context.Context, layers scratchTable, sn
 			c.groups[group.Hash] = group
 		}
 		for _, stored := range record.Packs {
-			if !c.isPackComplete(c.packs[stored.Part.Hash]) {
-				c.packs[stored.Part.Hash] = stored
-			}
+			c.addPack(stored.Part.Hash, stored)
 		}
 	}
 	return err
+}
+
+func (c *layerCopier) addPack(hash backupapi.Hash, stored *storedPart) {
+	if !c.isPackComplete(c.packs[hash]) {
+		c.packs[hash] = stored
+	}
+}
+
+func (c *layerCopier) isPartStored(part backupapi.Part) bool {
+	_, isRefPart := c.refParts[part.Hash]
+	return isRefPart || c.isPackComplete(c.packs[part.Hash])
 }
 
 func (c *layerCopier) isPackComplete(stored *storedPart) bool {
@@ -195,11 +191,11 @@ func (c *layerCopier) exportLayer(ctx context.Context, call *backupapi.ExportCal
 	return decodeValue[backupapi.ExportResponse](c.callUnlessFailing(ctx, call.Snapshot.Repo, backupapi.ExportOperation, call))
 }
 
-// storeParts stores the parts that have their data, and returns their blocks.
+// storeParts stores the new parts, and returns their blocks.
 func (c *layerCopier) storeParts(parts []backupapi.Part) (map[backupapi.Hash]block, error) {
 	var contents [][]byte
 	for _, part := range parts {
-		if len(part.Data) == 0 {
+		if c.isPartStored(part) {
 			continue
 		}
 		if sha256.Sum256(part.Data) != part.Hash {
@@ -246,7 +242,7 @@ func (c *layerCopier) storeExtents(ctx context.Context, parts []backupapi.Part) 
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentReads)
 	for _, part := range slices.Backward(parts) {
-		if len(part.Data) == 0 {
+		if c.isPartStored(part) {
 			continue
 		}
 		var exported layer.Pack

@@ -54,12 +54,12 @@ type creation struct {
 	// layers has the entries of this backup, and baseLayers those of the backup that it builds on.
 	layers, baseLayers scratchTable
 	// reusableBundles and basePages do not change once the base is loaded. The first has the size of each bundle.
-	reusableBundles map[bundleID]int64
-	basePages       map[backupapi.Hash]block
-	repositoryLocks repositoryLocks
-	failedCopiers   sync.Map // model.RepoID -> *layerCopier
-	failedCalls     sync.Map // subject of callUnlessFailing -> []error
-	readSlots       *semaphore.Weighted
+	reusableBundles             map[bundleID]int64
+	basePages                   map[backupapi.Hash]block
+	repositoryLocks, layerLocks keyedMutex
+	unfinishedPacks             sync.Map // model.RepoID -> layerCopier.packs of a failed attempt
+	failedCalls                 sync.Map // subject of callUnlessFailing -> []error
+	readSlots                   *semaphore.Weighted
 }
 
 // Create backs up every live repository. The result has StatusPartial if the cluster could not supply some.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A group ends with a part whose hash selects that, on average after meanGroupParts, or with a part of as many blocks.
-	meanGroupParts  = 32
+	meanGroupParts  = 16
 	maxCachedBlocks = 4096
 )
 

@@ -61,7 +61,7 @@ type restoration struct {
 	records *recordCache
 	// outcomes has an importOutcome for each finished repository id, and versions the model.Snapshot that replaces each shared layer.
 	outcomes, versions     scratchTable
-	repositoryLocks        repositoryLocks
+	repositoryLocks        keyedMutex
 	loggedBytes, fileSlots *semaphore.Weighted
 
 	mutex               sync.Mutex

@@ -80,7 +80,7 @@ func verifyLayers(ctx context.Context, store objectstore.Store, layers table, me
 	group.SetLimit(maxConcurrentVerifications)
 	intact, _ := lru.New[block, struct{}](maxRememberedBlocks) // Fails only for a size below 1.
 	records := newRecordCache(store)
-	var locks repositoryLocks
+	var locks keyedMutex
 	err := layers.visitEntries(ctx, store, "", func(entry tableEntry) error {
 		group.Go(func() error {
 			record, err := records.readRecord(ctx, entry.Value)
