@@ -83,3 +83,22 @@ the saturated fleet scenario. It was not compared directly with the form that it
 
 Wrong guess: that half as many appends would halve the cost of sending them. Their share of the profile did not change. The first write after a
 wake-up pays for cold caches, and a second one is cheap.
+
+## Batching under a backlog
+
+At saturation a push takes about 30 ms, nearly all of it in queues, so a longer wait for a shared sync costs little. These variants were switches in one
+cluster of four nodes on four quiet vCPUs, which changed every 250 ms. The standard errors are 1 to 1.7%.
+
+| CPU per operation | Saturation | 2,000 operations/s |
+| --- | --- | --- |
+| The writer goroutine sends every frame, which saves 3 of 25.5 TCP segments at saturation | -1.2% | -0.3% |
+| It first sleeps for 0.5 ms; for 2 ms | +0.4%; +3.6% | |
+| Always 4 ms between syncs | -3.7% | -0.3% |
+| Always 8 ms | -6.4% | |
+| No deferral of the slowest follower | | +3.6% |
+
+The mean wait of a goroutine for a thread was mostly below 100 µs at the lower rate, and 100 to 1,000 µs at saturation. Above an average of 200 µs, a node now uses the
+writer goroutine and 8 ms, unless only one group waited for the sync or elastic work may be the cause. That saved 2.8% in another run, and 5.0% on three
+plain nodes. An interval of 12 ms saved 1.4% more, within the error.
+
+Wrong guess: that the batches lost by letting senders write their own frames were a large part of the slowdown at saturation.

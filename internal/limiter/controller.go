@@ -26,7 +26,9 @@ func (l *Limiter) endWindow(now time.Duration) {
 
 	used := max(l.cpu.endWindow(), l.disk.endWindow())
 	c.usage += (used.Seconds()/elapsed.Seconds() - c.usage) * min(gain*elapsed.Seconds()/window.Seconds(), 1)
-	isSaturated := l.readSchedulingDelay() > quantum
+	schedulingDelay := l.readSchedulingDelay()
+	l.reportBacklog(schedulingDelay)
+	isSaturated := schedulingDelay > quantum
 	_, waitingCount := l.Slots.GetUsage()
 	rate := l.computeRate(now, isSaturated && waitingCount > 0)
 	l.cpu.setRate(rate, now)

@@ -6,6 +6,7 @@ import (
 
 	"gitfleet/internal/cluster/multiraft/core"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/support/wait"
 )
 
@@ -18,6 +19,8 @@ const (
 	// or many on one group, are limited by latency instead. See journal/raft-batching.md.
 	pacedSyncInterval  = 4 * time.Millisecond
 	minPacedGroupCount = 3
+	// backlogSyncInterval is a fraction of the time that a push spends in the queues of saturated nodes.
+	backlogSyncInterval = 8 * time.Millisecond
 )
 
 func (h *Host) flushNode() {
@@ -105,9 +108,19 @@ func (h *Host) runSyncLoop() {
 		if err != nil || wasFailing { // A retry writes only the batch that failed.
 			h.syncSignal.Notify()
 		}
-		if groupCount >= minPacedGroupCount {
-			time.Sleep(pacedSyncInterval - time.Since(startTime))
-		}
+		time.Sleep(getSyncInterval(groupCount) - time.Since(startTime))
+	}
+}
+
+// getSyncInterval returns the least time from the start of a sync that groupCount groups waited for to that of the next.
+func getSyncInterval(groupCount int) time.Duration {
+	switch {
+	case groupCount > 1 && threads.HasBacklog():
+		return backlogSyncInterval
+	case groupCount >= minPacedGroupCount:
+		return pacedSyncInterval
+	default:
+		return 0
 	}
 }
 

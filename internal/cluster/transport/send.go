@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"gitfleet/internal/support/socket"
+	"gitfleet/internal/support/threads"
 )
 
 const (
@@ -31,7 +32,7 @@ func (s *sendState) recordFrame() (isBusy bool) {
 	gap := min(now.Sub(s.lastFrameTime), frameGapSampleCount*busyFrameGap)
 	s.lastFrameTime = now
 	s.averageFrameGap += (gap - s.averageFrameGap) / frameGapSampleCount
-	return s.averageFrameGap < busyFrameGap
+	return s.averageFrameGap < busyFrameGap || threads.HasBacklog()
 }
 
 // flushAndUnlock releases the mutex and has the queued frames sent. It does not block. The caller
