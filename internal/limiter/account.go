@@ -124,7 +124,10 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 func (l *Limiter) admitCostlyRequest(ctx context.Context, key scheduler.Key, cost, now time.Duration) error {
 	repository, family := l.accounts.getAccounts(key)
 	if family.balance >= cost {
-		if family.withinShareAt > now+2*window {
+		if len(family.waiters) > 0 {
+			family.elasticAt = now
+		}
+		if len(family.waiters) > 0 || family.withinShareAt > now+2*window {
 			return l.cpu.waitInGroup(ctx, key, &family.waiters, cost, now)
 		}
 		family.withinShareAt = max(family.withinShareAt, now) + scaleDuration(cost, 1/l.cpu.rate)

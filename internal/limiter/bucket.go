@@ -36,13 +36,14 @@ type bucket struct {
 
 type flow struct {
 	waiterCount int
-	finishTag   time.Duration
+	// cost is the sum of that of its waiters.
+	finishTag, cost time.Duration
 }
 
 type waiter struct {
-	key                  scheduler.Key
-	remaining, finishTag time.Duration
-	sequence             uint64
+	key                        scheduler.Key
+	cost, remaining, finishTag time.Duration
+	sequence                   uint64
 	// heapIndex is -1 once the waiter has been served.
 	heapIndex int
 	served    chan struct{}
@@ -114,7 +115,7 @@ func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *wait
 	if cost == 0 && len(b.waiters) == 0 {
 		return nil
 	}
-	if own := b.flows[getFlowID(key)]; own != nil && (own.finishTag-b.virtualTime).Seconds() > b.rate*maxWait.Seconds() {
+	if own := b.flows[getFlowID(key)]; own != nil && own.cost.Seconds()*float64(b.flowCounts[key.Namespace]) > b.rate*maxWait.Seconds() {
 		b.metrics.refusals.Inc()
 		return ErrOverloaded
 	}
@@ -148,9 +149,10 @@ func (b *bucket) addWaiter(key scheduler.Key, cost time.Duration) *waiter {
 		b.flowCounts.addCount(key.Namespace, 1)
 	}
 	own.waiterCount++
+	own.cost += cost
 	own.finishTag = max(own.finishTag, b.virtualTime) + cost*time.Duration(b.flowCounts[key.Namespace])
 	b.lastSequence++
-	added := &waiter{key: key, remaining: cost, finishTag: own.finishTag, sequence: b.lastSequence, served: make(chan struct{})}
+	added := &waiter{key: key, cost: cost, remaining: cost, finishTag: own.finishTag, sequence: b.lastSequence, served: make(chan struct{})}
 	heap.Push(&b.waiters, added)
 	b.metrics.waiting.Inc()
 	return added
@@ -161,6 +163,7 @@ func (b *bucket) removeWaiter(removed *waiter) {
 	b.metrics.waiting.Dec()
 	own := b.flows[getFlowID(removed.key)]
 	own.waiterCount--
+	own.cost -= removed.cost
 	if own.waiterCount == 0 {
 		delete(b.flows, getFlowID(removed.key))
 		b.flowCounts.addCount(removed.key.Namespace, -1)

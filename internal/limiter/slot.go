@@ -53,8 +53,8 @@ func (s *Slot) Acquire(byteCount int) {
 	s.Release()
 	unpaidCost := s.cost - s.chargedCost - maxAddedDelay
 	if unpaidCost > 0 {
-		// A response that has begun is not refused.
-		_ = Get().WaitForCPU(context.Background(), s.key, unpaidCost)
+		// A response that has begun is not refused, and does not wait behind those of its family that have not.
+		_ = Get().WaitForCPU(context.Background(), scheduler.Key{Namespace: s.key.Namespace, Repository: getFamilyID(s.key) + 1}, unpaidCost)
 		s.chargedCost += unpaidCost
 	}
 	permit, _ := Get().streamSlots.Acquire(context.Background(), scheduler.Request{Key: s.key, IsLong: s.chargedCost > 0}) // The queue refuses nothing.

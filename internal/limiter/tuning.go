@@ -41,9 +41,6 @@ const (
 	streamKiBCost  = time.Microsecond
 )
 
-// MaxInteractiveBytes is the part of a transfer that does not wait. Copying it takes maxAddedDelay.
-const MaxInteractiveBytes = int(maxAddedDelay/streamKiBCost) << 10
-
 // EstimateMessageCost returns the CPU time that the nodes spend on byteCount bytes of a request or a response.
 func EstimateMessageCost(byteCount int) time.Duration {
 	return time.Duration(byteCount) * messageKiBCost >> 10
