@@ -22,7 +22,7 @@ const (
 	hotPackIdleTimeout   = 30 * time.Second
 	// A pack is written to a file at its hotRequestCount-th request. A batch with a few clones of each
 	// of many commits stays below that, so it writes no second copy of its derived packs.
-	hotRequestCount = 32
+	hotRequestCount = 16
 )
 
 type hotPackKey struct {

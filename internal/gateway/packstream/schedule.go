@@ -12,8 +12,6 @@ type chunkLocation struct {
 	index int
 }
 
-func (c chunkLocation) startLoad() { c.file.StartReadahead(c.index, c.index+1) }
-
 // loadSchedule reads ahead exactly the chunks that a plan needs, across segments and extents.
 type loadSchedule struct {
 	// pending lists the chunks in the order of use, without consecutive repeats.
@@ -21,6 +19,15 @@ type loadSchedule struct {
 	current chunkLocation
 	// firstChunks holds the first needed chunk of each file.
 	firstChunks []chunkLocation
+	priority    chunkfile.Priority
+}
+
+func (s *loadSchedule) startLoad(chunk chunkLocation) {
+	chunk.file.StartReadahead(chunk.index, chunk.index+1, s.priority)
+}
+
+func (s *loadSchedule) waitForLoad(ctx context.Context, chunk chunkLocation) error {
+	return chunk.file.LoadWithPriority(ctx, chunk.index, chunk.index+1, s.priority)
 }
 
 func (s *loadSchedule) addRange(file *chunkfile.File, offset, length int64, isFirst bool) {
@@ -37,14 +44,15 @@ func (s *loadSchedule) addRange(file *chunkfile.File, offset, length int64, isFi
 
 // start fills the readahead window and waits for the first chunk of every file.
 func (s *loadSchedule) start(ctx context.Context) error {
+	s.priority = chunkfile.ChoosePriority(len(s.pending))
 	for _, chunk := range s.firstChunks {
-		chunk.startLoad()
+		s.startLoad(chunk)
 	}
 	for _, chunk := range s.pending[:min(len(s.pending), chunkfile.ReadaheadChunks)] {
-		chunk.startLoad()
+		s.startLoad(chunk)
 	}
 	for _, chunk := range s.firstChunks {
-		if err := chunk.file.WaitForChunk(ctx, chunk.index); err != nil {
+		if err := s.waitForLoad(ctx, chunk); err != nil {
 			return err
 		}
 	}
@@ -57,12 +65,12 @@ func (s *loadSchedule) waitForChunk(ctx context.Context, chunk chunkLocation, sl
 		return nil
 	}
 	if len(s.pending) > chunkfile.ReadaheadChunks {
-		s.pending[chunkfile.ReadaheadChunks].startLoad()
+		s.startLoad(s.pending[chunkfile.ReadaheadChunks])
 	}
 	s.current, s.pending = chunk, s.pending[1:]
 	if chunk.file.GetLoaded().FindMissing(chunk.index, chunk.index+1) > chunk.index {
 		return nil
 	}
 	slot.Release()
-	return chunk.file.WaitForChunk(ctx, chunk.index)
+	return s.waitForLoad(ctx, chunk)
 }

@@ -93,7 +93,8 @@ func (s *Stream) addExtentSegment(segment *model.Segment) (err error) {
 	}
 	if extent.IsRows() {
 		// A slow client may outlast the version that has the extent.
-		s.files[index].StartReadahead(chunkfile.FindChunks(segment.Offset, segment.Length))
+		first, end := chunkfile.FindChunks(segment.Offset, segment.Length)
+		s.files[index].StartReadahead(first, end, chunkfile.Interactive)
 	}
 	s.schedule.addRange(s.files[index], segment.Offset, segment.Length, isFirst)
 	return nil

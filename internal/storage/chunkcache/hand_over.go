@@ -21,7 +21,7 @@ func (c *Cache) startCopy(file *chunkfile.File) {
 	go func() {
 		defer file.Release()
 		// A reader loads a missing chunk again, and reports the error if that fails too.
-		_ = file.Load(c.lifetime, 0, chunkfile.CountChunks(file.Size()))
+		_ = file.LoadWithPriority(c.lifetime, 0, chunkfile.CountChunks(file.Size()), chunkfile.Elastic)
 	}()
 }
 

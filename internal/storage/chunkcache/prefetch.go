@@ -70,5 +70,5 @@ func (c *Cache) prefetchExtent(extent model.Extent) error {
 	if file.GetUsage().StoredBytes == extent.Size {
 		return nil
 	}
-	return file.LoadElastically(c.lifetime, 0, chunkfile.CountChunks(extent.Size))
+	return file.LoadWithPriority(c.lifetime, 0, chunkfile.CountChunks(extent.Size), chunkfile.Elastic)
 }

@@ -25,15 +25,16 @@ func (c *Cache) handleLoad(ctx context.Context, request *loadRequest) (*loadResp
 		return nil, err
 	}
 	defer file.Release()
-	load := file.LoadElastically
 	if request.Repair {
-		load = file.Repair
+		err = file.Repair(ctx, request.First, request.End)
+	} else {
+		err = file.LoadWithPriority(ctx, request.First, request.End, chunkfile.ChoosePriority(request.End-request.First))
 	}
-	if err := load(ctx, request.First, request.End); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if request.Readahead {
-		file.StartReadahead(request.End, chunkfile.AllChunks)
+		file.StartReadahead(request.End, chunkfile.AllChunks, chunkfile.Elastic)
 	}
 	// The range is added because a concurrent repair clears the set.
 	loaded := file.GetLoaded()

@@ -31,8 +31,6 @@ type File struct {
 	generation uint64
 	// verifications maps a byteRange to its last verification.
 	verifications sync.Map
-	// elasticLoadMutex is held during a long LoadElastically.
-	elasticLoadMutex sync.Mutex
 
 	mutex       sync.Mutex
 	checksums   []uint32 // valid for the chunks in stored

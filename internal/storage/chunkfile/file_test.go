@@ -148,7 +148,7 @@ func TestRemoveAbandoned_keepsFilesOfRunningWriters(t *testing.T) {
 	require.NoFileExists(t, killed.Path())
 }
 
-func TestFile_LoadElastically_fetchesExactlyItsRange(t *testing.T) {
+func TestFile_LoadWithPriority_fetchesExactlyItsRange(t *testing.T) {
 	const size, first, end = 30*ChunkBytes + 1, 2, 29
 	var fetchCount atomic.Int32
 	file, err := CreateSparse(t.TempDir(), size, func(_ context.Context, index int, store func(Chunk) error) error {
@@ -158,10 +158,10 @@ func TestFile_LoadElastically_fetchesExactlyItsRange(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Release()
 	require.NoError(t, file.Load(t.Context(), end-3, end-2))
-	require.NoError(t, file.LoadElastically(t.Context(), first, end))
+	require.NoError(t, file.LoadWithPriority(t.Context(), first, end, Elastic))
 	require.Equal(t, end, file.GetLoaded().FindMissing(first, CountChunks(size)))
 	require.EqualValues(t, end-first, fetchCount.Load())
-	require.Error(t, file.LoadElastically(t.Context(), 0, CountChunks(size)+1))
+	require.Error(t, file.LoadWithPriority(t.Context(), 0, CountChunks(size)+1, Elastic))
 }
 
 func TestWriter_Write_mixesDirectAndBufferedWrites(t *testing.T) {

@@ -34,6 +34,25 @@ var damagedChunks = promauto.NewCounter(prometheus.CounterOpts{
 type load struct {
 	done chan struct{}
 	err  error
+	// endWait is nil unless the fetch first waits for the limiter.
+	endWait context.CancelFunc
+}
+
+// Priority says whether the fetch of a chunk waits for the limiter. An interactive reader ends that wait.
+type Priority uint8
+
+// The priorities.
+const (
+	Interactive Priority = iota
+	Elastic
+)
+
+// ChoosePriority returns the priority of a request that reads chunkCount chunks.
+func ChoosePriority(chunkCount int) Priority {
+	if chunkCount > ReadaheadChunks {
+		return Elastic
+	}
+	return Interactive
 }
 
 func checkRange(first, end, chunkCount int) error {
@@ -46,11 +65,16 @@ func checkRange(first, end, chunkCount int) error {
 // Load makes the chunks [first, end) readable. Loads that it has started outlive ctx,
 // because other callers may share them.
 func (f *File) Load(ctx context.Context, first, end int) error {
+	return f.LoadWithPriority(ctx, first, end, Interactive)
+}
+
+// LoadWithPriority is Load for a caller that may need many chunks.
+func (f *File) LoadWithPriority(ctx context.Context, first, end int, priority Priority) error {
 	if err := checkRange(first, end, CountChunks(f.size)); err != nil {
 		return err
 	}
 	for {
-		index, pending := f.startLoads(first, end)
+		index, pending := f.startLoads(first, end, priority)
 		if pending == nil {
 			return nil
 		}
@@ -68,37 +92,6 @@ func (f *File) Load(ctx context.Context, first, end int) error {
 	}
 }
 
-// LoadElastically is Load for a range of any length. Beyond limiter.MaxInteractiveBytes, each chunk that has to
-// be fetched first waits for the limiter.
-func (f *File) LoadElastically(ctx context.Context, first, end int) error {
-	const interactiveCount = limiter.MaxInteractiveBytes / ChunkBytes
-	if end-first <= interactiveCount || checkRange(first, end, CountChunks(f.size)) != nil {
-		return f.Load(ctx, first, end)
-	}
-	// Concurrent callers would each pay for the same chunks.
-	f.elasticLoadMutex.Lock()
-	defer f.elasticLoadMutex.Unlock()
-	for index := first + interactiveCount; index < end; index++ {
-		if f.isStored(index) {
-			continue
-		}
-		if err := f.Load(ctx, first, index-ReadaheadChunks+1); err != nil {
-			return err
-		}
-		if err := limiter.Get().WaitForCPU(ctx, scheduler.Key{Repository: f.inode}, limiter.EstimateWriteCost(ChunkBytes)); err != nil {
-			return err
-		}
-		f.StartReadahead(index-ReadaheadChunks+1, index+1)
-	}
-	return f.Load(ctx, first, end)
-}
-
-func (f *File) isStored(index int) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.stored.contains(index)
-}
-
 // Repair is Load for chunks that may be damaged although they have been loaded.
 func (f *File) Repair(ctx context.Context, first, end int) error {
 	f.invalidateChunks()
@@ -113,13 +106,13 @@ func (f *File) invalidateChunks() {
 }
 
 // StartReadahead starts loading up to ReadaheadChunks chunks of [first, end).
-func (f *File) StartReadahead(first, end int) {
-	f.startLoads(first, min(end, first+ReadaheadChunks, CountChunks(f.size)))
+func (f *File) StartReadahead(first, end int, priority Priority) {
+	f.startLoads(first, min(end, first+ReadaheadChunks, CountChunks(f.size)), priority)
 }
 
 // startLoads starts a window of loads at the first missing chunk of [first, end), and
 // returns that chunk's load, or nil if there is none.
-func (f *File) startLoads(first, end int) (int, *load) {
+func (f *File) startLoads(first, end int, priority Priority) (int, *load) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if first = f.loaded.FindMissing(first, end); first >= end {
@@ -127,12 +120,30 @@ func (f *File) startLoads(first, end int) (int, *load) {
 	}
 	for index := first; index < min(end, first+ReadaheadChunks); index++ {
 		if !f.loaded.contains(index) && f.loads[index] == nil {
-			f.loads[index] = &load{done: make(chan struct{})}
-			f.references++
-			go f.runLoad(index, f.loads[index], f.stored.contains(index))
+			f.startLoad(index, priority)
+		} else if running := f.loads[index]; running != nil && running.endWait != nil && priority == Interactive {
+			running.endWait()
 		}
 	}
 	return first, f.loads[first]
+}
+
+func (f *File) startLoad(index int, priority Priority) {
+	running, isStored := &load{done: make(chan struct{})}, f.stored.contains(index)
+	f.loads[index] = running
+	f.references++
+	if isStored || priority == Interactive {
+		go f.runLoad(index, running, isStored)
+		return
+	}
+	waiting, endWait := context.WithCancel(context.Background())
+	running.endWait = endWait
+	go func() {
+		defer endWait()
+		// The fetch proceeds after a refusal too, because a response may have begun.
+		_ = limiter.Get().WaitForCPU(waiting, scheduler.Key{Repository: f.inode}, limiter.EstimateWriteCost(int64(getChunkLength(f.size, index))))
+		f.runLoad(index, running, false)
+	}()
 }
 
 func (f *File) runLoad(index int, running *load, stored bool) {

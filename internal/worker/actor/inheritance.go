@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 	"weak"
@@ -19,6 +20,7 @@ import (
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -29,6 +31,8 @@ const (
 	maxDeltaBases = 256
 	// layerCopyCount covers the received frame, its payload and the decoded layer.
 	layerCopyCount = 3
+	// A load that has waited for minJitteredWait is delayed by up to maxLoadJitter.
+	minJitteredWait, maxLoadJitter = 250 * time.Millisecond, 5 * time.Second
 )
 
 // sharedLayer is a decoded ancestor. All forks in a worker share it.
@@ -140,7 +144,7 @@ func (h *Host) loadLayer(ctx context.Context, snapshot model.Snapshot) (*sharedL
 	}
 	ctx, cancel := context.WithTimeout(ctx, layerTimeout)
 	defer cancel()
-	permit, err := h.layerLoads.Acquire(ctx, scheduler.Request{Key: snapshot.Repo.GetKey()})
+	permit, err := h.acquireLayerLoad(ctx, snapshot.Repo)
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +173,20 @@ func (h *Host) loadLayer(ctx context.Context, snapshot model.Snapshot) (*sharedL
 	}
 	h.deltaBases.Add(snapshot.Repo, weak.Make(loaded.Layer))
 	return loaded, h.resident.addLayer(snapshot, loaded, packOverheadBytes+estimateLayerSize(loaded.Layer))
+}
+
+// acquireLayerLoad adds jitter to a long wait. While the index of a moving parent is fetched, the loads of its
+// versions queue up in every worker of the cluster, and they would all resume at once.
+func (h *Host) acquireLayerLoad(ctx context.Context, repo model.RepoID) (scheduler.Permit, error) {
+	start, request := time.Now(), scheduler.Request{Key: repo.GetKey()}
+	permit, err := h.layerLoads.Acquire(ctx, request)
+	waitTime := time.Since(start)
+	if err != nil || waitTime < minJitteredWait {
+		return permit, err
+	}
+	permit.Release()
+	wait.Sleep(ctx, rand.N(min(3*waitTime, maxLoadJitter)))
+	return h.layerLoads.Acquire(ctx, request)
 }
 
 // deltaBaseCache refers to the last loaded layer of each ancestor, without keeping it in memory.
