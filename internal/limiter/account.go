@@ -111,7 +111,7 @@ func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time
 		return l.cpu.waitForTokens(ctx, key, 2*quantum, now)
 	case withinShareAt > now+2*window:
 		repository.elasticAt = now
-		return l.cpu.waitForTokens(ctx, getOwnFlowKey(key), cost, now)
+		return l.cpu.waitForTokens(ctx, getExcessFlowKey(key), cost, now)
 	}
 	repository.withinShareAt = withinShareAt
 	repository.addBalance(quantum)

@@ -69,6 +69,15 @@ func TestLimiter_creditDoesNotStartManyClonesAtOnce(t *testing.T) {
 	})
 }
 
+func TestLimiter_hotRepositoryLeavesMostOfTheRateToClones(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.startCongestion()
+		hot := scheduler.NewKey("a/hot")
+		s.startClients(RequestCost, hot, hot, hot, hot)
+		require.InEpsilon(t, minElasticShare*(1-gain), measureRates(s.startClients(maxAddedDelay, listKeys("a", 1, 4)...))[0], 0.2)
+	})
+}
+
 // BenchmarkLimiter_fetch is the part of a gateway and of an owner in the three requests of a small fetch.
 func BenchmarkLimiter_fetch(b *testing.B) {
 	l, keys := New(1, func() time.Duration { return 0 }), listKeys("a", 1, 10_000)

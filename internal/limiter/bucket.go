@@ -141,6 +141,14 @@ func (b *bucket) waitInGroup(ctx context.Context, key scheduler.Key, group *wait
 
 func getFlowID(key scheduler.Key) uint64 { return key.Namespace + getFamilyID(key) }
 
+// getExcessFlowKey returns the flow of the cheap requests that exceed maxRepositoryShare. It has a low
+// weight, because its repository has already had that share.
+func getExcessFlowKey(key scheduler.Key) scheduler.Key {
+	return scheduler.Key{Namespace: key.Namespace, Family: key.Repository - 1}
+}
+
+func isExcessFlowKey(key scheduler.Key) bool { return key.Family != 0 && key.Repository == 0 }
+
 func (b *bucket) addWaiter(key scheduler.Key, cost time.Duration) *waiter {
 	own := b.flows[getFlowID(key)]
 	if own == nil {
@@ -150,7 +158,11 @@ func (b *bucket) addWaiter(key scheduler.Key, cost time.Duration) *waiter {
 	}
 	own.waiterCount++
 	own.cost += cost
-	own.finishTag = max(own.finishTag, b.virtualTime) + cost*time.Duration(b.flowCounts[key.Namespace])
+	weightedCost := cost * time.Duration(b.flowCounts[key.Namespace])
+	if isExcessFlowKey(key) {
+		weightedCost = scaleDuration(weightedCost, 1/gain)
+	}
+	own.finishTag = max(own.finishTag, b.virtualTime) + weightedCost
 	b.lastSequence++
 	added := &waiter{key: key, cost: cost, remaining: cost, finishTag: own.finishTag, sequence: b.lastSequence, served: make(chan struct{})}
 	heap.Push(&b.waiters, added)

@@ -37,6 +37,7 @@ func (e *exchange) buildPlan(derived *derivedEntries, counterparts *counterpartL
 	if derived == nil || derived.isCopiedWhole {
 		usesOnlyChains := len(e.commits.Include) == 0 || counterparts.isEmpty() && !e.request.Deepen.IsRequested()
 		writer.similar = similarBases{objects: remaining, clientObjects: &e.selection.Bases, usesOnlyChains: usesOnlyChains}
+		writer.similar.isCompleteHistory = len(e.request.Shallows) == 0 && !e.request.Deepen.IsRequested()
 	}
 	if err := writer.addObjects(remaining, counterparts); err != nil {
 		return nil, err

@@ -16,9 +16,9 @@ const (
 	// An entry gets a search if it has minSearchedBytes, and 1/searchedSizeDivisor of the stored size of all entries.
 	minSearchedBytes    = 128
 	searchedSizeDivisor = 256
-	// In a pack of up to maxSmallPackCount objects, a commit or a reused delta needs minSmallPackSearchedBytes. The
-	// search would otherwise take several times as long as the rest of an agent's fetch.
-	maxSmallPackCount, minSmallPackSearchedBytes = 32, 1024
+	// For a complete history, or in a pack of up to maxSmallPackCount objects, a commit or a reused delta needs
+	// minImprovedBytes. The search would otherwise take several times as long as the rest of an agent's fetch.
+	maxSmallPackCount, minImprovedBytes = 32, 1024
 	// Other paths are searched unless a delta has under 1/dissimilarSizeDivisor of its object's size.
 	dissimilarSizeDivisor = 16
 	// A search tries triedBaseCount objects of each group, among the examinedCandidateCount of the nearest sizes.
@@ -50,6 +50,8 @@ type similarBases struct {
 	objects, clientObjects *revwalk.Set
 	// usesOnlyChains limits the search to the group of a stored delta that cannot be reused.
 	usesOnlyChains bool
+	// isCompleteHistory is set if the client neither is nor becomes shallow.
+	isCompleteHistory bool
 	// groups is nil until the first search. Each of its lists is sorted by size.
 	groups   map[candidateGroup][]baseCandidate
 	minBytes int64
@@ -120,7 +122,7 @@ func (w *entryWriter) improveDelta(ordinal int, best chosenDelta) (_ chosenDelta
 	}
 	stored := w.store.GetEntry(target)
 	isReused := !isWhole && best.stream == nil
-	if (isReused || stored.Type == object.TypeCommit) && stored.Length < minSmallPackSearchedBytes && w.table.countEntries() <= maxSmallPackCount {
+	if (isReused || stored.Type == object.TypeCommit) && stored.Length < minImprovedBytes && (s.isCompleteHistory || w.table.countEntries() <= maxSmallPackCount) {
 		return best, nil
 	}
 	isFinished := func() bool {
