@@ -85,7 +85,7 @@ earlier ordinary update of its branch.
 | A push of 1.2 MiB with a large `http.postBuffer` uses most of a quota, and is resent through nginx | The gateway's quota check printed `remote rejected` for the applied push | A pack error of a large possible copy is an unknown outcome, with its cause. Asking the owner would be exact, but needs another call |
 | The pack of a small copy no longer unpacks, and one of its updates is not stale | An unpack error for the applied push | The owner searches for the original, as it does after a rejection |
 | A marked copy shares a batch with the rewind of its ref, 4,096 updates after its original | It was applied again | A rewind in the batch counts like a committed one |
-| The default branch changes between a landing on `refs/land/HEAD` and its copy | By reading, it lands on both branches | None. The request does not name its branch, so the guarantees list this case |
+| The default branch changes between a landing on `refs/land/HEAD` and its copy | By reading, it lands on both branches | A Git client has to name the branch |
 
 ## REST
 

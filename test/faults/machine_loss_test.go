@@ -126,6 +126,11 @@ func TestLostShardIsRecreated(t *testing.T) {
 		})
 	}
 	recoverShard(uint32(model.SystemShard))
+	for _, shard := range survivor.GetStatus().UnhealthyShards {
+		if slices.ContainsFunc(h.members, func(node *testcluster.Node) bool { return slices.Contains(shard.Replicas, node.ID) }) {
+			recoverShard(shard.Shard)
+		}
+	}
 	for _, node := range lost {
 		h.callUntilAccepted(http.MethodDelete, "/v1/cluster/nodes/"+node.ID)
 	}

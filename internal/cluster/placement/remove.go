@@ -14,9 +14,9 @@ import (
 // removalTimeout covers the election of a placement leader and its verdict that the node is down.
 const removalTimeout = 15 * time.Second
 
-// minSurvivorCount replicas with data can continue without a third one. With fewer, a shard needs
-// ForceRecover or RecreateShard, which a refused removal would only delay.
-const minSurvivorCount = 2
+// A shard with fewer than minSurvivorCount replicas that have data does not prevent a removal, because
+// RecreateShard needs its nodes to be replaced first.
+const minSurvivorCount = 1
 
 // RemoveNode removes a drained or unreachable node. The replicas of an unreachable node are replaced
 // without a grace period. If a shard waits for the node, that node may have the only copy of an

@@ -87,10 +87,11 @@ func TestListBlockedShards_selectsShardsThatHaveNotDemotedTheNode(t *testing.T) 
 		"demoted":             {newLeader(nodes{1, 2}, nodes{2}), false},
 		"heard by the leader": {newLeader(nodes{1, 2, 3}, nodes{2, 3}), false},
 		"follower catches up": {newLeader(nodes{1, 2, 3}, nil), false},
-		"empty disk":          {replicaState{Node: 1}, false},
+		"empty disk":          {replicaState{Node: 1}, true},
 	} {
 		observed := &observation{replicas: [][]replicaState{{test.first, follower}}}
 		require.Equal(t, test.isBlocked, len(listBlockedShards(m, 3, observed, minSurvivorCount)) == 1, name)
 		require.Empty(t, listBlockedShards(m, 4, observed, 0), name)
 	}
+	require.Empty(t, listBlockedShards(m, 3, &observation{replicas: [][]replicaState{{{Node: 1}}}}, minSurvivorCount), "no replica has data")
 }

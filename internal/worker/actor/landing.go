@@ -44,6 +44,7 @@ func (p *push) resolveLandings() {
 	p.effectBuilder.store = p.store
 	p.mutation = new(*p.mutation)
 	p.mutation.Updates = slices.Clone(p.mutation.Updates)
+	isFromGit := p.mutation.Landing == nil
 	p.mutation.Landing = cmp.Or(p.mutation.Landing, new(model.LandingOptions))
 	versionErr := protocol.CheckLandingVersion(p.mutation.Updates, p.effectBuilder.clusterVersion)
 	for index, update := range p.iterateRemaining {
@@ -51,6 +52,9 @@ func (p *push) resolveLandings() {
 		case !protocol.IsLanding(*update):
 		case versionErr != nil:
 			p.rejectUpdate(index, versionErr.Error())
+		case isFromGit && protocol.ResolveLandingBranch(*update, "") == protocol.BranchPrefix:
+			// A resent push would land again if the default branch had changed.
+			p.rejectUpdate(index, "name the branch instead of HEAD, as in "+protocol.LandingPrefix+p.effectBuilder.state.DefaultBranch)
 		case len(p.landings) == maxLandings:
 			p.rejectUpdate(index, fmt.Sprintf("limit exceeded: a push has at most %d landings", maxLandings))
 		default:

@@ -145,3 +145,11 @@ func TestHost_Prepare_landingKeepsTheObjectsOfTheOtherUpdatesOfItsPush(t *testin
 		}
 	}
 }
+
+func TestHost_Prepare_requiresTheBranchNameOfAGitLanding(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	source, data := newCommitOfFiles(object.ID{}, "a")
+	response := r.push(newMutation(data, model.RefUpdate{Name: protocol.LandingPrefix + "HEAD", New: source}))
+	require.Contains(t, response.Results[0].Rejections[0], "name the branch instead of HEAD")
+	require.Empty(t, collectRefs(r.openView()))
+}
