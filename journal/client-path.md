@@ -43,6 +43,8 @@ then differed by about 1%. An operation cost 1,400 to 1,700 µs. Cells list ever
 | Profile-guided compilation, from profiles of nodes and workers under this load | +1.2, -1.3, +0.4 | Dropped for the third time |
 | A heap ballast of 64 MiB instead of 16 | -0.1, -2.4, -1.3 | Dropped: it lets each node grow by 96 MiB |
 | Closing without waiting for the client's FIN | -0.7, +0.1, -0.7 | Dropped: a client that half-closes could lose its response |
+| An epoll instance of our own for clients: raw system calls, no failed reads, no `EPOLL_CTL_DEL` | +1.8, -0.7, -1.8, -0.6; at saturation -0.1, -2.2, -0.7 | Dropped. The prototype had no timeouts either. Nested in the runtime's instance, it replaces each failed read by a second `epoll_wait` |
+| Raw system calls and no failed reads, on the runtime's poller through `go:linkname` | -2.3, -1.4, -0.5, 0.0; at saturation -2.6, +0.3 | Dropped. It also had no timeouts, and needs private functions |
 
 The new parser accepts only a GET or POST of HTTP/1.1 whose head is whole in the buffer, in printable ASCII, without a repeated
 field or one that affects framing besides `Content-Length`. net/http parses everything else, so no unusual framing is
@@ -55,7 +57,7 @@ decided by our code. A test inserts each of about 30 fragments at every position
 | Return the refs with the capabilities, and answer `ls-refs` from them | Behind a proxy that pools connections, that `ls-refs` can belong to a later command, which would read stale refs |
 | Answer the capabilities from a local follower | It would accept a token just after its revocation, and helps only small clusters |
 | Precompute ECDSA nonces in batches | It could save about 3%. A restored machine snapshot would reuse a nonce, which reveals the key |
-| An epoll layer without failed reads and without `EPOLL_CTL_DEL` | The profile bounds it at 1.5% |
+| Connections as coroutines of the polling goroutine | Handlers block on channels and mutexes, so one of them would stop all others |
 
 ## What is left
 
