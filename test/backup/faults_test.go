@@ -251,6 +251,7 @@ func TestBackup_namesDamagedDataAndReplacesIt(t *testing.T) {
 		"a new name needs":                         {"restore", f.directory, "--as=other"},
 		"--keep with a count":                      {"delete", f.directory, "--keep=0"},
 		"expected a directory or s3:":              {"create", "gs://bucket"},
+		`the store is "s3:/bucket"`:                {"list", "s3:/bucket"},
 		"needs the variables AWS_":                 {"list", "s3://bucket"},
 	} {
 		_, err := runBackupCommand[any](t, f.buildEnvironment(), arguments...)

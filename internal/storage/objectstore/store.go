@@ -32,7 +32,7 @@ type Object struct {
 func Open(location string, config S3Config) (Store, error) {
 	scheme, rest, isURL := strings.Cut(location, "://")
 	switch scheme = strings.ToLower(strings.TrimSpace(scheme)); {
-	case !isURL && scheme != "":
+	case !isURL && scheme != "" && !strings.HasPrefix(scheme, "s3:"): // Cleaning a path turns s3:// into s3:/.
 		return directoryStore(location), nil
 	case scheme == "file" && strings.HasPrefix(rest, "/"):
 		return directoryStore(rest), nil
