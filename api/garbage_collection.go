@@ -23,4 +23,6 @@ type GarbageCollection struct {
 	// RetainingForks counts the forks, and their forks at any depth, whose snapshots have objects that this
 	// or an earlier collection removed, up to 20,000. A deleted fork counts for as long as it can be restored.
 	RetainingForks int `json:"retaining_forks"`
+	// RetainingForkNames has the first 1,000 of those that are not deleted, and that the token may list.
+	RetainingForkNames []string `json:"retaining_fork_names,omitempty"`
 }

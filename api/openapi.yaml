@@ -690,6 +690,7 @@ components:
         removed_bytes: { type: integer, format: int64 }
         size_bytes: { type: integer, format: int64, description: The size of the repository's own packs afterwards. }
         retaining_forks: { type: integer, description: "The forks at any depth whose snapshots have objects that this or an earlier collection removed, up to 20,000." }
+        retaining_fork_names: { type: array, items: { type: string }, description: "The first 1,000 of those that are not deleted, and that the token may list. Absent if there are none." }
     RestoreRequest:
       type: object
       additionalProperties: false

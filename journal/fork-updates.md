@@ -24,6 +24,10 @@ The fork's pin on its parent gains a row for each later version, and all end tog
 but a check that finds it unused can race with a merge that pins the same version again, and forks of the fork may read it. So the count
 is limited to 64, and small updates are copied. A forced recovery restores each claimed version.
 
+A pin also outlives an attempt that shares nothing. A refused `fast_forward`, or a `rebase` that copied after all, kept a later secret of
+the parent on disk. The gateway now asks first whether the merge is a fast-forward. A `merge` with a conflict still leaves its pin, so `gc`
+names the retaining forks.
+
 ## Finding the missing objects
 
 The gateway negotiates like a Git client: the source lists ancestors in growing pages, and the target says which it has. Offering the target's

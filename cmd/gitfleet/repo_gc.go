@@ -21,6 +21,9 @@ func newRepoGCCommand() *cobra.Command {
 			fmt.Fprintf(table, "removed\t%d objects, %s\n", result.RemovedObjects, humanize.IBytes(uint64(result.RemovedBytes)))
 			fmt.Fprintf(table, "size\t%s\n", humanize.IBytes(uint64(result.SizeBytes)))
 			fmt.Fprintf(table, "forks with removed objects\t%d\n", result.RetainingForks)
+			for _, fork := range result.RetainingForkNames {
+				fmt.Fprintf(table, "\t%s\n", fork)
+			}
 		})
 	})
 	command.Flags().StringVar(&input.Prune, "prune", api.PruneExpired, `"now" removes every unreachable object, and "expired" those whose retention has ended`)

@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 
 	"gitfleet/api"
+	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
+
+const maxRetainingForkNames = 1000
 
 func (s *Server) collectGarbage(c *call) error {
 	var input api.GarbageCollectionRequest
@@ -23,7 +27,9 @@ func (s *Server) collectGarbage(c *call) error {
 	if err != nil {
 		return err
 	}
+	names := slices.DeleteFunc(result.RetainingForkNames, func(name string) bool { return c.claims.Authorize(auth.List, name) != nil })
 	return c.sendJSON(http.StatusOK, api.GarbageCollection{
 		RemovedObjects: result.RemovedObjectCount, RemovedBytes: result.RemovedBytes, SizeBytes: result.SizeBytes, RetainingForks: result.RetainingForkCount,
+		RetainingForkNames: names[:min(len(names), maxRetainingForkNames)],
 	})
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"io"
+	"strings"
 
 	"gitfleet/internal/gateway/packstream"
 	"gitfleet/internal/git/object"
@@ -35,9 +36,15 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	if missingCount == 0 {
 		return s.backend.Push(c.ctx, request)
 	}
-	// A small pack costs a fork less than a longer lineage and a further pin. That of many commits is not worth planning.
+	// An attempt to share pins the parent's version for the lifetime of the fork, even if it fails.
 	strategy := request.Landing.Strategy
 	mayShare := source.target.ID == record.ParentID && strategy != model.StrategySquash
+	if mayShare && strategy != model.StrategyMerge {
+		if mayShare, err = s.isFastForward(c, request, common); err != nil {
+			return nil, err
+		}
+	}
+	// A small pack costs a fork less than a longer lineage and a further pin. That of many commits is not worth planning.
 	if mayShare && missingCount > maxCopiedCommits {
 		if result, err := s.pushSharingParent(c, source, *request); result != nil || err != nil {
 			return result, err
@@ -65,6 +72,16 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 		result, err = s.pushSpooledObjects(c, *request, source, record.State.Format, common)
 	}
 	return result, err
+}
+
+// isFastForward reports whether the branch of request is absent, or in the history of common.
+func (s *Server) isFastForward(c *call, request *shardapi.PushRequest, common []string) (bool, error) {
+	query := actorapi.AncestorsQuery{Tip: strings.TrimPrefix(request.Updates[0].Name, protocol.LandingPrefix), Excluded: common, Limit: 1}
+	ownCommits, err := readContent[[]string](s, c, request.Target, "/ancestors", query)
+	if status.GetCode(err) == status.NotFound {
+		return true, nil
+	}
+	return len(ownCommits) == 0, err
 }
 
 func (s *Server) pushSpooledObjects(c *call, request shardapi.PushRequest, source mergeSource, format object.Format, haves []string) (*model.PushResult, error) {

@@ -48,7 +48,7 @@ func TestMerge_isNotRepeatedWithAPackAfterAnUnknownOutcome(t *testing.T) {
 	s.config.Streamer = packstream.New(new(chunkcache.Cache))
 	c := &call{ctx: t.Context(), reservation: s.git.Admission.NewReservation(t.Context(), "a/fork")}
 	defer c.reservation.Release()
-	source, request := mergeSource{target: shardapi.Target{ID: parent}}, &shardapi.PushRequest{Landing: new(model.LandingOptions)}
+	source, request := mergeSource{target: shardapi.Target{ID: parent}}, &shardapi.PushRequest{Landing: &model.LandingOptions{Strategy: model.StrategyMerge}}
 	for _, missingCount := range []int{1, maxCopiedCommits + 1} {
 		*backend = parentBackend{missingCount: missingCount}
 		_, err := s.pushFromRepository(c, &model.Repository{ParentID: parent}, source, request)

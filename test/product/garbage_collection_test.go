@@ -200,7 +200,7 @@ func TestGC_removesSecretsOfEverySizeFromRepositoryAndDisks(t *testing.T) {
 		require.False(t, isCommitReadable(t, cluster.Nodes[index], "team/after", id))
 		require.True(t, isCommitReadable(t, cluster.Nodes[index], "team/holder", id))
 	}
-	require.Equal(t, api.GarbageCollection{SizeBytes: result.SizeBytes, RetainingForks: 1}, pruneNow(node, name))
+	require.Equal(t, api.GarbageCollection{SizeBytes: result.SizeBytes, RetainingForks: 1, RetainingForkNames: []string{"team/holder"}}, pruneNow(node, name))
 
 	node.DeleteRepository("team/holder")
 	testcluster.WaitUntil(t, func() error { return searchDisks(cluster, secret, "repos", "blobs", "log", "catalog") })

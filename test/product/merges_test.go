@@ -23,6 +23,7 @@ func TestMerges(t *testing.T) {
 		"transfer":    testMergeTransfersOnlyMissingObjects,
 		"sharing":     testMergeFromParentSharesLayers,
 		"copying":     testMergeFromParentCopiesUnrelatedRoot,
+		"pins":        testMergeFromParentPinsOnlyWhatItShares,
 		"replaced":    testMergeHidesReplacedCommits,
 		"concurrent":  testLargeMergesRunConcurrently,
 		"sha256":      testMergeWithSHA256,
@@ -300,6 +301,33 @@ func testMergeFromParentCopiesUnrelatedRoot(f *fixture, namespace string) {
 	f.appendFile(parent, "update", testcluster.GenerateBytes(1, 200<<10))
 	f.createMerge(fork, api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: "merge"})
 	require.Equal(t, "lines\nside\nupdate", f.requireIntact(fork).RunGit("ls-files"))
+}
+
+func testMergeFromParentPinsOnlyWhatItShares(f *fixture, namespace string) {
+	t, node, parent := f.t, f.Nodes[0], namespace+"/parent"
+	base := f.createWithLines(parent)
+	diverged, behind, foreign := namespace+"/diverged", namespace+"/behind", namespace+"-other/fork"
+	for _, fork := range []string{diverged, behind, foreign} {
+		node.ForkRepository(parent, fork)
+	}
+	f.appendFile(diverged, "own", []byte("own"))
+	f.appendFile(parent, "mistake", testcluster.GenerateBytes(1, 200<<10))
+	input := api.MergeRequest{SourceRepo: parent, SourceRef: "main", Strategy: "fast_forward"}
+	f.requireError(409, "POST", diverged+"/merges", input)
+	input.Strategy = "rebase"
+	f.createMerge(diverged, input)
+	f.createMerge(behind, input)
+	input.Branch = "new"
+	f.createMerge(foreign, input)
+	require.Zero(t, f.getSizeBytes(behind)+f.getSizeBytes(foreign))
+
+	f.requireIntact(parent).RunGit("push", "--force", node.GetRemote(parent), base+":refs/heads/main")
+	require.Equal(t, []string{foreign, behind}, pruneNow(node, parent).RetainingForkNames)
+	token, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Namespace: namespace, Access: api.AccessWrite})
+	require.NoError(t, err)
+	result := decodeJSON[api.GarbageCollection](t, f.requireStatus(200, token.Token, "POST", "/v1/repos/"+parent+"/gc", nil))
+	require.Equal(t, 2, result.RetainingForks)
+	require.Equal(t, []string{behind}, result.RetainingForkNames)
 }
 
 func testMergeWithSHA256(f *fixture, namespace string) {

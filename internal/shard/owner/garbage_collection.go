@@ -89,9 +89,10 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if call.IsImmediate && !collected.State.Collected.IsZero() {
 		l.service.config.Chunks.RequestEarlyExpiry()
 	}
-	forkCount, err := l.countRetainingForks(ctx, collected)
+	forkCount, forkNames, err := l.findRetainingForks(ctx, collected)
 	return &shardapi.CollectResponse{
-		RemovedObjectCount: removed.RemovedObjectCount, RemovedBytes: removed.RemovedBytes, SizeBytes: collected.SizeBytes, RetainingForkCount: forkCount,
+		RemovedObjectCount: removed.RemovedObjectCount, RemovedBytes: removed.RemovedBytes, SizeBytes: collected.SizeBytes,
+		RetainingForkCount: forkCount, RetainingForkNames: forkNames,
 	}, err
 }
 

@@ -37,6 +37,8 @@ func (c *retainingCall) FindShard(int) model.ShardID { return c.Forks[0].Shard()
 type retainingResponse struct {
 	// ReadableCount is the number of the call's forks that are not finally deleted.
 	ReadableCount int
+	// LiveNames omits the restorable forks, whose names may belong to other repositories by now.
+	LiveNames []string
 	// Children lists their own forks that inherit such a version.
 	Children []model.RepoID
 }

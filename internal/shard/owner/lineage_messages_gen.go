@@ -225,17 +225,23 @@ func (z *retainingCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *retainingResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "ReadableCount"
-	o = append(o, 0x82, 0xad, 0x52, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x83, 0xad, 0x52, 0x65, 0x61, 0x64, 0x61, 0x62, 0x6c, 0x65, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.ReadableCount)
+	// string "LiveNames"
+	o = append(o, 0xa9, 0x4c, 0x69, 0x76, 0x65, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LiveNames)))
+	for za0001 := range z.LiveNames {
+		o = msgp.AppendString(o, z.LiveNames[za0001])
+	}
 	// string "Children"
 	o = append(o, 0xa8, 0x43, 0x68, 0x69, 0x6c, 0x64, 0x72, 0x65, 0x6e)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Children)))
-	for za0001 := range z.Children {
-		o, err = z.Children[za0001].MarshalMsg(o)
+	for za0002 := range z.Children {
+		o, err = z.Children[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Children", za0001)
+			err = msgp.WrapError(err, "Children", za0002)
 			return
 		}
 	}
@@ -266,22 +272,41 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReadableCount")
 				return
 			}
-		case "Children":
+		case "LiveNames":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LiveNames")
+				return
+			}
+			if cap(z.LiveNames) >= int(zb0002) {
+				z.LiveNames = (z.LiveNames)[:zb0002]
+			} else {
+				z.LiveNames = make([]string, zb0002)
+			}
+			for za0001 := range z.LiveNames {
+				z.LiveNames[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LiveNames", za0001)
+					return
+				}
+			}
+		case "Children":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Children")
 				return
 			}
-			if cap(z.Children) >= int(zb0002) {
-				z.Children = (z.Children)[:zb0002]
+			if cap(z.Children) >= int(zb0003) {
+				z.Children = (z.Children)[:zb0003]
 			} else {
-				z.Children = make([]model.RepoID, zb0002)
+				z.Children = make([]model.RepoID, zb0003)
 			}
-			for za0001 := range z.Children {
-				bts, err = z.Children[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.Children {
+				bts, err = z.Children[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Children", za0001)
+					err = msgp.WrapError(err, "Children", za0002)
 					return
 				}
 			}
@@ -299,9 +324,13 @@ func (z *retainingResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *retainingResponse) Msgsize() (s int) {
-	s = 1 + 14 + msgp.IntSize + 9 + msgp.ArrayHeaderSize
-	for za0001 := range z.Children {
-		s += z.Children[za0001].Msgsize()
+	s = 1 + 14 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
+	for za0001 := range z.LiveNames {
+		s += msgp.StringPrefixSize + len(z.LiveNames[za0001])
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0002 := range z.Children {
+		s += z.Children[za0002].Msgsize()
 	}
 	return
 }

@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// maxRetainingForks is the highest result of countRetainingForks.
+	// maxRetainingForks is the highest count of findRetainingForks.
 	maxRetainingForks = 20_000
 	retainingPageSize = 512
 )
 
-// countRetainingForks returns the number of descendants of repository that have objects which it has collected.
+// findRetainingForks returns the number of descendants of repository that have objects which it has collected.
 // It is 0 only if no fork pins such a version. A fork whose shard does not answer in time counts without its own forks.
-func (l leader) countRetainingForks(ctx context.Context, repository *model.Repository) (count int, err error) {
+func (l leader) findRetainingForks(ctx context.Context, repository *model.Repository) (count int, liveNames []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, transport.ShortTimeout)
 	defer cancel()
 	state := &repository.State
@@ -40,10 +40,12 @@ func (l leader) countRetainingForks(ctx context.Context, repository *model.Repos
 		level = nil
 		for _, response := range l.sendRetainingCalls(ctx, state, forksByShard) {
 			count += response.ReadableCount
+			liveNames = append(liveNames, response.LiveNames...)
 			level = append(level, response.Children...)
 		}
 	}
-	return max(count, min(len(isVisited), 1)), err
+	slices.Sort(liveNames)
+	return max(count, min(len(isVisited), 1)), liveNames, err
 }
 
 func (l leader) sendRetainingCalls(ctx context.Context, ancestor *model.RepoState, forksByShard map[model.ShardID][]model.RepoID) (responses []*retainingResponse) {
@@ -73,6 +75,9 @@ func (l leader) visitRetainingForks(ctx context.Context, call *retainingCall) (*
 			fork := c.GetRepository(id)
 			if fork != nil && fork.Phase != model.Deleted {
 				response.ReadableCount++
+			}
+			if fork != nil && fork.Phase == model.Live {
+				response.LiveNames = append(response.LiveNames, fork.Name)
 			}
 			if fork != nil && fork.PinCount > 0 {
 				limit := maxRetainingForks - len(response.Children)

@@ -22,4 +22,6 @@ func (c *CollectCall) FindShard(shardCount int) model.ShardID { return c.Target.
 type CollectResponse struct {
 	RemovedObjectCount, RemovedBytes, SizeBytes int64
 	RetainingForkCount                          int
+	// RetainingForkNames is sorted, and includes those that the caller may not list.
+	RetainingForkNames []string
 }

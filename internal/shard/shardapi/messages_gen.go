@@ -567,9 +567,9 @@ func (z *CollectCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "RemovedObjectCount"
-	o = append(o, 0x84, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+	o = append(o, 0x85, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.RemovedObjectCount)
 	// string "RemovedBytes"
 	o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
@@ -580,6 +580,12 @@ func (z *CollectResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "RetainingForkCount"
 	o = append(o, 0xb2, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.RetainingForkCount)
+	// string "RetainingForkNames"
+	o = append(o, 0xb2, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6b, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.RetainingForkNames)))
+	for za0001 := range z.RetainingForkNames {
+		o = msgp.AppendString(o, z.RetainingForkNames[za0001])
+	}
 	return
 }
 
@@ -625,6 +631,25 @@ func (z *CollectResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RetainingForkCount")
 				return
 			}
+		case "RetainingForkNames":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RetainingForkNames")
+				return
+			}
+			if cap(z.RetainingForkNames) >= int(zb0002) {
+				z.RetainingForkNames = (z.RetainingForkNames)[:zb0002]
+			} else {
+				z.RetainingForkNames = make([]string, zb0002)
+			}
+			for za0001 := range z.RetainingForkNames {
+				z.RetainingForkNames[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RetainingForkNames", za0001)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -639,7 +664,10 @@ func (z *CollectResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectResponse) Msgsize() (s int) {
-	s = 1 + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 19 + msgp.IntSize
+	s = 1 + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 10 + msgp.Int64Size + 19 + msgp.IntSize + 19 + msgp.ArrayHeaderSize
+	for za0001 := range z.RetainingForkNames {
+		s += msgp.StringPrefixSize + len(z.RetainingForkNames[za0001])
+	}
 	return
 }
 
