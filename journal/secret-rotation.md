@@ -35,6 +35,14 @@ Connections last for ever, so refusing new handshakes would leave an intruder co
 keeps its key pair instead. When a secret ends, it asks the peer of each connection that depends on it for its current certificates, and closes
 the connection unless they are valid for the key of the handshake.
 
+## A node that misses the rotation
+
+The first version assumed that such a node is harmless, because it is not ready and its peers refuse it. But a request waits up to 10 s for
+a peer. A purge with an expired admin token was applied when the node got the new file, and valid new tokens got 401, after which clients try no other node.
+Refusing all tokens on every disconnected node would lock the operator out of a forced recovery, and sending the key's id to the owner would
+add to every request. So a disconnected node answers 503 only if it has a sign of a rotation: a pending key, or a peer without a common secret.
+A node that has neither, as after `--admin-token-only`, still completes the requests that it accepted before it received the map.
+
 ## Cost
 
 Verifying a token of the active secret gains one atomic load. During an overlap an old token needs a second HMAC.

@@ -140,7 +140,7 @@ func (s *Server) authenticateCall(c *call) (err error) {
 	if token == "" || isBasic && c.request.Method != http.MethodGet {
 		return status.Errorf(status.Unauthenticated, "the header 'Authorization: Bearer TOKEN' is required")
 	}
-	c.claims, err = s.authority.Verify(token, time.Now())
+	c.claims, err = s.authority.AuthenticateRequest(token, time.Now())
 	c.tokenID = c.claims.ID
 	return err
 }

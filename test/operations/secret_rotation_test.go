@@ -27,9 +27,9 @@ type rotationFixture struct {
 	nodePaths []string
 }
 
-func startRotationFixture(t *testing.T) *rotationFixture {
+func startRotationFixture(t *testing.T, gracePeriod string) *rotationFixture {
 	f := &rotationFixture{t: t}
-	f.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: 4, NodeFlags: []string{"--grace-period=1h"}, ConfigureNode: func(node *testcluster.Node) {
+	f.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: 4, NodeFlags: []string{"--grace-period=" + gracePeriod}, ConfigureNode: func(node *testcluster.Node) {
 		path := filepath.Join(t.TempDir(), "secret")
 		f.copyFile(filepath.Join(filepath.Dir(node.DataDirectory), "secret"), path)
 		f.nodePaths, node.Command = append(f.nodePaths, path), append(node.Command, "--secret-file="+path)
@@ -128,7 +128,7 @@ func (l *sessionLoad) runSession(f *rotationFixture, w *testcluster.WorkTree) er
 
 func TestSecretRotation_failsNoRequest(t *testing.T) {
 	t.Parallel()
-	f := startRotationFixture(t)
+	f := startRotationFixture(t, "1h")
 	f.Nodes[0].CreateRepository("team/base")
 	w := testcluster.NewWorkTree(t)
 	w.CommitFile("base", []byte("base\n"))
@@ -201,4 +201,33 @@ func TestSecretRotation_failsNoRequest(t *testing.T) {
 	f.Nodes[2].WaitUntilReady()
 	require.NoError(t, f.checkTokens(http.StatusUnauthorized, f.AdminToken, newTokens[0]))
 	require.NoError(t, f.checkTokens(http.StatusOK, f.runCommand("admin-token")))
+}
+
+func TestSecretRotation_nodeThatMissedItAcceptsNoExpiredKey(t *testing.T) {
+	t.Parallel()
+	f := startRotationFixture(t, "5s")
+	absent, leakedToken := f.Nodes[2], f.AdminToken
+	f.Nodes[0].CreateRepository("team/base")
+	absent.Kill()
+	secretID := strings.Fields(f.runCommand("secret", "rotate", "--overlap=0s"))[3]
+	f.distributeFile(0, 1)
+	f.AdminToken = f.runCommand("admin-token")
+	f.waitForStatusText(secretID + " active")
+
+	absent.Start()
+	for _, token := range []string{f.AdminToken, leakedToken} {
+		testcluster.WaitUntil(t, func() error {
+			return checkContains(fmt.Sprint(absent.WithToken(token).TryCall(http.MethodGet, "/v1/repos/team/base", nil, nil)), "may have missed a rotation")
+		})
+	}
+	f.distributeFile(2)
+	testcluster.WaitUntil(t, func() error {
+		response := absent.WithToken(leakedToken).Send(http.MethodDelete, "/v1/repos/team/base", nil)
+		if response.StatusCode == http.StatusServiceUnavailable {
+			return response
+		}
+		require.Equal(t, http.StatusUnauthorized, response.StatusCode)
+		return nil
+	})
+	testcluster.WaitUntil(t, func() error { return f.checkTokens(http.StatusOK, f.AdminToken) })
 }

@@ -15,23 +15,39 @@ import (
 const reloadInterval = time.Second
 
 // UsableKeys has the result of Keyring.ListUsableKeys for each kind.
-type UsableKeys struct{ Secrets, AdminTokens []UsableKey }
+type UsableKeys struct {
+	Secrets, AdminTokens []UsableKey
+	// Trusted is nil unless the node may have missed a rotation. It then has the keys that may start a request.
+	Trusted *UsableKeys
+}
+
+// Connectivity says whether a node would have learned of a rotation. A greater value is worse.
+type Connectivity uint8
+
+// The values of Connectivity.
+const (
+	Connected Connectivity = iota
+	Disconnected
+	// SecretMismatch is Disconnected after a peer had none of the node's secrets.
+	SecretMismatch
+)
 
 // Watcher follows a node's secret file and the cluster's retirements. It is safe for concurrent use.
 type Watcher struct {
 	path string
 
-	mutex       sync.Mutex
-	keyring     Keyring
-	fileError   string
-	retirements Retirements
-	usable      UsableKeys
-	subscribers []func(UsableKeys)
+	mutex        sync.Mutex
+	keyring      Keyring
+	fileError    string
+	retirements  Retirements
+	connectivity Connectivity
+	usable       UsableKeys
+	subscribers  []func(UsableKeys)
 }
 
 // NewWatcher reads the secret file at path.
 func NewWatcher(path string) (w *Watcher, err error) {
-	w = &Watcher{path: path}
+	w = &Watcher{path: path, connectivity: Disconnected}
 	w.keyring, err = ReadFile(path)
 	w.publishKeysLocked()
 	return w, err
@@ -63,6 +79,23 @@ func (w *Watcher) SetRetirements(retirements Retirements) {
 	defer w.mutex.Unlock()
 	w.retirements = retirements
 	w.publishKeysLocked()
+}
+
+// RecordConnectivity keeps the worst value since the last Connected, which has to follow SetRetirements.
+func (w *Watcher) RecordConnectivity(connectivity Connectivity) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if connectivity == Connected || connectivity > w.connectivity {
+		w.connectivity = connectivity
+		w.publishKeysLocked()
+	}
+}
+
+// MayRefuseValidTokens reports whether UsableKeys.Trusted is set.
+func (w *Watcher) MayRefuseValidTokens() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.usable.Trusted != nil
 }
 
 // GetKeyring returns the keys that the subscribers have received. fileError says why they are not those of the file, or is empty.
@@ -98,11 +131,28 @@ func (w *Watcher) checkActiveKeysLocked(loaded Keyring) error {
 	return nil
 }
 
+// selectTrustedKeys takes a result of Keyring.ListUsableKeys. isCurrent is false if the cluster may have replaced the active key.
+func selectTrustedKeys(usable []UsableKey, connectivity Connectivity) (trusted []UsableKey, isCurrent bool) {
+	last := len(usable) - 1
+	switch {
+	case last < 0 || connectivity == SecretMismatch:
+		return nil, false
+	case connectivity == Disconnected && last > 0 && usable[last].ExpiresAt == NoExpiry:
+		return usable[last:], false
+	}
+	return usable, usable[0].ExpiresAt == NoExpiry
+}
+
 func (w *Watcher) publishKeysLocked() {
 	now := time.Now()
 	usable := UsableKeys{
 		Secrets:     w.keyring.ListUsableKeys(api.KeyKindSecret, w.retirements, now),
 		AdminTokens: w.keyring.ListUsableKeys(api.KeyKindAdminToken, w.retirements, now),
+	}
+	secrets, isSecretCurrent := selectTrustedKeys(usable.Secrets, w.connectivity)
+	adminTokens, isAdminTokenCurrent := selectTrustedKeys(usable.AdminTokens, w.connectivity)
+	if !isSecretCurrent || !isAdminTokenCurrent {
+		usable.Trusted = &UsableKeys{Secrets: secrets, AdminTokens: adminTokens}
 	}
 	if reflect.DeepEqual(usable, w.usable) {
 		return
@@ -113,6 +163,6 @@ func (w *Watcher) publishKeysLocked() {
 	}
 	if len(w.subscribers) > 0 {
 		slog.Info("keys changed", "active_secret", FindActiveID(w.keyring.ListIDs(api.KeyKindSecret), w.retirements),
-			"secret_count", len(usable.Secrets), "admin_token_count", len(usable.AdminTokens))
+			"secret_count", len(usable.Secrets), "admin_token_count", len(usable.AdminTokens), "may_be_outdated", usable.Trusted != nil)
 	}
 }

@@ -35,14 +35,25 @@ func (d *Directory) describeKeys() (described nodeKeys) {
 	return described
 }
 
-// lacksActiveKey reports whether the node has missed a rotation, and would refuse valid tokens.
-func (k nodeKeys) lacksActiveKey(m *plan.Map) bool {
-	for _, list := range k.Lists {
-		if keyring.FindActiveID(list.IDs, m.Retirements) == "" {
-			return true
-		}
+func (d *Directory) mayRefuseValidTokens() bool {
+	return d.keys != nil && d.keys.MayRefuseValidTokens()
+}
+
+// recordConnectivity passes the outcome of a node round to the key watcher.
+func (s *Service) recordConnectivity(hasReceivedMap, isCutOff bool) {
+	keys := s.Directory.keys
+	if keys == nil {
+		return
 	}
-	return false
+	hasSecretMismatch := s.Network.TakeSecretMismatch()
+	switch {
+	case hasReceivedMap:
+		keys.RecordConnectivity(keyring.Connected)
+	case isCutOff && hasSecretMismatch:
+		keys.RecordConnectivity(keyring.SecretMismatch)
+	case isCutOff:
+		keys.RecordConnectivity(keyring.Disconnected)
+	}
 }
 
 func (l keyList) getNewestID() string {

@@ -20,12 +20,13 @@ const callTimeout = 3 * time.Second
 func (s *Service) runNodeRound(ctx context.Context) {
 	s.restoreVoters(ctx, s.getMap()) // The calls below can take seconds after a failure.
 	err := s.sendReport(ctx)
-	isCutOff := false
+	hasPeerAnswered, isCutOff := false, false
 	if err != nil {
 		slog.Debug("placement report failed", "error", err)
-		hasPeerAnswered := s.discoverMap(ctx)
+		hasPeerAnswered = s.discoverMap(ctx)
 		isCutOff = !hasPeerAnswered && s.hearsNoPeer()
 	}
+	s.recordConnectivity(err == nil || hasPeerAnswered, isCutOff)
 	s.isCutOff.Store(isCutOff)
 	view := s.getMap()
 	s.joinReplicas(ctx, view)

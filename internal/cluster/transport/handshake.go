@@ -52,8 +52,16 @@ func (n *Network) secureDialed(ctx context.Context, conn net.Conn, config *tls.C
 		conn.Close()
 		return nil, err
 	}
-	return performHandshake(ctx, socket.Secure(socket.Wrap(conn), config, tls.Client))
+	secured, err := performHandshake(ctx, socket.Secure(socket.Wrap(conn), config, tls.Client))
+	if errors.As(err, new(x509.UnknownAuthorityError)) {
+		n.hasSecretMismatch.Store(true)
+		err = fmt.Errorf("the nodes have no valid secret in common; compare their secret files: %w", err)
+	}
+	return secured, err
 }
+
+// TakeSecretMismatch reports whether a dial has failed for lack of a common secret since the last call.
+func (n *Network) TakeSecretMismatch() bool { return n.hasSecretMismatch.Swap(false) }
 
 // secureAccepted is the server side of a handshake. It closes conn on failure. A connection enters
 // the queue when its ClientHello has arrived, so a silent one delays no other.
@@ -77,9 +85,6 @@ func performHandshake(ctx context.Context, side *socket.SecureConn) (*socket.Sec
 	defer cancel()
 	if err := side.HandshakeContext(ctx); err != nil {
 		side.Close()
-		if errors.As(err, new(x509.UnknownAuthorityError)) {
-			err = fmt.Errorf("the nodes have no valid secret in common; compare their secret files: %w", err)
-		}
 		return nil, fmt.Errorf("TLS handshake with %s: %w", side.RemoteAddr(), err)
 	}
 	return side, nil

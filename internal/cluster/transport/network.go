@@ -59,6 +59,7 @@ type Network struct {
 	endLifetime context.CancelFunc
 
 	credentials                atomic.Pointer[credentials]
+	hasSecretMismatch          atomic.Bool
 	handshakeSlots             chan struct{}
 	dialProblems               chan model.NodeID
 	dialedCount, acceptedCount atomic.Uint64

@@ -37,6 +37,8 @@ var encoding = base64.RawURLEncoding.Strict()
 // ErrInvalidToken reports a token that was never valid.
 var ErrInvalidToken = status.Errorf(status.Unauthenticated, "the token is malformed or was not issued by this cluster with a secret that is still valid")
 
+var errOutdatedKeys = status.Errorf(status.Unavailable, "this node cannot verify the token, because it may have missed a rotation of the secret; use another node")
+
 // DeriveAdminToken returns the admin token of the cluster with the given secret.
 func DeriveAdminToken(secret []byte) string {
 	return adminTokenPrefix + encoding.EncodeToString(deriveKey(secret, "gitfleet admin token 1"))
@@ -56,6 +58,8 @@ type keySet struct {
 	// The first of signingKeys signs new tokens.
 	signingKeys []signingKey
 	adminTokens []adminToken
+	// trusted is nil, or has keyring.UsableKeys.Trusted.
+	trusted *Authority
 }
 
 type adminToken struct {
@@ -105,6 +109,10 @@ func (a *Authority) SetKeys(usable keyring.UsableKeys) {
 	for _, key := range usable.AdminTokens {
 		keys.adminTokens = append(keys.adminTokens, adminToken{[]byte(DeriveAdminToken(key.Secret)), key.ExpiresAt})
 	}
+	if usable.Trusted != nil {
+		keys.trusted = new(Authority)
+		keys.trusted.SetKeys(*usable.Trusted)
+	}
 	a.keys.Store(keys)
 }
 
@@ -126,6 +134,17 @@ func (a *Authority) Sign(claims Claims) string {
 	defer signers.Put(s)
 	payload := claims.appendPayload(s.decoded[:0])
 	return prefix + encoding.EncodeToString(append(payload, s.computeSignature(payload)...))
+}
+
+// AuthenticateRequest is Verify for a request that has applied nothing yet. A node that may have missed
+// a rotation cannot tell a new key from a wrong one, or an active key from an expired one, and fails with status.Unavailable.
+func (a *Authority) AuthenticateRequest(token string, now time.Time) (Claims, error) {
+	if trusted := a.keys.Load().trusted; trusted != nil && token != "" {
+		if _, err := trusted.Verify(token, now); err != nil {
+			return Claims{}, errOutdatedKeys
+		}
+	}
+	return a.Verify(token, now)
 }
 
 // Verify returns the claims of token. It fails with status.Unauthenticated if the

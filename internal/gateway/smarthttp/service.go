@@ -130,7 +130,7 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 
 func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
 	token, _ := auth.ParseAuthorization(request.Authorization)
-	claims, err := s.Authority.Verify(token, time.Now())
+	claims, err := s.Authority.AuthenticateRequest(token, time.Now())
 	if err != nil {
 		return shardapi.Target{}, err
 	}
