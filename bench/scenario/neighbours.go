@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"gitfleet/bench/deployment"
 	"gitfleet/bench/neighbour"
 	"gitfleet/bench/report"
 	"gitfleet/bench/verify"
 	"gitfleet/bench/workload"
+	"gitfleet/internal/support/wait"
 )
 
 const (
@@ -104,6 +107,7 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 	for _, node := range run.Deployment.Nodes {
 		config.URLs = append(config.URLs, node.URL)
 	}
+	run.waitUntilIdle(ctx, load.Warmup/4)
 	if result.isolated, err = measure(ctx, "before "+name, load); err != nil {
 		return result, err
 	}
@@ -142,6 +146,22 @@ func (s *Neighbours) runTenant(ctx context.Context, run *Run, name string, load 
 	load.Warmup, load.Duration = 0, unboundedDuration
 	result.probed, _ = measure(probing, "with probes beside "+name, load) // It ends by cancellation.
 	return result, ctx.Err()
+}
+
+// waitUntilIdle lets the servers finish the work of the last tenant, which would raise the p99 that the next is compared with.
+func (r *Run) waitUntilIdle(ctx context.Context, samplePeriod time.Duration) {
+	const maxSampleCount, maxIdleCores = 60, 0.2
+	for count := 0; count < maxSampleCount && samplePeriod > 0; count++ {
+		meter := r.Deployment.NewCPUMeter()
+		wait.Sleep(ctx, samplePeriod)
+		used := meter.Update()
+		isBusy := slices.ContainsFunc(r.Deployment.Nodes, func(node *deployment.Node) bool {
+			return used[node.ID].Seconds() > maxIdleCores*samplePeriod.Seconds() || r.Deployment.SumMetrics(node, `gitfleet_elastic_queued{resource="cpu"}`) > 0
+		})
+		if !isBusy {
+			return
+		}
+	}
 }
 
 // runProbe pushes a new repository, forks it and clones the fork.
