@@ -27,20 +27,20 @@ const (
 
 // beginCallPriority sets the priority of an exclusive worker for one call. The caller calls end.
 func (p *process) beginCallPriority(isElastic, hasBacklog bool) (end func()) {
-	hasInteractiveWork := limiter.Get().HasInteractiveWork()
-	if !hasInteractiveWork && !hasBacklog {
-		timer := time.AfterFunc(lowPriorityDelay, p.lowerPriority)
-		return func() {
-			if !timer.Stop() {
-				p.lowerPriority() // The timer's call may not have begun.
-			}
+	// A stream of short calls takes as much CPU time as a long one.
+	if hasBacklog || limiter.Get().HasInteractiveWork() {
+		p.lowerPriority()
+	}
+	timer, stopIdlePolicy := time.AfterFunc(lowPriorityDelay, p.lowerPriority), func() {}
+	if isElastic && canLeaveIdlePolicy() {
+		stopIdlePolicy = p.useIdlePolicy()
+	}
+	return func() {
+		stopIdlePolicy()
+		if !timer.Stop() {
+			p.lowerPriority() // The timer's call may not have begun.
 		}
 	}
-	p.lowerPriority() // A stream of short calls takes as much CPU time as a long one.
-	if hasInteractiveWork && isElastic && canLeaveIdlePolicy() {
-		return p.useIdlePolicy()
-	}
-	return func() {}
 }
 
 func (p *process) lowerPriority() {
@@ -81,7 +81,8 @@ func setPolicy(threadID int, policy uint32, nice int) error {
 	return unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: policy, Nice: int32(nice)}, 0)
 }
 
-// useIdlePolicy runs the worker only on CPUs that nothing else needs, until stop is called. A thread
+// useIdlePolicy runs the worker only on CPUs that nothing else needs while the node has small requests, also if
+// those begin later, until stop is called. A thread
 // with a lower nice value still waits for the end of the worker's time slice, but not for that of
 // one with SCHED_IDLE. So that a saturated machine does not starve the call, an interval without
 // progress is followed by one at low priority.
@@ -89,17 +90,21 @@ func (p *process) useIdlePolicy() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
-		defer p.setPolicy(unix.SCHED_NORMAL)
-		for policy := uint32(unix.SCHED_IDLE); ; {
-			p.setPolicy(policy)
-			initialCPUTime := threads.ReadCPUTime(p.getPID())
-			if !wait.Sleep(ctx, sampleInterval) {
+		for isStarved, wasIdle := false, false; ; {
+			isStopped := ctx.Err() != nil
+			isIdle := !isStopped && !isStarved && limiter.Get().HasInteractiveWork()
+			if isIdle {
+				p.lowerPriority()
+				p.setPolicy(unix.SCHED_IDLE)
+			} else if wasIdle {
+				p.setPolicy(unix.SCHED_NORMAL)
+			}
+			if isStopped {
 				return
 			}
-			policy = unix.SCHED_IDLE
-			if limiter.IsStarved(threads.ReadCPUTime(p.getPID())-initialCPUTime, sampleInterval) {
-				policy = unix.SCHED_NORMAL
-			}
+			initialCPUTime := threads.ReadCPUTime(p.getPID())
+			wait.Sleep(ctx, sampleInterval)
+			isStarved, wasIdle = limiter.IsStarved(threads.ReadCPUTime(p.getPID())-initialCPUTime, sampleInterval), isIdle
 		}
 	})
 	return func() {
