@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"gitfleet/internal/support/scheduler"
+	"gitfleet/internal/support/threads"
 )
 
 // commandCost is that of the requests of one Git command, between which a client does not pause.
@@ -155,6 +156,7 @@ func (l *Limiter) AdmitBody(ctx context.Context, key scheduler.Key, byteCount in
 	if IsCheap(cost) {
 		return nil
 	}
+	defer threads.RequestAll()
 	return l.AdmitRequest(ctx, l.addFamily(key), cost)
 }
 

@@ -101,6 +101,12 @@ func (g *Group) ReadEntry(index uint64) ([]byte, error) {
 	return data, nil
 }
 
+// GetEntrySize returns the stored size of an entry that ReadEntry can return, and otherwise 0.
+func (g *Group) GetEntrySize(index uint64) int64 {
+	location, _ := g.application.findLocation(index)
+	return int64(location.Size)
+}
+
 // Checkpoint returns once the entries applied before the call are in a durable checkpoint.
 func (g *Group) Checkpoint(ctx context.Context) error {
 	done := make(future[any], 1)

@@ -8,6 +8,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
 )
@@ -39,6 +40,9 @@ func (r *Replica) readLoggedEffect(index uint64) (*catalog.Effect, error) {
 	data, err := group.ReadEntry(index)
 	if err != nil {
 		return nil, status.Errorf(status.Unavailable, "read entry %d of shard %d: %v", index, r.id, err)
+	}
+	if len(data) > maxReplayBatchBytes {
+		threads.RequestAll()
 	}
 	command, err := catalog.DecodeCommand(data)
 	if err != nil {
@@ -80,6 +84,13 @@ func (s *Store) readEffects(_ context.Context, request *actorapi.EffectsRequest)
 	}
 	logged = logged.Skip(logged.CountThrough(request.AfterSeq))
 	logged.Indexes = logged.Indexes[:logged.CountThrough(request.UntilSeq)]
+	group, err := r.GetGroup()
+	if err == nil && len(logged.Indexes) > 0 && request.MaxBytes > 0 {
+		// Reading an entry only to omit it would take milliseconds. A smaller one may consist mostly of row extents.
+		if size := group.GetEntrySize(logged.Indexes[0]); size > max(request.MaxBytes, maxEffectBatchBytes) {
+			return &actorapi.EffectsResponse{FirstSeq: logged.FirstSeq, OmittedBytes: size}, nil
+		}
+	}
 	effects, _, err := r.readLoggedEffects(logged, maxReplayBatchBytes)
 	var size int64
 	for _, effect := range effects {

@@ -122,7 +122,9 @@ func (a *Account) requestAdmission(memoryBytes, workBytes int64) {
 	defer p.mutex.Unlock()
 	isCostly := a.memoryBytes+memoryBytes > shortCallBytes || a.workBytes+workBytes > cheapWorkBytes
 	isAdmitted := a.workBytes+workBytes < a.admittedWorkBytes
-	if !isCostly || isAdmitted || a.refusal != nil || a.isClosed || p.AdmitCostlyCall == nil || a.Key == (scheduler.Key{}) {
+	// ErrOverLimit takes precedence, because it spares the repository's next calls this attempt.
+	isOverLimit := a.memoryBytes+memoryBytes > LongCallsBytes
+	if !isCostly || isAdmitted || isOverLimit || a.refusal != nil || a.isClosed || p.AdmitCostlyCall == nil || a.Key == (scheduler.Key{}) {
 		return
 	}
 	a.admittedWorkBytes = 2 * max(a.workBytes+workBytes, cheapWorkBytes)

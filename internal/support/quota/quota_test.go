@@ -51,6 +51,9 @@ func TestAccount_Spend_asksBeforeCallBecomesCostly(t *testing.T) {
 	require.NoError(t, anonymous.Spend(shortCallBytes+1))
 	require.Equal(t, 1, threadCount)
 	require.Equal(t, errExhausted, refused.Close())
+	large := pool.OpenAccount(t.Context())
+	large.Key = refused.Key
+	require.Equal(t, ErrOverLimit, large.Charge(LongCallsBytes+1))
 	require.NoError(t, anonymous.Close())
 	require.Zero(t, threadCount)
 }
