@@ -26,6 +26,7 @@ var callCounts = map[string]int{
 	"POST " + repositoryPath + "/commits": 6,
 	"POST " + repositoryPath + "/merges":  16,
 	"POST " + repositoryPath + "/gc":      8,
+	"DELETE " + repositoryPath:            creationEntryCount,
 }
 
 func (c *call) countCalls() int {
