@@ -20,8 +20,8 @@ import (
 
 type options struct {
 	workload.Config
-	duration, minStall time.Duration
-	historyPath        string
+	duration, minStall, restoreWindow time.Duration
+	historyPath                       string
 }
 
 func main() {
@@ -32,6 +32,7 @@ func main() {
 	pflag.IntVar(&o.ActionsPerSecond, "rate", 200, "actions started per second")
 	pflag.DurationVar(&o.duration, "duration", time.Minute, "duration of the load; SIGINT or SIGTERM ends it early")
 	pflag.DurationVar(&o.minStall, "min-stall", 2*time.Second, "shortest reported period in which a busy repository acknowledged no push")
+	pflag.DurationVar(&o.restoreWindow, "restore-window", time.Hour, "--restore-window of the nodes, within which a restore must succeed")
 	pflag.StringVar(&o.historyPath, "history", "history.jsonl", "file of recorded operations")
 	pflag.Parse()
 	if o.AdminToken == "" {
@@ -61,6 +62,7 @@ func recordHistory(ctx context.Context, o *options) ([]*history.Operation, error
 	if err != nil {
 		return nil, err
 	}
+	load.SetRestoreWindow(o.restoreWindow)
 	signalContext, stop := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM)
 	loadContext, cancel := context.WithTimeout(signalContext, o.duration)
 	load.Run(loadContext)

@@ -63,7 +63,8 @@ func (s *session) pushSmall() {
 }
 
 func (s *session) pushLarge() {
-	fileBytes := []int{rowFileBytes, largeFileBytes}[s.random.IntN(2)] + s.random.IntN(128<<10)
+	intermediateBytes := rowFileBytes + s.random.IntN(largeFileBytes-rowFileBytes)
+	fileBytes := []int{rowFileBytes, intermediateBytes, largeFileBytes}[s.random.IntN(3)] + s.random.IntN(128<<10)
 	s.sendPush(s.pickRepository(), s.pickEndpoint(), pushOptions{refs: s.pickBranch(), fileBytes: fileBytes})
 }
 

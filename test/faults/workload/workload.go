@@ -92,7 +92,7 @@ var actions = []action{
 	{30, 50, (*session).pushSeveralRefs},
 	{30, 50, (*session).pushForced},
 	{25, 30, (*session).racePushes},
-	{8, 8, (*session).pushLarge},
+	{12, 12, (*session).pushLarge},
 	{1, 1, (*session).forkHugeRepository},
 	{150, 400, (*session).listRefs},
 	{170, 200, (*session).fetchRef},
