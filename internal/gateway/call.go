@@ -141,7 +141,7 @@ func (s *Server) authenticateCall(c *call) (err error) {
 		return status.Errorf(status.Unauthenticated, "the header 'Authorization: Bearer TOKEN' is required")
 	}
 	c.claims, err = s.authority.AuthenticateRequest(token, time.Now())
-	c.tokenID = c.claims.ID
+	c.tokenID, c.isAuthenticated = c.claims.ID, err == nil
 	return err
 }
 

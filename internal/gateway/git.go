@@ -42,7 +42,7 @@ func (s *Server) serveGit(ctx *timeline.Timeline, request *smarthttp.Request, re
 		return s.git.Serve(ctx, request, response)
 	}
 	err := panics.CatchPanic(getPanicCode(request.Operation == smarthttp.Push), serve)
-	record.tokenID = request.TokenID
+	record.tokenID, record.isAuthenticated, record.rejection = request.TokenID, request.IsAuthenticated, request.Rejection
 	err = request.ConvertRefusal(err)
 	switch {
 	case err == nil:

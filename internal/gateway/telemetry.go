@@ -62,6 +62,7 @@ var (
 var (
 	clientErrorLogLimiter = rate.NewLimiter(10, 100)
 	serverErrorLogLimiter = rate.NewLimiter(10, 100)
+	rejectionLogLimiter   = rate.NewLimiter(10, 100)
 	slowRequestLogLimiter = rate.NewLimiter(10, 100)
 )
 
@@ -81,13 +82,16 @@ type requestRecord struct {
 	config       *Config
 	method, path string
 	// repository is the name in the path, which may be empty or invalid.
-	repository    string
-	remoteAddress string
-	metrics       *operationMetrics
-	start         time.Time
-	id            string
-	tokenID       model.TokenID
-	statusCode    int
+	repository      string
+	remoteAddress   string
+	metrics         *operationMetrics
+	start           time.Time
+	id              string
+	tokenID         model.TokenID
+	isAuthenticated bool
+	statusCode      int
+	// rejection is smarthttp.Request.Rejection.
+	rejection string
 }
 
 // recordOutcome records the request. A fast success is logged only at the debug level.
@@ -106,7 +110,8 @@ func (r *requestRecord) recordOutcome(ctx *timeline.Timeline, err error) {
 		} else if !isClientError && serverErrorLogLimiter.Allow() {
 			level = slog.LevelWarn
 		}
-	} else if duration >= r.config.SlowRequestThreshold && r.metrics != feedMetrics && slowRequestLogLimiter.Allow() {
+	} else if duration >= r.config.SlowRequestThreshold && r.metrics != feedMetrics && slowRequestLogLimiter.Allow() ||
+		r.rejection != "" && rejectionLogLimiter.Allow() {
 		level = slog.LevelInfo
 	}
 	if !slog.Default().Enabled(ctx, level) {
@@ -122,11 +127,13 @@ func (r *requestRecord) recordOutcome(ctx *timeline.Timeline, err error) {
 	if stages := ctx.ListStages(); len(stages) > 0 {
 		attributes = append(attributes, "stages", stages.String())
 	}
-	if r.tokenID != (model.TokenID{}) {
-		attributes = append(attributes, "token_id", r.tokenID.String())
+	if r.isAuthenticated {
+		attributes = append(attributes, "token_id", formatTokenID(r.tokenID))
 	}
 	if err != nil {
 		attributes = append(attributes, "error", auth.RedactTokens(err.Error()))
+	} else if r.rejection != "" {
+		attributes = append(attributes, "error", auth.RedactTokens(r.rejection))
 	}
 	slog.Log(ctx, level, "request", attributes...)
 }

@@ -213,7 +213,7 @@ func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
 		return e.sendFatalError(err.Error())
 	}
 	if err == nil {
-		countRejection(result)
+		e.recordRejection(result)
 		return e.reservation.SendBytes(ctx, e.response, protocol.AppendPushReport(nil, push.commands, result), false, func() {})
 	}
 	if isRefusal(status.GetCode(err)) && !e.request.mayBeResent {
@@ -223,6 +223,7 @@ func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
 }
 
 func (e *exchange) sendFatalError(message string) error {
+	e.request.Rejection = message
 	if !e.response.HasBegun() {
 		e.response.Begin(Header{ContentType: pushResultType, ContentLength: -1})
 	}

@@ -26,8 +26,11 @@ type Request struct {
 	// ContentLength is negative for a chunked body.
 	ContentLength int64
 	Body          io.Reader
-	// TokenID is set by Service.Serve once it has verified the token.
-	TokenID model.TokenID
+	// TokenID and IsAuthenticated are set by Service.Serve once it has verified the token.
+	TokenID         model.TokenID
+	IsAuthenticated bool
+	// Rejection is set by Service.Serve to the reason of a failure that it has reported with status 200.
+	Rejection string
 
 	// Connection.RecordRequest sets these for a push.
 	mayBeResent, startsConnection bool

@@ -20,13 +20,19 @@ var (
 	refRejections   = rejectionCounters.WithLabelValues("ref")
 )
 
-func countRejection(result *model.PushResult) {
+func (e *exchange) recordRejection(result *model.PushResult) {
+	e.request.Rejection = result.UnpackError
+	for _, reason := range result.Rejections {
+		if reason != protocol.AtomicReason {
+			e.request.Rejection = cmp.Or(e.request.Rejection, reason)
+		}
+	}
 	switch {
 	case result.UnpackError != "":
 		packRejections.Inc()
 	case slices.Contains(result.Rejections, protocol.StaleReason):
 		staleRejections.Inc()
-	case cmp.Or(result.Rejections...) != "":
+	case e.request.Rejection != "":
 		refRejections.Inc()
 	}
 }

@@ -101,7 +101,7 @@ func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushReques
 	if err != nil {
 		return err
 	}
-	countRejection(result)
+	e.recordRejection(result)
 	buffer := getBuffer()
 	buffer.data = protocol.AppendPushReport(buffer.data, commands, result)
 	// The report ends the command, and closing first saves packets.

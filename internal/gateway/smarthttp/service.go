@@ -134,7 +134,7 @@ func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
 	if err != nil {
 		return shardapi.Target{}, err
 	}
-	request.TokenID = claims.ID
+	request.TokenID, request.IsAuthenticated = claims.ID, true
 	if err := api.ValidateName(request.Name); err != nil {
 		return shardapi.Target{}, status.Errorf(status.Invalid, "%v", err)
 	}

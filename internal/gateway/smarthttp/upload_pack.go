@@ -24,6 +24,7 @@ func (e *exchange) serveFetch(ctx context.Context) error {
 	}
 	if status.GetCode(err) == status.LimitExceeded && !e.response.HasBegun() {
 		// Git displays an ERR packet but not the body of a failed POST.
+		e.request.Rejection = err.Error()
 		return e.sendBytes(ctx, Header{ContentType: fetchResultType}, protocol.AppendFetchError(nil, err.Error()))
 	}
 	return err
@@ -50,6 +51,7 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 	case result.IsListDeferred:
 		return e.sendDeferredList(ctx, call.Body)
 	case stream == nil:
+		e.request.Rejection = protocol.ParseFetchError(result.Prefix)
 		return e.sendBytes(ctx, header, result.Prefix)
 	case header.ContentLength > maxPooledBytes:
 		e.response.Begin(header)

@@ -23,6 +23,9 @@ const (
 // advises the user to pull.
 const StaleReason = "fetch first"
 
+// AtomicReason rejects the valid updates of an atomic push that has another rejection.
+const AtomicReason = "atomic push failure"
+
 // PossibleCopyReason replaces the result of every update of a push that may have been applied by
 // an earlier transmission. It is not a rejection: the outcome is unknown.
 const PossibleCopyReason = "an earlier copy may have been applied"
@@ -237,6 +240,15 @@ func appendStatusLines(buffer []byte, request *PushRequest, result *model.PushRe
 // AppendFetchError appends an ERR packet, which ends a fetch before its pack.
 func AppendFetchError(buffer []byte, message string) []byte {
 	return pktline.AppendLine(buffer, "ERR ", formatMessage(message))
+}
+
+// ParseFetchError returns the message of a response that AppendFetchError has built, and "" for any other.
+func ParseFetchError(response []byte) string {
+	message, found := bytes.CutPrefix(response[min(len(response), len(pktline.FlushPacket)):], []byte("ERR "))
+	if !found {
+		return ""
+	}
+	return string(bytes.TrimSpace(message))
 }
 
 // formatMessage returns message as one line of bounded length.

@@ -23,8 +23,8 @@ const (
 // Reasons for rejecting an update.
 const (
 	reasonStale          = protocol.StaleReason
-	reasonAtomic         = "atomic push failure"
 	reasonShallow        = "shallow update not allowed"
+	reasonAtomic         = protocol.AtomicReason
 	reasonDuplicate      = "multiple updates for one ref not allowed"
 	reasonDefaultBranch  = "deletion of the current branch prohibited"
 	reasonDeletion       = "deletion prohibited"
