@@ -9,15 +9,16 @@ import (
 )
 
 type queuedCommit struct {
-	location   odb.Location
-	generation uint32
+	location odb.Location
+	// priority is greater than that of each parent.
+	priority   uint64
 	isExcluded bool
 }
 
 // precedes orders children before parents and makes the entries of one commit adjacent.
 func (c queuedCommit) precedes(other queuedCommit) bool {
 	return cmp.Or(
-		cmp.Compare(c.generation, other.generation),
+		cmp.Compare(c.priority, other.priority),
 		cmp.Compare(c.location.Pack, other.location.Pack),
 		cmp.Compare(other.location.Position, c.location.Position),
 	) > 0
@@ -27,11 +28,17 @@ func (c queuedCommit) precedes(other queuedCommit) bool {
 type commitQueue struct {
 	heap          []queuedCommit
 	includedCount int
+	// ordersByPack gives packs precedence over generations, which is valid because links never lead to a newer pack.
+	ordersByPack bool
 }
 
 func (q *commitQueue) pushAll(store *odb.Store, commits []odb.Location, isExcluded bool) {
 	for _, commit := range commits {
-		q.heap = append(q.heap, queuedCommit{commit, store.GetCommit(commit).Generation, isExcluded})
+		priority := uint64(store.GetCommit(commit).Generation)
+		if q.ordersByPack {
+			priority |= uint64(commit.Pack) << 32
+		}
+		q.heap = append(q.heap, queuedCommit{commit, priority, isExcluded})
 		for child := len(q.heap) - 1; child > 0 && q.heap[child].precedes(q.heap[(child-1)/2]); child = (child - 1) / 2 {
 			q.heap[child], q.heap[(child-1)/2] = q.heap[(child-1)/2], q.heap[child]
 		}
@@ -75,12 +82,20 @@ func (q *commitQueue) removeFirst() {
 type Range struct {
 	Include, Exclude []odb.Location
 	Grafts           Set
+	// OrdersByPack makes a walk take newer packs first, and only then higher generations. A new commit of a
+	// short branch then needs no walk of the excluded commits in older packs.
+	OrdersByPack bool
 }
 
 // WalkCommits visits each commit of commits once, children before parents. It does not
 // continue behind a commit for which visit returns false.
 func (w *Walker) WalkCommits(commits *Range, visit func(odb.Location) (followParents bool, err error)) error {
-	queue := commitQueue{heap: make([]queuedCommit, 0, len(commits.Include)+len(commits.Exclude))}
+	queue := commitQueue{heap: make([]queuedCommit, 0, len(commits.Include)+len(commits.Exclude)), ordersByPack: commits.OrdersByPack}
+	// Queuing one of these as an included parent would continue the walk down to its generation.
+	var excludes Set
+	for _, commit := range commits.Exclude {
+		excludes.Add(commit)
+	}
 	queue.pushAll(w.store, commits.Include, false)
 	queue.pushAll(w.store, commits.Exclude, true)
 	parents := make([]odb.Location, 0, 2)
@@ -99,7 +114,7 @@ func (w *Walker) WalkCommits(commits *Range, visit func(odb.Location) (followPar
 		if parents, err = w.AppendParents(parents[:0], commit); err != nil {
 			return err
 		}
-		queue.pushAll(w.store, parents, isExcluded)
+		queue.pushAll(w.store, slices.DeleteFunc(parents, excludes.Contains), isExcluded)
 	}
 	return nil
 }

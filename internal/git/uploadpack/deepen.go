@@ -2,6 +2,7 @@ package uploadpack
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"gitfleet/internal/git/odb"
@@ -56,20 +57,31 @@ func (e *exchange) computeCut() (cut revwalk.Cut, err error) {
 }
 
 // listReachableShallows returns the client's shallow commits that a want or a ref reaches.
-func (e *exchange) listReachableShallows() (reachable []odb.Location, err error) {
-	var history revwalk.Range
-	history.Include = append(history.Include, e.commits.Include...)
+func (e *exchange) listReachableShallows() ([]odb.Location, error) {
+	// The wants usually reach all of them without the history between one branch's boundary and another's.
+	reachable, err := e.listShallowsInRange(&revwalk.Range{Include: e.commits.Include, Grafts: e.commits.Grafts})
+	if err != nil || len(reachable) == e.commits.Grafts.Len() {
+		return reachable, err
+	}
+	history := revwalk.Range{Include: slices.Clone(e.commits.Include)}
 	for ref := range e.Refs.Iterate("") {
 		history.Include = e.appendRefCommit(history.Include, ref)
 	}
-	shallowCount := e.commits.Grafts.Len()
-	err = e.walker.WalkCommits(&history, func(commit odb.Location) (bool, error) {
+	return e.listShallowsInRange(&history)
+}
+
+func (e *exchange) listShallowsInRange(history *revwalk.Range) (shallows []odb.Location, err error) {
+	minGeneration := uint32(math.MaxUint32)
+	for commit := range e.commits.Grafts.All() {
+		minGeneration = min(minGeneration, e.Store.GetCommit(commit).Generation)
+	}
+	err = e.walker.WalkCommits(history, func(commit odb.Location) (bool, error) {
 		if e.commits.Grafts.Contains(commit) {
-			reachable = append(reachable, commit)
+			shallows = append(shallows, commit)
 		}
-		return len(reachable) < shallowCount, nil
+		return e.Store.GetCommit(commit).Generation > minGeneration, nil
 	})
-	return reachable, err
+	return shallows, err
 }
 
 func (e *exchange) cutByRange() (cut revwalk.Cut, err error) {

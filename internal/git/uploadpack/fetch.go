@@ -110,6 +110,7 @@ func (e *exchange) findCommit(id object.ID) (odb.Location, bool) {
 
 // selectObjects fills e.selection. The result, unless nil, holds entries for part of it.
 func (e *exchange) selectObjects() (*derivedEntries, error) {
+	e.commits.OrdersByPack = len(e.commits.Exclude) > 0
 	derived, err := e.selectDerivedObjects()
 	if err != nil {
 		return nil, err

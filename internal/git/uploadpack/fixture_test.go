@@ -39,6 +39,7 @@ type server struct {
 	neighbors    []*uploadpack.DerivedPack
 	readCount    int
 	costErr      error
+	checkedCost  revwalk.Cost
 }
 
 func newServer(t testing.TB) *server {
@@ -72,7 +73,11 @@ func (b *memoryExtent) Commit() (model.Extent, error) {
 func (b *memoryExtent) Abort()       {}
 func (b *memoryExtent) Close() error { return nil }
 
-func (s *server) CheckCost(revwalk.Cost) error { return s.costErr }
+func (s *server) CheckCost(spent revwalk.Cost) error {
+	s.checkedCost = spent
+	return s.costErr
+}
+
 func (s *server) GetPackExtent(source *odb.Pack) model.Extent {
 	return source.Data.(*memoryExtent).extent
 }

@@ -13,6 +13,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
 )
 
 // newBranchedServer returns a server with unrelated branches of three commits. Each commit of a
@@ -129,4 +130,29 @@ func TestServe_versionsThatAreWantedByIDAreDeltasOnEachOther(t *testing.T) {
 		return len(s.encodePack(s.fetchInto(gittest.NewRepository(t, object.SHA1), arguments...)))
 	}
 	require.Less(t, measurePack("main~1", "main~4"), measurePack("main~1")*5/4)
+}
+
+func TestServe_fetchOfShortBranchNeedsNoWalkOfLongOne(t *testing.T) {
+	t.Parallel()
+	measureCosts := func(commitCount int) map[string]revwalk.Cost {
+		s := newServer(t)
+		s.source.RunGitWithInput([]byte(strings.Repeat("commit refs/heads/main\ncommitter Test <test@example.com> 1800000000 +0000\ndata 0\n", commitCount)), "fast-import", "--quiet")
+		tip, old := s.pushMain(), s.resolveHex(fmt.Sprint("main~", commitCount-5))
+		orphan := s.source.RunGit("commit-tree", "-m", "Orphan", "main^{tree}")
+		backport := s.source.RunGit("commit-tree", "-m", "Backport", "-p", old, "main^{tree}")
+		s.storePack(s.source.CreatePack(orphan + " " + backport + " ^main"))
+		costs := map[string]revwalk.Cost{}
+		for name, arguments := range map[string][]string{
+			"orphan":   {"want " + orphan},
+			"backport": {"want " + backport, "have " + old},
+			"deepen":   {"want " + tip, "want " + old, "have " + old, "shallow " + tip, "shallow " + old, "deepen 1", "deepen-relative"},
+		} {
+			response, err := s.serve(encodeFetch(append(arguments, "have "+tip, "done")...), true)
+			require.NoError(t, err)
+			require.NotZero(t, response.Plan.ObjectCount)
+			costs[name], s.checkedCost = s.checkedCost, 0
+		}
+		return costs
+	}
+	require.Equal(t, measureCosts(10), measureCosts(20_000))
 }
