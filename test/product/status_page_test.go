@@ -56,7 +56,7 @@ func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	f.Nodes[0].DeleteRepository("team/baseline")
 	f.Nodes[0].CreateRepository("team/baseline")
 	for index := 10; index < 40; index++ {
-		f.Nodes[0].Call("POST", "/v1/repos", api.CreateRequest{Name: fmt.Sprint("batch/agent", index), Labels: api.Labels{"task": fmt.Sprint(index)}}, nil)
+		f.Nodes[0].Call("POST", "/v1/repos", api.CreateRequest{Name: fmt.Sprint("batch/agent", index), Labels: api.Labels{"task": fmt.Sprint(index), "source": fmt.Sprintf("https://git.test/a/%d.git", index)}}, nil)
 		tip = f.createCommit("team/app", newCommitRequest("main", tip, fmt.Sprint("<b>file", index), ""))
 		f.Nodes[0].Call("PUT", fmt.Sprint("/v1/repos/team/app/refs/refs/heads/topic", index), api.RefRequest{Target: tip}, nil)
 	}
@@ -78,6 +78,10 @@ func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	b.waitForText("#repository-list", "team/parent")
 	b.submitText("#search", "task=17")
 	b.waitForText("#repository-list tr:last-child", "batch/agent17")
+	b.submitText("#search", "source=https://git.test/a/18.git")
+	b.waitForText("#repository-list tr:last-child", "batch/agent18")
+	b.submitText("#search", "batch/agent19.git")
+	b.waitForText("#repository-list tr:last-child", "batch/agent19")
 	b.submitText("#search", "batch/agent2")
 	b.waitForText("#repository-list tr:last-child", "batch/agent29")
 	b.submitText("#search", "https://git:password@git.test/team/app.git")
@@ -107,6 +111,9 @@ func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	b.clickLink("#refs", "Previous")
 	b.clickLink("#refs", "refs/heads/"+markup)
 	b.waitForText("#commits", "Change page.html")
+	f.createCommit("team/app", newOrphanRequest("x\u202eniam", "reversed", ""))
+	b.submitText("#ref-prefix", "x")
+	b.waitForText("#refs", "refs/heads/x<U+202E>niam")
 	b.submitText("#ref-prefix", "topic39")
 	b.waitForText("#refs", "refs/heads/topic39")
 

@@ -1,6 +1,6 @@
 // Builds and updates elements. A string child always becomes a text node, never markup.
 
-import { formatNumber } from "./format.js";
+import { formatCodePoint, formatNumber } from "./format.js";
 
 /** @typedef {Element | string} Child */
 
@@ -21,6 +21,16 @@ export function getInput(id) {
 }
 
 const SVG_TAGS = new Set(["svg", "line", "path", "text"]);
+// These are invisible or reorder text, so with them one name can look like another.
+const INVISIBLE_CHARACTERS = /[\p{Bidi_Control}\u00ad\u200b\u2060\ufeff]/gu;
+
+/**
+ * @param {Child} child
+ * @returns {Child}
+ */
+function escapeInvisibleCharacters(child) {
+  return typeof child === "string" ? child.replace(INVISIBLE_CHARACTERS, (character) => `<${formatCodePoint(character)}>`) : child;
+}
 
 /**
  * @param {string} tag
@@ -31,7 +41,7 @@ const SVG_TAGS = new Set(["svg", "line", "path", "text"]);
 export function createElement(tag, attributes, ...children) {
   const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
-  element.append(...children);
+  element.append(...children.map(escapeInvisibleCharacters));
   return element;
 }
 

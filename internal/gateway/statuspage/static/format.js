@@ -29,3 +29,11 @@ export function formatSize(byteCount) {
 export function formatTime(time) {
   return time ? new Date(time).toLocaleString() : "never";
 }
+
+/**
+ * @param {string} character
+ * @returns {string}
+ */
+export function formatCodePoint(character) {
+  return `U+${character.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}`;
+}

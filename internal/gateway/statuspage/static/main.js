@@ -2,6 +2,7 @@
 
 import { TOKEN_KEY, describeError, fetchJson } from "./api.js";
 import { createNote, getElement, getInput, updateContent } from "./dom.js";
+import { formatCodePoint } from "./format.js";
 import { pollOverview } from "./overview.js";
 import { hideRepository, showRepository } from "./repository.js";
 import { hideRepositoryList, showRepositoryList } from "./repository_list.js";
@@ -55,8 +56,7 @@ function parseToken(text) {
   const token = text.replace(/^[\s\p{Quotation_Mark}`]+|[\s\p{Quotation_Mark}`,]+$/gu, "");
   const invalid = token.match(/[^!-~]/u);
   if (!invalid) return token;
-  const codePoint = invalid[0].codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0");
-  throw new Error(`a token cannot contain the character "${invalid[0]}" (U+${codePoint})`);
+  throw new Error(`a token cannot contain the character "${invalid[0]}" (${formatCodePoint(invalid[0])})`);
 }
 
 /** @returns {Promise<void>} */
@@ -75,7 +75,9 @@ async function submitToken() {
 /** Reduces a pasted Git URL to the repository's name, which keeps its token out of the browser's history. */
 function submitSearch() {
   const text = getInput("search").value.trim();
-  const search = text.includes("://") ? text.replace(/(\.git)?\/*$/, "").split("/").slice(3).slice(-2).join("/") : text;
+  // A label's value may be a URL too.
+  const isUrl = /^[^=]*:\/\//.test(text);
+  const search = isUrl ? text.replace(/(\.git)?\/*$/, "").split("/").slice(3).slice(-2).join("/") : text.replace(/^([^=]+\/[^=]+)\.git$/, "$1");
   location.hash = changeParameters({ search, cursor: "" });
 }
 

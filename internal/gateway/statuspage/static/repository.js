@@ -148,8 +148,8 @@ async function loadCommits(name, selectedRef, cursor, signal) {
   if (page instanceof Error) return [createNote(page.message)];
   const rows = page.commits.map((commit) => [
     createObjectId(commit.id),
-    createElement("span", { class: "subject", title: commit.message }, commit.message.split("\n", 1)[0]),
-    commit.author.name,
+    createElement("span", { class: "subject", title: commit.message }, commit.message.trimStart().split("\n", 1)[0]),
+    createElement("span", { class: "author", title: commit.author.name }, commit.author.name),
     formatTime(commit.committer.time),
   ]);
   return [createTable(["Commit", "Subject", "Author", "Committed"], rows, "No commits."), createPagination("commit_cursor", selectedRef, page.next_cursor)];
