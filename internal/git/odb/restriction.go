@@ -19,6 +19,8 @@ type Restriction struct {
 	// LoadReachable returns a test for the oldest copies, in the first PackCount packs, of the
 	// objects that are reachable from Root. It may take seconds.
 	LoadReachable func(context.Context) (func(Location) bool, error)
+	// HasSharedWalk, unless nil, reports whether LoadReachable is likely to reuse an earlier walk of the history.
+	HasSharedWalk func() bool
 }
 
 // WithRestriction returns a view whose GetRestriction returns restriction.

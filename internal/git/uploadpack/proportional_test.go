@@ -156,3 +156,22 @@ func TestServe_fetchOfShortBranchNeedsNoWalkOfLongOne(t *testing.T) {
 	}
 	require.Equal(t, measureCosts(10), measureCosts(20_000))
 }
+
+func TestServe_oldTreeOfRestrictedForkPrefersSharedWalkToLongSearch(t *testing.T) {
+	t.Parallel()
+	s := newServer(t)
+	s.source.AddCommits(700, 4, 600)
+	// The unique root keeps a repeated run from continuing the process's cached search.
+	root := s.source.RunGit("commit-tree", "-m", t.TempDir(), "-p", "main", "main^{tree}")
+	s.storePack(s.source.CreatePack(root, "--window=0"))
+	s.restrictTo(root)
+	restriction, want := s.store.GetRestriction(), "want "+s.resolveHex("main~699^{tree}")
+	errLoaded := errors.New("the reachable set was requested")
+	restriction.LoadReachable = func(context.Context) (func(odb.Location) bool, error) { return nil, errLoaded }
+	restriction.HasSharedWalk = func() bool { return true }
+	_, err := s.serve(encodeFetch(want, "done"), true)
+	require.ErrorIs(t, err, errLoaded)
+
+	restriction.HasSharedWalk = func() bool { return false }
+	s.fetchInto(gittest.NewRepository(t, object.SHA1), want)
+}

@@ -15,6 +15,8 @@ import (
 const (
 	minSearchCost       revwalk.Cost = 50_000_000
 	searchCostPerObject revwalk.Cost = 500
+	// Once that walk is cached, the reachable set of another root costs about 1/sharedWalkDivisor of such a search.
+	sharedWalkDivisor = 8
 )
 
 // searchKey is a digest of a root and of the packs up to its own.
@@ -36,6 +38,9 @@ func (c Checker) searchHistory(walker *revwalk.Walker, contents *revwalk.Set, ro
 		packKey := stored.Index.GetKey()
 		digest.Write(packKey[:])
 		maxCost += searchCostPerObject * revwalk.Cost(stored.Index.Len())
+	}
+	if hasSharedWalk := c.store.GetRestriction().HasSharedWalk; hasSharedWalk != nil && hasSharedWalk() {
+		maxCost /= sharedWalkDivisor
 	}
 	key := searchKey(digest.Sum(nil))
 	previous, found := searches.GetIfPresent(key)

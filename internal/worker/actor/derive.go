@@ -36,7 +36,11 @@ const (
 type derivedCache struct {
 	rebuiltEntries *odb.Cache
 	reachableSets  *otter.Cache[[16]byte, reachableSet]
+	// walkedFamilies has the first ancestors of the forks that have loaded a reachable set.
+	walkedFamilies *otter.Cache[model.RepoID, bool]
 }
+
+const maxWalkedFamilyCount = 256
 
 type reachableSet struct {
 	*revwalk.Set
@@ -48,7 +52,8 @@ func newDerivedCache() *derivedCache {
 		MaximumWeight: quota.ReachableSetCacheBytes,
 		Weigher:       func(_ [16]byte, cached reachableSet) uint32 { return cached.size },
 	})
-	return &derivedCache{rebuiltEntries: odb.NewCache(quota.RebuiltEntryCacheBytes, ""), reachableSets: reachableSets}
+	walkedFamilies := otter.Must(&otter.Options[model.RepoID, bool]{MaximumSize: maxWalkedFamilyCount})
+	return &derivedCache{rebuiltEntries: odb.NewCache(quota.RebuiltEntryCacheBytes, ""), reachableSets: reachableSets, walkedFamilies: walkedFamilies}
 }
 
 // deriveSpec is the content of actorapi.DeriveRequest.Spec. It asks for the result of Clone, for the

@@ -27,6 +27,10 @@ func (h *Host) newRestriction(inherited *inheritance) *odb.Restriction {
 	restriction.LoadReachable = func(ctx context.Context) (func(odb.Location) bool, error) {
 		return h.loadReachable(ctx, format, slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened), *lineage.Root)
 	}
+	restriction.HasSharedWalk = func() bool {
+		_, found := h.derived.walkedFamilies.GetIfPresent(lineage.Ancestors[0].Repo)
+		return found
+	}
 	return restriction
 }
 
@@ -53,6 +57,7 @@ func (h *Host) loadReachable(ctx context.Context, format object.Format, ancestor
 	if err := reachable.UnmarshalBinary(data); err != nil {
 		return nil, err
 	}
+	h.derived.walkedFamilies.Set(ancestors[0].Repo, true)
 	h.derived.reachableSets.Set(key, reachableSet{reachable, uint32(len(data) + len(store.ListPacks())*packOverheadBytes)})
 	return reachable.Contains, nil
 }
