@@ -34,10 +34,10 @@ func StartShippedProxy(t testing.TB, program, pemPath string, targets ...string)
 		content = tlsSettings.ReplaceAll(content, nil)
 	}
 	address := reserveProxyAddress(t)
-	// Changing the user and raising the limit on descriptors both need root.
+	// Changing the user needs root.
 	replacements := []string{
 		"bind :443", "bind " + address, "listen 443", "listen " + address, "/etc/gitfleet/proxy.pem", pemPath,
-		"user haproxy", "", "maxconn 10000", "maxconn 100",
+		"user haproxy", "",
 	}
 	for index := range 3 {
 		replacements = append(replacements, fmt.Sprintf("git-%d.example.com:8400", index+1), targets[index%len(targets)])
