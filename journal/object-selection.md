@@ -36,3 +36,16 @@ Stored reachability bitmaps were not built. They would help the remaining case: 
 - Concatenated pushes contain `REF_DELTA` entries whose base is in the same pack. If that pack is also thin, a partial clone fetches those bases again by id, with everything that they reach. One of 200 random histories showed it, as an extra tag. A fetch with a filter and without [offset deltas](offset-deltas.md) gets a self-contained pack.
 - libgit2 1.9.7 rejected two things that git accepts: `object-format` as the last capability, and a newline after a v0 `shallow` line.
 - The differential test first used `file://` as its reference and reported missing tags. A v0 client over HTTP follows different tags depending on whether it keeps or unpacks the pack, with stock git as the server too. The reference is now `git http-backend`, with the same `fetch.unpackLimit` on both sides.
+
+## Short branches beside a long one
+
+A walk in the order of generations ends when no wanted commit is queued. A new commit on an orphan branch or an old release branch has a
+low generation, so the walk first visited the client's whole main branch. In a linear history of 400,000 commits on a busy machine:
+
+| Request | Change | Before, ms | After, ms |
+| --- | --- | --: | --: |
+| A new orphan commit | An incremental fetch orders commits by pack first | 122 | 2.5 |
+| `--deepen=1` of a new and an old branch | Look for the shallow commits first without passing them | 133 | 1.0 |
+
+A parent that the client names is no longer queued, which does the same for a new commit on an old branch. Ordering every walk with exclusions by pack
+was tried first. A merge between repositories pages through ancestors with and without exclusions and needs one order for both, so only fetches use it.

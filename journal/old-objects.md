@@ -18,6 +18,10 @@ The first order was by generation. A blame in a depth-30 clone of sympy then cos
 have old generations. Breadth first, it cost 0.3 times in a longer session. The nearest ten first parents come first, since a second
 parent may differ in most files. `git diff HEAD~3` in a sparse clone of matplotlib fell from 3,670 ms to 85 (stock git: 217).
 
+The search made a very old object dearer at every further fork point, although the table existed: 193 ms of CPU for sphinx, where 679e562 took 24.
+A worker that has loaded a reachable set of a family now searches an eighth as far, which gave a mean of 96 ms for 29 fork points, each worker's first
+search included. Asking the table's builder whether it has one would spare those too, but needs a new call.
+
 ## Sizes
 
 240 random shallow fetches from astropy and git/git were planned in one process and compared with `git upload-pack`.
