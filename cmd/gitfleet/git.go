@@ -25,8 +25,8 @@ func (s *session) newGitCommand(directory string, environment []string, argument
 }
 
 // runGit returns git's standard output.
-func (s *session) runGit(directory string, environment []string, arguments ...string) (string, error) {
-	output, err := s.newGitCommand(directory, environment, arguments...).Output()
+func (s *session) runGit(directory string, arguments ...string) (string, error) {
+	output, err := s.newGitCommand(directory, nil, arguments...).Output()
 	if err != nil {
 		err = fmt.Errorf("git %s: %w", arguments[0], err)
 	}

@@ -21,7 +21,7 @@ var lfsPointerPattern = regexp.MustCompile(`^\s*version https?://(git-lfs\.githu
 func (s *session) checkSourceObjects(directory string, revisions []string, allowsLFSPointers bool) error {
 	// With --missing, git does not download the objects that a partial clone lacks.
 	arguments := append([]string{"rev-list", "--objects", "--no-object-names", "--missing=print", fmt.Sprint("--filter=blob:limit=", maxLFSPointerBytes+1)}, revisions...)
-	ids, err := s.runGit(directory, nil, arguments...)
+	ids, err := s.runGit(directory, arguments...)
 	if err != nil || ids == "" {
 		return err
 	}

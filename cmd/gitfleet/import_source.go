@@ -24,7 +24,7 @@ type importSource struct {
 
 // inspectSource fails if an import of directory would be incomplete.
 func (s *session) inspectSource(directory string, options importOptions) (*importSource, error) {
-	properties, err := s.runGit(directory, nil, "rev-parse", "--show-object-format", "--is-shallow-repository", "--show-cdup")
+	properties, err := s.runGit(directory, "rev-parse", "--show-object-format", "--is-shallow-repository", "--show-cdup")
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +81,7 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 
 // readSourceRefs returns the ids of the imported refs, and the names of the others.
 func (s *session) readSourceRefs(directory string) (refs map[string]string, skippedNames []string, err error) {
-	listing, err := s.runGit(directory, nil, "for-each-ref", "--format=%(objectname) %(refname)")
+	listing, err := s.runGit(directory, "for-each-ref", "--format=%(objectname) %(refname)")
 	refs = map[string]string{}
 	for line := range strings.Lines(listing) {
 		id, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
@@ -98,11 +98,11 @@ func (s *session) readSourceRefs(directory string) (refs map[string]string, skip
 type sourceHead struct{ branch, detachedID string }
 
 func (s *session) readSourceHead(directory string) (sourceHead, error) {
-	branch, err := s.runGit(directory, nil, "branch", "--show-current")
+	branch, err := s.runGit(directory, "branch", "--show-current")
 	if branch != "" || err != nil {
 		return sourceHead{branch: branch}, err
 	}
-	id, err := s.runGit(directory, nil, "rev-parse", "--verify", "HEAD^{commit}")
+	id, err := s.runGit(directory, "rev-parse", "--verify", "HEAD^{commit}")
 	return sourceHead{detachedID: id}, err
 }
 

@@ -8,8 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -70,7 +68,7 @@ func (s *session) importURL(source string, options importOptions) (*api.Reposito
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	if _, err := s.runGit(".", nil, "clone", "--bare", "--origin=origin", "--config=remote.origin.fetch=+refs/notes/*:refs/notes/*", "--", source, directory); err != nil {
+	if _, err := s.runGit(".", "clone", "--bare", "--origin=origin", "--config=remote.origin.fetch=+refs/notes/*:refs/notes/*", "--", source, directory); err != nil {
 		return nil, err
 	}
 	return s.importDirectory(directory, options)
@@ -108,58 +106,8 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	return nil, err
 }
 
-// pushRefs sends the token only to the configured URL: not to the remote in a response, and not
-// to the target of a redirect.
-func (s *session) pushRefs(source *importSource, token string, options importOptions) error {
-	if len(source.refs) == 0 {
-		return nil
-	}
-	remote := s.client.GetRemote(options.Name)
-	arguments := append([]string{"push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", remote}, source.refspecs...)
-	for flag, isSet := range map[string]bool{"--atomic": options.existing != nil, "--force": options.isForced, "--prune": options.prunes} {
-		if isSet {
-			arguments = append(arguments, flag)
-		}
-	}
-	for _, id := range options.admittedObjects {
-		// A repository token may not admit objects.
-		token = strings.TrimSpace(s.config.Token)
-		arguments = append(arguments, "--push-option="+protocol.AdmitObjectsOption+"="+id)
-	}
-	// The environment keeps the token out of the process list.
-	index, _ := strconv.Atoi(os.Getenv("GIT_CONFIG_COUNT")) // An unset count is 0.
-	environment := []string{
-		fmt.Sprintf("GIT_CONFIG_COUNT=%d", index+2),
-		fmt.Sprintf("GIT_CONFIG_KEY_%d=http.%s.extraHeader", index, remote),
-		fmt.Sprintf("GIT_CONFIG_VALUE_%d=Authorization: Bearer %s", index, token),
-		fmt.Sprintf("GIT_CONFIG_KEY_%d=http.%s.followRedirects", index+1, remote),
-		fmt.Sprintf("GIT_CONFIG_VALUE_%d=false", index+1),
-	}
-	s.printProgress("Pushing to %s", remote)
-	report, err := s.runGit(source.directory, environment, arguments...)
-	if err != nil {
-		return describeRejection(report, err)
-	}
-	return nil
-}
-
-// describeRejection adds to err the first ref in the report of git push that failed for a reason of its own.
-func describeRejection(report string, err error) error {
-	for line := range strings.SplitSeq(report, "\n") {
-		rejection, isRejection := strings.CutPrefix(line, "!\t")
-		switch {
-		case !isRejection || strings.Contains(rejection, "(atomic push fail"):
-		case strings.Contains(rejection, "[rejected]"):
-			return fmt.Errorf("%w: %s; --force overwrites the refs that differ from the source", err, rejection)
-		default:
-			return fmt.Errorf("%w: %s", err, rejection)
-		}
-	}
-	return err
-}
-
 // verifyImport returns the repository name if it has every ref of source. The exit status of
-// git does not prove that: its configuration can send a push to another URL.
+// git does not prove that: it reads the refs of the source again.
 func (s *session) verifyImport(owner *client.Client, source *importSource, name string) (*api.Repository, error) {
 	missing := maps.Clone(source.refs)
 	for ref, err := range owner.ListRefs(s.ctx, name, "") {

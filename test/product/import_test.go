@@ -57,7 +57,7 @@ func TestImport_copiesSourceOrLeavesNoRepository(t *testing.T) {
 		"broken-ref": {expectedError: "refs/heads/broken", isLocalOnly: true, prepare: func(source *testcluster.WorkTree) {
 			require.NoError(t, os.WriteFile(filepath.Join(source.Directory, ".git/refs/heads/broken"), []byte("junk\n"), 0o600))
 		}},
-		"rewritten-url": {expectedError: "refs are missing", isLocalOnly: true, prepare: func(source *testcluster.WorkTree) {
+		"rewritten-url": {expectedBranch: "trunk", isLocalOnly: true, prepare: func(source *testcluster.WorkTree) {
 			other := testcluster.NewWorkTree(t, "--bare")
 			source.RunGit("config", "url."+other.Directory+".pushInsteadOf", f.Nodes[0].URL+"/local/rewritten-url.git")
 		}},

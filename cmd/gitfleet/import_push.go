@@ -1,0 +1,159 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"gitfleet/internal/git/pktline"
+	"gitfleet/internal/git/protocol"
+)
+
+// Git's own HTTP transport compares each pushed ref with every local one, which takes minutes for tens of
+// thousands of refs. So git pushes to a socket, and this program sends the requests. See journal/import-push.md.
+
+// maxErrorBodyBytes bounds the part of a failed response that an error quotes.
+const maxErrorBodyBytes = 1 << 10
+
+// pushRefs sends the token only to the configured URL: not to git, not to the remote in a response, and not
+// to the target of a redirect.
+func (s *session) pushRefs(source *importSource, token string, options importOptions) error {
+	if len(source.refs) == 0 {
+		return nil
+	}
+	relay := pushRelay{session: s, remote: s.client.GetRemote(options.Name), token: token}
+	// Git only displays what follows the descriptor.
+	arguments := append([]string{"push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", "fd::3/" + options.Name}, source.refspecs...)
+	for flag, isSet := range map[string]bool{"--atomic": options.existing != nil, "--force": options.isForced, "--prune": options.prunes} {
+		if isSet {
+			arguments = append(arguments, flag)
+		}
+	}
+	for _, id := range options.admittedObjects {
+		// A repository token may not admit objects.
+		relay.token = strings.TrimSpace(s.config.Token)
+		arguments = append(arguments, "--push-option="+protocol.AdmitObjectsOption+"="+id)
+	}
+	s.printProgress("Pushing to %s", relay.remote)
+	report, err := relay.runPush(source.directory, arguments)
+	if err != nil {
+		return describeRejection(report, fmt.Errorf("git push: %w", err))
+	}
+	return nil
+}
+
+// describeRejection adds to err the first ref in the report of git push that failed for a reason of its own.
+func describeRejection(report string, err error) error {
+	for line := range strings.SplitSeq(report, "\n") {
+		rejection, isRejection := strings.CutPrefix(line, "!\t")
+		switch {
+		case !isRejection || strings.Contains(rejection, "(atomic push fail"):
+		case strings.Contains(rejection, "[rejected]"):
+			return fmt.Errorf("%w: %s; --force overwrites the refs that differ from the source", err, rejection)
+		default:
+			return fmt.Errorf("%w: %s", err, rejection)
+		}
+	}
+	return err
+}
+
+// pushRelay connects one git push to a smart HTTP remote.
+type pushRelay struct {
+	*session
+	remote, token string
+}
+
+// runPush gives git the socket as descriptor 3, and returns its standard output.
+func (r pushRelay) runPush(directory string, arguments []string) (string, error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return "", os.NewSyscallError("socketpair", err)
+	}
+	socket, gitSocket := os.NewFile(uintptr(descriptors[0]), "relay socket"), os.NewFile(uintptr(descriptors[1]), "git socket")
+	defer socket.Close()
+	var report strings.Builder
+	command := r.newGitCommand(directory, []string{"GIT_ALLOW_PROTOCOL=fd"}, arguments...)
+	command.Stdout, command.ExtraFiles = &report, []*os.File{gitSocket}
+	err = command.Start()
+	gitSocket.Close()
+	if err != nil {
+		return "", err
+	}
+	relayErr := r.relayRequests(socket)
+	// Unlike Close, this takes effect during a read of the request body. It fails only if git has exited.
+	_ = unix.Shutdown(descriptors[0], unix.SHUT_RDWR)
+	err = errors.Join(relayErr, command.Wait())
+	return report.String(), err
+}
+
+func (r pushRelay) relayRequests(git io.ReadWriter) error {
+	advertisement, err := r.sendRequest(http.MethodGet, "/info/refs?service="+protocol.ReceivePackService, nil)
+	if err != nil {
+		return err
+	}
+	defer advertisement.Close()
+	// Only HTTP has the line that names the service, and the flush packet after it.
+	for range 2 {
+		if _, _, err := pktline.NewReader(advertisement).ReadPacket(); err != nil {
+			return fmt.Errorf("read the refs of %s: %w", r.remote, err)
+		}
+	}
+	if _, err := io.Copy(git, advertisement); err != nil {
+		return err
+	}
+	body, err := readPushBody(bufio.NewReader(git))
+	if body == nil {
+		return err
+	}
+	result, err := r.sendRequest(http.MethodPost, "/"+protocol.ReceivePackService, body)
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	_, err = io.Copy(git, result)
+	return err
+}
+
+// readPushBody returns nil if git has nothing to push. Git closes its output only after a pack.
+func readPushBody(git *bufio.Reader) (io.Reader, error) {
+	head := new(bytes.Buffer)
+	commands, err := protocol.ReadPushRequest(io.TeeReader(git, head))
+	if err != nil || len(commands.Updates) == 0 {
+		return nil, err
+	}
+	if !commands.HasPack() {
+		return head, nil
+	}
+	// The request starts once git has compressed the objects, which can take longer than a proxy's timeout.
+	if _, err := git.Peek(1); err != nil {
+		return nil, fmt.Errorf("read the pack: %w", err)
+	}
+	return io.MultiReader(head, git), nil
+}
+
+// sendRequest returns the body of a successful response. The caller closes it.
+func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(r.ctx, method, r.remote+path, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.token)
+	request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
+	response, err := http.DefaultTransport.RoundTrip(request) // A transport follows no redirect.
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes)) // The status is enough for the error.
+	return nil, fmt.Errorf("%s answered %s: %q", r.remote, response.Status, bytes.TrimSpace(message))
+}
