@@ -249,6 +249,7 @@ func TestBackup_namesDamagedDataAndReplacesIt(t *testing.T) {
 		"the backup id is empty":                   {"restore", f.directory, "--backup="},
 		"has no finished backup":                   {"restore", t.TempDir()},
 		"a new name needs":                         {"restore", f.directory, "--as=other"},
+		"the store does not exist":                 {"delete", "mistyped", "--keep=1"},
 		"--keep with a count":                      {"delete", f.directory, "--keep=0"},
 		"expected a directory or s3:":              {"create", "gs://bucket"},
 		`the store is "s3:/bucket"`:                {"list", "s3:/bucket"},

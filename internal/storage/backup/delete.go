@@ -35,6 +35,10 @@ type Deletion struct {
 
 // Delete removes the selected backups and all checkpoints, and then every bundle that no backup needs.
 func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions) (*Deletion, error) {
+	// Taking the lock would create a store whose location is mistyped.
+	if err := checkStoreExists(ctx, store); err != nil {
+		return nil, err
+	}
 	lock, err := acquireLock(ctx, store, deleteLock)
 	if err != nil {
 		return nil, err
@@ -93,6 +97,17 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 		}
 	}
 	return result, deleteObjects(ctx, lock, names)
+}
+
+// checkStoreExists fails unless store has a backup, which may be unfinished.
+func checkStoreExists(ctx context.Context, store objectstore.Store) error {
+	for _, directory := range []string{manifestDirectory, checkpointDirectory, lockDirectory, bundleDirectory} {
+		objects, err := store.List(ctx, directory)
+		if len(objects) > 0 || err != nil {
+			return err
+		}
+	}
+	return errors.New("the store does not exist, or has no backup")
 }
 
 func deleteObjects(ctx context.Context, lock *storeLock, names []string) error {
