@@ -7,7 +7,6 @@ import (
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -20,7 +19,11 @@ func (l leader) listClonedTips(ctx context.Context, repository *model.Repository
 	if !repository.HasClonedTips {
 		return nil, nil
 	}
-	stored, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) catalog.ClonedTips { return c.GetClonedTips(repository) })
+	var stored catalog.ClonedTips
+	err = l.viewCatalog(ctx, func(c *catalog.Catalog) error {
+		stored = c.GetClonedTips(repository)
+		return nil
+	})
 	for hash := range slices.Chunk(stored.Hashes, repository.State.Format.Size()) {
 		tips = append(tips, object.NewID(hash))
 	}
