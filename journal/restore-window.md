@@ -32,5 +32,8 @@ A repository that is deleted before its first checkpoint now gets a database. `b
 | 1h | 1,506, 1,481, 1,431 |
 | 0s | 1,319, 1,431, 1,450 |
 
-The medians differ by 3.5% and the ranges overlap, so this does not resolve the cost. The runs were too short for a window to end, and the fleet
-scenario was not run. Disk use grows by one hour of deletions: about 2 million repositories at 556 a second.
+The medians differ by 3.5% and the ranges overlap, so this does not resolve the cost. The runs were too short for a window to end.
+
+Two clusters that run the fleet scenario at the same time on the same CPUs resolve 1%. With the defaults, four runs took 1,364, 1,188, 1,255 and
+1,132 µs for an operation. Without the window and the audit log they took 1,374, 1,185, 1,257 and 1,139. No window ended in these runs either,
+so they omit one log entry for each session of 198 operations, and only the second cluster paid for the collection.
