@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
+	"log/slog"
 	"math/bits"
 	"time"
 
@@ -60,6 +61,9 @@ func (id RepoID) Shard() ShardID { return ShardID(binary.BigEndian.Uint32(id[:])
 func (id RepoID) IsZero() bool { return id == RepoID{} }
 
 func (id RepoID) String() string { return hex.EncodeToString(id[:]) }
+
+// LogValue implements slog.LogValuer.
+func (id RepoID) LogValue() slog.Value { return slog.StringValue(id.String()) }
 
 // TokenID identifies a revocable token. It starts with the shard of the token's
 // repository, or with SystemShard for a namespace token.
