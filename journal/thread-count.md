@@ -131,7 +131,10 @@ each of those syncs stopped the node until the runtime's monitor noticed. Runs w
 | Checkpoints on one thread | 1,886 | 44.5 | 27.8 |
 | No governor | 1,874 | 27.9 | 18.6 |
 
-So the governor now costs 1 to 3 ms of p99. It saves 5 to 8% with few sessions, but **only 1% in the one run with 10,000**, perhaps because
+A later run with 500 sessions gave 1,350 µs and a p99 of 24.3 ms with the governor, and 1,421 µs and 18.7 ms without. In another, every variant had a p99
+of 77 to 106 ms, presumably because the host was contended.
+
+So the governor still costs up to 6 ms of p99. It saves 5 to 8% with few sessions, but **only 1% in the one run with 10,000**, perhaps because
 checkpoints often hold all threads there. If a run of the full fleet scenario confirms that, it should be deleted, with the asynchronous sync.
 
 ## The skeleton on the same machine
@@ -153,3 +156,16 @@ The third figure with goroutines assumes the kernel threads of the other two run
 At the lower rate, even the event loop with that omitted work exceeds the target. At saturation the skeleton with goroutines leaves about 10 µs for
 tokens, routing, the limiter, the catalog and the owner, and the event loop about 90. An event loop would save at most 9% of the present cost, and every
 blocking call of the node would have to be rewritten for it. It was not built.
+
+## The result on four nodes
+
+Commit 690ee64 also has the pipes and [batching under a backlog](raft-batching.md#batching-under-a-backlog). It alternated with 679e562 on that guest, in windows of 8 s.
+
+| | 679e562, µs per operation | 690ee64 | Operations per core, by medians | Push p99 in ms, 679e562 | 690ee64 |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 operations/s | 1,162, 1,213, 1,231, 1,101 | 987, 1,192, 1,171, 1,175 | 1.01x | 10, 13, 12, 11 | 13, 16, 15, 15 |
+| Saturation | 922, 756, 975, 1,030 | 780, 891, 945, 901 | 1.06x | 67, 57, 71, 79 | 51, 57, 67, 58 |
+| Three plain nodes | 396, 386, 345, 360 | 378, 366, 394, 371 | 1.00x | 40, 39, 36, 37 | 37, 37, 38, 38 |
+
+One hot repository may have become slower. Over seven alternating runs it took 2,604 pushes/s, and 2,734 without the deferral, the pipes, the new
+cache policy and the batching. Switching the deferral, the policy, the batching or the size of the pipes alone changed it by at most 2%.
