@@ -122,7 +122,10 @@ func TestGC_countsAndReducesForSeveralDescendants(t *testing.T) {
 	}
 
 	createParent("counted/parent")
-	for _, pair := range [][2]string{{"parent", "a"}, {"parent", "b"}, {"a", "c"}, {"a", "d"}, {"d", "e"}} {
+	node.ForkRepository("counted/parent", "counted/a")
+	// Without a layer of its own, its forks would release it within a second of its deletion.
+	source.RunGit("push", node.GetRemote("counted/a"), "main:own")
+	for _, pair := range [][2]string{{"parent", "b"}, {"a", "c"}, {"a", "d"}, {"d", "e"}} {
 		node.ForkRepository("counted/"+pair[0], "counted/"+pair[1])
 	}
 	source.RunGit("push", node.GetRemote("counted/parent"), ":junk")
