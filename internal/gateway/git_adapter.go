@@ -92,4 +92,4 @@ func (r *gitResponse) SendFile(file *os.File, offset int64, length int) error {
 	return r.ResponseWriter.(socket.FileSender).SendFile(file, offset, length)
 }
 
-func (r *gitResponse) GetPacingSlot() *limiter.Slot { return r.slot }
+func (r *gitResponse) GetStreamSlot() *limiter.Slot { return r.slot }

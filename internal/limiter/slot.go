@@ -78,13 +78,13 @@ func (s *Slot) Release() {
 // Writer is implemented by a writer that releases a Slot before it blocks, so that its
 // caller may hold that Slot during a write.
 type Writer interface {
-	GetPacingSlot() *Slot
+	GetStreamSlot() *Slot
 }
 
 // FindSlot returns the Slot of writer, or nil if that is not a Writer.
 func FindSlot(writer any) *Slot {
 	if owner, ok := writer.(Writer); ok {
-		return owner.GetPacingSlot()
+		return owner.GetStreamSlot()
 	}
 	return nil
 }

@@ -224,8 +224,8 @@ func (r *response) SetReadDeadline(deadline time.Time) error {
 	return r.state.conn.setReadDeadline(deadline)
 }
 
-// GetPacingSlot implements limiter.Writer.
-func (r *response) GetPacingSlot() *limiter.Slot { return &r.state.conn.slot }
+// GetStreamSlot implements limiter.Writer.
+func (r *response) GetStreamSlot() *limiter.Slot { return &r.state.conn.slot }
 
 // finish sends the rest of the response and reports whether the connection can carry another
 // one. Unless isComplete, the client can tell that the response was aborted.

@@ -21,7 +21,7 @@ func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.R
 	if err := e.reservation.BeginTransfer(ctx, int64(list.Msgsize())); err != nil {
 		return err
 	}
-	output := pacedWriter{e.response, limiter.FindSlot(e.response)}
+	output := slotWriter{e.response, limiter.FindSlot(e.response)}
 	output.slot.BeginTransfer(e.target.Name)
 	defer output.slot.Release()
 	header.ContentLength = -1
@@ -32,13 +32,13 @@ func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.R
 	return write(output, protocol.SortedRefs(list.Refs))
 }
 
-type pacedWriter struct {
+type slotWriter struct {
 	output io.Writer
 	slot   *limiter.Slot
 }
 
 // Write returns with the slot held, for the encoding of the next chunk.
-func (w pacedWriter) Write(chunk []byte) (int, error) {
+func (w slotWriter) Write(chunk []byte) (int, error) {
 	defer w.slot.Acquire(encodingCostFactor * len(chunk))
 	return w.output.Write(chunk)
 }

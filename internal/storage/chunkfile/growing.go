@@ -61,7 +61,7 @@ func (g *Growing) Write(data []byte) (written int, err error) {
 	if err != nil {
 		g.Fail(err)
 	} else if count := len(g.writer.checksums); count > previousCount {
-		g.update(func() { g.size, g.checksums = int64(count)*ChunkBytes, g.writer.checksums })
+		g.applyChange(func() { g.size, g.checksums = int64(count)*ChunkBytes, g.writer.checksums })
 	}
 	return written, err
 }
@@ -72,12 +72,12 @@ func (g *Growing) Finish() error {
 		g.Fail(err)
 		return err
 	}
-	g.update(func() { g.size, g.checksums, g.complete = g.writer.size, g.writer.checksums, true })
+	g.applyChange(func() { g.size, g.checksums, g.complete = g.writer.size, g.writer.checksums, true })
 	return nil
 }
 
 // Fail makes readers return err, unless the file is complete. Any goroutine may call it.
-func (g *Growing) Fail(err error) { g.update(func() { g.err = err }) }
+func (g *Growing) Fail(err error) { g.applyChange(func() { g.err = err }) }
 
 // Close fails an incomplete file and removes the temporary path. Any goroutine may call it.
 func (g *Growing) Close() {
@@ -85,7 +85,7 @@ func (g *Growing) Close() {
 	g.writer.Close()
 }
 
-func (g *Growing) update(change func()) {
+func (g *Growing) applyChange(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !g.complete && g.err == nil {
