@@ -40,7 +40,8 @@ func (s *Server) pushFromRepository(c *call, record *model.Repository, source me
 	strategy := request.Landing.Strategy
 	mayShare := source.target.ID == record.ParentID && strategy != model.StrategySquash
 	if mayShare && strategy != model.StrategyMerge {
-		if mayShare, err = s.isFastForward(c, request, common); err != nil {
+		mayShare, err = s.isFastForward(c, request, common)
+		if err != nil {
 			return nil, err
 		}
 	}

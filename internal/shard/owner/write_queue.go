@@ -49,13 +49,10 @@ func (w *queuedWrite) needsOwnBatch() bool {
 	return len(w.mergedRows) > 0 || w.mutation.Landing.SharesParent()
 }
 
-// unknownDefaultBranch is no valid name. It stands for any branch.
-const unknownDefaultBranch = "*"
-
-// landsOnAny reports whether w is a Git client's landing on one of branches.
+// landsOnAny reports whether w is a Git client's landing on one of branches. The actor refuses one on HEAD.
 func (w *queuedWrite) landsOnAny(branches map[string]bool) bool {
 	return w.mutation.Landing == nil && slices.ContainsFunc(w.mutation.Updates, func(update model.RefUpdate) bool {
-		return protocol.IsLanding(update) && branches[protocol.ResolveLandingBranch(update, unknownDefaultBranch)]
+		return protocol.IsLanding(update) && branches[protocol.ResolveLandingBranch(update, "")]
 	})
 }
 
@@ -140,7 +137,6 @@ func countBatchWrites(waiting []*queuedWrite) (count int) {
 		for _, update := range write.mutation.Updates {
 			if !update.Old.IsZero() {
 				replacedRefs[update.Name] = true
-				replacedRefs[protocol.BranchPrefix+unknownDefaultBranch] = true
 			}
 		}
 		if write.call == nil && write.stage != nil {

@@ -76,7 +76,7 @@ func TestCountBatchWrites_stopsBeforeLandingOnAReplacedBranch(t *testing.T) {
 		return &queuedWrite{call: new(shardapi.PushCall), mutation: actorapi.Mutation{Updates: []model.RefUpdate{update}}}
 	}
 	replacement := newUpdate(0, 2, 1)
-	for branch, expected := range map[string]int{"0": 2, "HEAD": 2, "1": 3} {
+	for branch, expected := range map[string]int{"0": 2, "1": 3} {
 		landing := newWrite(model.RefUpdate{Name: "refs/land/" + branch, New: replacement.Old})
 		require.Equal(t, expected, countBatchWrites([]*queuedWrite{landing, newWrite(replacement), landing}), branch)
 	}

@@ -62,7 +62,7 @@ func TestPropose_isRefusedIfRaftDropsIt(t *testing.T) {
 	leader.proposeValue("refused").requireCode(status.Overloaded)
 }
 
-func TestChangeMembership_neverRemovesTheLeaderOrPromotesAStranger(t *testing.T) {
+func TestChangeMembership_neverRemovesTheLeaderOrPromotesANonMember(t *testing.T) {
 	_, leader, _, _ := startThreeVoters(t)
 	leader.changeRole(RemoveReplica, leader).requireCode(status.Invalid)
 	leader.changeRole(Promote, &testNode{id: 9}).requireCode(status.Unavailable)
