@@ -72,6 +72,10 @@ parents. Trying only the client's version for objects that are stored whole save
 The search for [better bases](new-deltas.md#better-bases-for-large-entries) first also ran for blobs that are wanted by id. A `diff` in a sparse clone
 then took 103 ms instead of 27, for 1% fewer bytes. Both runs above still had that cost.
 
+On new histories the sparse `--unshallow` is further above the peer. For sphinx, three runs took 1,387, 1,383 and 1,365 ms against 793, 1,075 and 1,126.
+Planning a similar one in a single process takes about 700 ms, of which 71% is the walk and 13% new deltas, and makes 49,000 reads. The rest of the
+cluster's time was not profiled.
+
 ## Left open
 
 A change table now stays for an idle day. In git/git on a very busy machine, the first old blob took 6.8 s, one in another fork 0.8 s, and one
