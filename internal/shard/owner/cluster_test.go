@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,10 +40,19 @@ type testCluster struct {
 	// stepHook is that of every node, and retention its RestoreWindow and UnreachableRetention.
 	stepHook  stepHook
 	retention time.Duration
+	// isAtVersion2 is set while the nodes have not learned of cluster version 3.
+	isAtVersion2 atomic.Bool
 }
 
 func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
 	return &testCluster{t: t, voters: voters}
+}
+
+func (c *testCluster) GetClusterVersion() model.ClusterVersion {
+	if c.isAtVersion2.Load() {
+		return model.ClusterVersion2
+	}
+	return model.SupportedClusterVersion
 }
 
 func (c *testCluster) GetShardCount() int { return len(c.voters) }

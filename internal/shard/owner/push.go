@@ -18,6 +18,10 @@ import (
 
 func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
 	request := &call.Request
+	if request.HasMarker && l.service.config.Directory.GetClusterVersion() < model.ClusterVersion3 {
+		// This owner would not record a rewind of the push, whose copy could then be applied.
+		return nil, status.Errorf(status.Unavailable, "the owner of shard %d has not learned of cluster version 3, at which the refs were advertised", l.shard.id)
+	}
 	// A push that commits proves leadership, so only a refusal needs a confirmed read.
 	var repository *model.Repository
 	admit := func(c *catalog.Catalog) (err error) {

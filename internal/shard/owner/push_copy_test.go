@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -206,4 +207,24 @@ func TestPush_copyWhosePackNoLongerUnpacksIsNotReportedAsRejected(t *testing.T) 
 	require.NotContains(t, p.sendPush(invalid), protocol.PossibleCopyReason)
 	require.Empty(t, p.sendPush(original))
 	require.Contains(t, p.sendPush(invalid), protocol.PossibleCopyReason)
+}
+
+// A former owner has advertised the marker. Its successor would not record a rewind before it learns of the version too.
+func TestPush_withMarkerWaitsUntilItsOwnerRecordsRewinds(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1})
+	c.isAtVersion2.Store(true)
+	n := c.startNode(1)
+	n.waitForLeader(1)
+	p := gitPusher{n, n.createTarget("a/b")}
+	base := n.pushCommit(p.target, object.ID{})
+	require.False(t, p.requestAdvertisement())
+	call := newPushCall(p.target, base, 0)
+	call.Request.HasMarker, call.Request.FollowsAdvertisement = true, true
+	_, err := n.waitForLeader(1).commitPush(t.Context(), call)
+	require.Equal(t, status.Unavailable, status.GetCode(err))
+	require.Equal(t, base, n.readTip(p.target))
+
+	c.isAtVersion2.Store(false)
+	require.Empty(t, p.sendPush(call.Request))
 }
