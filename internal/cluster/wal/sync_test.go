@@ -50,3 +50,18 @@ func TestLog_Sync_writesTheBatchAgainAfterAFailedAsynchronousSync(t *testing.T) 
 	require.Equal(t, location.GetEnd(), offset)
 	require.NoError(t, log.Close())
 }
+
+func TestLog_Sync_asynchronouslySyncsNewAndRecycledSegments(t *testing.T) {
+	log := openLog(t, t.TempDir())
+	log.needsAsyncSync = func() bool { return true }
+	for range 4 {
+		location := log.Append(nil, make([]byte, testSegmentBytes))
+		durabletest.RequireDurable(t, log.directory, func() error {
+			_, err := log.Sync()
+			return err
+		})
+		log.Truncate(location.Offset)
+		require.NoError(t, log.ReleaseSegments())
+	}
+	require.NoError(t, log.Close())
+}

@@ -1,0 +1,68 @@
+package actor
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/layer"
+)
+
+func (r *testRepository) stageImmediateCollection() actorapi.Mutation {
+	return r.stageCollection(actorapi.CollectionRequest{IsImmediate: true})
+}
+
+func (r *testRepository) deleteRef(name string, old object.ID) {
+	r.pushAccepted(newMutation(nil, model.RefUpdate{Name: name, Old: old}))
+}
+
+func TestHost_Prepare_ignoresARewriteWhoseInputWasReplaced(t *testing.T) {
+	node := newTestNode(t)
+	for name, stageTwice := range map[string]func(*testRepository) (_ *testRepository, first, second actorapi.Mutation){
+		"collection of own packs": func(r *testRepository) (_ *testRepository, first, second actorapi.Mutation) {
+			garbage := r.pushCommit("refs/heads/topic")
+			r.pushCommit(mainBranch)
+			r.deleteRef("refs/heads/topic", garbage)
+			return r, r.stageImmediateCollection(), r.stageImmediateCollection()
+		},
+		"collection of a lineage": func(parent *testRepository) (_ *testRepository, first, second actorapi.Mutation) {
+			tag := parent.pushTaggedCommit()
+			r := parent.fork()
+			r.deleteRef(releaseTag, tag)
+			return r, r.stageImmediateCollection(), r.stageImmediateCollection()
+		},
+		"flattening": func(r *testRepository) (_ *testRepository, first, second actorapi.Mutation) {
+			for range actorapi.MaxAncestors + 1 {
+				r.pushCommit(mainBranch)
+				r = r.fork()
+			}
+			return r, r.stageCompaction(), r.stageCompaction()
+		},
+	} {
+		r, first, second := stageTwice(node.createRepository())
+		var effect layer.Effect
+		require.NoError(t, layer.Decode(r.push(first, second).Effect, &effect), name)
+		require.LessOrEqual(t, len(effect.AddedPacks), 1, name)
+		require.Empty(t, r.push(second).Effect, name)
+	}
+}
+
+func TestHost_Prepare_refusesLayersOfTheParentThatLackAKeptTag(t *testing.T) {
+	node := newTestNode(t)
+	parent := node.createRepository()
+	tag := parent.pushTaggedCommit()
+	fork := parent.forkWith(actorapi.ForkPointRequest{Ref: "main", KeepsTags: true})
+	parent.deleteRef(releaseTag, tag)
+	updateFork := func() (rejections []string) {
+		landing := newLanding(model.StrategyFastForward, parent.pushCommit(mainBranch), nil)
+		landing.Landing.ParentRef, landing.Parent = mainBranch, &actorapi.ParentVersion{Lineage: parent.fork().state.Lineage}
+		return fork.push(landing).Results[0].Rejections
+	}
+	require.Empty(t, updateFork())
+	parent.push(parent.stageImmediateCollection())
+	require.Equal(t, []string{protocol.CannotShareReason}, updateFork())
+}
