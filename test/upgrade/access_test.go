@@ -51,9 +51,7 @@ func TestUpgrade_sandboxLimitsWaitForVersion3AndThenCoverOldData(t *testing.T) {
 	for _, node := range cluster.Nodes[1:] {
 		upgradeNode(node)
 	}
-	for _, node := range cluster.Nodes {
-		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/namespaces/team", nil, nil) })
-	}
+	waitForVersion3OnEveryNode(t, cluster)
 
 	var sandbox api.Repository
 	d.node.WithToken(manager.Token).Call(http.MethodPost, path+"/forks", api.ForkRequest{Name: "team/new", Access: api.AccessPush, ReadRepos: []string{"team/old"}, MaxBytes: 1000}, &sandbox)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,8 @@ import (
 )
 
 var version1Formats = []string{"inline pack", "pack file", "restricted lineage"}
+
+var version3Formats = []string{"table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin"}
 
 // expectedFormats lists what the data set of each release must contain.
 var expectedFormats = map[string][]string{
@@ -35,29 +38,52 @@ func (s formatSet) addIf(isPresent bool, name string) {
 	}
 }
 
-// listStoredFormats reads the checkpoints of a stopped cluster, without changing them.
+// visitCatalogs reads the checkpoints of a stopped node, without changing them.
+func visitCatalogs(t *testing.T, node *testcluster.Node, visit func(rows catalog.Store)) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "catalog"), os.DirFS(filepath.Join(node.DataDirectory, "catalog"))))
+	catalogs, err := catalogdb.Open(directory)
+	require.NoError(t, err)
+	for _, shard := range catalogs.ListShards() {
+		visit(catalogs.GetShard(shard))
+	}
+	require.NoError(t, catalogs.Close())
+}
+
 func listStoredFormats(t *testing.T, cluster *testcluster.Cluster) []string {
 	formats := formatSet{}
 	for _, node := range cluster.Nodes {
-		directory := t.TempDir()
-		require.NoError(t, os.CopyFS(filepath.Join(directory, "catalog"), os.DirFS(filepath.Join(node.DataDirectory, "catalog"))))
-		catalogs, err := catalogdb.Open(directory)
-		require.NoError(t, err)
-		for _, shard := range catalogs.ListShards() {
-			rows := catalogs.GetShard(shard)
+		visitCatalogs(t, node, func(rows catalog.Store) {
 			formats.addCatalog(rows)
 			for key, value := range rows.Scan("r", "r") {
 				formats.addRepository(t, node.DataDirectory, catalog.DecodeRepositoryRow(key, value))
 			}
-		}
-		require.NoError(t, catalogs.Close())
+		})
 	}
 	return slices.Sorted(maps.Keys(formats))
 }
 
+// requireEqualCatalogRecords compares the repositories whose name has prefix. Every node must have every shard.
+func requireEqualCatalogRecords(t *testing.T, cluster *testcluster.Cluster, prefix string) {
+	records := make([][]*model.Repository, len(cluster.Nodes))
+	for index, node := range cluster.Nodes {
+		visitCatalogs(t, node, func(rows catalog.Store) {
+			for key, value := range rows.Scan("r", "r") {
+				if record := catalog.DecodeRepositoryRow(key, value); strings.HasPrefix(record.Name, prefix) {
+					records[index] = append(records[index], record)
+				}
+			}
+		})
+		require.NotEmpty(t, records[index])
+		require.Equal(t, records[0], records[index], "records of %s", node.ID)
+	}
+}
+
 func (s formatSet) addCatalog(rows catalog.Store) {
 	s.addIf(rows.Get("V") != nil, "row V")
-	s.addIf(len(maps.Collect(rows.Scan("d", "d"))) > 0, "table d")
+	for _, table := range []string{"d", "j", "m"} {
+		s.addIf(len(maps.Collect(rows.Scan(table, table))) > 0, "table "+table)
+	}
 	stored := catalog.New(rows, 0, nil)
 	s.addIf(stored.GetRecovery().Epoch != 0 && stored.GetRecovery().Phase == catalog.Recovered, "finished recovery")
 	for _, extent := range stored.ListExtents(catalog.ExtentKey{}, 1000) {
@@ -70,6 +96,10 @@ func (s formatSet) addRepository(t *testing.T, dataDirectory string, record *mod
 		return
 	}
 	state := &record.State
+	s.addIf(record.HasClonedTips, "cloned tips")
+	s.addIf(state.FirstRewindSeq > 0, "first rewind")
+	s.addIf(!state.Collected.IsZero(), "collected versions")
+	s.addIf(record.Origin != nil, "backup origin")
 	s.addIf(len(state.Epochs) > 0, "epochs")
 	s.addIf(len(record.PinnedAncestors) > 0, "pinned ancestors")
 	s.addIf(state.Lineage.RestrictedCount > 0, "restricted lineage")

@@ -18,7 +18,11 @@ var version3Scenarios = []func(d *dataSet, namespace string){
 	writeLabels,
 	writeForkUpdate,
 	writeAppendedPages,
+	writeImmediateCollection, // It precedes the other collections, because a node delays its second erasure.
 	writeCollections,
+	writeClonedTip,
+	writeFirstRewind,
+	writeRestoredBackup,
 }
 
 // Later releases refuse this .gitmodules, but must accept the commits that keep it.

@@ -102,6 +102,7 @@ func modifyAndCollect(d *dataSet) {
 			d.pushCommit(fork, smallPushBytes)
 		}
 	}
+	waitForVersion3OnEveryNode(d.t, d.cluster)
 	for _, writeScenario := range version3Scenarios {
 		writeScenario(d, "upgraded")
 	}

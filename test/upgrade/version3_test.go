@@ -1,0 +1,181 @@
+package upgrade
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/test/testcluster"
+)
+
+// markerCapability is in the advertisement for a push that may keep its connection.
+const markerCapability = "agent=gitfleet"
+
+func waitForVersion3OnEveryNode(t *testing.T, cluster *testcluster.Cluster) {
+	for _, node := range cluster.Nodes {
+		testcluster.WaitUntil(t, func() error { return node.TryCall(http.MethodGet, "/v1/namespaces/team", nil, nil) })
+	}
+}
+
+// tracePushAdvertisement returns the trace of a push that changes nothing.
+func (r *repository) tracePushAdvertisement(node *testcluster.Node) string {
+	return r.TraceGit("push", "--dry-run", node.GetRemote(r.Name), "main")
+}
+
+func (d *dataSet) fetchShallow(source *repository, commit string) {
+	testcluster.NewWorkTree(d.t).RunGit("fetch", "--depth=1", d.node.GetRemote(source.Name), commit)
+}
+
+// rewindMain removes the last commit from the main branch of target.
+func (d *dataSet) rewindMain(target *repository) {
+	target.RunGit("reset", "--hard", "HEAD~")
+	d.pushRefs(target)
+}
+
+func (d *dataSet) runBackupCommand(arguments ...string) error {
+	command := exec.CommandContext(d.t.Context(), testcluster.GetExecutable(d.t), append([]string{"backup"}, arguments...)...)
+	command.Env = []string{"TMPDIR=" + d.t.TempDir(), "GITFLEET_URL=" + d.node.URL, "GITFLEET_TOKEN=" + d.cluster.AdminToken}
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("backup %q: %w: %s", arguments, err, output)
+	}
+	return nil
+}
+
+func writeClonedTip(d *dataSet, namespace string) {
+	target := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/cloned"})
+	cloned := target.CommitFile("cloned", nil)
+	d.pushCommit(target, smallPushBytes) // No ref ever names cloned, so it is not advertised as a former tip.
+	expectedLine := cloned + " .have"
+	testcluster.WaitUntil(d.t, func() error {
+		d.fetchShallow(target, cloned) // It does not wait for its log entry.
+		if !strings.Contains(target.tracePushAdvertisement(d.node), expectedLine) {
+			return fmt.Errorf("the advertisement of %s lacks %q", target.Name, expectedLine)
+		}
+		return nil
+	})
+	d.checks = append(d.checks, func(node *testcluster.Node) { require.Contains(d.t, target.tracePushAdvertisement(node), expectedLine) })
+}
+
+// writeFirstRewind uses a repository whose earlier rewinds preceded cluster version 3.
+func writeFirstRewind(d *dataSet, _ string) {
+	target := d.repositories["stored/small"]
+	d.pushCommit(target, smallPushBytes)
+	require.Contains(d.t, target.tracePushAdvertisement(d.node), markerCapability)
+	d.rewindMain(target)
+	d.checks = append(d.checks, func(node *testcluster.Node) {
+		require.NotContains(d.t, target.tracePushAdvertisement(node), markerCapability)
+	})
+}
+
+// writeImmediateCollection prunes a commit that a fork and its fork retain. The log must lose its bytes without further writes.
+func writeImmediateCollection(d *dataSet, namespace string) {
+	parent := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: namespace + "/pruned"})
+	pruned := d.pushCommit(parent, smallPushBytes)
+	content := testcluster.GenerateBytes(d.lastSeed, smallPushBytes)
+	checkErasure := func() error {
+		for _, node := range d.cluster.Nodes {
+			for path := range node.ListFiles("log") {
+				if stored, _ := os.ReadFile(path); bytes.Contains(stored, content) {
+					return fmt.Errorf("%s has the content of commit %s", path, pruned)
+				}
+			}
+		}
+		return nil
+	}
+	require.Error(d.t, checkErasure())
+	d.forkRepository(d.forkRepository(parent, api.ForkRequest{Name: namespace + "/retaining"}), api.ForkRequest{Name: namespace + "/below-retaining"})
+	d.rewindMain(parent)
+	var result api.GarbageCollection
+	d.node.Call(http.MethodPost, "/v1/repos/"+parent.Name+"/gc", api.GarbageCollectionRequest{Prune: api.PruneNow}, &result)
+	require.Equal(d.t, 2, result.RetainingForks)
+	parent.hiddenCommits = append(parent.hiddenCommits, pruned)
+	testcluster.WaitUntil(d.t, checkErasure)
+}
+
+// writeRestoredBackup restores a fork whose ancestors preceded cluster version 3.
+func writeRestoredBackup(d *dataSet, namespace string) {
+	store, source := d.t.TempDir(), d.repositories["stored/below-restricted"]
+	err := d.runBackupCommand("create", store)
+	if err != nil {
+		require.ErrorContains(d.t, err, "/damaged") // writeForcedRecovery has lost its pack.
+	}
+	restored := &repository{WorkTree: testcluster.NewEmptyDirectory(d.t), hiddenCommits: slices.Clone(source.hiddenCommits)}
+	restored.Name, restored.Token = namespace+"/restored", d.cluster.AdminToken
+	require.NoError(d.t, os.CopyFS(restored.Directory, os.DirFS(source.Directory)))
+	require.NoError(d.t, d.runBackupCommand("restore", store, source.Name, "--as", restored.Name))
+	d.repositories[restored.Name] = restored
+}
+
+// killAfterCheckpoint kills a cluster of one shard once every replica's catalog has all earlier entries. A
+// checkpoint stores the catalog after the databases, so a database of the next checkpoint proves that.
+func killAfterCheckpoint(d *dataSet) {
+	for range 2 {
+		later := d.createRepository(fmt.Sprint("checkpointed/", d.lastSeed), "sha1")
+		d.pushCommit(later, smallPushBytes)
+		d.waitWithCheckpoints(func() error {
+			if count := len(d.listDatabaseSizes(later)); count < len(d.cluster.Nodes) {
+				return fmt.Errorf("%s has %d databases, expected %d", later.Name, count, len(d.cluster.Nodes))
+			}
+			return nil
+		})
+	}
+	d.cluster.KillAll()
+}
+
+func TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{smallLogFlag}, ConfigureNode: func(node *testcluster.Node) {
+		node.Command[0] = testcluster.GetReleasedExecutable(t, testcluster.LatestRelease)
+	}})
+	cluster.WaitUntilBalanced()
+	d := newDataSet(t, cluster)
+	writeSmallPacks(d, "stored")
+	small := d.repositories["stored/small"]
+	d.node = cluster.GetOwner(small.Name)
+	released := cluster.Nodes[(d.node.Index+1)%len(cluster.Nodes)]
+	cluster.KillAll()
+	for _, node := range cluster.Nodes {
+		if node != released {
+			installCurrentBinary(node, testcluster.GetExecutable(t))
+		}
+	}
+	cluster.StartAll()
+	cluster.WaitUntilBalanced()
+
+	writeRestrictedForks(d, "stored")
+	require.NotContains(t, small.tracePushAdvertisement(d.node), markerCapability)
+	d.fetchShallow(small, d.pushCommit(small, smallPushBytes))
+	small.RunGit("branch", "--delete", "topic/101")
+	d.rewindMain(small)
+	for _, path := range []string{"/v1/repos/" + small.Name + "/gc", "/v1/backup/import-step"} {
+		response := d.node.Send(http.MethodPost, path, api.GarbageCollectionRequest{Prune: api.PruneNow})
+		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, path)
+		require.Contains(t, string(response.Body), "requires cluster version 3")
+	}
+	killAfterCheckpoint(d)
+	requireEqualCatalogRecords(t, cluster, "stored/")
+	for _, format := range listStoredFormats(t, cluster) {
+		require.NotContains(t, version3Formats, format)
+	}
+
+	installCurrentBinary(released, testcluster.GetExecutable(t))
+	cluster.StartAll()
+	cluster.WaitUntilBalanced()
+	waitForVersion3OnEveryNode(t, cluster)
+	for _, writeScenario := range []func(*dataSet, string){writeClonedTip, writeFirstRewind, writeImmediateCollection, writeRestoredBackup} {
+		writeScenario(d, "upgraded")
+	}
+	d.verify(cluster.Nodes...)
+	killAfterCheckpoint(d)
+	requireEqualCatalogRecords(t, cluster, "upgraded/")
+	require.Subset(t, listStoredFormats(t, cluster), version3Formats)
+}
