@@ -4,7 +4,7 @@
 
 All 358 changes in `test/rules` were caught, but their author had also written the tests. The target was that an independent
 reader plants ten new safety bugs and CI catches them all. **No round met it: 22 of 50 bugs were caught at the first try.**
-A [sixth round](#round-6) by another reader missed it too, with 8 of 11.
+A [sixth round](#round-6) by another reader missed it too, with 8 of 11, and so did a [seventh](#round-7) by a third reader, with 8 of 10.
 
 ## Method
 
@@ -113,6 +113,54 @@ The four bugs that passed their package tests were built into one server. It ran
 
 Those four and the first bug now have direct tests and changes in `test/rules`. The three gaps had different causes. The test of
 copies had two voters, of which a majority is all. The backup store failed each write in turn, but no read. No test looked at the expiry that a gateway gives to a revocation.
+
+## Round 7
+
+This round ran on 4340525. Ten bugs were chosen before any test was read. Seven of them repeated a change in `test/rules` and
+were replaced before the first run. **CI caught 8 of 10 at the first try**, all with tests under `internal/`.
+
+| Bug | Sequence that breaks a promise | Caught by |
+| --- | --- | --- |
+| An asynchronous sync keeps the descriptor of its first segment | The log starts a segment, a push is acknowledged, and power is lost (P1) | **Nothing** |
+| A database that is created with a journal is not synced | The log is truncated, and power is lost (P1) | `repodb` |
+| A deletion searches only the newest inherited run | A fork deletes a ref of its grandparent, and the ref returns (P2) | `layer` |
+| Refs are cached under the log index instead of the sequence number | A former leader returns and advertises its old refs (P3) | `owner` |
+| A merge of packs treats the last restricted pack as visible | Flattening copies the parent's later commits into a fork (P4) | The model tests of `actor` |
+| A fetch does not check its `shallow` lines for hidden commits | A client names a later commit of the parent, and unshallows it (P4) | **Nothing** |
+| Removing an update pin releases the version of the first pin | A sibling that was forked at that version loses it (P5) | `catalog` |
+| New ref names are checked after the decision to accept a push | An atomic push beyond the ref limit is refused, but partly applied (P6) | `actor` |
+| The limit of cgroup version 2 is written to `memory.high` | A worker exceeds 128 MB (P7) | `cgroup`, by a test of reading limits |
+| The voters that confirm reads are published once in a term | A demoted voter confirms a read of a deposed leader (P8) | `multiraft/core` |
+
+The two survivors were built into one server, which ran `test`, `test/product`, `test/operations` and `test/faults`. The tests of
+the asynchronous sync never started a second segment, and those of hidden commits named them only in `want` and `have` lines.
+
+### Mechanical mutations
+
+Conditions were fixed to one value, and statements were deleted, one at a time. This covered most files of `housekeeping`, `actor`,
+`layer`, `repodb`, `chunkcache` and `storage/backup`, without the conditions `err != nil`. Only the tests of those packages ran, on a busy machine.
+
+| Result of 1,432 mutations | Count |
+| --- | --- |
+| A test failed | 717 |
+| A test timed out, which load alone can cause | 53 |
+| Every test that reached it passed | 172 |
+| No test of those packages reached it | 254 |
+| Undecided after 2.5 s of tests | 236 |
+
+Most of the remaining mutations change only costs or limits. The guards of data among them, and among the earlier survivors in
+the placement reconciler, led to the rules in `test/rules/testdata/rare_states.txt`. These guards still have no direct test:
+
+- An update from the parent needs the delta bases of the fork's packs.
+- The reduced pack of a large landing is checked against a collection.
+- A database whose events are pruned is not rewound.
+- A restore fails for the forks of a failed ancestor, and splits large steps.
+
+### A fault at the rise of the cluster version
+
+A new owner can learn of cluster version 3 later than its predecessor. It applied a push with the predecessor's marker, and a
+rewind of that push, without recording the rewind. After learning of the version, it would have applied a resent copy too.
+It now answers such a push with `unavailable` until it knows the version. Raising the version instead would trust a client's input.
 
 ## Changes to existing fault tests since 679e562
 
