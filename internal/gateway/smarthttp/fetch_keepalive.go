@@ -17,6 +17,9 @@ import (
 // negotiationDelay leaves the negotiation a second before the first keepalive is due.
 const negotiationDelay = keepaliveInterval - time.Second
 
+// fetchKeepaliveInterval follows the first keepalive. It is well below the idle timeout of Node.js, which is 5 s.
+const fetchKeepaliveInterval = time.Second
+
 // startKeepalives keeps the connection of a slow fetch from being idle. The caller must not use
 // e.response until it has called stop, which may be repeated. It returns nil, or the prefix with
 // which the response has begun.
@@ -52,7 +55,7 @@ func (e *exchange) sendKeepalives(ctx context.Context, call shardapi.FetchCall) 
 	}
 	e.response.Begin(Header{ContentType: fetchResultType, ContentLength: -1})
 	_, _ = e.response.Write(negotiated.Prefix)
-	for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, keepaliveInterval) {
+	for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, fetchKeepaliveInterval) {
 		// A failed write recurs in the rest of the response.
 		_, _ = io.WriteString(e.response, pktline.KeepalivePacket)
 		_ = e.response.Flush()
