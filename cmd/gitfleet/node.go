@@ -19,8 +19,8 @@ const defaultSecretFile = "/etc/gitfleet/secret"
 
 type nodeOptions struct {
 	node.Config
-	cgroup, logFormat *choice
-	logLevel          slog.Level
+	cgroup *choice
+	log    logOptions
 }
 
 func newNodeCommand() *cobra.Command {
@@ -34,7 +34,10 @@ func newNodeCommand() *cobra.Command {
 		PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.UseCgroups = options.cgroup.value == "on"
-			slog.SetDefault(options.newLogger())
+			slog.SetDefault(options.log.newLogger(options.Name))
+			if err := options.log.exportVariables(options.Name); err != nil {
+				return err
+			}
 			if err := raiseTimerSlack(); err != nil {
 				slog.Warn("continuing with the default timer slack", "error", err)
 			}
@@ -58,7 +61,7 @@ func newNodeCommand() *cobra.Command {
 
 // newSharedFlags returns the flags that `cluster` passes to each of its nodes.
 func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
-	o.cgroup, o.logFormat = newChoice("on", "off"), newChoice("json", "text")
+	o.cgroup = newChoice("on", "off")
 	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
 	flags.StringVar(&o.PublicURL, "public-url", "", "base of the Git URLs in responses (default the request's host)")
 	flags.Var((*addressRanges)(&o.TrustedProxies), "trusted-proxies", "addresses or CIDR ranges of the proxies whose X-Forwarded-For names the client in the audit log")
@@ -81,18 +84,8 @@ func (o *nodeOptions) newSharedFlags() *pflag.FlagSet {
 	flags.IntVar(&o.MaxMoves, "max-moves", 8, "moving shards that one node may hold or receive")
 	flags.DurationVar(&o.ShutdownDelay, "shutdown-delay", 2*time.Second, "how long an unready node accepts new requests after SIGTERM")
 	flags.DurationVar(&o.ShutdownTimeout, "shutdown-timeout", time.Minute, "how long running requests may continue after --shutdown-delay")
-	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "minimum log `level`: debug, info, warn or error")
-	flags.Var(o.logFormat, "log-format", "format of the log on standard error")
+	o.log.addFlags(flags)
 	return flags
-}
-
-func (o *nodeOptions) newLogger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: o.logLevel}
-	var handler slog.Handler = slog.NewJSONHandler(os.Stderr, options)
-	if o.logFormat.value == "text" {
-		handler = slog.NewTextHandler(os.Stderr, options)
-	}
-	return slog.New(handler).With("node", o.Name)
 }
 
 // cancelOnSignal returns a context that the first SIGINT or SIGTERM ends. Later signals are

@@ -1,16 +1,27 @@
 package main
 
 import (
+	"log/slog"
+
 	"github.com/spf13/cobra"
 
 	"gitfleet/internal/worker"
 )
 
 func newWorkerCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "worker",
-		Short: "Run repository actors for a node, which starts its workers itself",
-		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return worker.Run() },
+	var log logOptions
+	var nodeName string
+	command := &cobra.Command{
+		Use:     "worker",
+		Short:   "Run repository actors for a node, which starts its workers itself",
+		Args:    cobra.NoArgs,
+		PreRunE: applyEnvironment,
+		RunE: func(*cobra.Command, []string) error {
+			slog.SetDefault(log.newLogger(nodeName))
+			return worker.Run()
+		},
 	}
+	command.Flags().StringVar(&nodeName, "name", "", "name of the node in the log")
+	log.addFlags(command.Flags())
+	return command
 }

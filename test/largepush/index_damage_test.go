@@ -58,4 +58,8 @@ func TestDamagedIndex_neverReturnsAnotherObject(t *testing.T) {
 	}
 	require.Equal(t, 1, damagedCount)
 	requireFile()
+
+	log, err := os.ReadFile(owner.LogPath)
+	require.NoError(t, err)
+	require.NotRegexp(t, `(?m)^\d{4}/`, string(log), "the exiting worker used the default log format instead of --log-format")
 }

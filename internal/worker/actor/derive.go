@@ -112,7 +112,7 @@ func (e *fetchEnvironment) requestOptional(store *odb.Store, spec *deriveSpec, h
 	}
 	data, err := e.host.requestDerived(e.ctx, spec, key, historyPosition)
 	if code := status.GetCode(err); err != nil && e.ctx.Err() == nil && code != status.Overloaded && code != status.NeedsExclusive {
-		slog.Warn("continuing without a derived result", "repo_id", spec.Lineage.Ancestors[0].Repo, "error", err)
+		slog.Warn("continuing without a derived result", "repository_id", spec.Lineage.Ancestors[0].Repo, "error", err)
 		return nil, nil
 	}
 	return data, err
