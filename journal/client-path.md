@@ -44,7 +44,7 @@ then differed by about 1%. An operation cost 1,400 to 1,700 µs. Cells list ever
 | A heap ballast of 64 MiB instead of 16 | -0.1, -2.4, -1.3 | Dropped: it lets each node grow by 96 MiB |
 | Closing without waiting for the client's FIN | -0.7, +0.1, -0.7 | Dropped: a client that half-closes could lose its response |
 | An epoll instance of our own for clients: raw system calls, no failed reads, no `EPOLL_CTL_DEL` | +1.8, -0.7, -1.8, -0.6; at saturation -0.1, -2.2, -0.7 | Dropped. The prototype had no timeouts either. Nested in the runtime's instance, it replaces each failed read by a second `epoll_wait` |
-| Raw system calls and no failed reads, on the runtime's poller through `go:linkname` | -2.3, -1.4, -0.5, 0.0; at saturation -2.6, +0.3 | Dropped. It also had no timeouts, and needs private functions |
+| Raw system calls and no failed reads, on the runtime's poller through `go:linkname` | -2.3, -1.4, -0.5, 0.0; at saturation -2.6, +0.3, -0.4 | Dropped. It also had no timeouts, and needs private functions |
 
 The new parser accepts only a GET or POST of HTTP/1.1 whose head is whole in the buffer, in printable ASCII, without a repeated
 field or one that affects framing besides `Content-Length`. net/http parses everything else, so no unusual framing is
