@@ -22,7 +22,6 @@ var version3Scenarios = []func(d *dataSet, namespace string){
 	writeCollections,
 	writeClonedTip,
 	writeFirstRewind,
-	writeRestoredBackup,
 }
 
 // Later releases refuse this .gitmodules, but must accept the commits that keep it.

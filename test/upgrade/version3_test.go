@@ -101,13 +101,11 @@ func writeImmediateCollection(d *dataSet, namespace string) {
 	testcluster.WaitUntil(d.t, checkErasure)
 }
 
-// writeRestoredBackup restores a fork whose ancestors preceded cluster version 3.
+// writeRestoredBackup restores a fork that the release has written. It is not among version3Scenarios,
+// because a backup retries the lost pack of writeForcedRecovery for about a minute.
 func writeRestoredBackup(d *dataSet, namespace string) {
 	store, source := d.t.TempDir(), d.repositories["stored/below-restricted"]
-	err := d.runBackupCommand("create", store)
-	if err != nil {
-		require.ErrorContains(d.t, err, "/damaged") // writeForcedRecovery has lost its pack.
-	}
+	require.NoError(d.t, d.runBackupCommand("create", store))
 	restored := &repository{WorkTree: testcluster.NewEmptyDirectory(d.t), hiddenCommits: slices.Clone(source.hiddenCommits)}
 	restored.Name, restored.Token = namespace+"/restored", d.cluster.AdminToken
 	require.NoError(d.t, os.CopyFS(restored.Directory, os.DirFS(source.Directory)))
@@ -139,6 +137,7 @@ func TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower(t *t
 	cluster.WaitUntilBalanced()
 	d := newDataSet(t, cluster)
 	writeSmallPacks(d, "stored")
+	writeRestrictedForks(d, "stored")
 	small := d.repositories["stored/small"]
 	d.node = cluster.GetOwner(small.Name)
 	released := cluster.Nodes[(d.node.Index+1)%len(cluster.Nodes)]
@@ -151,7 +150,7 @@ func TestUpgrade_ownerWritesVersion3FormatsOnlyAfterItsLastReleasedFollower(t *t
 	cluster.StartAll()
 	cluster.WaitUntilBalanced()
 
-	writeRestrictedForks(d, "stored")
+	writeSHA256(d, "stored")
 	require.NotContains(t, small.tracePushAdvertisement(d.node), markerCapability)
 	d.fetchShallow(small, d.pushCommit(small, smallPushBytes))
 	small.RunGit("branch", "--delete", "topic/101")
