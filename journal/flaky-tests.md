@@ -28,6 +28,7 @@ Every test was read for races and timing assumptions, and then run under stress:
 | `TestDatabase_shrinksOnceItsPinsAreGone` left 36 MB on two replicas in CI, and in 3 of 3 concurrent runs. | The forks were deleted during a checkpoint, which then kept exactly its 16 newest versions. The compaction and the later pushes went to the journal, and the decision to prune ignored the journal. | The product: versions that the journal supersedes count as unused. |
 | Nodes of two benchmark tests got SIGTERM at the same moment. | A third test ended a thread whose priority it had lowered. That thread had started the nodes, and the parent-death signal follows the thread. | A process is started and awaited on a locked thread. |
 | The CPU meter counted nothing for a new process. | Its clock was still 0, which meant unreadable. | A readable clock counts as at least 1 ns. |
+| The request log named another owner than the test expected. | The first election had chosen a follower, and the planner moved the leadership during the test. | Test clusters start balanced. |
 | None; found by reading. | In-process clusters shared one secret, so a reused ephemeral port could connect two tests. | A secret for each cluster. |
 | None; found by reading. | An fsync of 1.5 s moves a leader, and the Raft tests assume that only they do. | Their logs are on tmpfs. |
 | None; found by reading. | Tags and notes of the differential test had the current time, so its object ids varied. | Fixed dates, and one pack thread. |

@@ -13,6 +13,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -55,7 +56,10 @@ type Cluster struct {
 	local   *localcluster.Cluster
 }
 
-// Start starts a new cluster and returns once it accepts writes.
+func isCertificateFlag(argument string) bool { return strings.HasPrefix(argument, "--tls-certificate") }
+
+// Start starts a new cluster and returns once it accepts writes. A replicated cluster without TLS
+// is also balanced by then, so that no owner changes unless the test causes it.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	config := localcluster.Config{
@@ -76,6 +80,9 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.registerNode(process)
 	}
 	c.StartAll()
+	if len(c.Nodes) >= 3 && !slices.ContainsFunc(c.Nodes[0].Command, isCertificateFlag) {
+		c.WaitUntilBalanced()
+	}
 	return c
 }
 
