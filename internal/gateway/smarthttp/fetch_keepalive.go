@@ -14,10 +14,7 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// negotiationDelay leaves the negotiation a second before the first keepalive is due.
-const negotiationDelay = keepaliveInterval - time.Second
-
-// fetchKeepaliveInterval follows the first keepalive. It is well below the idle timeout of Node.js, which is 5 s.
+// fetchKeepaliveInterval follows the first keepalive. Both intervals are well below the idle timeout of Node.js, which is 5 s.
 const fetchKeepaliveInterval = time.Second
 
 // startKeepalives keeps the connection of a slow fetch from being idle. The caller must not use
@@ -28,7 +25,7 @@ func (e *exchange) startKeepalives(ctx context.Context, call shardapi.FetchCall)
 	var sentPrefix []byte
 	var running sync.WaitGroup
 	running.Add(1)
-	timer := time.AfterFunc(negotiationDelay, func() {
+	timer := time.AfterFunc(keepaliveInterval, func() {
 		defer running.Done()
 		sentPrefix = e.sendKeepalives(ctx, call)
 	})

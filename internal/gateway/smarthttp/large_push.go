@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	keepaliveInterval = 5 * time.Second
+	keepaliveInterval = 3 * time.Second
 	notAppliedPrefix  = "the push was not applied: "
 )
 
