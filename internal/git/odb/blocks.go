@@ -1,12 +1,13 @@
 package odb
 
 import (
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/spill"
 )
 
-// Git stores the deltas of one path next to each other, and most have about 100 bytes. In a pack
-// of minBlockCachedObjects, a delta of up to maxBlockEntryBytes is therefore read with its whole block.
+// Git stores trees, and the deltas of one path, next to each other, and most have about 100 bytes. In a pack
+// of minBlockCachedObjects, such an entry is therefore read with its whole block.
 const (
 	blockBytes            = 4 << 10
 	maxBlockEntryBytes    = 1 << 10
@@ -19,7 +20,7 @@ func (s *Store) loadEntry(space *spill.Space, location Location, base []byte) ([
 	entry := source.Index.GetEntry(location.Position)
 	start := entry.Offset / blockBytes * blockBytes
 	isInOneBlock := entry.Offset+entry.Length <= start+blockBytes && start+blockBytes < source.Index.GetPackSize()
-	if !isInOneBlock || !entry.Kind.IsDelta() || entry.Length > maxBlockEntryBytes || source.Index.Len() < minBlockCachedObjects {
+	if !isInOneBlock || !entry.Kind.IsDelta() && entry.Type != object.TypeTree || entry.Length > maxBlockEntryBytes || source.Index.Len() < minBlockCachedObjects {
 		return pack.LoadEntry(space, source.Data, entry, base)
 	}
 	key, blockIndex := source.Index.GetKey(), uint32(start/blockBytes)
