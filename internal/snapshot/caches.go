@@ -25,6 +25,7 @@ import (
 var (
 	exportLayerMethod    = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](116).WithTimeout(transport.WorkTimeout)
 	buildDerivedMethod   = transport.NewMethod[actorapi.DeriveRequest, actorapi.DeriveResponse](117)
+	findDerivedMethod    = transport.NewMethod[actorapi.DeriveRequest, actorapi.DeriveResponse](163)
 	getCachedLayerMethod = transport.NewMethod[actorapi.LayerRequest, actorapi.Payload](125).WithTimeout(transport.WorkTimeout)
 )
 
@@ -54,6 +55,8 @@ func Serve(config Config) (stopExpiry func()) {
 	derived := &derivedService{config: config, caches: newDerivedCaches()}
 	actorapi.Derive.Handle(config.WorkerMux, derived.locateDerived)
 	buildDerivedMethod.Handle(config.Network.Mux(), derived.buildDerived)
+	actorapi.FindDerived.Handle(config.WorkerMux, derived.findDerived)
+	findDerivedMethod.Handle(config.Network.Mux(), derived.findBuilt)
 	return func() {
 		sources.exports.repositories.StopAllGoroutines()
 		layers.repositories.StopAllGoroutines()

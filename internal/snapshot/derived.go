@@ -24,6 +24,8 @@ const (
 	// derivedLocationLifetime bounds how long a node hands out extents that their builder has lost.
 	derivedLocationLifetime = time.Second
 	maxBuilderCandidates    = 2
+	// findDerivedTimeout is short because the caller can proceed without an answer.
+	findDerivedTimeout = 50 * time.Millisecond
 	// builderGenerationSpan consecutive generations of a history have one builder, which then has close neighbors for each.
 	builderGenerationSpan = 512
 )
@@ -63,28 +65,52 @@ type derivedService struct {
 
 // locateDerived returns a result to a worker. All nodes ask the same rendezvous-hashed builder.
 func (s *derivedService) locateDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
-	locate := func(ctx context.Context, key derivedKey) (*actorapi.DeriveResponse, error) {
+	locate := func(ctx context.Context, _ derivedKey) (*actorapi.DeriveResponse, error) {
 		ctx = context.WithoutCancel(ctx) // Other callers share this load.
-		nodes := slices.Clone(s.config.Directory.ListLiveNodes())
-		builderKey := key[:]
-		if historyPosition := request.HistoryPosition; historyPosition != (actorapi.HistoryPosition{}) {
-			builderKey = binary.BigEndian.AppendUint32(historyPosition.FirstPack[:], historyPosition.Generation/builderGenerationSpan)
-		}
-		var builders []model.NodeID
-		for range min(len(nodes), maxBuilderCandidates) {
-			node := model.ChooseNode(nodes, builderKey)
-			nodes, builders = slices.DeleteFunc(nodes, func(other model.NodeID) bool { return other == node }), append(builders, node)
-		}
 		build := func(ctx context.Context, node model.NodeID) (*actorapi.DeriveResponse, error) {
 			return buildDerivedMethod.Call(ctx, s.config.Network.Peer(node), request)
 		}
-		read := health.HedgedRead[*actorapi.DeriveResponse]{Network: s.config.Network, Sources: builders, Read: build, IsFinal: isDerivationRefused}
+		read := health.HedgedRead[*actorapi.DeriveResponse]{Network: s.config.Network, Sources: s.chooseBuilders(request), Read: build, IsFinal: isDerivationRefused}
 		if response, err := read.Run(ctx); err == nil || isDerivationRefused(err) {
 			return response, err
 		}
 		return s.buildDerived(ctx, request)
 	}
 	return s.caches.located.Get(ctx, request.Key, derivedLoader(locate))
+}
+
+// chooseBuilders returns the nodes that build the result of request, in the order of preference.
+func (s *derivedService) chooseBuilders(request *actorapi.DeriveRequest) (builders []model.NodeID) {
+	nodes := slices.Clone(s.config.Directory.ListLiveNodes())
+	builderKey := request.Key[:]
+	if historyPosition := request.HistoryPosition; historyPosition != (actorapi.HistoryPosition{}) {
+		builderKey = binary.BigEndian.AppendUint32(historyPosition.FirstPack[:], historyPosition.Generation/builderGenerationSpan)
+	}
+	for range min(len(nodes), maxBuilderCandidates) {
+		node := model.ChooseNode(nodes, builderKey)
+		nodes, builders = slices.DeleteFunc(nodes, func(other model.NodeID) bool { return other == node }), append(builders, node)
+	}
+	return builders
+}
+
+// findDerived implements actorapi.FindDerived. It asks only the preferred builder.
+func (s *derivedService) findDerived(ctx context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	builders := s.chooseBuilders(request)
+	if len(builders) == 0 {
+		return s.findBuilt(ctx, request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, findDerivedTimeout)
+	defer cancel()
+	return findDerivedMethod.Call(ctx, s.config.Network.Peer(builders[0]), request)
+}
+
+// findBuilt returns the result that this node has built, or an empty response.
+func (s *derivedService) findBuilt(_ context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+	cached, found := s.caches.built.GetIfPresent(request.Key)
+	if found && s.holdsExtents(cached) {
+		return cached, nil
+	}
+	return &actorapi.DeriveResponse{}, nil
 }
 
 func isDerivationRefused(err error) bool {

@@ -3,9 +3,12 @@ package snapshot
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/transport/transporttest"
+	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 )
 
@@ -26,6 +29,28 @@ func TestFindNeighbors_choosesNearestOnEachSideInOneHistory(t *testing.T) {
 	} {
 		require.Equal(t, expected, findNeighbors(slices.Values(results), historyPosition), historyPosition)
 	}
+}
+
+func TestDerivedService_findDerived_asksBuilderWithoutBuilding(t *testing.T) {
+	cluster, services := &transporttest.Cluster{}, map[model.NodeID]*derivedService{}
+	for _, node := range []model.NodeID{1, 2, 3} {
+		network := cluster.StartNetwork(t, node)
+		services[node] = &derivedService{config: Config{Network: network, Directory: cluster}, caches: newDerivedCaches()}
+		findDerivedMethod.Handle(network.Mux(), services[node].findBuilt)
+	}
+	request := &actorapi.DeriveRequest{Key: derivedKey{7}}
+	requireData := func(expected string) {
+		for _, service := range services {
+			require.Eventually(t, func() bool { // A call may exceed findDerivedTimeout.
+				response, err := service.findDerived(t.Context(), request)
+				return err == nil && string(response.Data) == expected
+			}, time.Minute, time.Millisecond)
+		}
+	}
+	requireData("")
+	builder := services[services[1].chooseBuilders(request)[0]]
+	builder.caches.built.Set(request.Key, &actorapi.DeriveResponse{Data: []byte("table")})
+	requireData("table")
 }
 
 func TestDerivedCaches_expireUnusedResults(t *testing.T) {

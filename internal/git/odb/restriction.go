@@ -20,7 +20,8 @@ type Restriction struct {
 	// objects that are reachable from Root. It may take seconds.
 	LoadReachable func(context.Context) (func(Location) bool, error)
 	// HasSharedWalk, unless nil, reports whether LoadReachable is likely to reuse an earlier walk of the history.
-	HasSharedWalk func() bool
+	// It may take a round trip to another node.
+	HasSharedWalk func(context.Context) bool
 }
 
 // WithRestriction returns a view whose GetRestriction returns restriction.

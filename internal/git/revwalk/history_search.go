@@ -90,13 +90,15 @@ func (s *HistorySearch) EstimateSize() int {
 }
 
 // ContinueSearch removes from missing the trees and blobs that previous has found. It continues until missing
-// is empty, the search is complete, or its total cost is maxCost. The result is valid after an error too.
-func (w *Walker) ContinueSearch(previous *HistorySearch, missing *Set, maxCost Cost) (_ *HistorySearch, err error) {
+// is empty, the search is complete, its total cost is maxCost, or it has walked the root's tree and spent
+// maxAncestorCost on the ancestors. The result is valid after an error too.
+func (w *Walker) ContinueSearch(previous *HistorySearch, missing *Set, maxCost, maxAncestorCost Cost) (_ *HistorySearch, err error) {
 	for index := range previous.parts {
 		missing.RemoveAll(&previous.parts[index].objects)
 	}
 	isFinished := func(s *HistorySearch) bool {
-		return missing.Len() == 0 || s.IsComplete() || s.rootCost+s.ancestorCost >= maxCost
+		return missing.Len() == 0 || s.IsComplete() || s.rootCost+s.ancestorCost >= maxCost ||
+			len(s.parts[rootPart].pending) == 0 && s.ancestorCost >= maxAncestorCost
 	}
 	if isFinished(previous) {
 		return previous, nil

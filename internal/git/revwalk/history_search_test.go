@@ -35,7 +35,7 @@ func TestWalker_ContinueSearch_isExactAfterInterruptions(t *testing.T) {
 	listMissing := func(search *revwalk.HistorySearch, maxCost revwalk.Cost) ([]odb.Location, *revwalk.HistorySearch, error) {
 		var missing revwalk.Set
 		missing.AddAll(&all)
-		next, err := walker.ContinueSearch(search, &missing, maxCost)
+		next, err := walker.ContinueSearch(search, &missing, maxCost, maxCost)
 		return slices.Collect(missing.All()), next, err
 	}
 

@@ -151,19 +151,27 @@ func (c *treeCollector) addChangeTable(commits *Set, packIndex int, openChangeTa
 }
 
 func (c *treeCollector) readChangeTable(table *bufio.Reader, commits *Set, packIndex int) (changes denseSet, err error) {
-	readNumber := func() (number uint64) {
-		if err == nil {
-			number, err = binary.ReadUvarint(table)
+	// A table is a sequence of pairs. Decoding them in the buffer avoids a call for each byte.
+	readPair := func() (first, second uint64) {
+		encoded, peekErr := table.Peek(2 * binary.MaxVarintLen32)
+		first, firstLength := binary.Uvarint(encoded)
+		second, secondLength := binary.Uvarint(encoded[max(firstLength, 0):])
+		if min(firstLength, secondLength) <= 0 {
+			err = cmp.Or(err, peekErr, errors.New("a number in the change table exceeds 32 bits"))
+			return 0, 0
 		}
-		return number
+		_, _ = table.Discard(firstLength + secondLength) // The bytes are buffered.
+		return first, second
 	}
 	for err == nil {
 		if _, err = table.Peek(1); errors.Is(err, io.EOF) {
 			return changes, nil
 		}
-		isSelected := commits.Contains(odb.Location{Pack: packIndex, Position: uint32(readNumber())})
-		for count := readNumber(); count > 0 && err == nil; count-- {
-			changed := odb.Location{Pack: int(readNumber()), Position: uint32(readNumber())}
+		commitPosition, count := readPair()
+		isSelected := commits.Contains(odb.Location{Pack: packIndex, Position: uint32(commitPosition)})
+		for ; count > 0 && err == nil; count-- {
+			changedPack, changedPosition := readPair()
+			changed := odb.Location{Pack: int(changedPack), Position: uint32(changedPosition)}
 			if isSelected && (c.filter.Kind == protocol.NoFilter || !c.isOmitted(changed, c.walker.store.GetType(changed))) {
 				changes.add(changed)
 			}

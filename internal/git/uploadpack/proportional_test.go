@@ -168,10 +168,16 @@ func TestServe_oldTreeOfRestrictedForkPrefersSharedWalkToLongSearch(t *testing.T
 	restriction, want := s.store.GetRestriction(), "want "+s.resolveHex("main~699^{tree}")
 	errLoaded := errors.New("the reachable set was requested")
 	restriction.LoadReachable = func(context.Context) (func(odb.Location) bool, error) { return nil, errLoaded }
-	restriction.HasSharedWalk = func() bool { return true }
+	restriction.HasSharedWalk = func(context.Context) bool {
+		t.Error("HasSharedWalk was called for the tree of a near ancestor")
+		return true
+	}
+	s.fetchInto(gittest.NewRepository(t, object.SHA1), "want "+s.resolveHex("main~3^{tree}"))
+
+	restriction.HasSharedWalk = func(context.Context) bool { return true }
 	_, err := s.serve(encodeFetch(want, "done"), true)
 	require.ErrorIs(t, err, errLoaded)
 
-	restriction.HasSharedWalk = func() bool { return false }
+	restriction.HasSharedWalk = func(context.Context) bool { return false }
 	s.fetchInto(gittest.NewRepository(t, object.SHA1), want)
 }

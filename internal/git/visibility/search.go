@@ -16,7 +16,7 @@ const (
 	minSearchCost       revwalk.Cost = 50_000_000
 	searchCostPerObject revwalk.Cost = 500
 	// Once that walk is cached, the reachable set of another root costs about 1/sharedWalkDivisor of such a search.
-	sharedWalkDivisor = 8
+	sharedWalkDivisor = 64
 )
 
 // searchKey is a digest of a root and of the packs up to its own.
@@ -39,9 +39,6 @@ func (c Checker) searchHistory(walker *revwalk.Walker, contents *revwalk.Set, ro
 		digest.Write(packKey[:])
 		maxCost += searchCostPerObject * revwalk.Cost(stored.Index.Len())
 	}
-	if hasSharedWalk := c.store.GetRestriction().HasSharedWalk; hasSharedWalk != nil && hasSharedWalk() {
-		maxCost /= sharedWalkDivisor
-	}
 	key := searchKey(digest.Sum(nil))
 	previous, found := searches.GetIfPresent(key)
 	if !found {
@@ -49,7 +46,12 @@ func (c Checker) searchHistory(walker *revwalk.Walker, contents *revwalk.Set, ro
 			return false, err
 		}
 	}
-	search, err := walker.ContinueSearch(previous, contents, maxCost)
+	// The objects of root and of its nearest ancestors are found without a call to another process.
+	search, err := walker.ContinueSearch(previous, contents, maxCost, maxCost/sharedWalkDivisor)
+	hasSharedWalk := c.store.GetRestriction().HasSharedWalk
+	if err == nil && contents.Len() > 0 && !search.IsComplete() && (hasSharedWalk == nil || !hasSharedWalk(c.ctx)) {
+		search, err = walker.ContinueSearch(search, contents, maxCost, maxCost)
+	}
 	searches.Set(key, search)
 	return search.IsComplete(), err
 }

@@ -24,14 +24,46 @@ func (h *Host) newRestriction(inherited *inheritance) *odb.Restriction {
 	if lineage.TagList != nil {
 		restriction.TagList = *lineage.TagList
 	}
-	restriction.LoadReachable = func(ctx context.Context) (func(odb.Location) bool, error) {
-		return h.loadReachable(ctx, format, slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened), *lineage.Root)
+	listAncestors := func() []model.Snapshot {
+		return slices.Concat(lineage.Ancestors[:lineage.RestrictedCount], lineage.Flattened)
 	}
-	restriction.HasSharedWalk = func() bool {
-		_, found := h.derived.walkedFamilies.GetIfPresent(lineage.Ancestors[0].Repo)
-		return found
+	restriction.LoadReachable = func(ctx context.Context) (func(odb.Location) bool, error) {
+		return h.loadReachable(ctx, format, listAncestors(), *lineage.Root)
+	}
+	restriction.HasSharedWalk = func(ctx context.Context) bool {
+		// A history that includes its large packs completely needs no change table.
+		if _, found := h.derived.walkedFamilies.GetIfPresent(lineage.Ancestors[0].Repo); found {
+			return true
+		}
+		isCached, _ := h.hasChangeTable(ctx, format, listAncestors(), *lineage.Root) // After an error, the caller searches further.
+		return isCached
 	}
 	return restriction
+}
+
+// hasChangeTable reports whether the cluster has the change table of the largest pack that root may reach.
+func (h *Host) hasChangeTable(ctx context.Context, format object.Format, ancestors []model.Snapshot, root object.ID) (bool, error) {
+	store, err := h.openLineage(ctx, format, model.Lineage{Ancestors: ancestors})
+	if err != nil {
+		return false, err
+	}
+	defer runtime.KeepAlive(store)
+	rootLocation, err := store.Locate(root)
+	if err != nil {
+		return false, err
+	}
+	packs, largestIndex := store.ListPacks(), 0
+	for packIndex, stored := range packs[:rootLocation.Pack+1] {
+		if stored.Index.Len() > packs[largestIndex].Index.Len() {
+			largestIndex = packIndex
+		}
+	}
+	key, err := (&deriveSpec{ChangeTablePack: &largestIndex}).computeKey(store)
+	if err != nil {
+		return false, err
+	}
+	table, err := actorapi.FindDerived.Call(ctx, h.node, &actorapi.DeriveRequest{Key: key})
+	return err == nil && len(table.Data) > 0, err
 }
 
 // loadReachable returns the test for reachability from root in the packs of ancestors.

@@ -1,11 +1,13 @@
 package actor
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -334,6 +336,29 @@ func TestHost_changeTablesServeForksAtEveryCommit(t *testing.T) {
 		parent.forkRandomly(1).requireVisibility()
 	}
 	require.Len(t, tableKeys, 2)
+}
+
+func TestHost_otherWorkerFindsCachedChangeTable(t *testing.T) {
+	parent := newVisibleRepository(t, 1, 600)
+	var tables sync.Map
+	parent.node.interceptDerive = func(request *actorapi.DeriveRequest) error {
+		if request.IsLeaf {
+			tables.Store(request.Key, &actorapi.DeriveResponse{Data: []byte("extent")})
+		}
+		return nil
+	}
+	actorapi.FindDerived.Handle(parent.node.mux, func(_ context.Context, request *actorapi.DeriveRequest) (*actorapi.DeriveResponse, error) {
+		response, _ := tables.LoadOrStore(request.Key, &actorapi.DeriveResponse{})
+		return response.(*actorapi.DeriveResponse), nil
+	})
+	firstParent := parent.graph.links[parent.refs[mainBranch]][1]
+	fork := parent.forkAt("", firstParent.String())
+	restriction := fork.openView().Store.GetRestriction()
+	require.False(t, restriction.HasSharedWalk(t.Context()))
+	_, err := restriction.LoadReachable(t.Context())
+	require.NoError(t, err)
+	parent.node.restartHosts()
+	require.True(t, fork.openView().Store.GetRestriction().HasSharedWalk(t.Context()))
 }
 
 func TestHost_usualSessionOfRestrictedForkNeedsNoReachableSet(t *testing.T) {

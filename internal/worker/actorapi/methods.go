@@ -43,4 +43,6 @@ var (
 	GetLayer = transport.NewMethod[InheritRequest, InheritResponse](81)
 	// Derive returns the result of BuildDerived, which runs once for the cluster.
 	Derive = transport.NewMethod[DeriveRequest, DeriveResponse](82)
+	// FindDerived is Derive that builds nothing and ignores Spec. The response is empty unless the result is cached.
+	FindDerived = transport.NewMethod[DeriveRequest, DeriveResponse](162)
 )
