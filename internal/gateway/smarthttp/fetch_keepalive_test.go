@@ -32,7 +32,7 @@ func (b slowFetchBackend) Fetch(_ context.Context, call shardapi.FetchCall) (*ac
 }
 
 func TestService_Serve_slowFetch(t *testing.T) {
-	const slowDelay = 5500 * time.Millisecond // Keepalives are due after 4, 5 and 6 s.
+	const slowDelay = 5500 * time.Millisecond // Keepalives are due after 3, 4 and 5 s.
 	begun := "0008NAK\n" + strings.Repeat(pktline.KeepalivePacket, 3)
 	for name, test := range map[string]struct {
 		backend        slowFetchBackend
