@@ -78,6 +78,8 @@ were preferred. Only the last row used the 1.5 GB baseline; the others used a sh
 
 ## What remains
 
+This was the state of the first version. [The tail of the mixed scenario](mixed-scenario.md) continues from it.
+
 - **The first second or two.** Hundreds of clients that start together each send a request before anything is known about them. Timelines showed
   this for `ref-churn`, `mid-sized-pushes`, `mid-sized-actors` and the mixed scenario. The other misses were not profiled.
 - **Some work is not charged:** accepting connections, handshakes, reading and parsing bodies at a gateway, filling chunk caches, and followers' checkpoints.

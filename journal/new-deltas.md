@@ -63,6 +63,9 @@ from 3 of 120 to 1, an `--unshallow` at 2.1 times. The next table has seeds that
 
 Two attempts made that `--unshallow` worse. Searching 8,192 commits gave 3.7 times git's size, and comparing each of them with its parents gave 5.2.
 
+These searches made an agent's small fetch several times as expensive. They now skip commits and reused deltas below 1 KiB, unless the client is
+shallow and the pack has more than 32 objects ([mixed-scenario.md](mixed-scenario.md#changes)). The table above precedes that.
+
 ## The encoder
 
 It skips the common prefix and suffix, indexes the rest of the base in blocks of 16 bytes, and probes up to 16 blocks for each position. It takes 14% of the planning time; loading objects through their stored chains takes 42%. The index is at most 2 MiB, and both objects spill to files beyond 4 MiB. Results share the worker's cache of rebuilt entries, keyed by object and base.
