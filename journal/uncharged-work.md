@@ -94,7 +94,7 @@ Feeds, idle connections and slow transfers are not expected to finish within a w
 | `many-refs` | 12.11 | 172 / 14 | 166 / 76 | 1229 / 49, 3,965 refused | 6 | 124.1 |
 
 **The single windows above were too optimistic.** Most of the worst cases became several times smaller, but the number of tenants within 2x
-barely changed: 15 of 40, against 11 in one window each on the same machines before. `ref-churn`, `many-forks` and `many-refs` show no gain in these runs.
+barely changed: 15 of 40, against 13 in one window each on the same machines before. `ref-churn`, `many-forks` and `many-refs` show no gain in these runs.
 
 The measurement is also coarse. In 11 of 96 pairs, an undisturbed window had more than twice the p99 of the previous one. Half of the initial peak
 used 60 to 85% of the CPUs, and three of the six runs with refusals had a p99 of 95 to 254 ms before the tenant began. Whether the host or the
