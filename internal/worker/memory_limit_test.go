@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/cgroup"
 )
 
@@ -31,4 +33,20 @@ func TestPool_limitsAWorkerTo128MB(t *testing.T) {
 		}
 	}
 	require.NotEmpty(t, limits)
+}
+
+func TestSupervisor_returnsNoWorkerWithoutItsCgroup(t *testing.T) {
+	// The zero Hierarchy creates its groups in the working directory, which does not exist.
+	removedDirectory := t.TempDir()
+	t.Chdir(removedDirectory)
+	require.NoError(t, os.Remove(removedDirectory))
+	s := &supervisor{mux: transport.NewMux(), cgroups: new(cgroup.Hierarchy)}
+	defer s.close()
+	for _, isExclusive := range []bool{false, true} {
+		_, err := s.startProcess(settings{DataDirectory: t.TempDir(), SpillDirectory: t.TempDir(), Exclusive: isExclusive})
+		require.ErrorContains(t, err, "create cgroup")
+		require.Equal(t, status.Unavailable, status.GetCode(err))
+		s.unreaped.Wait()
+		require.Empty(t, s.listProcesses())
+	}
 }

@@ -235,7 +235,13 @@ func (r *testRepository) newStageRequest() *actorapi.StageRequest {
 }
 
 func (r *testRepository) ingest(data []byte) *actorapi.StageResponse {
+	return r.ingestForMerge(data, nil)
+}
+
+// ingestForMerge also stages the reduced pack of landing, unless that is nil.
+func (r *testRepository) ingestForMerge(data []byte, landing *actorapi.Mutation) *actorapi.StageResponse {
 	t, request := r.node.t, r.newStageRequest()
+	request.Merge = landing
 	spool, err := r.node.extents.CreateSpool()
 	require.NoError(t, err)
 	defer spool.Remove()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
@@ -51,18 +52,44 @@ func TestHost_Prepare_ignoresARewriteWhoseInputWasReplaced(t *testing.T) {
 	}
 }
 
+func (r *testRepository) landNewParentCommit(parent *testRepository) (rejections []string) {
+	landing := newLanding(model.StrategyFastForward, parent.pushCommit(mainBranch), nil)
+	landing.Landing.ParentRef, landing.Parent = mainBranch, &actorapi.ParentVersion{Lineage: parent.fork().state.Lineage}
+	return r.push(landing).Results[0].Rejections
+}
+
 func TestHost_Prepare_refusesLayersOfTheParentThatLackAKeptTag(t *testing.T) {
 	node := newTestNode(t)
 	parent := node.createRepository()
 	tag := parent.pushTaggedCommit()
 	fork := parent.forkWith(actorapi.ForkPointRequest{Ref: "main", KeepsTags: true})
 	parent.deleteRef(releaseTag, tag)
-	updateFork := func() (rejections []string) {
-		landing := newLanding(model.StrategyFastForward, parent.pushCommit(mainBranch), nil)
-		landing.Landing.ParentRef, landing.Parent = mainBranch, &actorapi.ParentVersion{Lineage: parent.fork().state.Lineage}
-		return fork.push(landing).Results[0].Rejections
-	}
-	require.Empty(t, updateFork())
+	require.Empty(t, fork.landNewParentCommit(parent))
 	parent.push(parent.stageImmediateCollection())
-	require.Equal(t, []string{protocol.CannotShareReason}, updateFork())
+	require.Equal(t, []string{protocol.CannotShareReason}, fork.landNewParentCommit(parent))
+}
+
+func TestHost_Prepare_refusesLayersOfTheParentThatLackADeltaBase(t *testing.T) {
+	const topicBranch = "refs/heads/topic"
+	node := newTestNode(t)
+	parent := node.createRepository()
+	parent.pushCommit(mainBranch)
+	topic, data := newCommitOfFiles(object.ID{}, "base")
+	parent.pushAccepted(newMutation(data, model.RefUpdate{Name: topicBranch, New: topic}))
+	fork := parent.forkAt(mainBranch, "")
+
+	// A push cannot name a hidden delta base, so this one runs without the restriction.
+	var builder gittest.PackBuilder
+	builder.AddRefDelta(gittest.ComputeID(object.TypeBlob, []byte("base")), gittest.EncodeDelta(len("base"), 1, " suffix"))
+	restricted := fork.state.Lineage
+	fork.state.Lineage = model.Lineage{Ancestors: restricted.Ancestors}
+	node.restartHosts()
+	fork.pushAccepted(newMutation(builder.Encode(), model.RefUpdate{Name: "refs/tags/blob", New: gittest.ComputeID(object.TypeBlob, []byte("base suffix"))}))
+	fork.state.Lineage = restricted
+	node.restartHosts()
+
+	parent.deleteRef(topicBranch, topic)
+	require.Empty(t, fork.landNewParentCommit(parent))
+	parent.push(parent.stageImmediateCollection())
+	require.Equal(t, []string{protocol.CannotShareReason}, fork.landNewParentCommit(parent))
 }

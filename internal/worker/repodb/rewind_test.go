@@ -1,6 +1,7 @@
 package repodb
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,5 +43,19 @@ func TestCheckpoint_replacesEffectsOfDroppedHistory(t *testing.T) {
 				require.NoError(t, h.compareVersion(seq))
 			}
 		}
+	}
+}
+
+func TestCheckpoint_refusesToRewindAfterPruning(t *testing.T) {
+	for name, test := range map[string]struct{ keptSeq, storedSeq uint64 }{
+		"version": {1, housekeeping.RecentVersionCount + 2},
+		"events":  {housekeeping.RetainedEventCount, housekeeping.RetainedEventCount + 2},
+	} {
+		h := newHistory(t, 1, int(test.storedSeq), 20, 3)
+		require.NoError(t, h.checkpoint(1, test.storedSeq))
+		stored := h.readFile()
+		h.replaceEffects(test.keptSeq)
+		require.Equal(t, status.Corrupt, status.GetCode(h.checkpoint(test.keptSeq+1, test.storedSeq-1)), name)
+		require.True(t, bytes.Equal(stored, h.readFile()), "%s: the refused checkpoint changed the file", name)
 	}
 }
