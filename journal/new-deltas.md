@@ -62,6 +62,8 @@ from 3 of 120 to 1, an `--unshallow` at 2.1 times. The next table has seeds that
 | libgit2 | 120 | 4, 0 | 1.64, 1.15 | 9.6, 11.2 (25) |
 
 Two attempts made that `--unshallow` worse. Searching 8,192 commits gave 3.7 times git's size, and comparing each of them with its parents gave 5.2.
+That sequence was not repeated later. An `--unshallow` directly after a clone of git/git at depth 1, 50, 130, 220 and 1,000 had 0.86, 0.85, 0.78, 0.81 and 0.94
+times git's size.
 
 These searches made an agent's small fetch several times as expensive. They now skip commits and reused deltas below 1 KiB, unless the client is
 shallow and the pack has more than 32 objects ([mixed-scenario.md](mixed-scenario.md#changes)). The table above precedes that.

@@ -20,7 +20,18 @@ parent may differ in most files. `git diff HEAD~3` in a sparse clone of matplotl
 
 The search made a very old object dearer at every further fork point, although the table existed: 193 ms of CPU for sphinx, where 679e562 took 24.
 A worker that has loaded a reachable set of a family now searches an eighth as far, which gave a mean of 96 ms for 29 fork points, each worker's first
-search included. Asking the table's builder whether it has one would spare those too, but needs a new call.
+search included.
+
+A profile showed 52 ms of search for each request, against 11 ms for the reachable set. The search now pauses once it has walked the root's tree and
+spent 1/64 of its budget on ancestors. The worker then asks the table's builder whether it has the table, with a timeout of 50 ms, and continues only
+if it does not. That cut the search to 6 ms. Decoding the table in the read buffer saved another 2 ms. Asking before any search was rejected, because
+a diff of recent commits would then wait for another node and an exclusive worker. The worker's own record of families was first removed and then
+restored: a fork that reaches its large packs completely has a cheap reachable set, but never a table.
+
+| Server CPU for sphinx in ms, three alternating runs | 679e562 | Before | After |
+| --- | --- | --- | --- |
+| A very old tree at a further fork point | 23, 24, 20 | 89, 90, 100 | 26, 24, 27 |
+| 30 forks, sparse clones and `git diff HEAD~3` | | 3,570, 3,551, 3,852 | 3,614, 3,735, 3,380 |
 
 ## Sizes
 
@@ -73,8 +84,22 @@ The search for [better bases](new-deltas.md#better-bases-for-large-entries) firs
 then took 103 ms instead of 27, for 1% fewer bytes. Both runs above still had that cost.
 
 On new histories the sparse `--unshallow` is further above the peer. For sphinx, three runs took 1,387, 1,383 and 1,365 ms against 793, 1,075 and 1,126.
-Planning a similar one in a single process takes about 700 ms, of which 71% is the walk and 13% new deltas, and makes 49,000 reads. The rest of the
-cluster's time was not profiled.
+Planning a similar one in a single process takes about 700 ms, of which 71% is the walk and 13% new deltas, and makes 49,000 reads.
+
+## The CPU of an unshallow
+
+`perf record -e cpu-clock -F 999 -g` ran around `bench evaluation --cases session --clones sparse,shallow`. The servers' samples during the client's
+HTTP transfer were classified by their stacks; [the table](../docs/performance.md#real-histories) has the result. The peer was not profiled.
+
+The wrong guess was that the other half of the time went to the cluster. For the sparse clone of sphinx, the nodes take 96 ms and planning
+takes 1,190 of 1,446. Of the walk's 742 ms, 389 load trees through their delta chains, and 61 of those are checksummed reads. No single function
+exceeds 5% of the profile. In werkzeug's shallow clone, the new deltas (171 ms) cost more than the excess over the peer (82). In its sparse clone, the
+excess of 75 ms is less than the 90 outside planning, of which 32 are the attempt in a shared worker. All four rows remain above the peer.
+
+| Change | Gain by itself | Outcome |
+| --- | --- | --- |
+| Read small whole trees through the block cache too. In this pack of sphinx, 23% of the trees are whole | Reads take 163 ms instead of 201. The total is within noise, and the packs are the same | Kept |
+| Measure no deltas to choose among a merge's parents, as a derived `--unshallow` already does | 3 to 15% in single runs, for up to 0.4% more bytes | Not kept: packs grow, and the three rows that ran beside the peer stayed above it |
 
 ## Left open
 
