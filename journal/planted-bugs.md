@@ -4,7 +4,8 @@
 
 All 358 changes in `test/rules` were caught, but their author had also written the tests. The target was that an independent
 reader plants ten new safety bugs and CI catches them all. **No round met it: 22 of 50 bugs were caught at the first try.**
-A [sixth round](#round-6) by another reader missed it too, with 8 of 11, and so did a [seventh](#round-7) by a third reader, with 8 of 10.
+A [sixth round](#round-6) by another reader missed it too, with 8 of 11, and so did a [seventh](#round-7) by a third reader, with 8 of 10,
+and an [eighth](#round-8) by a fourth, with 7 of 10.
 
 ## Method
 
@@ -149,7 +150,7 @@ Conditions were fixed to one value, and statements were deleted, one at a time. 
 | Undecided after 2.5 s of tests | 236 |
 
 Most of the remaining mutations change only costs or limits. The guards of data among them, and among the earlier survivors in
-the placement reconciler, led to the rules in `test/rules/testdata/rare_states.txt`. These guards still have no direct test:
+the placement reconciler, led to the rules in `test/rules/testdata/rare_states.txt`. These guards got their direct tests only after round 8:
 
 - An update from the parent needs the delta bases of the fork's packs.
 - The reduced pack of a large landing is checked against a collection.
@@ -161,6 +162,36 @@ the placement reconciler, led to the rules in `test/rules/testdata/rare_states.t
 A new owner can learn of cluster version 3 later than its predecessor. It applied a push with the predecessor's marker, and a
 rewind of that push, without recording the rewind. After learning of the version, it would have applied a resent copy too.
 It now answers such a push with `unavailable` until it knows the version. Raising the version instead would trust a client's input.
+
+## Round 8
+
+This round ran on 1a37877. Ten bugs were chosen before any test was read. Six of them repeated an earlier bug or a change in
+`test/rules`, and so did one of their replacements. Another, an unreported read error in the log, was dropped because the rule for
+stale disks may hide it. All were replaced before the first run. **CI caught 7 of 10 at the first try**, each in the bug's own package.
+
+| Bug | Sequence that breaks a promise | Caught by |
+| --- | --- | --- |
+| A reduced pack and its landed pack share an ordinal | A large squash is backed up, and the restore silently keeps one of the two packs (P1) | **Nothing** |
+| Errors of `sync_file_range` are ignored | It consumes the report of a failed writeback, so the later sync confirms a pack that is not on the disk (P1) | **Nothing** |
+| A refused atomic push marks only its stale update | The other updates are reported as applied, and are lost (P2) | `actor` |
+| A leader counts its own term report as a second vote | It is cut off, and answers a read after its successor has acknowledged a push (P3) | `multiraft/core` |
+| An update from the parent drops the fork's tag list | The tags that the fork has kept lose their objects (P4) | `actor` |
+| A recovery asks only the forks whose parent is in the recovered shard | A direct pin on an older ancestor is not restored (P5) | `owner` |
+| A failed broadcast of a revocation is a refusal | One shard is overloaded after others have applied it (P6) | `router` |
+| A failure to attach a worker to its cgroup is ignored | The kernel refuses a new group, and the worker runs without a limit (P7) | **Nothing** |
+| A rewind does not restore retired packs | A forced recovery drops a compaction, whose inputs stay retired (P8) | `repodb` |
+| The extent scan of any catalog counts for the current one | A scan ends after a snapshot is installed, and the replica counts as a copy without the new packs (P8) | `replica` |
+
+The three survivors were built into one tree. It ran the tests of the storage, shard, gateway and node packages, and `test`,
+`test/product`, `test/backup`, `test/operations`, `test/largepush` and `test/faults`, but not the suites for upgrades, storms and
+Kubernetes, or the race detector. The shared ordinal lost nothing in a restart or in the one compaction that was tried; the loss
+was shown with the model cluster of `storage/backup`.
+
+Two tests failed for other reasons. One builds an earlier commit, which the copied tree lacked.
+`TestSessionWithMidSizedPushes_livesInItsDatabase` saw no repair of a database, and passed with the same bugs in a second run.
+
+Two of the survivors were again in the branch for a failed call. All three, their neighboring guards and the four guards that round 7
+left open now have direct tests, and changes in `test/rules/testdata/staged_data.txt`.
 
 ## Changes to existing fault tests since 679e562
 
