@@ -2,7 +2,60 @@
 
 [Testing](../docs/testing.md) describes the fault harness and the simulation.
 
-## The last check, on 25c419a and 8513613
+## The last check, on 67738af to 65fa5a4
+
+### Power losses
+
+Five 2-core virtual machines ran three clusters at once, with 80 shards each, `--cgroup=off` and `--restore-window 15s`. A sixth ran `faultload`.
+Cluster A had `--cpus 1 --checkpoint-bytes 1MiB`. B had 2 MiB, and three of its nodes always synced the log asynchronously. C had 16 MiB and `--grace-period 4s`.
+When sampled, a node held up to 41 databases above 512 KiB, whose pages are appended in place.
+
+| Commit | Seeds and rates of A, B, C | Faults | Operations |
+| --- | --- | --- | --- |
+| 67738af | 7101 to 7103; 25, 300, 60 | Power loss of all 11 times, and of one 13 times | 27,418; 170,858; 50,295 |
+| 10c682f | 7111 to 7113; 25, 180, 50 | Power loss of all 7 times, each with an emptied disk; 12 partitions, 9 of them one-way; 2 pauses; 2 slow disks | 34,783; 148,761; 56,390 |
+| 5584b0a | 7121 to 7123; 15, 200, 50 | Power loss of all 9 times, 6 with an emptied disk and one in a partition; of two 9 times; of one once. Two disks and one link were always slow | 19,531; 127,006; 42,023 |
+
+No history had a violation, no node exited or reported a damaged log or database, and the final deletion left no database or extent on any node.
+Emptying one disk after a power loss of all machines requires two durable copies of each acknowledged write, although a leader defers its own sync.
+A busy repository went over 15 s without a push only when two or more machines stayed down that long: at most 28.5 s, for an outage of 22.7 s.
+A fourth cluster was the control: `no-fsync` had 488 violations in the first round, and `no-journal-fsync` had 43 in the second.
+
+| Observation | Result |
+| --- | --- |
+| No push of the workload had between 192 KiB and 1 MiB, and `faultload` accepted a 404 for any restore | Both were corrected before the first run |
+| Git printed `Authentication failed` for a valid token, which the checker ignores | The three cases that were traced ended at a power loss. Git 2.39 prints that if the connection is reset after the 401 challenge, as a mock server confirmed |
+| Five times, a node refused requests for up to 2 s with `makes no progress on its connections` | **Open.** Four were 5 s after a one-CPU node started on an empty disk, and one was on the slow link. The probe's dials probably exceeded their 2 s behind the repair, but that is not confirmed |
+| The log had repository ids as arrays of bytes, and plain text from workers | Fixed |
+
+### One machine
+
+The load average of its 32 cores was between 45 and 175.
+
+| Commit | Run | Faults | Operations | Result |
+| --- | --- | --- | --- | --- |
+| 173b990 | Harness, seed 7201 | 12 removals, replacements and forced recoveries | 77,494 | Passed |
+| 41eb179 | Harness, seeds 7210 and 7211, together on three cores | 28; 23 of 28 | 242,515; 386,430 | **7211 failed** |
+| 1a37877 | Harness, seed 7220, on two cores that other runs shared | 15 of the short schedule | | **Failed** |
+| 65fa5a4 | Harness, seeds 7230 to 7235 | The 56 kinds, 9 or 10 each. `failed-sync` logged `NOT INJECTED`, because `strace` ended early | 47,231; 96,252; 201,078; 50,791; 72,673; 69,823 | Passed |
+| 65fa5a4 | Simulation, seeds 7,230,001 to 7,260,000 | | | **7,233,561 failed** |
+
+**Seeds 7211 and 7220** failed *liveness*, although the last attempt was acknowledged. That check pushes to every repository through every node within a minute,
+and the workload adds about two temporary repositories for each that it deletes. Seed 7211 had 1,968 instead of the intended 24, so it needed about 9,800 pushes.
+In that minute 8,077 were answered, none failed, and the slowest took 3.9 s. Seed 7220 had about 600 repositories, and its history was not checked.
+A failed run saves its history while requests are still running. So a recheck of 7211 reports one read, in its last second, of a push that was not recorded yet.
+
+**Simulation seed 7,233,561** left a shard without a leader, through an error of the simulation, which is meant to damage one disk at a time.
+It rolled a joining replica's disk back to empty, crashed all nodes, and lost another machine of that shard 0.4 s later. `isPresumedMember` reads only the applied membership,
+and the restarted replicas had not applied the join again, so the first damage counted as repaired. Two of four voters remained, and a removal is ignored beside an empty disk by design.
+The simulation is unchanged.
+
+### Review of 4340525
+
+It sets `minSurvivorCount` to 1, so a plain removal is refused in more cases and accepted in no new one. The changed unit test is stricter, and asserts both sides of the bound.
+`TestLostShardIsRecreated` now follows the new documented order and keeps all its assertions. It passed ten of ten runs beside seed 7201.
+
+## The check on 25c419a and 8513613
 
 Each harness run had two cores of one shared 32-core machine, whose load average was between 20 and 240. It used the default rate,
 five nodes and cgroups, and every fault was injected. 8513613 differs from 25c419a in code only by the fix for seed 3,173,071.
@@ -57,7 +110,7 @@ A run without a restore window, with `keep_derived=true` and with misplaced land
 
 | Promise | What is missing |
 | --- | --- |
-| P1 after a power loss | A killed process keeps its page cache. The asynchronous sync of the log and the present database checkpoints have not run on machines that lose power |
+| P1 after a power loss | Torn blocks and most lost directory entries, which the virtual machines do not produce |
 | P7 | The cgroup files are read between faults only, and two owners are noticed only by their effects |
 | P9 | The workload has no abusive neighbour whose victims are checked |
 | Landing | Conflicts, merges of lines, `expected_tip`, the feed's events, a resent landing after a rewind, and landings that a forced recovery drops |
@@ -83,8 +136,7 @@ returned, all 2,234 acknowledged refs were present, and every clone passed its o
 
 **Four of those removals succeeded although the node probably had the only copy of writes.** Only one other replica was reachable with data, and such a shard
 does not prevent a removal. It waited for the node and lost nothing, but an operator might have erased the disk. With `minSurvivorCount` at 1, both
-sequences got 409, and the recovery from three lost machines worked if `force-recover` came first. That was not adopted, because the documented order
-and `TestLostShardIsRecreated` remove the nodes first. The manual now says how long to keep the disk.
+sequences got 409, and the recovery from three lost machines worked if `force-recover` came first. 4340525 adopted that order.
 
 ## The check on 5c07db8
 
