@@ -188,7 +188,10 @@ Kubernetes, or the race detector. The shared ordinal lost nothing in a restart o
 was shown with the model cluster of `storage/backup`.
 
 Two tests failed for other reasons. One builds an earlier commit, which the copied tree lacked.
-`TestSessionWithMidSizedPushes_livesInItsDatabase` saw no repair of a database, and passed with the same bugs in a second run.
+`TestSessionWithMidSizedPushes_livesInItsDatabase` saw no repair of a database, which also happened without the bugs under load.
+It killed the nodes once their databases had grown, often before the checkpoints had written the catalogs. Such a replica reads
+rows from its log and never sees the damage. The test now waits for the checkpoints. Two earlier guesses were wrong: that the owner
+had the intact copy, and that only retired packs were damaged.
 
 Two of the survivors were again in the branch for a failed call. All three, their neighboring guards and the four guards that round 7
 left open now have direct tests, and changes in `test/rules/testdata/staged_data.txt`.

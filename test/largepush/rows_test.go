@@ -47,6 +47,29 @@ func waitForCompaction(t *testing.T, cluster *testcluster.Cluster) {
 	})
 }
 
+func readCheckpointCounts(cluster *testcluster.Cluster) (counts []float64) {
+	for _, node := range cluster.Nodes {
+		counts = append(counts, node.ReadMetric(`gitfleet_shard_checkpoints_total{result="ok"}`))
+	}
+	return counts
+}
+
+// waitForCheckpoints waits until three nodes have finished more checkpoints than previousCounts has.
+func waitForCheckpoints(t *testing.T, cluster *testcluster.Cluster, previousCounts []float64) {
+	testcluster.WaitUntil(t, func() error {
+		nodeCount := 0
+		for index, count := range readCheckpointCounts(cluster) {
+			if count > previousCounts[index] {
+				nodeCount++
+			}
+		}
+		if nodeCount < 3 {
+			return fmt.Errorf("%d nodes have finished a checkpoint, expected 3", nodeCount)
+		}
+		return nil
+	})
+}
+
 // The cluster has enough nodes without a replica for those to read through cache peers.
 func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 	t.Parallel()
@@ -64,6 +87,7 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 		pushedBytes += int64(size)
 	}
 	waitForCompaction(t, cluster)
+	checkpointCounts := readCheckpointCounts(cluster)
 	cluster.Nodes[0].Call(http.MethodPost, "/v1/repos/"+repositoryName+"/forks", api.ForkRequest{Name: "team/fork"}, nil)
 	expected := source.RunGit("for-each-ref")
 	requireClones := func(nodes ...*testcluster.Node) {
@@ -74,6 +98,8 @@ func TestSessionWithMidSizedPushes_livesInItsDatabase(t *testing.T) {
 	requireClones(cluster.Nodes...)
 	require.Zero(t, cluster.SumMetric("gitfleet_worker_exclusive_calls_total"))
 	paths := waitForDatabases(t, cluster, created.ID, func(size int64) bool { return size > pushedBytes })
+	// A checkpoint writes the database before the catalog. A replica that is killed in between reads only its log.
+	waitForCheckpoints(t, cluster, checkpointCounts)
 	waitForStoredBytes(t, cluster, 0, 0)
 
 	// The restart empties the caches. Two of the three copies of the last chunks are damaged.
