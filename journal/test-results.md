@@ -43,6 +43,7 @@ The load average of its 32 cores was between 45 and 175.
 **Seeds 7211 and 7220** failed *liveness*, although the last attempt was acknowledged. That check pushes to every repository through every node within a minute,
 and the workload adds about two temporary repositories for each that it deletes. Seed 7211 had 1,968 instead of the intended 24, so it needed about 9,800 pushes.
 In that minute 8,077 were answered, none failed, and the slowest took 3.9 s. Seed 7220 had about 600 repositories, and its history was not checked.
+The workload now deletes as many as it adds. Ten short schedules on two cores each then passed (seeds 1, 7220 and 7241 to 7248), and the slowest check took 12.3 s.
 A failed run saves its history while requests are still running. So a recheck of 7211 reports one read, in its last second, of a push that was not recorded yet.
 
 **Simulation seed 7,233,561** left a shard without a leader, through an error of the simulation, which is meant to damage one disk at a time.

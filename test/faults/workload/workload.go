@@ -99,7 +99,7 @@ var actions = []action{
 	{90, 100, (*session).probeRelative},
 	{20, 12, (*session).forkRandomRepository},
 	{20, 1, (*session).extendChain},
-	{35, 12, (*session).deleteExcessRepository},
+	{75, 24, (*session).deleteExcessRepository}, // The other actions add up to 69 temporary repositories by weight.
 	{25, 10, (*session).useSharedName},
 	{8, 8, (*session).deleteAndRestore},
 	{8, 4, (*session).collectGarbage},
