@@ -37,7 +37,7 @@ The load average of its 32 cores was between 45 and 175.
 | 173b990 | Harness, seed 7201 | 12 removals, replacements and forced recoveries | 77,494 | Passed |
 | 41eb179 | Harness, seeds 7210 and 7211, together on three cores | 28; 23 of 28 | 242,515; 386,430 | **7211 failed** |
 | 1a37877 | Harness, seed 7220, on two cores that other runs shared | 15 of the short schedule | | **Failed** |
-| 65fa5a4 | Harness, seeds 7230 to 7235 | The 56 kinds, 9 or 10 each. `failed-sync` logged `NOT INJECTED`, because `strace` ended early | 47,231; 96,252; 201,078; 50,791; 72,673; 69,823 | Passed |
+| 65fa5a4 | Harness, seeds 7230 to 7235 | The 56 kinds, 9 or 10 each. `failed-sync` wrongly logged `NOT INJECTED`, because its node had exited on the injected errors | 47,231; 96,252; 201,078; 50,791; 72,673; 69,823 | Passed |
 | 65fa5a4 | Simulation, seeds 7,230,001 to 7,260,000 | | | **7,233,561 failed** |
 
 **Seeds 7211 and 7220** failed *liveness*, although the last attempt was acknowledged. That check pushes to every repository through every node within a minute,
