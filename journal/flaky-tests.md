@@ -29,6 +29,7 @@ Every test was read for races and timing assumptions, and then run under stress:
 | Nodes of two benchmark tests got SIGTERM at the same moment. | A third test ended a thread whose priority it had lowered. That thread had started the nodes, and the parent-death signal follows the thread. | A process is started and awaited on a locked thread. |
 | The CPU meter counted nothing for a new process. | Its clock was still 0, which meant unreadable. | A readable clock counts as at least 1 ns. |
 | The request log named another owner than the test expected. | The first election had chosen a follower, and the planner moved the leadership during the test. | Test clusters start balanced. |
+| The mixed scenario reported three of its four clones. | Without a warm-up, the first clone could finish before the window opened. | The heavy work waits for the window. |
 | None; found by reading. | In-process clusters shared one secret, so a reused ephemeral port could connect two tests. | A secret for each cluster. |
 | None; found by reading. | An fsync of 1.5 s moves a leader, and the Raft tests assume that only they do. | Their logs are on tmpfs. |
 | None; found by reading. | Tags and notes of the differential test had the current time, so its object ids varied. | Fixed dates, and one pack thread. |

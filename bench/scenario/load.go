@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,9 +67,17 @@ func (r *Run) applyLoad(ctx context.Context, load Load, step stepFunc) error {
 func (r *Run) applyLoadDuring(ctx context.Context, load Load, step stepFunc, task func(context.Context) error) error {
 	ctx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
+	windowOpened, openWindow := context.WithCancel(ctx)
+	defer openWindow()
+	r = new(*r)
+	r.Background = append(slices.Clip(r.Background), func(context.Context) { openWindow() })
 	var tasks errgroup.Group
+	hasWarmup := load.Warmup > 0
 	tasks.Go(func() error {
 		defer stopLoad()
+		if !hasWarmup {
+			<-windowOpened.Done() // The report would omit the task's earlier requests.
+		}
 		if err := sleepUntil(ctx, r.StartAt); err != nil {
 			return err
 		}
