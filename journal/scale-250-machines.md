@@ -1,6 +1,6 @@
 # The tail and the idle cost on 250 machines
 
-[docs/scale.md](../docs/scale.md) has the method. Commit 7eadd11 ran first, and 679e562 then ran on the same machines. Each ran once,
+[docs/scale.md](../docs/scale.md) has the method. The first runs had twenty 4-core generators with one baseline each. Commit 7eadd11 ran first, and 679e562 then ran on the same machines. Each ran once,
 so the first also paid for the machines' first use of their memory, and only it logged requests above 50 ms.
 
 | | 679e562 | 7eadd11 |
@@ -31,6 +31,35 @@ leader was paused, each gateway waited 1.2 s for it once. The router now skips a
 
 A first run on 250 machines gave only `init` (1.9 s), listing and revocation. Its other results were lost, because the machines were
 released before the copy of the files was checked.
+
+## Separating clones from cache fills
+
+Once a push had [one connection](resent-pushes.md#one-connection) again, 30 machines ran each variant once for 40 s. The cells have the
+figures of both generators.
+
+| Baselines | Push p99, ms | Control p99, ms | Depth-1 clone p50, ms |
+| --- | --- | --- | --- |
+| 2 of 64 files, 679e562 | 54, 53 | 33, 40 | |
+| 2 of 64 files | 45, 44 | 35, 31 | 26, 27 |
+| 2 of 3,072 files, 679e562 | 76, 71 | 52, 44 | 133, 133 |
+| 2 of 3,072 files | 60, 69 | 34, 48 | 107, 139 |
+| The same with send buffers of 128 KiB | 56, 63 | 30, 45 | 147, 227 |
+| 20 of 3,072 files, so caches keep filling | 131, 135 | 47, 60 | 180, 211 |
+| The same with send buffers of 128 KiB | 98, 102 | 44, 51 | 244, 287 |
+
+Clones add about 20 ms to the p99, and cache fills about 70 ms. So part of the growth with the cluster came from the benchmark: each generator
+had its own baseline, and a larger cluster has more generators. `--parents` lets them share baselines. Small send buffers bound the queue in
+the tunnel, but slow the clones and leave the ratio unchanged with warm caches. They were not adopted.
+
+On 250 machines, commit 6591f7f then ran with every accepted socket limited to 10 MiB/s by `SO_MAX_PACING_RATE`. Push p99 went from 150 to
+139 ms, while a clone took 573 instead of 168 ms. That was not adopted either. Even with 64 files, push p99 doubles between 30 and 250
+machines, and the control's grows 1.7 times.
+
+That run used too few generators. At 1,428 operations/s and 40 MB/s each, two or three of the seven had a control p99 above 140 ms, against
+40 to 100 ms for the others, and which ones changed from window to window. The merged ratio, 0.87, therefore says nothing about the servers. Use
+at most 600 operations/s for each. The run on 1,000 machines was postponed, because this one does not show that the goal is met.
+
+Not tried: a read waits for one particular follower's term, for at least 25 ms, whereas a round takes the faster of two followers.
 
 ## Idle CPU
 

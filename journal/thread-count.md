@@ -135,7 +135,9 @@ A later run with 500 sessions gave 1,350 µs and a p99 of 24.3 ms with the gover
 of 77 to 106 ms, presumably because the host was contended.
 
 So the governor still costs up to 6 ms of p99. It saves 5 to 8% with few sessions, but **only 1% in the one run with 10,000**, perhaps because
-checkpoints often hold all threads there. If a run of the full fleet scenario confirms that, it should be deleted, with the asynchronous sync.
+checkpoints often hold all threads there. A longer run did not confirm that. Two clusters of three nodes, with 7,500 sessions and 1,100
+operations/s each, shared five vCPUs for 150 s after a warm-up of 120 s. The one with the governor took 1,465 µs for an operation and had a push p99 of 45 ms,
+the other 1,570 µs and 35 ms. That is one run, and it could not divide the kernel threads between the clusters.
 
 ## The skeleton on the same machine
 
