@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"gitfleet/bench/gitclient"
+	"gitfleet/internal/support/threads"
 )
 
 const (
@@ -94,7 +95,7 @@ func addGroupCPU(groups map[int]*time.Duration) {
 		}
 		if stat, err := process.Stat(); err == nil && groups[stat.PGRP] != nil {
 			// The clock of a new process is 0 until its first context switch, and 0 would mean unreadable.
-			*groups[stat.PGRP] += max(ReadProcessCPU(process.PID), time.Nanosecond) + time.Duration(stat.CUTime+stat.CSTime)*clockTick
+			*groups[stat.PGRP] += max(threads.ReadCPUTime(process.PID), time.Nanosecond) + time.Duration(stat.CUTime+stat.CSTime)*clockTick
 		}
 	}
 }
@@ -118,21 +119,10 @@ func readKernelThreadCPU() map[int]time.Duration {
 	for _, process := range processes {
 		stat, err := process.Stat()
 		if err == nil && stat.Flags&kernelThreadFlag != 0 {
-			readings[process.PID] = ReadProcessCPU(process.PID)
+			readings[process.PID] = threads.ReadCPUTime(process.PID)
 		}
 	}
 	return readings
-}
-
-// ReadProcessCPU returns the CPU time of a process with nanosecond resolution, or 0 if it has exited.
-func ReadProcessCPU(pid int) time.Duration {
-	// This is the clock id that clock_getcpuclockid(3) computes.
-	clock := int32(^pid<<3 | 2)
-	var value unix.Timespec
-	if unix.ClockGettime(clock, &value) != nil {
-		return 0
-	}
-	return time.Duration(value.Nano())
 }
 
 // SumMetrics returns the sum of a node's unlabelled metrics with the given names, or 0 if they cannot be read.

@@ -18,6 +18,7 @@ import (
 	"gitfleet/bench/gitclient"
 	"gitfleet/bench/report"
 	"gitfleet/bench/verify"
+	"gitfleet/internal/support/threads"
 )
 
 const (
@@ -105,7 +106,7 @@ func (r *Run) waitForStart(ctx context.Context) error {
 // measureWindow runs load as the measured window.
 func (r *Run) measureWindow(load func() error) error {
 	readKernelThreadCPU := deployment.MeasureKernelThreads()
-	meter, generatorCPU := r.Deployment.NewCPUMeter(), deployment.ReadProcessCPU(os.Getpid())
+	meter, generatorCPU := r.Deployment.NewCPUMeter(), threads.ReadCPUTime(os.Getpid())
 	r.Recorder.BeginWindow(time.Now())
 	result := make(chan error)
 	go func() { result <- r.runWithBackground(load) }()
@@ -114,7 +115,7 @@ func (r *Run) measureWindow(load func() error) error {
 		case <-time.After(max(cpuSamplePeriod, time.Duration(len(r.Deployment.Nodes))*cpuSamplePeriodPerNode)):
 			meter.Update()
 		case err := <-result:
-			r.Recorder.EndWindow(time.Now(), meter.Update(), deployment.ReadProcessCPU(os.Getpid())-generatorCPU)
+			r.Recorder.EndWindow(time.Now(), meter.Update(), threads.ReadCPUTime(os.Getpid())-generatorCPU)
 			r.Recorder.SetKernelThreadCPU(readKernelThreadCPU())
 			return err
 		}
