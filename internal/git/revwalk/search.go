@@ -45,10 +45,7 @@ func (w *Walker) RemoveAncestors(commits *Set, tip odb.Location) error {
 	if commits.Remove(tip); commits.Len() == 0 {
 		return nil
 	}
-	remainingCount, minGeneration := commits.Len(), uint32(math.MaxUint32)
-	for commit := range commits.All() {
-		minGeneration = min(minGeneration, w.store.GetCommit(commit).Generation)
-	}
+	remainingCount, minGeneration := commits.Len(), commits.FindMinGeneration(w.store)
 	_, err := w.visitAncestors([]odb.Location{tip}, minGeneration, func(commit odb.Location) bool {
 		if commits.Remove(commit) {
 			remainingCount--
@@ -120,4 +117,13 @@ func (w *Walker) AppendReplacedTrees(trees []odb.Location, base odb.Location, ch
 		trees = slices.AppendSeq(trees, replaced.All())
 	}
 	return trees, nil
+}
+
+// FindMinGeneration returns the lowest generation in a set of commits, or math.MaxUint32 if it is empty.
+func (s *Set) FindMinGeneration(store *odb.Store) uint32 {
+	minGeneration := uint32(math.MaxUint32)
+	for commit := range s.All() {
+		minGeneration = min(minGeneration, store.GetCommit(commit).Generation)
+	}
+	return minGeneration
 }

@@ -2,7 +2,6 @@ package uploadpack
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"gitfleet/internal/git/odb"
@@ -71,10 +70,7 @@ func (e *exchange) listReachableShallows() ([]odb.Location, error) {
 }
 
 func (e *exchange) listShallowsInRange(history *revwalk.Range) (shallows []odb.Location, err error) {
-	minGeneration := uint32(math.MaxUint32)
-	for commit := range e.commits.Grafts.All() {
-		minGeneration = min(minGeneration, e.Store.GetCommit(commit).Generation)
-	}
+	minGeneration := e.commits.Grafts.FindMinGeneration(e.Store)
 	err = e.walker.WalkCommits(history, func(commit odb.Location) (bool, error) {
 		if e.commits.Grafts.Contains(commit) {
 			shallows = append(shallows, commit)

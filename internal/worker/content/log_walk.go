@@ -2,7 +2,6 @@ package content
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"gitfleet/internal/git/object"
@@ -109,10 +108,7 @@ func (w *logWalk) appendID(ids []byte, location odb.Location) []byte {
 // findReachableListed returns the listed commits that the walk will meet again. They exist only
 // if some commit is not newer than its parent.
 func (w *logWalk) findReachableListed() (reachable []odb.Location, isComplete bool, err error) {
-	minGeneration := uint32(math.MaxUint32)
-	for location := range w.listed.All() {
-		minGeneration = min(minGeneration, w.store.GetCommit(location).Generation)
-	}
+	minGeneration := w.listed.FindMinGeneration(w.store)
 	var stack []odb.Location
 	for _, commit := range w.queue {
 		stack = append(stack, commit.location)
