@@ -93,11 +93,12 @@ func (t *accountTable) getAccounts(key scheduler.Key) (repository, family *accou
 func (l *Limiter) AdmitRequest(ctx context.Context, key scheduler.Key, cost time.Duration) error {
 	now := l.lockAndAdvance()
 	defer l.mutex.Unlock()
+	if !IsCheap(cost) {
+		return l.admitCostlyRequest(ctx, key, cost, now)
+	}
 	repository, family := l.accounts.getAccounts(key)
 	withinShareAt := max(repository.withinShareAt, now) + scaleDuration(cost, 1/maxRepositoryShare)
 	switch {
-	case !IsCheap(cost):
-		return l.admitCostlyRequest(ctx, key, cost, now)
 	case min(repository.getDeficit(), family.getDeficit()) > quantum:
 		return l.waitForDeficit(ctx, key, getOwnFlowKey(key), repository.getDeficit(), now)
 	case l.detectLoadSpike(key, family, now):

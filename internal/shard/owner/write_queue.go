@@ -134,8 +134,9 @@ func countBatchWrites(waiting []*queuedWrite) (count int) {
 		if write.landsOnAny(replacedRefs) {
 			break
 		}
+		hasSuccessor := count+1 < len(waiting)
 		for _, update := range write.mutation.Updates {
-			if !update.Old.IsZero() {
+			if hasSuccessor && !update.Old.IsZero() {
 				replacedRefs[update.Name] = true
 			}
 		}
