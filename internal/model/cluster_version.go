@@ -10,10 +10,12 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 is the version of release 679e562.
 	ClusterVersion2 ClusterVersion = 2
-	// ClusterVersion3 is described in docs/formats.md.
+	// ClusterVersion3 is the version of release 5c1499f.
 	ClusterVersion3 ClusterVersion = 3
+	// ClusterVersion4 is described in docs/formats.md.
+	ClusterVersion4 ClusterVersion = 4
 	// SupportedClusterVersion is the highest version that this release reads.
-	SupportedClusterVersion = ClusterVersion3
+	SupportedClusterVersion = ClusterVersion4
 )
 
 // Normalize returns ClusterVersion1 for the zero value of an omitted field, and otherwise v.
