@@ -35,7 +35,7 @@ func TestClusterVersion_newClusterStartsAtSupportedVersion(t *testing.T) {
 	require.EqualValues(t, model.SupportedClusterVersion, status.ClusterVersion)
 	require.EqualValues(t, model.SupportedClusterVersion, status.Nodes[0].SupportedVersion)
 	cluster.KillAll()
-	requireRefusal(t, cluster.Nodes[0], testcluster.LatestRelease, "has format version 3")
+	requireRefusal(t, cluster.Nodes[0], testcluster.LatestRelease, "has format version 4")
 }
 
 func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
@@ -67,7 +67,7 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	})
 	waitForSupportedVersion(cluster)
 
-	const joinError = "the cluster is at version 3, but the release on node n3 supports only version 2"
+	const joinError = "the cluster is at version 4, but the release on node n3 supports only version 2"
 	requireRefusal(t, last, testcluster.LatestRelease, joinError)
 	last.RemoveData()
 	requireRefusal(t, last, testcluster.LatestRelease, joinError)
@@ -76,5 +76,5 @@ func TestClusterVersion_risesWithLastMemberAndExcludesRelease(t *testing.T) {
 	last.WaitUntilReady()
 	d.verify(cluster.Nodes...)
 	last.Stop()
-	requireRefusal(t, last, testcluster.LatestRelease, "has format version 3")
+	requireRefusal(t, last, testcluster.LatestRelease, "has format version 4")
 }

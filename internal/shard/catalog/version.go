@@ -26,25 +26,56 @@ var version2Keys = strings.Fields(`
 	ml.b pr cl ex
 `)
 
+// version3Keys lists the keys that cluster version 3 added to version2Keys. It never changes either.
+var version3Keys = strings.Fields(`
+	rw cr.s.P cr.s.P.s cr.s.P.e cr.s.F cr.s.R cr.Z cr.C cr.U cr.U.s cr.U.t cr.U.l cr.L cr.M cr.B cr.I cr.G cr.P
+	cr.D cr.O cr.O.s cr.O.s.r cr.O.s.s cr.O.s.e cr.O.r cr.O.r.r cr.O.r.s cr.O.r.e pi.u ff.p.u ff.p.D ff.e.c.y
+	ff.e.c.B ff.e.c.F ff.e.c.R ff.e.c.u ff.e.c.g ff.e.c.g.s ff.e.c.g.y ff.e.c.g.n up.s.l up.s.m rt rt.n rt.t im
+	im.i im.i.k im.i.n im.i.r im.x im.b im.c im.c.s im.c.s.i im.c.s.s im.c.s.e im.c.s.f im.c.s.b im.c.s.d im.c.s.l
+	im.c.s.l.a im.c.s.l.a.r im.c.s.l.a.s im.c.s.l.a.e im.c.s.l.n im.c.s.l.o im.c.s.l.t im.c.s.l.f im.c.s.l.f.r
+	im.c.s.l.f.s im.c.s.l.f.e im.c.s.E im.c.s.E.e im.c.s.E.s im.c.s.P im.c.s.P.s im.c.s.P.e im.c.s.F im.c.s.R
+	im.c.s.w im.c.n im.c.h im.c.p im.c.q im.c.r im.c.c im.c.x im.c.t im.c.z im.c.y im.c.k im.c.A im.c.Z im.c.C
+	im.c.U im.c.U.s im.c.U.t im.c.U.l im.c.L im.c.M im.c.B im.c.I im.c.G im.c.P im.c.D im.c.O im.c.O.s im.c.O.s.r
+	im.c.O.s.s im.c.O.s.e im.c.O.r im.c.O.r.r im.c.O.r.s im.c.O.r.e im.e im.e.c im.e.c.e im.e.c.z im.e.c.a
+	im.e.c.a.i im.e.c.a.z im.e.c.a.n im.e.c.a.r im.e.c.r im.e.c.l im.e.c.l.a im.e.c.l.a.r im.e.c.l.a.s im.e.c.l.a.e
+	im.e.c.l.n im.e.c.l.o im.e.c.l.t im.e.c.l.f im.e.c.l.f.r im.e.c.l.f.s im.e.c.l.f.e im.e.c.y im.e.c.B im.e.c.F
+	im.e.c.R im.e.c.u im.e.c.g im.e.c.g.s im.e.c.g.y im.e.c.g.n im.e.d im.e.r im.e.r.d im.s im.g im.p im.p.s
+	im.p.s.r im.p.s.s im.p.s.e im.p.r im.p.r.r im.p.r.s im.p.r.e im.f im.l im.l.s im.l.s.i im.l.s.s im.l.s.e
+	im.l.s.f im.l.s.b im.l.s.d im.l.s.l im.l.s.l.a im.l.s.l.a.r im.l.s.l.a.s im.l.s.l.a.e im.l.s.l.n im.l.s.l.o
+	im.l.s.l.t im.l.s.l.f im.l.s.l.f.r im.l.s.l.f.s im.l.s.l.f.e im.l.s.E im.l.s.E.e im.l.s.E.s im.l.s.P im.l.s.P.s
+	im.l.s.P.e im.l.s.F im.l.s.R im.l.s.w im.l.n im.l.h im.l.p im.l.q im.l.r im.l.c im.l.x im.l.t im.l.z im.l.y
+	im.l.k im.l.A im.l.Z im.l.C im.l.U im.l.U.s im.l.U.t im.l.U.l im.l.L im.l.M im.l.B im.l.I im.l.G im.l.P im.l.D
+	im.l.O im.l.O.s im.l.O.s.r im.l.O.s.s im.l.O.s.e im.l.O.r im.l.O.r.r im.l.O.r.s im.l.O.r.e rr co.e.c.y co.e.c.B
+	co.e.c.F co.e.c.R co.e.c.u co.e.c.g co.e.c.g.s co.e.c.g.y co.e.c.g.n co.v rv.k rv.f dt dt.i dt.d dt.x fa fa.o
+	fa.o.e fa.o.i fa.e fa.e.r fa.e.n fa.e.t fa.e.d fk rp.D ra.D ul ul.r ul.b hr hz hf hf.r hf.t hf.i hc hc.r hc.s
+	hc.e ct ct.r ct.c ct.h
+`)
+
+// sortedKeysByVersion has all the keys that a replica of each released cluster version reads.
+var sortedKeysByVersion = map[model.ClusterVersion][]string{
+	model.ClusterVersion2: slices.Sorted(slices.Values(version2Keys)),
+	model.ClusterVersion3: slices.Sorted(slices.Values(slices.Concat(version2Keys, version3Keys))),
+}
+
 // SetVersion prepares the command for a cluster at version. It fails with status.Unavailable if the
 // command sets a field that a replica of that version does not read.
 func (c *Command) SetVersion(version model.ClusterVersion) error {
 	c.Version = version
-	if version >= model.ClusterVersion3 {
+	if version >= model.ClusterVersion4 {
 		return nil
 	}
-	if key := findVersion3Key(reflect.ValueOf(c), ""); key != "" {
-		return status.Errorf(status.Unavailable, "log command key %q requires cluster version 3; finish upgrading every node", key)
+	if key := findUnknownKey(reflect.ValueOf(c), "", sortedKeysByVersion[version]); key != "" {
+		return status.Errorf(status.Unavailable, "log command key %q requires cluster version %d or later; finish upgrading every node", key, version+1)
 	}
 	return nil
 }
 
-// findVersion3Key returns the first key below prefix that is set in value and not in version2Keys.
-func findVersion3Key(value reflect.Value, prefix string) string {
+// findUnknownKey returns the first key below prefix that is set in value and not in sortedKeys.
+func findUnknownKey(value reflect.Value, prefix string, sortedKeys []string) string {
 	switch value = reflect.Indirect(value); {
 	case value.Kind() == reflect.Slice && value.Type().Elem().Kind() != reflect.Uint8:
 		for index := range value.Len() {
-			if key := findVersion3Key(value.Index(index), prefix); key != "" {
+			if key := findUnknownKey(value.Index(index), prefix, sortedKeys); key != "" {
 				return key
 			}
 		}
@@ -54,10 +85,10 @@ func findVersion3Key(value reflect.Value, prefix string) string {
 			if name == "" || name == "-" || member.IsZero() {
 				continue
 			}
-			if !slices.Contains(version2Keys, prefix+name) {
+			if _, isKnown := slices.BinarySearch(sortedKeys, prefix+name); !isKnown {
 				return prefix + name
 			}
-			if key := findVersion3Key(member, prefix+name+"."); key != "" {
+			if key := findUnknownKey(member, prefix+name+".", sortedKeys); key != "" {
 				return key
 			}
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestCommand_SetVersion_isTheFirstByte(t *testing.T) {
-	for _, version := range []model.ClusterVersion{model.ClusterVersion2, model.ClusterVersion3} {
+	for _, version := range []model.ClusterVersion{model.ClusterVersion2, model.ClusterVersion3, model.ClusterVersion4} {
 		command := &Command{Commit: &Commit{ExpectedSeq: 1, Pushes: []Push{{Result: []byte{1}}}}}
 		require.NoError(t, command.SetVersion(version))
 		require.EqualValues(t, version, command.Encode()[0])
@@ -20,7 +20,7 @@ func TestCommand_SetVersion_isTheFirstByte(t *testing.T) {
 	}
 }
 
-func TestFindVersion3Key_findsNestedKeyOnlyIfSet(t *testing.T) {
+func TestFindUnknownKey_findsNestedKeyOnlyIfSet(t *testing.T) {
 	type push struct {
 		Result []byte `msg:"r"`
 		Added  int    `msg:"added,omitempty"`
@@ -31,7 +31,7 @@ func TestFindVersion3Key_findsNestedKeyOnlyIfSet(t *testing.T) {
 	command := struct {
 		Commit *commit `msg:"co"`
 	}{&commit{[]push{{Result: []byte{1}}, {}}}}
-	require.Empty(t, findVersion3Key(reflect.ValueOf(command), ""))
+	require.Empty(t, findUnknownKey(reflect.ValueOf(command), "", sortedKeysByVersion[model.ClusterVersion3]))
 	command.Commit.Pushes[1].Added = 1
-	require.Equal(t, "co.p.added", findVersion3Key(reflect.ValueOf(command), ""))
+	require.Equal(t, "co.p.added", findUnknownKey(reflect.ValueOf(command), "", sortedKeysByVersion[model.ClusterVersion3]))
 }
