@@ -50,7 +50,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 			return response, err
 		}
 	}
-	work := &pendingPack{Compaction: input}
+	work := &pendingPack{Compaction: input, CollectedSeq: request.Repo.Collected.End}
 	if first == end {
 		return newStageResponse(work), nil
 	}

@@ -17,8 +17,9 @@ type pendingPack struct {
 	Compaction *compaction
 	// Collection is set, beside Compaction, if Pack lacks objects of its input.
 	Collection *collection
-	// CollectedSeq is model.RepoState.Collected.End of the version that a pushed pack was validated on.
-	// Until the next collection its links and delta bases need no second check.
+	// CollectedSeq is model.RepoState.Collected.End of the version that Pack was validated or merged on.
+	// A later collection may remove its links, its delta bases and the older copies of the objects that a merge
+	// has omitted. A pushed pack is then checked again, and a merged one is discarded.
 	CollectedSeq uint64
 	// RowBytes is the size of StageResponse.Rows. Unless it is 0, Pack has only its index.
 	RowBytes int64

@@ -131,7 +131,7 @@ func (d *effectBuilder) addCompactions(ctx context.Context, mutations []actorapi
 		err := layer.Decode(mutations[index].PendingPack, work)
 		if err == nil && work.Collection != nil && d.isEmpty() {
 			err = d.addCollection(ctx, work)
-		} else if err == nil && work.Compaction != nil && d.isEmpty() {
+		} else if err == nil && work.Compaction != nil && d.isEmpty() && work.CollectedSeq == d.state.Collected.End {
 			if work.RowBytes > 0 {
 				work.Pack = d.newRowPack(work.Pack.Index, work.RowBytes, index)
 			}

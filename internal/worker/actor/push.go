@@ -160,6 +160,11 @@ func (p *push) acceptChanges(ctx context.Context, changes []layer.RefChange, wor
 		// The pack may have objects that only a rejected update, or no landed commit, reaches.
 		d.change.MayLeaveGarbage = d.change.MayLeaveGarbage || p.rejectedCount > 0 || len(p.landedPacks) > 0
 		d.addPack(pushed, d.nextOrdinal)
+		if work.ReducedPack != nil && len(p.landedPacks) == 0 {
+			// The landing has become a fast-forward, so the effect omits the reduced pack.
+			packs := p.store.ListPacks()
+			p.store = d.store.WithPack(packs[len(packs)-1])
+		}
 		d.store = p.store
 		d.nextOrdinal++
 		if len(p.landedPacks) == 0 {
