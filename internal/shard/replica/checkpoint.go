@@ -64,7 +64,12 @@ func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 		return err
 	}
 	for _, stored := range checkpoint.Unpinned {
-		r.shrinkDatabase(ctx, stored)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if !r.shrinkDatabase(ctx, stored) {
+			r.databaseScanSignal.Notify() // The scan repeats an erasure.
+		}
 	}
 	if err := r.rows.Write(position, checkpoint.ListRows()); err != nil {
 		return err
@@ -105,7 +110,7 @@ func (r *Replica) updateDatabase(ctx context.Context, update catalog.DatabaseUpd
 	}
 	slog.Error("the database of a repository is damaged on every replica", "repository_id", update.Repo, "error", err)
 	r.config.Workers.Evict(update.Repo) // An active actor would continue to accept pushes.
-	return r.writeEffectBatches(update, r.preserveEffects)
+	return r.writeEffectBatches(ctx, update, r.preserveEffects)
 }
 
 // preserveEffects appends the effects of request, and then their row extents, to a damaged database.
@@ -126,7 +131,7 @@ func (r *Replica) preserveEffects(request *actorapi.CheckpointRequest) error {
 // writeEffects durably adds logged effects to a repository's database. The node writes them to
 // the journal if it can; otherwise a worker updates the tables.
 func (r *Replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdate, writeJournal journalWriter) error {
-	return r.writeEffectBatches(update, func(request *actorapi.CheckpointRequest) error {
+	return r.writeEffectBatches(ctx, update, func(request *actorapi.CheckpointRequest) error {
 		isWritten, err := writeJournal(r.config.DataDirectory, request)
 		if !isWritten && err == nil {
 			err = r.updateTables(ctx, request)
@@ -136,9 +141,12 @@ func (r *Replica) writeEffects(ctx context.Context, update catalog.DatabaseUpdat
 }
 
 // writeEffectBatches calls write, with the database locked, for each batch of the effects of update.
-func (r *Replica) writeEffectBatches(update catalog.DatabaseUpdate, write func(*actorapi.CheckpointRequest) error) error {
+func (r *Replica) writeEffectBatches(ctx context.Context, update catalog.DatabaseUpdate, write func(*actorapi.CheckpointRequest) error) error {
 	defer r.lockDatabase(update.Repo).Unlock()
 	for logged := update.Effects; len(logged.Indexes) > 0; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		effects, rowIndexes, err := r.readLoggedEffects(logged, maxEffectBatchBytes)
 		if err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 // has it, or that it does not fit on this disk.
 const stalledCopyCount = 3
 
-// IsComplete reports whether this node's replica of shard holds every published extent.
+// IsComplete reports whether this node's replica of shard holds every database and published extent.
 func (s *Store) IsComplete(shard model.ShardID) bool {
 	report, err := s.getReplicaStatus(context.Background(), &shard)
 	return err == nil && report.Complete
@@ -45,9 +45,11 @@ func (s *Store) getReplicaStatus(_ context.Context, shard *model.ShardID) (*Stat
 	report := &Status{IsDiskFull: s.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil}
 	var missing []uncheckedExtent
 	var isScanned bool
+	var databaseScan databaseScanState
 	damaged := map[model.ExtentID]bool{}
 	err = r.ViewCatalog(func(c *catalog.Catalog) error {
 		report.AppliedIndex, isScanned, missing = c.GetAppliedIndex(), r.extents.isScanned(c), r.extents.listUnchecked()
+		databaseScan = r.databaseScan
 		for _, id := range s.config.Extents.ListUnreliable(r.id) {
 			if c.IsStageClosed(id.Stage().Index) {
 				damaged[id] = true
@@ -59,13 +61,13 @@ func (s *Store) getReplicaStatus(_ context.Context, shard *model.ShardID) (*Stat
 		return report, err
 	}
 	missing = slices.DeleteFunc(missing, func(extent uncheckedExtent) bool { return s.config.Extents.Has(extent.Extent.ID) })
-	report.Complete = len(missing) == 0
+	report.Complete = len(missing) == 0 && !databaseScan.isIncomplete
 	if report.Complete && len(damaged) > 0 {
 		err = r.VisitExtents(nil, func(extent catalog.PublishedExtent) {
 			report.Complete = report.Complete && (extent.IsLost || !damaged[extent.Extent.ID])
 		})
 	}
-	report.IsStalled = !report.Complete && !slices.ContainsFunc(missing, uncheckedExtent.isBeingCopied)
+	report.IsStalled = !report.Complete && !databaseScan.isCopying() && !slices.ContainsFunc(missing, uncheckedExtent.isBeingCopied)
 	return report, err
 }
 

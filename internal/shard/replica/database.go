@@ -57,12 +57,33 @@ func (r *Replica) repairDatabase(ctx context.Context, id model.RepoID, damage er
 		if r.rewindDatabase(ctx, id) {
 			return nil, nil
 		}
-		slog.Warn("replacing a damaged repository database", "repository_id", id, "error", damage)
-		err := r.replaceDatabase(ctx, model.Snapshot{Repo: id, Seq: logged.FirstSeq - 1})
+		slog.Error("replacing a damaged repository database", "repository_id", id, "error", damage)
+		err := r.replaceAndUpdateDatabase(ctx, model.Snapshot{Repo: id, Seq: logged.FirstSeq - 1})
 		repairCounter.RecordResult(err)
 		return nil, err
 	})
 	return err
+}
+
+// replaceAndUpdateDatabase also restores what concurrent checkpoints have added to the replaced file.
+func (r *Replica) replaceAndUpdateDatabase(ctx context.Context, stored model.Snapshot) error {
+	for {
+		if err := r.replaceDatabase(ctx, stored, r.config.DataDirectory); err != nil {
+			return err
+		}
+		logged, err := r.getLoggedEffects(stored.Repo)
+		if err != nil {
+			return err
+		}
+		if logged.FirstSeq == stored.Seq+1 {
+			err := r.writeEffects(ctx, catalog.DatabaseUpdate{Repo: stored.Repo, Effects: logged}, repodb.AppendEffects)
+			if err != nil {
+				return status.Errorf(status.Unavailable, "add the logged effects to the repaired database of repository %s: %v", stored.Repo, err)
+			}
+			return nil
+		}
+		stored.Seq = logged.FirstSeq - 1
+	}
 }
 
 // rewindDatabase reports whether the logged effects have replaced those of a history that a forced
@@ -77,11 +98,11 @@ func (r *Replica) rewindDatabase(ctx context.Context, id model.RepoID) bool {
 		r.writeEffects(ctx, update, repodb.AppendEffects) == nil && r.verifyDatabase(ctx, state.GetSnapshot()) == nil
 }
 
-func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) error {
+func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot, dataDirectory string) error {
 	if snapshot.Seq == 0 {
 		return r.removeDatabase(snapshot.Repo) // The log still has every effect.
 	}
-	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	directory := repodb.GetShardDirectory(dataDirectory, r.id)
 	if err := repodb.CreateShardDirectory(directory); err != nil {
 		return status.Errorf(status.Unavailable, "create the directory for the database of repository %s: %v", snapshot.Repo, err)
 	}
@@ -92,7 +113,7 @@ func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot) 
 		if node == r.config.Network.Self() {
 			continue
 		}
-		_, err := r.copyDatabase(ctx, node, snapshot, 0)
+		_, err := r.copyDatabase(ctx, node, snapshot, 0, dataDirectory)
 		if err == nil {
 			return durable.SyncDirectory(directory)
 		}
@@ -109,10 +130,10 @@ func getCopyDirectory(dataDirectory string) string {
 	return filepath.Join(dataDirectory, "repos", "tmp")
 }
 
-// copyDatabase replaces the local file with that of node, which is at snapshot.Seq or
+// copyDatabase replaces the file in dataDirectory with that of node, which is at snapshot.Seq or
 // later, and returns its size. The caller creates and syncs the directory. It returns NotFound
 // only if node has applied the log up to minAppliedIndex.
-func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot, minAppliedIndex uint64) (int64, error) {
+func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot model.Snapshot, minAppliedIndex uint64, dataDirectory string) (int64, error) {
 	body, err := snapshot.MarshalMsg(nil)
 	if err != nil {
 		return 0, err
@@ -127,7 +148,7 @@ func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 		return 0, err
 	}
 	defer response.Body.Close()
-	path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo)
+	path := repodb.GetPath(dataDirectory, snapshot.Repo)
 	copyDirectory := getCopyDirectory(r.config.DataDirectory)
 	if err := os.MkdirAll(copyDirectory, 0o700); err != nil {
 		return 0, err

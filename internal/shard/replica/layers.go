@@ -33,7 +33,13 @@ func (s *Store) ExportLayer(ctx context.Context, snapshot model.Snapshot, base *
 		return replayed, nil
 	}
 	whole, err := RunWithRepair(ctx, r, snapshot.Repo, func() (*actorapi.Payload, error) {
-		return worker.Call(ctx, s.config.Workers, snapshot.Repo, actorapi.ExportLayer, &snapshot)
+		exported, err := worker.Call(ctx, s.config.Workers, snapshot.Repo, actorapi.ExportLayer, &snapshot)
+		if status.GetCode(err) == status.Unavailable { // The worker does not know which versions are pinned.
+			if damage := r.checkPinnedVersions(snapshot.Repo); status.GetCode(damage) == status.Corrupt {
+				return nil, damage
+			}
+		}
+		return exported, err
 	})
 	if err != nil {
 		return nil, err

@@ -19,9 +19,9 @@ var (
 // Status is the response of GetStatus.
 type Status struct {
 	AppliedIndex uint64
-	// Complete is set if the replica holds every extent that is published at AppliedIndex and not lost.
+	// Complete is set if the replica holds every database, and every extent that is published at AppliedIndex and not lost.
 	Complete bool
-	// IsStalled is set if the replica is not complete, and has repeatedly failed to copy each missing extent.
+	// IsStalled is set if the replica is not complete, and has repeatedly failed to copy each missing file.
 	IsStalled bool
 	// IsDiskFull is set if the replica may lack the space to become complete.
 	IsDiskFull bool

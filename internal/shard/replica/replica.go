@@ -58,6 +58,10 @@ type Replica struct {
 	repairs          singleflight.Group
 	checkpointSignal wait.Signal
 
+	// databaseScan is guarded by mutex.
+	databaseScan       databaseScanState
+	databaseScanSignal wait.Signal
+
 	extents                  pendingExtents
 	extentSignal, scanSignal wait.Signal
 }
@@ -71,12 +75,13 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 	r := &Replica{
 		id: shard, config: s.config, store: s, host: host, observer: observer, rows: s.catalogs.GetShard(shard), ctx: ctx, cancel: cancel,
 		watchers: map[model.RepoID]*watcher{}, checkpointSignal: wait.NewSignal(), extentSignal: wait.NewSignal(), scanSignal: wait.NewSignal(),
+		databaseScanSignal: wait.NewSignal(),
 	}
 	if err := r.loadCheckpoint(); err != nil {
 		cancel()
 		return nil, err
 	}
-	for _, run := range []func(){r.runExtentSync, r.runExtentScans, r.runScrub, r.runEarlyCheckpoints} {
+	for _, run := range []func(){r.runExtentSync, r.runExtentScans, r.runDatabaseScans, r.runScrub, r.runEarlyCheckpoints} {
 		r.StartTask(run)
 	}
 	s.replicas.Store(shard, r)
@@ -100,6 +105,11 @@ func (r *Replica) loadCheckpoint() error {
 	r.extentChangeIndex = position.Index
 	r.extents.reset()
 	r.scanSignal.Notify()
+	r.databaseScan = databaseScanState{isIncomplete: true}
+	r.databaseScanSignal.Notify()
+	if err := r.installIncomingDatabases(position.Index); err != nil {
+		slog.Error("cannot install the databases of a snapshot; the scan copies them again", "shard", r.id, "error", err)
+	}
 	return nil
 }
 
@@ -116,12 +126,13 @@ func (r *Replica) Destroy() error {
 	r.stop()
 	r.observer.OnReset()
 	// A failed write of the catalog would end the process. Rows that remain are removed later,
-	// because ListStoredShards lists their shard.
+	// because ListStoredShards lists their shard. If the shard returns first, the scans of its
+	// databases and extents keep the replica incomplete until it has copied the files again.
 	err := r.config.Disk.CheckFreeBytes(diskspace.MinForCheckpoints)
 	if err == nil {
 		err = r.rows.Remove()
 	}
-	return errors.Join(err, os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Extents.RemoveShard(r.id))
+	return errors.Join(err, os.RemoveAll(r.getIncomingRoot()), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Extents.RemoveShard(r.id))
 }
 
 // GetCheckpoint implements multiraft.StateMachine.

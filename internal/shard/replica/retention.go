@@ -48,8 +48,8 @@ func (r *Replica) updateTables(ctx context.Context, request *actorapi.Checkpoint
 }
 
 // shrinkDatabase prunes a database that has reached stored.Seq if enough of its versions have lost their
-// pins, or if it holds collected objects. A failure costs only space, and the scrub tries again.
-func (r *Replica) shrinkDatabase(ctx context.Context, stored model.Snapshot) {
+// pins, or if it holds collected objects. It logs a failure and returns false.
+func (r *Replica) shrinkDatabase(ctx context.Context, stored model.Snapshot) bool {
 	defer r.lockDatabase(stored.Repo).Unlock()
 	request := &actorapi.CheckpointRequest{Repo: stored.Repo, FirstSeq: stored.Seq + 1}
 	err := r.setRetention(request)
@@ -61,9 +61,23 @@ func (r *Replica) shrinkDatabase(ctx context.Context, stored model.Snapshot) {
 		err = r.updateTables(ctx, request)
 	}
 	if ctx.Err() != nil {
-		return
+		return false
 	}
 	if taskCounter.RecordResult(err, "database_pruning"); err != nil {
 		slog.Warn("cannot remove the unpinned versions of a database", "repository_id", stored.Repo, "error", err)
 	}
+	return err == nil
+}
+
+// checkPinnedVersions fails with status.Corrupt if the database lacks a pinned version.
+func (r *Replica) checkPinnedVersions(id model.RepoID) error {
+	logged, err := r.getLoggedEffects(id)
+	if err != nil || logged.FirstSeq == 1 {
+		return err
+	}
+	seqs, err := r.ListPinnedSeqs(id)
+	if err != nil {
+		return err
+	}
+	return repodb.CheckVersions(r.config.DataDirectory, model.Snapshot{Repo: id}, seqs)
 }

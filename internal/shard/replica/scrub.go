@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -16,21 +17,32 @@ const scrubInterval = time.Minute
 
 // runScrub checks the databases in turn, so that damage is repaired while the other copies are intact.
 func (r *Replica) runScrub() {
-	var snapshot model.Snapshot
+	findNext := r.newScrubCursor()
 	for wait.Sleep(r.ctx, scrubInterval/2+rand.N(scrubInterval)) {
-		snapshot, _ = QueryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
-			for repository := range c.ListByID(snapshot.Repo) {
-				if catalog.IsReleased(repository) {
-					return model.Snapshot{Repo: repository.State.ID}
-				}
-				return model.Snapshot{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
-			}
-			return model.Snapshot{}
-		})
-		if snapshot.Seq > 0 {
+		if snapshot := findNext(); snapshot.Seq > 0 {
 			// A failed repair is counted, and tried again on the next use or pass.
-			_, _ = RunWithRepair(r.ctx, r, snapshot.Repo, func() (*actorapi.Empty, error) { return nil, r.verifyDatabase(r.ctx, snapshot) })
+			_, _ = RunWithRepair(r.ctx, r, snapshot.Repo, func() (*actorapi.Empty, error) {
+				return nil, cmp.Or(r.verifyDatabase(r.ctx, snapshot), r.checkPinnedVersions(snapshot.Repo))
+			})
 			r.shrinkDatabase(r.ctx, snapshot)
 		}
+	}
+}
+
+// newScrubCursor returns a function that cycles through the results of getStoredSnapshot. It starts
+// at a random id, so that a node that restarts more often than a pass takes favors no database.
+func (r *Replica) newScrubCursor() func() model.Snapshot {
+	lastID := model.NewRepoID(r.id)
+	return func() model.Snapshot {
+		snapshot, _ := QueryCatalog(r, func(c *catalog.Catalog) model.Snapshot {
+			for _, afterID := range []model.RepoID{lastID, {}} {
+				for repository := range c.ListByID(afterID) {
+					return getStoredSnapshot(c, repository)
+				}
+			}
+			return model.Snapshot{Repo: lastID}
+		})
+		lastID = snapshot.Repo
+		return snapshot
 	}
 }

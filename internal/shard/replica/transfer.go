@@ -51,14 +51,15 @@ func (s *Store) serveCatalog(w http.ResponseWriter, request *http.Request) error
 }
 
 // FetchSnapshot implements multiraft.StateMachine. It copies the catalog checkpoint of
-// source and each database at that checkpoint or later. A database that is ahead of the
-// catalog is harmless, so files are replaced at once and a repeated call skips them.
+// source and each database at that checkpoint or later. A repeated call skips the finished copies.
 // Extents follow after the installation.
 func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multiraft.Position, func() error, error) {
 	var databases []model.Snapshot
+	hasCollections := false
 	imported, err := r.importCatalog(ctx, source, func(key string, value []byte) {
 		if repository := catalog.DecodeRepositoryRow(key, value); !catalog.IsReleased(repository) && repository.State.Seq > 0 {
 			databases = append(databases, repository.State.GetSnapshot())
+			hasCollections = hasCollections || repository.State.Collected.End > 0
 		}
 	})
 	if err == nil {
@@ -68,10 +69,17 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		return multiraft.Position{}, nil, err
 	}
 	install := func() error {
+		if err := r.sealIncomingDatabases(databases, imported.Position.Index); err != nil {
+			return err
+		}
 		// Checkpoints of the previous state create databases until the installation starts.
 		if err := r.removeOtherDatabases(databases); err != nil {
 			slog.Warn("failed to remove the databases that a snapshot lacks", "shard", r.id, "error", err)
 		}
+		if hasCollections {
+			r.host.RequestLogErasure() // A skipped entry may have required it.
+		}
+		defer r.lockAllDatabases()()
 		r.observer.OnReset()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -99,18 +107,25 @@ func (r *Replica) importCatalog(ctx context.Context, source model.NodeID, visit 
 	return r.rows.ReadExport(response.Body, visit)
 }
 
-// copyDatabases makes the shard's directory hold the databases of the checkpoint at index.
+// copyDatabases makes the shard's directory and the incoming directory hold the databases of the checkpoint at index.
 func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databases []model.Snapshot, index uint64) error {
 	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
 	if err := repodb.CreateShardDirectory(directory); err != nil {
 		return err
 	}
+	incomingDirectory := repodb.GetShardDirectory(r.getIncomingDirectory(), r.id)
 	stored, err := listPaths(directory)
-	if err != nil {
+	if err := errors.Join(err, os.MkdirAll(incomingDirectory, 0o700)); err != nil {
 		return err
 	}
 	slots := semaphore.NewWeighted(databaseCopyConcurrency)
 	err = runPacedTasks(ctx, slots, time.Tick(databaseCopyRampInterval), databases, func(ctx context.Context, snapshot model.Snapshot) error {
+		if repodb.CheckVersions(r.getIncomingDirectory(), snapshot, nil) == nil {
+			return nil
+		}
+		if err := repodb.Remove(r.getIncomingDirectory(), snapshot.Repo); err != nil {
+			return err
+		}
 		if path := repodb.GetPath(r.config.DataDirectory, snapshot.Repo); stored[path] && r.verifyDatabase(ctx, snapshot) == nil {
 			return durable.SyncFile(path) // An earlier process may have died before it synced an append.
 		}
@@ -124,10 +139,14 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 
 // removeOtherDatabases removes every file of the shard's directory except the given databases.
 func (r *Replica) removeOtherDatabases(databases []model.Snapshot) error {
-	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	return r.removeUnlistedFiles(r.config.DataDirectory, databases)
+}
+
+func (r *Replica) removeUnlistedFiles(dataDirectory string, databases []model.Snapshot) error {
+	directory := repodb.GetShardDirectory(dataDirectory, r.id)
 	stored, err := listPaths(directory)
 	for _, snapshot := range databases {
-		delete(stored, repodb.GetPath(r.config.DataDirectory, snapshot.Repo))
+		delete(stored, repodb.GetPath(dataDirectory, snapshot.Repo))
 	}
 	for path := range stored {
 		err = errors.Join(err, os.RemoveAll(path))
@@ -148,7 +167,11 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForWrites); err != nil {
 		return err
 	}
-	size, err := r.copyDatabase(ctx, source, snapshot, index)
+	dataDirectory := r.getIncomingDirectory()
+	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 {
+		dataDirectory = r.config.DataDirectory // There is no state to preserve, and the copy outlasts a restart.
+	}
+	size, err := r.copyDatabase(ctx, source, snapshot, index, dataDirectory)
 	switch status.GetCode(err) {
 	case "":
 		for limiter := r.config.Extents.RepairLimiter(); size > 0 && err == nil; size -= int64(limiter.Burst()) {
@@ -157,7 +180,7 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	case status.NotFound:
 		return nil // The log after the checkpoint releases the repository.
 	case status.Corrupt:
-		if err = r.replaceDatabase(ctx, snapshot); errors.Is(err, errDatabaseLost) {
+		if err = r.replaceDatabase(ctx, snapshot, dataDirectory); errors.Is(err, errDatabaseLost) {
 			return nil // Only this repository fails, here as on the other replicas.
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -92,12 +93,16 @@ func (db *database) writeRefs(current *version, pending *difference) error {
 func (db *database) writePacks(current *version, pending *difference, readRows RowsReader) error {
 	seq := int64(current.Summary.Seq)
 	for _, retired := range pending.retiredPacks {
+		expectedCount := pending.visible.retirePacks(retired)
 		// With their number known, the scan ends at the oldest retired row.
 		retiredCount, err := db.executeStatement(`UPDATE packs SET retired_seq = ?1 WHERE rowid IN
 			(SELECT rowid FROM packs WHERE ordinal >= ?2 AND ordinal < ?3 AND retired_seq > ?1 ORDER BY rowid DESC LIMIT ?4)`,
-			seq, retired.Start, retired.End, pending.visible.retirePacks(retired))
+			seq, retired.Start, retired.End, expectedCount)
 		if err != nil {
 			return err
+		}
+		if expectedCount >= 0 && retiredCount != expectedCount {
+			return status.Errorf(status.Corrupt, "seq %d retires %d packs, expected %d", seq, retiredCount, expectedCount)
 		}
 		current.RowCount -= retiredCount
 	}

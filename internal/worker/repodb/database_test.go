@@ -186,10 +186,6 @@ func TestLoad_damageIsHarmlessOrCorrupt(t *testing.T) {
 		h.writeFile(damaged)
 		for _, seq := range []uint64{lastSeq / 2, lastSeq} {
 			if err := h.compareVersion(seq); err != nil {
-				if version := binary.BigEndian.Uint32(damaged[60:]); SchemaVersion < version && version < 16 {
-					require.ErrorContains(t, err, "has format version") // A later release may write this user_version.
-					continue
-				}
 				detectedCount++
 				require.Equal(t, status.Corrupt, status.GetCode(err), "offset %d: %v", offset, err)
 				require.Equal(t, status.Corrupt, status.GetCode(h.verify(lastSeq)), "offset %d: %v", offset, err)

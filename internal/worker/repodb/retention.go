@@ -85,11 +85,10 @@ func (db *database) pruneVersions(kept housekeeping.Retention) error {
 		}
 		previousSeq = seq
 	}
-	const isUnused = ` WHERE retired_seq <= ? AND NOT EXISTS (SELECT 1 FROM versions WHERE seq >= added_seq AND seq < retired_seq)`
-	if _, err := db.executeStatement(`DELETE FROM refs`+isUnused, int64(firstRecentSeq)); err != nil {
+	if err := db.pruneRefs(firstRecentSeq); err != nil {
 		return err
 	}
-	if deletedCount, err := db.executeStatement(`DELETE FROM packs`+isUnused, int64(firstRecentSeq)); err != nil || deletedCount == 0 {
+	if deletedCount, err := db.executeStatement(`DELETE FROM packs WHERE `+unusedRowCondition, int64(firstRecentSeq)); err != nil || deletedCount == 0 {
 		return err
 	}
 	return db.pruneChunks()

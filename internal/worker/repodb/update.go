@@ -39,6 +39,10 @@ func newTableUpdate(request *actorapi.CheckpointRequest, readRows RowsReader, st
 
 // readStoredState makes the update start from the tables and the journal of r.
 func (u *tableUpdate) readStoredState(r *reader, request *actorapi.CheckpointRequest) (err error) {
+	// SQLite selects rows by columns that no checksum covers, and the new versions adopt its row counts.
+	if err := r.verifyTables(u.repo); err != nil {
+		return err
+	}
 	journal := r.journal
 	u.version, u.hasChunks = r.tableVersion, r.hasChunks
 	u.isRewound, err = r.hasDroppedEffects(request)

@@ -2,6 +2,7 @@ package repodb
 
 import (
 	"cmp"
+	"os"
 	"slices"
 
 	"gitfleet/internal/model"
@@ -14,10 +15,10 @@ import (
 // and has reached snapshot.Seq. If snapshot.EffectID is set, the database must also retain that version.
 func Verify(dataDirectory string, snapshot model.Snapshot) error {
 	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(r *reader) error {
-		if err := withMountedDatabase(&r.image, readParameters, snapshot.Repo, r.hasChunks, (*database).verifyStructure); err != nil {
+		if err := r.verifyTables(snapshot.Repo); err != nil {
 			return err
 		}
-		if err := cmp.Or(r.verifyRows(), r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
+		if err := cmp.Or(r.verifyChunks(), r.verifyJournal(), r.verifyEffectID(snapshot)); err != nil {
 			return err
 		}
 		oldestCursor, err := r.findOldestCursor(r.getTableSeq())
@@ -26,6 +27,14 @@ func Verify(dataDirectory string, snapshot model.Snapshot) error {
 		}
 		return r.readEvents(nil, oldestCursor, r.getTableSeq(), func(model.RefEvent) bool { return true })
 	})
+}
+
+// verifyTables checks everything by which an update of the tables selects rows.
+func (r *reader) verifyTables(repo model.RepoID) error {
+	if err := withMountedDatabase(&r.image, readParameters, repo, r.hasChunks, (*database).verifyStructure); err != nil {
+		return err
+	}
+	return r.verifyRows()
 }
 
 // verifyStructure checks what only SQLite depends on: the schema, the pointer maps and the free space.
@@ -49,46 +58,88 @@ func (db *database) verifyStructure() error {
 	return nil
 }
 
-// verifyRows checks each record against its key, and the row count of each version.
+// verifyRows checks each record against its key, the order of the rows, and the row count of each version.
 func (r *reader) verifyRows() error {
-	var addedSeqs, retiredSeqs []int64
-	addLifetime := func(row *sqlitefile.Row) {
+	var seqs, rowCounts []int64
+	err := r.pages.ScanTable(versionsRootPage, func(row *sqlitefile.Row) error {
+		var stored version
+		err := r.decodeRecord(row.ReadBlob(seqRecordColumn), &stored)
+		if err == nil && row.ID != int64(stored.Summary.Seq) {
+			err = status.Errorf(status.Corrupt, "version %d is stored under seq %d", stored.Summary.Seq, row.ID)
+		}
+		seqs, rowCounts = append(seqs, row.ID), append(rowCounts, stored.RowCount)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// countChanges has the number of visible rows of each version, minus that of the version before it.
+	countChanges := make([]int64, len(seqs)+1)
+	countRow := func(row *sqlitefile.Row) {
 		addedSeq, retiredSeq := row.ReadInteger(addedSeqColumn), row.ReadInteger(retiredSeqColumn)
 		if 0 < addedSeq && addedSeq < retiredSeq { // Otherwise the row counts as missing.
-			addedSeqs, retiredSeqs = append(addedSeqs, addedSeq), append(retiredSeqs, retiredSeq)
+			start, _ := slices.BinarySearch(seqs, addedSeq)
+			end, _ := slices.BinarySearch(seqs, retiredSeq)
+			countChanges[start]++
+			countChanges[end]--
 		}
 	}
+	if err := cmp.Or(r.verifyPackRows(countRow), r.verifyRefRows(countRow)); err != nil {
+		return err
+	}
+	var rowCount int64
+	for index, seq := range seqs {
+		if rowCount += countChanges[index]; rowCount != rowCounts[index] {
+			return status.Errorf(status.Corrupt, "version %d has %d rows, expected %d", seq, rowCount, rowCounts[index])
+		}
+	}
+	return nil
+}
+
+func (r *reader) verifyPackRows(visit func(*sqlitefile.Row)) error {
 	var lastAddedSeq int64
-	packsErr := r.pages.ScanTable(packsRootPage, func(row *sqlitefile.Row) error {
+	return r.pages.ScanTable(packsRootPage, func(row *sqlitefile.Row) error {
 		previousSeq := lastAddedSeq
 		if lastAddedSeq = row.ReadInteger(addedSeqColumn); lastAddedSeq < previousSeq {
 			return status.Errorf(status.Corrupt, "a pack of seq %d follows one of seq %d", lastAddedSeq, previousSeq)
 		}
-		addLifetime(row)
+		visit(row)
 		return r.decodePack(row, new(layer.Pack))
 	})
-	refsErr := r.pages.ScanTable(refsRootPage, func(row *sqlitefile.Row) error {
-		addLifetime(row)
-		return r.decodeRef(row, new(layer.RefEntry))
-	})
-	if err := cmp.Or(packsErr, refsErr); err != nil {
-		return err
-	}
-	slices.Sort(addedSeqs)
-	slices.Sort(retiredSeqs)
-	return r.pages.ScanTable(versionsRootPage, func(row *sqlitefile.Row) error {
-		var stored version
-		if err := r.decodeRecord(row.ReadBlob(seqRecordColumn), &stored); err != nil {
+}
+
+func (r *reader) verifyRefRows(visit func(*sqlitefile.Row)) error {
+	var lastName string
+	var lastRetiredSeq int64
+	return r.pages.ScanTable(refsRootPage, func(row *sqlitefile.Row) error {
+		var entry layer.RefEntry
+		if err := r.decodeRef(row, &entry); err != nil {
 			return err
 		}
-		seq := int64(stored.Summary.Seq)
-		addedCount, _ := slices.BinarySearch(addedSeqs, seq+1)
-		retiredCount, _ := slices.BinarySearch(retiredSeqs, seq+1)
-		if row.ID != seq || int64(addedCount-retiredCount) != stored.RowCount {
-			return status.Errorf(status.Corrupt, "version %d has %d rows, expected seq %d with %d rows",
-				row.ID, addedCount-retiredCount, seq, stored.RowCount)
+		name, addedSeq := entry.Ref.Name, row.ReadInteger(addedSeqColumn)
+		if name < lastName || name == lastName && addedSeq < lastRetiredSeq {
+			return status.Errorf(status.Corrupt, "ref %q with added_seq %d follows ref %q with retired_seq %d", name, addedSeq, lastName, lastRetiredSeq)
 		}
+		lastName, lastRetiredSeq = name, row.ReadInteger(retiredSeqColumn)
+		visit(row)
 		return nil
+	})
+}
+
+// CheckVersions fails unless the database has snapshot and each of pinnedSeqs that it has reached.
+// A missing pinned version gives status.Corrupt. It reads no refs or packs.
+func CheckVersions(dataDirectory string, snapshot model.Snapshot, pinnedSeqs []uint64) error {
+	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(r *reader) error {
+		storedSeqs, err := r.listVersionSeqs()
+		if err != nil {
+			return err
+		}
+		for _, seq := range pinnedSeqs {
+			if _, isStored := slices.BinarySearch(storedSeqs, seq); !isStored && 0 < seq && seq < r.getTableSeq() {
+				return status.Errorf(status.Corrupt, "the pinned seq %d is missing", seq)
+			}
+		}
+		return r.verifyEffectID(snapshot)
 	})
 }
 
@@ -111,4 +162,15 @@ func (r *reader) verifyEffectID(snapshot model.Snapshot) error {
 		return status.Errorf(status.Corrupt, "seq %d has effect id %x, expected %x", snapshot.Seq, id, snapshot.EffectID)
 	}
 	return err
+}
+
+// CheckStoredSeq fails unless the database has reached snapshot.Seq. It usually reads only the header and the end of the file.
+func CheckStoredSeq(dataDirectory string, snapshot model.Snapshot) error {
+	if file, err := openFile(GetPath(dataDirectory, snapshot.Repo), os.O_RDONLY); err == nil {
+		defer file.Close()
+		if last, isValid := readLastTrailer(file, readHeader(file), snapshot.Repo); isValid && last.seq >= snapshot.Seq {
+			return nil
+		}
+	}
+	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(*reader) error { return nil })
 }

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/threads"
+	"gitfleet/internal/worker/repodb"
+)
+
+const (
+	databaseScanInterval = time.Hour
+	databasePageSize     = 256
+)
+
+// databaseScanState is the result of the scans of the current catalog.
+type databaseScanState struct {
+	// isIncomplete is set until a scan has found or copied every database that some replica has.
+	isIncomplete    bool
+	failedScanCount int
+}
+
+func (s databaseScanState) isCopying() bool {
+	return s.isIncomplete && s.failedScanCount < stalledCopyCount
+}
+
+// getStoredSnapshot returns the version that the database of repository must have reached. Seq is 0 if it needs none.
+func getStoredSnapshot(c *catalog.Catalog, repository *model.Repository) model.Snapshot {
+	if catalog.IsReleased(repository) {
+		return model.Snapshot{Repo: repository.State.ID}
+	}
+	return model.Snapshot{Repo: repository.State.ID, Seq: c.GetLoggedEffects(repository).FirstSeq - 1}
+}
+
+func (r *Replica) runDatabaseScans() {
+	reporter, backoff := r.NewTaskReporter("database_scan"), TaskBackoff
+	for r.databaseScanSignal.WaitWithTimeout(r.ctx, databaseScanInterval) {
+		err := r.scanDatabases()
+		if reporter.ReportResult(err); err != nil {
+			backoff.Wait(r.ctx)
+			r.databaseScanSignal.Notify()
+		} else {
+			backoff.Reset()
+		}
+	}
+}
+
+// scanDatabases copies the databases that are missing or behind the catalog. It then erases the
+// collected objects whose pins were removed by entries that a snapshot skipped.
+func (r *Replica) scanDatabases() error {
+	scanned, err := QueryCatalog(r, func(c *catalog.Catalog) *catalog.Catalog { return c })
+	if err != nil {
+		return err
+	}
+	err = r.visitDatabases(func(*model.Repository) bool { return true }, r.copyDatabaseIfMissing)
+	r.mutex.Lock()
+	if r.catalog == scanned && err == nil {
+		r.databaseScan = databaseScanState{}
+	} else if r.catalog == scanned {
+		r.databaseScan = databaseScanState{isIncomplete: true, failedScanCount: r.databaseScan.failedScanCount + 1}
+	}
+	r.mutex.Unlock()
+	isCollected := func(repository *model.Repository) bool { return repository.State.Collected.End > 0 }
+	return cmp.Or(err, r.visitDatabases(isCollected, func(ctx context.Context, stored model.Snapshot) error {
+		r.shrinkDatabase(ctx, stored)
+		return nil
+	}))
+}
+
+// visitDatabases calls visit concurrently for each selected repository that needs a database, and returns the first error.
+func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit func(context.Context, model.Snapshot) error) error {
+	var group errgroup.Group
+	group.SetLimit(databaseCopyConcurrency)
+	for lastID := (model.RepoID{}); ; {
+		var page []model.Snapshot
+		rowCount, err := QueryCatalog(r, func(c *catalog.Catalog) (rowCount int) {
+			for repository := range c.ListByID(lastID) {
+				if stored := getStoredSnapshot(c, repository); stored.Seq > 0 && isSelected(repository) {
+					page = append(page, stored)
+				}
+				lastID = repository.State.ID
+				if rowCount++; rowCount == databasePageSize {
+					break
+				}
+			}
+			return rowCount
+		})
+		for _, stored := range page {
+			threads.RequestAll()
+			group.Go(func() error { return visit(r.ctx, stored) })
+		}
+		if rowCount < databasePageSize {
+			return cmp.Or(group.Wait(), err)
+		}
+	}
+}
+
+func (r *Replica) copyDatabaseIfMissing(ctx context.Context, stored model.Snapshot) error {
+	damage := repodb.CheckStoredSeq(r.config.DataDirectory, stored)
+	if status.GetCode(damage) != status.Corrupt {
+		return damage
+	}
+	if err := r.config.Disk.CheckFreeBytes(diskspace.MinForWrites); err != nil {
+		return err
+	}
+	err := r.repairDatabase(ctx, stored.Repo, damage)
+	if errors.Is(err, errDatabaseLost) || status.GetCode(err) == status.NotFound {
+		return nil // No replica has more of this repository, or it has been released.
+	}
+	return err
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/worker/repodb"
+)
+
+// The databases of a snapshot may have pruned the versions that this replica's catalog names, which a
+// forced recovery would need. So they replace the local files only after the snapshot's catalog is stored:
+//
+//  1. They are copied into the incoming directory.
+//  2. That directory is sealed: it is renamed to the snapshot's log index.
+//  3. The catalog is stored.
+//  4. Loading the checkpoint of that index moves the files, also after a crash.
+
+func (r *Replica) getIncomingRoot() string {
+	return filepath.Join(r.config.DataDirectory, "repos", "incoming-"+strconv.Itoa(int(r.id)))
+}
+
+// getIncomingDirectory returns a directory with the layout of a data directory.
+func (r *Replica) getIncomingDirectory() string { return filepath.Join(r.getIncomingRoot(), "copies") }
+
+func (r *Replica) getSealedDirectory(index uint64) string {
+	return filepath.Join(r.getIncomingRoot(), strconv.FormatUint(index, 10))
+}
+
+// sealIncomingDatabases durably assigns the incoming copies of databases to the checkpoint at index.
+func (r *Replica) sealIncomingDatabases(databases []model.Snapshot, index uint64) error {
+	sealed := r.getSealedDirectory(index)
+	if err := errors.Join(r.removeUnlistedFiles(r.getIncomingDirectory(), databases), os.RemoveAll(sealed)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(repodb.GetShardDirectory(r.getIncomingDirectory(), r.id), sealed),
+		durable.SyncDirectory(r.getIncomingRoot()), durable.SyncDirectory(filepath.Dir(r.getIncomingRoot())))
+}
+
+// installIncomingDatabases moves the copies that were sealed for index into the shard's directory, and removes all others.
+func (r *Replica) installIncomingDatabases(index uint64) error {
+	directory := repodb.GetShardDirectory(r.config.DataDirectory, r.id)
+	paths, err := listPaths(r.getSealedDirectory(index))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(r.getIncomingRoot())
+	}
+	err = errors.Join(err, repodb.CreateShardDirectory(directory))
+	for path := range paths {
+		err = errors.Join(err, os.Rename(path, filepath.Join(directory, filepath.Base(path))))
+	}
+	if err := errors.Join(err, durable.SyncDirectory(directory)); err != nil {
+		return err
+	}
+	return os.RemoveAll(r.getIncomingRoot())
+}
+
+// lockAllDatabases is called before r.mutex is acquired.
+func (r *Replica) lockAllDatabases() (unlock func()) {
+	for index := range r.databaseLocks {
+		r.databaseLocks[index].Lock()
+	}
+	return func() {
+		for index := range r.databaseLocks {
+			r.databaseLocks[index].Unlock()
+		}
+	}
+}

@@ -1,0 +1,8 @@
+# Pruning the refs of purged forks exceeded a worker's memory
+
+- **Found by** an independent model-run test of disk faults.
+- **Symptom:** Every checkpoint was OOM-killed on all replicas. In one run, a long checkpoint also outlasted the shutdown timeout.
+- **Cause:** One DELETE collected all keys in memory. The loop over batches of effects ignored its context.
+- **Fix:** Refs are deleted in ranges of 2,048 keys, verification keeps counters per version instead of per row, and a checkpoint checks its context between batches.
+- **Tests:** `TestCheckpoint_prunesMoreRefNamesThanFitInMemory`, `TestWriteEffectBatches_endsWithItsContext`.
+- **Cost:** A second pass over the keys of refs. Not measured.
