@@ -47,9 +47,16 @@ func (c *StepCall) Validate() error {
 // MaxStepPacks is below the number of row extents that one effect can have.
 const MaxStepPacks = 255
 
+// maxTagListPackBytes bounds the largest inline pack, which is a fork's list of 100,000 SHA-256 tags.
+const maxTagListPackBytes = 4 << 20
+
 func (p *ImportedPack) validate() error {
+	maxDataBytes := maxTagListPackBytes
+	if p.IsRows {
+		maxDataBytes = model.MaxRowMergeBytes
+	}
 	isFile := p.FileBytes > 0 && p.IndexFileBytes >= 0 && len(p.Data) == 0 && !p.IsRows
-	isLogged := p.FileBytes == 0 && p.IndexFileBytes == 0 && len(p.Data) <= model.MaxRowMergeBytes
+	isLogged := p.FileBytes == 0 && p.IndexFileBytes == 0 && len(p.Data) <= maxDataBytes
 	if !isFile && !isLogged {
 		return fmt.Errorf("%d bytes of Data, FileBytes %d and IndexFileBytes %d describe no pack", len(p.Data), p.FileBytes, p.IndexFileBytes)
 	}

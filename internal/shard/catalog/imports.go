@@ -97,8 +97,7 @@ func (c *Catalog) applyImport(command *Import, now int64) error {
 		c.putRepository(&repository)
 	}
 	for _, pin := range command.Pins {
-		key := appendNumber(importPinTable+suffix, pin.Source.Seq)
-		if getRow[model.VersionMapping](&c.overlay, key) == nil {
+		if key, existing := c.findImportPin(suffix, pin.Source, c.version); existing == nil {
 			c.insertRow(key, &pin)
 			c.addPinCount(new(*c.GetRepository(id)), pin.Restored.Seq, 1)
 		}
@@ -113,6 +112,18 @@ func (c *Catalog) applyImport(command *Import, now int64) error {
 		}
 	}
 	return nil
+}
+
+// findImportPin returns the key at which an import pins source, and the row there. A forced recovery lets two
+// versions have one Seq. From cluster version 4, the key of the second one ends with its EffectID.
+func (c *Catalog) findImportPin(suffix string, source model.Snapshot, version model.ClusterVersion) (string, *model.VersionMapping) {
+	key := appendNumber(importPinTable+suffix, source.Seq)
+	pin := getRow[model.VersionMapping](&c.overlay, key)
+	if pin == nil || pin.Source == source || version < model.ClusterVersion4 {
+		return key, pin
+	}
+	key = appendNumber(key, source.EffectID)
+	return key, getRow[model.VersionMapping](&c.overlay, key)
 }
 
 // setImportRow replaces the row of an import, or removes it if row is nil.
@@ -182,7 +193,7 @@ func (c *Catalog) FindImportedVersions(key [16]byte, sources []model.Snapshot) (
 			continue
 		}
 		for _, source := range sources {
-			pin := getRow[model.VersionMapping](&c.overlay, appendNumber(importPinTable+string(key[:])+nonce, source.Seq))
+			_, pin := c.findImportPin(string(key[:])+nonce, source, model.ClusterVersion4)
 			if pin == nil || pin.Source != source {
 				return nil
 			}

@@ -96,17 +96,6 @@ func (l leader) beginImport(ctx context.Context, call *backupapi.BeginCall) (*ba
 	return response, err
 }
 
-// canReadVersions is false if the database is damaged, or if a forced recovery has given a sequence number another content.
-func (l leader) canReadVersions(ctx context.Context, versions []model.VersionMapping) bool {
-	if model.GetRecoveryEpoch(l.term) == 0 {
-		versions = versions[:1]
-	}
-	return !slices.ContainsFunc(versions, func(version model.VersionMapping) bool {
-		_, err := l.service.config.Replicas.ExportLayer(ctx, version.Restored, new(layer.Layer))
-		return err != nil
-	})
-}
-
 func (l leader) getImportingRepository(ctx context.Context, id model.ImportID) (repository *model.Repository, err error) {
 	err = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
 		repository, err = c.GetImportingRepository(id)
@@ -119,15 +108,19 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 	if err := waitForBackupShare(ctx, call); err != nil {
 		return nil, err
 	}
-	if _, err := l.getImportingRepository(ctx, call.Import); err != nil {
+	imported, err := l.getImportingRepository(ctx, call.Import)
+	if err != nil {
 		return nil, err
 	}
 	if call.Repository != nil {
 		if err := l.pinImportedLineage(ctx, call.Import.Repo, call.Repository); err != nil {
 			return nil, err
 		}
+		if err := l.verifyImportedRefs(ctx, imported, call.Repository); err != nil {
+			return nil, err
+		}
 	}
-	_, err := l.propose(&catalog.Command{Import: &catalog.Import{ID: call.Import, Finishes: true, Publish: call.Repository}})
+	_, err = l.propose(&catalog.Command{Import: &catalog.Import{ID: call.Import, Finishes: true, Publish: call.Repository}})
 	return nil, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -28,8 +29,18 @@ func (l leader) pinParentVersion(ctx context.Context, fork *model.Repository) (*
 }
 
 func (l leader) addUpdatePin(ctx context.Context, call *pinCall) (*pinResponse, error) {
-	return l.shard.updatePins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) {
+	response, err := l.shard.updatePins.submitPin(call.Key, func(pins *catalog.AddPins) ([]pinResponse, error) {
 		pins.IsUpdate = true
 		return l.commitPins(ctx, pins)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return replica.QueryCatalog(l.replica, func(c *catalog.Catalog) *pinResponse {
+		// Before cluster version 4, the pin of a restored fork cannot get a lineage. The merge then copies the objects.
+		if !c.HasPinLineage(call.Key, response.Pin.Seq) {
+			return new(pinResponse)
+		}
+		return response
 	})
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"slices"
 	"sync"
@@ -44,6 +42,7 @@ type CreateOptions struct {
 // creation is a running backup.
 type creation struct {
 	id       string
+	isFull   bool
 	cluster  Cluster
 	store    objectstore.Store
 	log      LogFunc
@@ -69,7 +68,11 @@ func Create(ctx context.Context, cluster Cluster, store objectstore.Store, optio
 	if err != nil {
 		return nil, err
 	}
-	lock, err := acquireLock(ctx, store, createLock)
+	lockKind := createLock
+	if options.IsFull {
+		lockKind = fullLock
+	}
+	lock, err := acquireLock(ctx, store, lockKind)
 	if err != nil {
 		return nil, err
 	}
@@ -83,16 +86,18 @@ func Create(ctx context.Context, cluster Cluster, store objectstore.Store, optio
 	defer stopWriting()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalCheckpointTimeout, stopWriting) })()
 	c := &creation{
-		id: newBackupID(start), cluster: cluster, store: store, log: options.Log, lock: lock, writer: newBundleWriter(writing, store),
+		isFull: options.IsFull, cluster: cluster, store: store, log: options.Log, lock: lock, writer: newBundleWriter(writing, store),
 		manifest: manifest{StartedAt: start.UnixMilli()}, layers: scratch.getTable("l"), baseLayers: scratch.getTable("b"),
 		reusableBundles: map[bundleID]int64{}, basePages: map[backupapi.Hash]block{}, readSlots: semaphore.NewWeighted(maxConcurrentReads * backupapi.MaxReadBytes),
 	}
 	c.records = newRecordCache(c.writer)
-	checkpoints, err := listIDs(ctx, store, checkpointDirectory)
-	if err == nil && !options.IsFull {
-		err = c.loadBases(ctx, checkpoints)
+	checkpoints, checkpointErr := listIDs(ctx, store, checkpointDirectory)
+	ids, err := listIDs(ctx, store, manifestDirectory)
+	if err := cmp.Or(checkpointErr, err); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	c.id = newBackupID(start, slices.Concat(ids, checkpoints))
+	if err := c.loadBases(ctx, slices.Max(append(ids, "")), checkpoints, scratch.getTable("c")); err != nil {
 		return nil, err
 	}
 	if err := c.copyRepositories(ctx, records); err != nil {
@@ -106,61 +111,6 @@ func Create(ctx context.Context, cluster Cluster, store objectstore.Store, optio
 		_ = store.Delete(ctx, path.Join(checkpointDirectory, id)) // The next backup tries again.
 	}
 	return c.manifest.getSummary(c.id), nil
-}
-
-// loadBases loads the newest backup, and the checkpoints of the interrupted ones after it.
-func (c *creation) loadBases(ctx context.Context, checkpoints []string) error {
-	ids, err := listIDs(ctx, c.store, manifestDirectory)
-	if err != nil {
-		return err
-	}
-	var names []string
-	newest := slices.Max(append(ids, ""))
-	if newest != "" {
-		names = append(names, path.Join(manifestDirectory, newest))
-	}
-	for _, id := range checkpoints {
-		if id > newest {
-			names = append(names, path.Join(checkpointDirectory, id))
-		}
-	}
-	sizes, err := listBundleSizes(ctx, c.store)
-	for _, name := range names {
-		if err == nil {
-			err = c.loadBase(ctx, name, sizes)
-		}
-		if errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) {
-			c.reportDamage(err)
-			err = nil
-		}
-	}
-	return err
-}
-
-func (c *creation) reportDamage(err error) {
-	c.log("warning: copying data of an earlier backup again: %v", err)
-}
-
-// loadBase does not reuse a bundle that is less than half used. Its blocks are copied again, so that it can be deleted.
-func (c *creation) loadBase(ctx context.Context, name string, sizes bundleSizes) error {
-	base, err := readManifest(ctx, c.store, name)
-	if err != nil {
-		return err
-	}
-	for _, usage := range base.Bundles {
-		if err := sizes.checkBundles(usage); err != nil {
-			c.reportDamage(err)
-		} else if 2*usage.UsedBytes >= usage.Size {
-			c.reusableBundles[usage.Bundle] = usage.Size
-		}
-	}
-	if err := base.Layers.visitEntries(ctx, c.store, "", func(entry tableEntry) error { return c.baseLayers.putValue(entry.Key, entry.Value) }); err != nil {
-		return err
-	}
-	for _, page := range slices.Concat(base.Repositories, base.Layers) {
-		c.basePages[page.Block.Hash] = page.Block
-	}
-	return nil
 }
 
 // getBundleSize returns 0 unless this backup may refer to the bundle.
@@ -266,7 +216,7 @@ func (c *creation) recordResult(records *tableWriter, result copyResult) error {
 
 // writeCheckpoint lets the next backup reuse the layers that are copied so far.
 func (c *creation) writeCheckpoint() error {
-	return c.commitManifest(checkpointDirectory, new(manifest))
+	return c.commitManifest(checkpointDirectory, &manifest{IsFull: c.isFull})
 }
 
 // commitManifest adds the copied layers to m, and writes it once the store has everything that it needs.

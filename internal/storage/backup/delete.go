@@ -22,7 +22,7 @@ var bundlePattern = regexp.MustCompile(`^bundles/[0-9a-f]{24}(\.tmp)?$`)
 // DeleteOptions selects the backups to delete. The zero value selects none.
 type DeleteOptions struct {
 	ID string
-	// KeptCount, unless it is 0, selects the backups before the newest KeptCount complete ones.
+	// KeptCount, unless it is 0, selects the backups before the newest KeptCount complete ones that match their checksums.
 	KeptCount int
 }
 
@@ -52,21 +52,29 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 	if err != nil {
 		return nil, err
 	}
-	result, completeCount := &Deletion{Deleted: []string{}}, 0
-	var names []string
-	for _, summary := range slices.Backward(summaries) {
-		name := path.Join(manifestDirectory, summary.ID)
-		if summary.ID == options.ID || options.KeptCount > 0 && completeCount == options.KeptCount {
-			result.Deleted, names = append(result.Deleted, summary.ID), append(names, name)
+	var ids []string
+	for _, summary := range summaries {
+		ids = append(ids, summary.ID)
+	}
+	if err := checkListedBackups(ctx, store, ids); err != nil {
+		return nil, err
+	}
+	result, err := selectBackups(ctx, store, summaries, options)
+	if err != nil {
+		return nil, err
+	}
+	var names, keptIDs []string
+	for _, id := range ids {
+		name := path.Join(manifestDirectory, id)
+		if slices.Contains(result.Deleted, id) {
+			names = append(names, name)
 			continue
 		}
-		if summary.Status == StatusComplete {
-			completeCount++
-		}
+		keptIDs = append(keptIDs, id)
 		kept, err := readManifest(ctx, store, name)
 		if errors.Is(err, errDamaged) {
 			clear(unused)
-			result.Warning = fmt.Sprintf("no space is freed until backup %s is deleted, because its bundles are unknown: %v", summary.ID, err)
+			result.addWarning("no space is freed until backup %s is deleted, because its bundles are unknown: %v", id, err)
 			continue
 		} else if err != nil {
 			return nil, err
@@ -74,9 +82,6 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 		for _, usage := range kept.Bundles {
 			delete(unused, usage.Bundle.getObjectName())
 		}
-	}
-	if options.ID != "" && !slices.Contains(result.Deleted, options.ID) {
-		return nil, newUnknownBackupError(options.ID)
 	}
 	checkpoints, err := listIDs(ctx, store, checkpointDirectory)
 	if err != nil {
@@ -89,6 +94,9 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 	if err := deleteObjects(ctx, lock, names); err != nil {
 		return nil, err
 	}
+	if err := checkListedBackups(ctx, store, keptIDs); err != nil {
+		return nil, err
+	}
 	names = nil
 	for name, size := range unused {
 		if bundlePattern.MatchString(name) {
@@ -97,6 +105,49 @@ func Delete(ctx context.Context, store objectstore.Store, options DeleteOptions)
 		}
 	}
 	return result, deleteObjects(ctx, lock, names)
+}
+
+func (d *Deletion) addWarning(format string, arguments ...any) {
+	if d.Warning != "" {
+		d.Warning += "; "
+	}
+	d.Warning += fmt.Sprintf(format, arguments...)
+}
+
+// selectBackups returns the backups that options selects, newest first. It reads the data of those that replace them.
+func selectBackups(ctx context.Context, store objectstore.Store, summaries []*Summary, options DeleteOptions) (*Deletion, error) {
+	result, intactCount, verifier := &Deletion{Deleted: []string{}}, 0, newVerifier(store)
+	for index, summary := range slices.Backward(summaries) {
+		if summary.ID == options.ID || options.KeptCount > 0 && intactCount == options.KeptCount {
+			result.Deleted = append(result.Deleted, summary.ID)
+			continue
+		}
+		canReplaceOlder := options.KeptCount > 0 && intactCount+index >= options.KeptCount
+		if summary.Status != StatusComplete || !canReplaceOlder {
+			continue
+		}
+		switch verification, err := verifier.verifyBackup(ctx, summary.ID); {
+		case err != nil && !errors.Is(err, errDamaged):
+			return nil, err
+		case err != nil || verification.FailedCount > 0:
+			result.addWarning("backup %s is damaged and does not count as complete: see `gitfleet backup verify --backup %[1]s`", summary.ID)
+		default:
+			intactCount++
+		}
+	}
+	if options.ID != "" && !slices.Contains(result.Deleted, options.ID) {
+		return nil, newUnknownBackupError(options.ID)
+	}
+	return result, nil
+}
+
+// checkListedBackups fails unless a new listing has exactly expectedIDs, so that no single response makes a bundle unused.
+func checkListedBackups(ctx context.Context, store objectstore.Store, expectedIDs []string) error {
+	ids, err := listIDs(ctx, store, manifestDirectory)
+	if err == nil && !slices.Equal(ids, expectedIDs) {
+		return fmt.Errorf("the store lists the backups %v, expected %v; no data was freed, run the command again", ids, expectedIDs)
+	}
+	return err
 }
 
 // checkStoreExists fails unless store has a backup, which may be unfinished.

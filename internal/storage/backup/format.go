@@ -115,6 +115,8 @@ type manifest struct {
 	Repositories table         `msg:"r"`
 	Layers       table         `msg:"l"`
 	Bundles      []bundleUsage `msg:"b"`
+	// IsFull marks the checkpoint of a backup with CreateOptions.IsFull.
+	IsFull bool `msg:"F,omitempty"`
 }
 
 // makeLayerKey sorts the versions of a repository by their sequence numbers.

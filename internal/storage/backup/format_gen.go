@@ -351,65 +351,83 @@ func (z *layerEntry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
-	// string "s"
-	o = append(o, 0x88, 0xa1, 0x73)
-	o = msgp.AppendInt64(o, z.StartedAt)
-	// string "f"
-	o = append(o, 0xa1, 0x66)
-	o = msgp.AppendInt64(o, z.FinishedAt)
-	// string "c"
-	o = append(o, 0xa1, 0x63)
-	o = msgp.AppendInt64(o, z.RepositoryCount)
-	// string "a"
-	o = append(o, 0xa1, 0x61)
-	o = msgp.AppendInt64(o, z.AddedBytes)
-	// string "o"
-	o = append(o, 0xa1, 0x6f)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Omitted)))
-	for za0001 := range z.Omitted {
-		// map header, size 2
-		// string "n"
-		o = append(o, 0x82, 0xa1, 0x6e)
-		o = msgp.AppendString(o, z.Omitted[za0001].Name)
-		// string "e"
-		o = append(o, 0xa1, 0x65)
-		o = msgp.AppendString(o, z.Omitted[za0001].Error)
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.IsFull == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
-	// string "r"
-	o = append(o, 0xa1, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Repositories)))
-	for za0002 := range z.Repositories {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Repositories[za0002].LastKey)
-		o, err = z.Repositories[za0002].Block.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Repositories", za0002, "Block")
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "s"
+		o = append(o, 0xa1, 0x73)
+		o = msgp.AppendInt64(o, z.StartedAt)
+		// string "f"
+		o = append(o, 0xa1, 0x66)
+		o = msgp.AppendInt64(o, z.FinishedAt)
+		// string "c"
+		o = append(o, 0xa1, 0x63)
+		o = msgp.AppendInt64(o, z.RepositoryCount)
+		// string "a"
+		o = append(o, 0xa1, 0x61)
+		o = msgp.AppendInt64(o, z.AddedBytes)
+		// string "o"
+		o = append(o, 0xa1, 0x6f)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Omitted)))
+		for za0001 := range z.Omitted {
+			// map header, size 2
+			// string "n"
+			o = append(o, 0x82, 0xa1, 0x6e)
+			o = msgp.AppendString(o, z.Omitted[za0001].Name)
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendString(o, z.Omitted[za0001].Error)
 		}
-	}
-	// string "l"
-	o = append(o, 0xa1, 0x6c)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Layers)))
-	for za0003 := range z.Layers {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Layers[za0003].LastKey)
-		o, err = z.Layers[za0003].Block.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Layers", za0003, "Block")
-			return
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Repositories)))
+		for za0002 := range z.Repositories {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendString(o, z.Repositories[za0002].LastKey)
+			o, err = z.Repositories[za0002].Block.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Repositories", za0002, "Block")
+				return
+			}
 		}
-	}
-	// string "b"
-	o = append(o, 0xa1, 0x62)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Bundles)))
-	for za0004 := range z.Bundles {
-		o, err = z.Bundles[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Bundles", za0004)
-			return
+		// string "l"
+		o = append(o, 0xa1, 0x6c)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Layers)))
+		for za0003 := range z.Layers {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendString(o, z.Layers[za0003].LastKey)
+			o, err = z.Layers[za0003].Block.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Layers", za0003, "Block")
+				return
+			}
+		}
+		// string "b"
+		o = append(o, 0xa1, 0x62)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Bundles)))
+		for za0004 := range z.Bundles {
+			o, err = z.Bundles[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Bundles", za0004)
+				return
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "F"
+			o = append(o, 0xa1, 0x46)
+			o = msgp.AppendBool(o, z.IsFull)
 		}
 	}
 	return
@@ -592,6 +610,12 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "F":
+			z.IsFull, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsFull")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -622,6 +646,7 @@ func (z *manifest) Msgsize() (s int) {
 	for za0004 := range z.Bundles {
 		s += z.Bundles[za0004].Msgsize()
 	}
+	s += 2 + msgp.BoolSize
 	return
 }
 

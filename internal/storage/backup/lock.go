@@ -8,6 +8,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,8 +18,10 @@ import (
 
 // A deletion must not run beside a backup, whose bundles no manifest lists yet. Each writes a lock
 // and then lists the locks, so at least one of two sees the other. Locks of one kind do not conflict.
+// A full backup has its own kind, because a concurrent incremental one would supersede it with the old bundles.
 const (
 	createLock = "create"
+	fullLock   = "create --full"
 	deleteLock = "delete"
 
 	lockRenewalInterval = 30 * time.Second
@@ -32,6 +35,28 @@ var (
 	errLockLost = errors.New("the lock in the store could not be renewed in time; run the command again")
 )
 
+// fullLockPrefix starts a name that earlier releases read as a lock of the kind createLock.
+const fullLockPrefix = lockDirectory + "/" + createLock + "-FULLBACKUP"
+
+func newLockName(kind string) string {
+	if kind == fullLock {
+		return fullLockPrefix + rand.Text()[:16]
+	}
+	return path.Join(lockDirectory, kind+"-"+rand.Text())
+}
+
+// parseLockKind returns "" unless name is that of a lock.
+func parseLockKind(name string) string {
+	switch match := lockPattern.FindStringSubmatch(name); {
+	case match == nil:
+		return ""
+	case strings.HasPrefix(name, fullLockPrefix):
+		return fullLock
+	default:
+		return match[1]
+	}
+}
+
 type storeLock struct {
 	store       objectstore.Store
 	name        string
@@ -42,9 +67,9 @@ type storeLock struct {
 	renewedAt time.Time
 }
 
-// acquireLock fails if a lock of the other kind exists. The caller releases the result.
+// acquireLock fails if a lock of another kind exists. The caller releases the result.
 func acquireLock(ctx context.Context, store objectstore.Store, kind string) (*storeLock, error) {
-	lock := &storeLock{store: store, name: path.Join(lockDirectory, kind+"-"+rand.Text()), renewedAt: time.Now().Round(0)}
+	lock := &storeLock{store: store, name: newLockName(kind), renewedAt: time.Now().Round(0)}
 	if err := store.Put(ctx, lock.name, []byte(kind)); err != nil {
 		return nil, err
 	}
@@ -88,13 +113,13 @@ func (l *storeLock) checkOtherLocks(ctx context.Context, kind string) error {
 		return fmt.Errorf("the store does not list the new object %s: backups need consistent listings", l.name)
 	}
 	for _, object := range objects {
-		match, age := lockPattern.FindStringSubmatch(object.Name), objects[ownIndex].ModifiedAt.Sub(object.ModifiedAt)
+		otherKind, age := parseLockKind(object.Name), objects[ownIndex].ModifiedAt.Sub(object.ModifiedAt)
 		switch {
-		case match == nil:
+		case otherKind == "":
 		case age > lockExpiry:
 			err = errors.Join(err, l.store.Delete(ctx, object.Name))
-		case match[1] != kind:
-			return fmt.Errorf("`gitfleet backup %s` is using the store; if it was killed, its lock %s expires in %s", match[1], object.Name, (lockExpiry - age).Round(time.Second))
+		case otherKind != kind:
+			return fmt.Errorf("`gitfleet backup %s` is using the store; if it was killed, its lock %s expires in %s", otherKind, object.Name, (lockExpiry - age).Round(time.Second))
 		}
 	}
 	return err

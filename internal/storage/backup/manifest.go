@@ -35,8 +35,16 @@ const (
 // Ids sort by the start of their backups.
 var idPattern = regexp.MustCompile(`^\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{6}$`)
 
-func newBackupID(start time.Time) string {
-	return fmt.Sprintf("%s-%06x", start.UTC().Format("20060102T150405.000Z"), rand.N(1<<24))
+const idTimeLayout = "20060102T150405.000Z"
+
+// newBackupID returns an id that sorts after existingIDs, even if they come from a clock that was ahead of start.
+func newBackupID(start time.Time, existingIDs []string) string {
+	for _, id := range existingIDs {
+		if existing, err := time.Parse(idTimeLayout, id[:len(idTimeLayout)]); err == nil && start.Sub(existing) < time.Millisecond {
+			start = existing.Add(time.Millisecond)
+		}
+	}
+	return fmt.Sprintf("%s-%06x", start.UTC().Format(idTimeLayout), rand.N(1<<24))
 }
 
 // Summary describes a backup.
@@ -71,7 +79,11 @@ func (m *manifest) getSummary(id string) *Summary {
 func writeManifest(ctx context.Context, store objectstore.Store, name string, m *manifest) error {
 	data := getCompressor().EncodeAll(encodeValue(m), append([]byte(manifestSignature), formatVersion))
 	checksum := sha256.Sum256(data)
-	return store.Put(ctx, name, append(data, checksum[:]...))
+	if err := store.Put(ctx, name, append(data, checksum[:]...)); err != nil {
+		return err
+	}
+	_, err := readManifest(ctx, store, name) // The successful response may have come from a proxy.
+	return err
 }
 
 func readManifest(ctx context.Context, store objectstore.Store, name string) (*manifest, error) {

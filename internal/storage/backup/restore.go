@@ -60,7 +60,9 @@ type restoration struct {
 	plan    restorePlan
 	records *recordCache
 	// outcomes has an importOutcome for each finished repository id, and versions the model.Snapshot that replaces each shared layer.
-	outcomes, versions     scratchTable
+	outcomes, versions scratchTable
+	// damagedVersions has the inheritedFailure of each shared layer that does not match its checksums.
+	damagedVersions        scratchTable
 	repositoryLocks        keyedMutex
 	loggedBytes, fileSlots *semaphore.Weighted
 
@@ -103,7 +105,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
 			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"),
 		},
-		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"),
+		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"),
 		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),
 	}
 	if err := r.buildPlan(ctx, m); err != nil {
@@ -182,19 +184,7 @@ func (r *restoration) importOnce(ctx context.Context, id model.RepoID, defaultNa
 		return nil, err
 	}
 	call := &backupapi.BeginCall{Key: r.computeImportKey(id), Source: id, Name: cmp.Or(name, defaultName), IsPublished: source != nil, SharedVersions: versions}
-	outcome = new(importOutcome)
-	// A conflict follows a lost answer or a concurrent creation. The next BeginCall finds out which.
-	isConflict := func(err error) bool {
-		return client.GetCode(err) == client.CodeConflict || client.GetCode(err) == client.CodeNameExists
-	}
-	err = repeatWhile(ctx, isConflict, func() error {
-		outcome.ParentID, err = r.importRepository(ctx, call, source)
-		return err
-	})
-	if err != nil {
-		outcome.Failure, err = r.recordFailure(call, cmp.Or(context.Cause(ctx), err))
-	}
-	if err != nil {
+	if outcome, err = r.importIntactVersions(ctx, *call, source); err != nil {
 		return nil, err
 	}
 	return outcome, r.outcomes.putValue(string(id[:]), encodeValue(outcome))
@@ -217,7 +207,11 @@ func (r *restoration) recordFailure(call *backupapi.BeginCall, cause error) (fai
 			err = cause
 		}
 	})
-	return cmp.Or(string(inherited), fmt.Sprintf("it inherits from %s: %v", call.Name, cause)), err
+	return cmp.Or(string(inherited), formatInheritedFailure(call.Name, cause)), err
+}
+
+func formatInheritedFailure(ancestorName string, cause error) string {
+	return fmt.Sprintf("it inherits from %s: %v", ancestorName, cause)
 }
 
 // importRepository returns importOutcome.ParentID. source is nil if only forks need the repository.
@@ -267,6 +261,9 @@ func (r *restoration) translateRecord(ctx context.Context, record model.Reposito
 			} else if ancestor.Failure != "" {
 				return nil, inheritedFailure(ancestor.Failure)
 			}
+			if failure, err := r.damagedVersions.getValue(makeLayerKey(snapshot)); failure != nil || err != nil {
+				return nil, cmp.Or[error](err, inheritedFailure(failure))
+			}
 			key, err := r.versions.getValue(makeLayerKey(snapshot))
 			if err != nil {
 				return nil, err
@@ -310,6 +307,9 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 		published.ExpiresAt = time.Now().Add(expiredLifetime).UnixMilli()
 	}
 	_, err = callWithRetries(ctx, r.cluster, backupapi.FinishOperation, &backupapi.FinishCall{Import: id, Repository: published})
+	if client.GetCode(err) == client.CodeInvalid {
+		return nil, fmt.Errorf("%w: %s", errDamaged, err.Error()) // No repetition can succeed, so it is no clusterError.
+	}
 	if err == nil && published != nil {
 		r.updateReport(func(report *RestoreReport) {
 			report.RestoredCount++

@@ -40,7 +40,23 @@ type Verification struct {
 
 // Verify reads every block of a backup, and lists the repositories that cannot be restored. An empty id selects the newest backup.
 func Verify(ctx context.Context, store objectstore.Store, id string) (*Verification, error) {
-	id, m, err := openBackup(ctx, store, id)
+	return newVerifier(store).verifyBackup(ctx, id)
+}
+
+// verifier compares blocks with their checksums, and skips those that it has recently found intact. It is safe for concurrent use.
+type verifier struct {
+	store        objectstore.Store
+	records      *recordCache
+	intactBlocks *lru.Cache[block, struct{}]
+}
+
+func newVerifier(store objectstore.Store) *verifier {
+	intactBlocks, _ := lru.New[block, struct{}](maxRememberedBlocks) // Fails only for a size below 1.
+	return &verifier{store: store, records: newRecordCache(store), intactBlocks: intactBlocks}
+}
+
+func (v *verifier) verifyBackup(ctx context.Context, id string) (*Verification, error) {
+	id, m, err := openBackup(ctx, v.store, id)
 	if err != nil {
 		return nil, err
 	}
@@ -50,14 +66,20 @@ func Verify(ctx context.Context, store objectstore.Store, id string) (*Verificat
 	}
 	defer scratch.remove()
 	messages := scratch.getTable("m")
-	if err := verifyLayers(ctx, store, m.Layers, messages); err != nil {
+	err = v.verifyLayers(ctx, m.Layers, func(entry tableEntry, damage error) error {
+		if damage != nil {
+			return messages.putValue(entry.Key, []byte(damage.Error()))
+		}
+		return messages.putValue(entry.Key, nil)
+	})
+	if err != nil {
 		return nil, err
 	}
 	result := &Verification{ID: id}
 	for _, omitted := range m.Omitted {
 		result.addFailure(omitted.Name, omittedPrefix+omitted.Error)
 	}
-	return result, m.Repositories.visitEntries(ctx, store, "", func(entry tableEntry) error {
+	return result, m.Repositories.visitEntries(ctx, v.store, "", func(entry tableEntry) error {
 		repository, err := decodeValue[model.Repository](entry.Value, nil)
 		if err != nil {
 			return err
@@ -74,31 +96,35 @@ func Verify(ctx context.Context, store objectstore.Store, id string) (*Verificat
 	})
 }
 
-// verifyLayers stores a message for each layer, which is empty if the layer is intact.
-func verifyLayers(ctx context.Context, store objectstore.Store, layers table, messages scratchTable) error {
+// verifyLayers calls report concurrently for each layer. damage is nil if the layer is intact.
+func (v *verifier) verifyLayers(ctx context.Context, layers table, report func(entry tableEntry, damage error) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentVerifications)
-	intact, _ := lru.New[block, struct{}](maxRememberedBlocks) // Fails only for a size below 1.
-	records := newRecordCache(store)
 	var locks keyedMutex
-	err := layers.visitEntries(ctx, store, "", func(entry tableEntry) error {
+	err := layers.visitEntries(ctx, v.store, "", func(entry tableEntry) error {
 		group.Go(func() error {
-			record, err := records.readRecord(ctx, entry.Value)
-			if err == nil {
-				defer locks.lock(parseLayerKey(entry.Key).Repo)()
-				blocks := slices.DeleteFunc(record.listBlocks(), intact.Contains)
-				err = visitBlocks(ctx, store, blocks, func([]byte) error {
-					intact.Add(blocks[0], struct{}{})
-					blocks = blocks[1:]
-					return nil
-				})
+			defer locks.lock(parseLayerKey(entry.Key).Repo)()
+			err := v.verifyLayer(ctx, entry.Value)
+			if err != nil && !errors.Is(err, errDamaged) {
+				return err
 			}
-			if errors.Is(err, errDamaged) {
-				return messages.putValue(entry.Key, []byte(err.Error()))
-			}
-			return cmp.Or(err, messages.putValue(entry.Key, nil))
+			return report(entry, err)
 		})
 		return ctx.Err()
 	})
 	return cmp.Or(group.Wait(), err)
+}
+
+// verifyLayer fails with errDamaged unless every block of the layerEntry is intact.
+func (v *verifier) verifyLayer(ctx context.Context, encodedEntry []byte) error {
+	record, err := v.records.readRecord(ctx, encodedEntry)
+	if err != nil {
+		return err
+	}
+	blocks := slices.DeleteFunc(record.listBlocks(), v.intactBlocks.Contains)
+	return visitBlocks(ctx, v.store, blocks, func([]byte) error {
+		v.intactBlocks.Add(blocks[0], struct{}{})
+		blocks = blocks[1:]
+		return nil
+	})
 }

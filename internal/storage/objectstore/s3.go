@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -75,6 +76,12 @@ func getHTTPStatus(err error) int {
 	return 0
 }
 
+// isNoSuchKey is false for the 404 of a proxy, which is no evidence that an object is absent.
+func isNoSuchKey(err error) bool {
+	var failure interface{ ErrorCode() string }
+	return errors.As(err, &failure) && failure.ErrorCode() == "NoSuchKey"
+}
+
 func (s *s3Store) describeError(name string, err error) error {
 	if err == nil {
 		return nil
@@ -102,7 +109,7 @@ func (s *s3Store) readObject(ctx context.Context, name string, byteRange *string
 	for attempt := 1; ; attempt++ {
 		output, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name), Range: byteRange})
 		switch {
-		case getHTTPStatus(err) == http.StatusNotFound:
+		case isNoSuchKey(err):
 			return nil, fs.ErrNotExist
 		case getHTTPStatus(err) == http.StatusRequestedRangeNotSatisfiable:
 			return nil, nil
@@ -125,17 +132,22 @@ func (s *s3Store) List(ctx context.Context, directory string) (objects []Object,
 		if err != nil {
 			return nil, s.describeError(directory, err)
 		}
+		// The SDK decodes any other document, and an empty body, as a last page without objects.
+		if page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages() {
+			return nil, s.describeError(directory, errors.New("the response is not an S3 listing: it lacks IsTruncated or NextContinuationToken"))
+		}
 		for _, listed := range page.Contents {
 			name := strings.TrimPrefix(aws.ToString(listed.Key), s.prefix)
 			objects = append(objects, Object{Name: name, Size: aws.ToInt64(listed.Size), ModifiedAt: aws.ToTime(listed.LastModified)})
 		}
 	}
-	return objects, nil
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) }) // Directory buckets list in any order.
+	return slices.CompactFunc(objects, func(a, b Object) bool { return a.Name == b.Name }), nil
 }
 
 func (s *s3Store) Delete(ctx context.Context, name string) error {
 	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: new(s.prefix + name)})
-	if getHTTPStatus(err) == http.StatusNotFound {
+	if isNoSuchKey(err) {
 		return nil
 	}
 	return s.describeError(name, err)

@@ -29,6 +29,8 @@ var (
 	ReadEvents = transport.NewMethod[EventsRequest, EventsResponse](68).WithTimeout(transport.WorkTimeout)
 	// BuildDerived computes the result of Derive.
 	BuildDerived = transport.NewMethod[DeriveRequest, DeriveResponse](69)
+	// VerifyRefs fails with status.Invalid if a ref of the repository's own layer names an object that no layer has.
+	VerifyRefs = transport.NewMethod[ListRefsRequest, Empty](235).WithTimeout(transport.WorkTimeout)
 	// VerifyDatabase fails with status.Corrupt unless the database is intact and at Seq or later.
 	VerifyDatabase = transport.NewMethod[model.Snapshot, Empty](70)
 )

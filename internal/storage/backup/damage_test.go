@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"fmt"
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/layer"
+)
+
+// damagePack inverts one bit of the newest pack of a layer in the backup id.
+func damagePack(t *testing.T, store *memoryStore, id string, version model.Snapshot) {
+	m, err := readManifest(t.Context(), store, path.Join(manifestDirectory, id))
+	require.NoError(t, err)
+	var record *layerRecord
+	require.NoError(t, m.Layers.visitEntries(t.Context(), store, makeLayerKey(version), func(entry tableEntry) (err error) {
+		record, err = newRecordCache(store).readRecord(t.Context(), entry.Value)
+		return err
+	}))
+	damaged := record.Packs[len(record.Packs)-1].Data[0]
+	store.contents[damaged.Bundle.getObjectName()][damaged.Offset] ^= 1
+}
+
+func listFailedNames(list FailureList) (names []string) {
+	for _, failure := range list.Failures {
+		names = append(names, failure.Name)
+	}
+	return names
+}
+
+func TestRestore_failsExactlyTheRepositoriesThatVerifyNames(t *testing.T) {
+	source, root, parent := newModelCluster(), model.NewRepoID(1), model.NewRepoID(1)
+	versions := []model.Snapshot{newFileLayer(9).GetSnapshot(root), newFileLayer(3).GetSnapshot(parent)}
+	source.addRepository("team/root", root, newFileLayer(9))
+	source.addRepository("team/parent", parent, newFileLayer(3), versions[0])
+	for seq := uint64(1); seq <= 2; seq++ {
+		version := newFileLayer(seq).GetSnapshot(parent)
+		source.layers[version], versions = newFileLayer(seq), append(versions, version)
+		source.addRepository(fmt.Sprint("team/fork-", seq), model.NewRepoID(1), new(layer.Layer), version)
+	}
+	for mask := 1; mask < 1<<len(versions); mask++ {
+		store := newMemoryStore()
+		id := createBackup(t, source, store, false).ID
+		for index, version := range versions {
+			if mask>>index&1 == 1 {
+				damagePack(t, store, id, version)
+			}
+		}
+		verification, err := Verify(t.Context(), store, id)
+		require.NoError(t, err)
+		require.NotZero(t, verification.FailedCount)
+		report, err := Restore(t.Context(), newModelCluster(), store, RestoreOptions{Log: discardLog})
+		require.NoError(t, err)
+		require.Equal(t, listFailedNames(verification.FailureList), listFailedNames(report.FailureList), "mask %b", mask)
+		require.Equal(t, verification.IntactCount, report.RestoredCount, "mask %b", mask)
+	}
+}
+
+func TestCreate_reusesNoDamagedBlock(t *testing.T) {
+	source, store := newFilledCluster(2), newMemoryStore()
+	damagePack(t, store, createBackup(t, source, store, false).ID, source.records["team-0/0"].State.GetSnapshot())
+	verification, err := Verify(t.Context(), store, createBackup(t, source, store, false).ID)
+	require.NoError(t, err)
+	require.Empty(t, verification.Failures)
+}
+
+func TestDelete_countsOnlyBackupsThatMatchTheirChecksums(t *testing.T) {
+	source, store := newFilledCluster(1), newMemoryStore()
+	oldest := createBackup(t, source, store, true)
+	createBackup(t, source, store, true)
+	newest := createBackup(t, source, store, true)
+	damagePack(t, store, newest.ID, source.records["team-0/0"].State.GetSnapshot())
+	deletion, err := Delete(t.Context(), store, DeleteOptions{KeptCount: 1})
+	require.NoError(t, err)
+	require.Equal(t, []string{oldest.ID}, deletion.Deleted)
+	require.Contains(t, deletion.Warning, newest.ID)
+}

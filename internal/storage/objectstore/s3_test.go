@@ -1,0 +1,53 @@
+package objectstore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// openMockBucket returns a store whose server gives every request the same response.
+func openMockBucket(t *testing.T, statusCode int, body string) Store {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(statusCode)
+		_, _ = io.WriteString(writer, body) // The client reports a failure.
+	}))
+	t.Cleanup(server.Close)
+	store, err := Open("s3://bucket", S3Config{Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"})
+	require.NoError(t, err)
+	return store
+}
+
+func TestS3_List_sortsByName(t *testing.T) {
+	const body = "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>d/b</Key></Contents><Contents><Key>d/a</Key></Contents></ListBucketResult>"
+	objects, err := openMockBucket(t, http.StatusOK, body).List(t.Context(), "d")
+	require.NoError(t, err)
+	require.Equal(t, []Object{{Name: "d/a"}, {Name: "d/b"}}, objects)
+}
+
+func TestS3_List_refusesAForeignOrIncompleteResponse(t *testing.T) {
+	for _, body := range []string{
+		"",
+		"<html><body>Maintenance</body></html>",
+		"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+		"<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>d/a</Key></Contents>",
+	} {
+		_, err := openMockBucket(t, http.StatusOK, body).List(t.Context(), "d")
+		require.Error(t, err, body)
+	}
+}
+
+func TestS3_takesOnlyNoSuchKeyAsAbsence(t *testing.T) {
+	for body, isAbsent := range map[string]bool{"<Error><Code>NoSuchKey</Code></Error>": true, "<Error><Code>NoSuchBucket</Code></Error>": false, "404 page not found": false} {
+		store := openMockBucket(t, http.StatusNotFound, body)
+		_, err := store.Get(t.Context(), "d/a")
+		require.Error(t, err)
+		require.Equal(t, isAbsent, errors.Is(err, fs.ErrNotExist), body)
+		require.Equal(t, isAbsent, store.Delete(t.Context(), "d/a") == nil, body)
+	}
+}
