@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/wait"
 )
 
 const (
@@ -22,11 +24,21 @@ const (
 // reads a file there, repeatedly until ctx ends.
 func StartDiskProbe(ctx context.Context, directory string) *Probe {
 	return startProbe(ctx, diskProbeInterval, func() {
-		// An error is progress: a full disk can still be read, and the log handles a failed one.
-		if err := rewriteFile(filepath.Join(directory, probeFileName)); err != nil {
-			slog.Debug("disk probe failed", "error", err)
+		// A failure lasts, as a stall, until an attempt succeeds. A full disk can still be read.
+		for isDeviceFailure(rewriteFile(filepath.Join(directory, probeFileName))) {
+			if !wait.Sleep(ctx, diskProbeInterval) {
+				return
+			}
 		}
 	})
+}
+
+func isDeviceFailure(err error) bool {
+	shortages := []error{unix.ENOSPC, unix.EDQUOT, unix.EMFILE, unix.ENFILE, unix.ENOMEM}
+	if err != nil {
+		slog.Debug("disk probe failed", "error", err)
+	}
+	return err != nil && !slices.ContainsFunc(shortages, func(shortage error) bool { return errors.Is(err, shortage) })
 }
 
 // rewriteFile reaches the device with a write and with a read.

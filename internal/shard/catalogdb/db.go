@@ -16,6 +16,8 @@ import (
 
 const (
 	directoryName = "catalog"
+	// importDirectorySuffix names the directory of unfinished imports, which Open removes.
+	importDirectorySuffix = ".imports"
 	// damageMarkerName is the file that makes the next start set a damaged database aside.
 	damageMarkerName = "DAMAGED"
 	blockCacheBytes  = 64 << 20
@@ -33,6 +35,9 @@ type DB struct {
 // by an empty one, so that each replica recovers from its peers.
 func Open(dataDirectory string) (*DB, error) {
 	db := &DB{directory: filepath.Join(dataDirectory, directoryName)}
+	if err := os.RemoveAll(db.directory + importDirectorySuffix); err != nil {
+		return nil, err
+	}
 	damage := errors.New("an earlier process read a corrupt block")
 	if _, err := os.Stat(filepath.Join(db.directory, damageMarkerName)); err != nil {
 		if damage = db.openPebble(); damage == nil || !isDamage(damage) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,11 +24,14 @@ type Shard struct {
 	pebble    *pebble.DB
 	shardList *shardList
 	prefix    string
+	// importPath is the file of an unfinished Import.
+	importPath string
 }
 
 // GetShard returns the rows of shard.
 func (db *DB) GetShard(shard model.ShardID) *Shard {
-	return &Shard{pebble: db.pebble, shardList: &db.shardList, prefix: string(binary.BigEndian.AppendUint32(nil, uint32(shard)))}
+	importPath := filepath.Join(db.directory+importDirectorySuffix, fmt.Sprint(shard))
+	return &Shard{pebble: db.pebble, importPath: importPath, shardList: &db.shardList, prefix: string(binary.BigEndian.AppendUint32(nil, uint32(shard)))}
 }
 
 // Get implements catalog.Store.

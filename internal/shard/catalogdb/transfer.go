@@ -1,12 +1,17 @@
 package catalogdb
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tinylib/msgp/msgp"
 
 	"gitfleet/internal/cluster/multiraft"
@@ -23,41 +28,53 @@ func (s *Shard) Export(w io.Writer) error {
 	return errors.Join(writer.WriteString(""), writer.Flush())
 }
 
-// Import is another replica's checkpoint, held in memory until Commit.
+// Import is another replica's checkpoint, held in a table file until Commit. The shard's next Import replaces the file.
 type Import struct {
-	shardList *shardList
-	Position  multiraft.Position
-	batch     *pebble.Batch
+	shard    *Shard
+	Position multiraft.Position
 }
 
 // ReadExport reads the output of Export and calls visit for each catalog row.
 func (s *Shard) ReadExport(r io.Reader, visit func(key string, value []byte)) (*Import, error) {
-	imported := &Import{shardList: s.shardList, batch: s.pebble.NewBatch()}
-	reader := msgp.NewReader(r)
+	if err := os.MkdirAll(filepath.Dir(s.importPath), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := vfs.Default.Create(s.importPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: s.pebble.TableFormat()})
+	imported := &Import{shard: s}
+	if err := errors.Join(imported.copyRows(table, msgp.NewReader(r), visit), table.Close()); err != nil {
+		return nil, fmt.Errorf("read a catalog checkpoint: %w", errors.Join(err, os.Remove(s.importPath)))
+	}
+	return imported, nil
+}
+
+func (i *Import) copyRows(table *sstable.Writer, reader *msgp.Reader, visit func(key string, value []byte)) error {
 	var key string
 	var value []byte
-	err := imported.batch.DeleteRange([]byte(s.prefix), getPrefixEnd(s.prefix), nil)
+	// The deletion does not apply to the rows of its own table.
+	err := table.DeleteRange([]byte(i.shard.prefix), getPrefixEnd(i.shard.prefix))
 	for err == nil {
-		if key, err = reader.ReadString(); err != nil {
+		if key, err = reader.ReadString(); err != nil || key == "" {
 			break
-		} else if key == "" {
-			return imported, nil
 		}
 		if value, err = reader.ReadBytes(value); err != nil {
 			break
 		}
 		if key == positionKey {
-			imported.Position, err = decodePosition(value)
+			i.Position, err = decodePosition(value)
 		} else if !strings.HasPrefix(key, linkPrefix) {
 			visit(key, value)
 		}
-		err = errors.Join(err, imported.batch.Set([]byte(s.prefix+key), value, nil))
+		err = errors.Join(err, table.Set([]byte(i.shard.prefix+key), value))
 	}
-	return nil, fmt.Errorf("read a catalog checkpoint: %w", err)
+	return err
 }
 
 // Commit atomically and durably replaces the shard's rows.
 func (i *Import) Commit() error {
-	defer i.shardList.invalidate()
-	return errors.Join(i.batch.Commit(pebble.Sync), i.batch.Close())
+	defer i.shard.shardList.invalidate()
+	return i.shard.pebble.Ingest(context.Background(), []string{i.shard.importPath})
 }
