@@ -39,6 +39,9 @@ func RunWithRepair[R any](ctx context.Context, r *Replica, id model.RepoID, use 
 		return result, err
 	}
 	if err := r.repairDatabase(ctx, id, err); err != nil {
+		if !errors.Is(err, errDatabaseLost) {
+			r.databaseScanSignal.Notify() // The replica is no copy while it cannot open the file.
+		}
 		return nil, err
 	}
 	if result, err = use(); status.GetCode(err) == status.Corrupt {

@@ -62,6 +62,9 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 			hasCollections = hasCollections || repository.State.Collected.End > 0
 		}
 	})
+	if err == nil && r.config.Disk.CheckFreeBytes(diskspace.MinForWrites) != nil {
+		err = r.removeReleasedFiles(databases, imported.Position.Index)
+	}
 	if err == nil {
 		err = r.copyDatabases(ctx, source, databases, imported.Position.Index)
 	}

@@ -321,11 +321,14 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 	return versions, err
 }
 
-// translateRange returns the smallest range before currentSeq with the restored versions whose source is in collected.
+// translateRange returns the range before currentSeq with the restored versions whose source is in
+// collected, and with the import steps after them, which can still have their packs.
 func translateRange(collected model.SeqRange, versions []model.VersionMapping, currentSeq uint64) (translated model.SeqRange) {
 	for _, version := range versions {
 		if collected.Contains(version.Source.Seq) && version.Restored.Seq < currentSeq {
-			translated = model.SeqRange{Start: cmp.Or(translated.Start, version.Restored.Seq), End: version.Restored.Seq + 1}
+			translated = model.SeqRange{Start: cmp.Or(translated.Start, version.Restored.Seq), End: currentSeq}
+		} else {
+			translated.End = min(translated.End, version.Restored.Seq)
 		}
 	}
 	return translated

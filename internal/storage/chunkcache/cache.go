@@ -6,6 +6,7 @@
 package chunkcache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
@@ -24,6 +26,9 @@ import (
 
 // DefaultMaxBytes applies if Config.MaxBytes is 0.
 const DefaultMaxBytes = 8 << 30
+
+// With less than defaultMinFreeBytes on its disk the cache evicts as above MaxBytes, so that idle files displace no replica.
+const defaultMinFreeBytes = 2 * diskspace.MinForExtents
 
 // Config configures a Cache.
 type Config struct {
@@ -35,11 +40,14 @@ type Config struct {
 	Store    *filestore.Store
 	Network  *transport.Network
 	Nodes    model.Directory
+	// minFreeBytes replaces defaultMinFreeBytes unless it is 0.
+	minFreeBytes int64
 }
 
 // Cache is a node's set of cached and node-local extents. It is safe for concurrent use.
 type Cache struct {
 	config      Config
+	disk        *diskspace.Monitor
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	background  sync.WaitGroup
@@ -67,7 +75,9 @@ func Open(config Config) (*Cache, error) {
 	if config.MaxBytes == 0 {
 		config.MaxBytes = DefaultMaxBytes
 	}
+	config.minFreeBytes = cmp.Or(config.minFreeBytes, defaultMinFreeBytes)
 	c := &Cache{
+		disk:              diskspace.NewMonitor(config.Directory),
 		config:            config,
 		evictionSignal:    wait.NewSignal(),
 		earlyExpirySignal: wait.NewSignal(),

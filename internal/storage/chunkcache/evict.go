@@ -38,7 +38,7 @@ func (c *Cache) listEntries() []entry {
 }
 
 func (c *Cache) addStoredBytes(count int64) {
-	if c.estimatedBytes.Add(count) > c.config.MaxBytes {
+	if c.estimatedBytes.Add(count) > c.config.MaxBytes || c.disk.GetFreeBytes() < c.config.minFreeBytes {
 		c.evictionSignal.Notify()
 	}
 }
@@ -69,8 +69,9 @@ func (c *Cache) evictFiles(now time.Time) {
 	for _, entry := range entries {
 		totalBytes += entry.DiskBytes
 	}
+	maxBytes := min(c.config.MaxBytes, totalBytes+c.disk.GetFreeBytes()-c.config.minFreeBytes)
 	for _, entry := range entries {
-		overLimit := totalBytes > c.config.MaxBytes || fileCount > maxFileCount
+		overLimit := totalBytes > maxBytes || fileCount > maxFileCount
 		if entry.file.GetUsage().IsIdle(now, c.getRetention(entry.extent, now, overLimit)) {
 			c.removeFile(entry.extent, entry.file)
 			fileCount--

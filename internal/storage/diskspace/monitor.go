@@ -17,7 +17,8 @@ import (
 // kind. Deletions are never refused.
 const (
 	// Below MinForRestoreWindows, deleted repositories are collected before their restore window ends.
-	MinForRestoreWindows = 2 << 30
+	// It is lower than MinForExtents, at which replicas move to other nodes.
+	MinForRestoreWindows = 768 << 20
 	MinForExtents        = 1 << 30
 	MinForWrites         = 512 << 20
 	MinForCheckpoints    = 32 << 20

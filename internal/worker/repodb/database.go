@@ -152,6 +152,9 @@ func classifyError(repo model.RepoID, err error) error {
 
 // isDamage distinguishes a bad file from a shortage of space, memory or descriptors.
 func isDamage(err error) bool {
+	if errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN) { // The file system's own checks have failed.
+		return true
+	}
 	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" {
 		return errors.Is(err, unix.EIO)
 	}

@@ -1,8 +1,6 @@
 package repodb
 
 import (
-	"errors"
-	"io/fs"
 	"os"
 
 	"gitfleet/internal/model"
@@ -14,7 +12,7 @@ import (
 // release. A missing or damaged file passes.
 func CheckSchemaVersion(dataDirectory string, repo model.RepoID) error {
 	file, err := os.Open(GetPath(dataDirectory, repo))
-	if errors.Is(err, fs.ErrNotExist) {
+	if isDamage(err) {
 		return nil
 	}
 	if err != nil {
