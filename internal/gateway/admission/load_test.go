@@ -124,7 +124,17 @@ func TestController_overloadByOneNamespaceRefusesNoOther(t *testing.T) {
 	})
 }
 
+// The runtime wakes simultaneous goroutines in random order, so the throughput of one simulation is a random sample.
 func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T) {
+	requestCounts := make([]int64, 15)
+	for index := range requestCounts {
+		requestCounts[index] = simulateBusyRepositories(t)
+	}
+	slices.Sort(requestCounts)
+	require.Greater(t, requestCounts[len(requestCounts)/2], int64(3700), "the busy repositories get the other half of the processor")
+}
+
+func simulateBusyRepositories(t *testing.T) (requestCount int64) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newSimulatedNode()
 		var busyClients sync.WaitGroup
@@ -146,8 +156,9 @@ func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T)
 		require.Zero(t, result.refusedCount)
 		later := slices.Sorted(slices.Values(result.latencies[len(result.latencies)/2:]))
 		require.Less(t, later[len(later)*9/10], 25*time.Millisecond, "after the busy repositories were detected")
-		require.Greater(t, busyRequestCount.Load(), int64(3500), "the busy repositories get the other half of the processor")
+		requestCount = busyRequestCount.Load()
 	})
+	return requestCount
 }
 
 func TestController_PaceRejection_delaysOnlyFloods(t *testing.T) {
