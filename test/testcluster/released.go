@@ -17,6 +17,8 @@ const (
 	FirstRelease = "0b2bdf3"
 	// LatestRelease writes cluster version 2. This checkout must accept its data and its nodes.
 	LatestRelease = "679e562"
+	// Version3Release writes cluster version 3 and backup format 1. This checkout must accept its data and its nodes too.
+	Version3Release = "5c1499f"
 )
 
 var releaseBuildMutex sync.Mutex

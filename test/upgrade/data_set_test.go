@@ -45,6 +45,8 @@ type dataSet struct {
 	lastSeed uint64
 	// fillerIDs lists the repositories that waitWithCheckpoints has created and deleted.
 	fillerIDs []string
+	// hasRecordedRewinds is set if the scenarios were written at cluster version 3.
+	hasRecordedRewinds bool
 }
 
 // repository is the expected state of a repository: the refs and objects of its work tree.

@@ -27,6 +27,9 @@ var expectedFormats = map[string][]string{
 	testcluster.LatestRelease: append([]string{
 		"row V", "table d", "finished recovery", "epochs", "pinned ancestors", "lost extent", "tag list", "row extent", "inline index beside a file",
 	}, version1Formats...),
+	testcluster.Version3Release: append([]string{
+		"row V", "table d", "tag list", "row extent", "inline index beside a file", "table j", "table m", "cloned tips", "first rewind", "collected versions", "backup origin",
+	}, version1Formats...),
 }
 
 // formatSet holds the names of stored formats.

@@ -50,6 +50,12 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "stored")
 	}
+	if release == testcluster.Version3Release {
+		d.hasRecordedRewinds = true
+		for _, writeScenario := range []func(*dataSet, string){writeLabels, writeForkUpdate, writeAppendedPages, writeImmediateCollection, writeClonedTip, writeRestoredBackup} {
+			writeScenario(d, "version3")
+		}
+	}
 	journaled := d.createRepository("stored/journaled", "sha1")
 	var previousSizes []int64
 	for range 2 {
@@ -72,6 +78,11 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 	cluster.WaitUntilBalanced()
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "logged")
+	}
+	if release == testcluster.Version3Release {
+		for _, writeScenario := range []func(*dataSet, string){writeLabels, writeForkUpdate, writeCollections, writeClonedTip, writeRestoredBackup} {
+			writeScenario(d, "version3-logged")
+		}
 	}
 	d.pushCommit(journaled, smallPushBytes)
 	return d
@@ -155,7 +166,7 @@ func startUpgradedCluster(d *dataSet) {
 
 func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{testcluster.LatestRelease, testcluster.FirstRelease} {
+	for _, release := range []string{testcluster.Version3Release, testcluster.LatestRelease, testcluster.FirstRelease} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			d := writeDataSet(t, release)
@@ -186,13 +197,27 @@ func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 
 func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 	t.Parallel()
-	executable, d := testcluster.GetExecutable(t), writeDataSet(t, testcluster.LatestRelease)
+	runForRollingReleases(t, checkRollingUpgrade)
+}
+
+// runForRollingReleases runs check for each release that can run beside this checkout.
+func runForRollingReleases(t *testing.T, check func(t *testing.T, release string, version model.ClusterVersion)) {
+	for release, version := range map[string]model.ClusterVersion{testcluster.LatestRelease: model.ClusterVersion2, testcluster.Version3Release: model.ClusterVersion3} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			check(t, release, version)
+		})
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, release string, version model.ClusterVersion) {
+	executable, d := testcluster.GetExecutable(t), writeDataSet(t, release)
 	cluster := d.cluster
 	load, stopLoad := startLoad(d)
 	for _, node := range cluster.Nodes {
 		load.waitForRounds()
 		if node.Index > 0 {
-			require.EqualValues(t, model.ClusterVersion2, cluster.Nodes[0].GetStatus().ClusterVersion)
+			require.EqualValues(t, version, cluster.Nodes[0].GetStatus().ClusterVersion)
 		}
 		if node.Index == len(cluster.Nodes)/2 {
 			d.verify(cluster.Nodes...)
@@ -212,7 +237,11 @@ func TestUpgrade_rollingUnderLoadFailsNoRequest(t *testing.T) {
 
 func TestUpgrade_eachReleaseReadsAndCopiesWhatTheOtherWrites(t *testing.T) {
 	t.Parallel()
-	executable, cluster := testcluster.GetExecutable(t), startReleasedCluster(t)
+	runForRollingReleases(t, checkMixedCluster)
+}
+
+func checkMixedCluster(t *testing.T, release string, version model.ClusterVersion) {
+	executable, cluster := testcluster.GetExecutable(t), startClusterOfRelease(t, release)
 	upgraded, released := cluster.Nodes[:2], cluster.Nodes[2:]
 	for _, node := range upgraded {
 		installCurrentBinary(node, executable)
@@ -231,6 +260,6 @@ func TestUpgrade_eachReleaseReadsAndCopiesWhatTheOtherWrites(t *testing.T) {
 	for _, node := range []*testcluster.Node{released[1], upgraded[1], upgraded[0]} {
 		emptyNode(cluster, node)
 	}
-	require.EqualValues(t, model.ClusterVersion2, upgraded[1].GetStatus().ClusterVersion)
+	require.EqualValues(t, version, upgraded[1].GetStatus().ClusterVersion)
 	d.verify(cluster.Nodes...)
 }

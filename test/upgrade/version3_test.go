@@ -41,7 +41,7 @@ func (d *dataSet) rewindMain(target *repository) {
 }
 
 func (d *dataSet) runBackupCommand(arguments ...string) error {
-	command := exec.CommandContext(d.t.Context(), testcluster.GetExecutable(d.t), append([]string{"backup"}, arguments...)...)
+	command := exec.CommandContext(d.t.Context(), d.node.Command[0], append([]string{"backup"}, arguments...)...)
 	command.Env = []string{"TMPDIR=" + d.t.TempDir(), "GITFLEET_URL=" + d.node.URL, "GITFLEET_TOKEN=" + d.cluster.AdminToken}
 	output, err := command.CombinedOutput()
 	if err != nil {
@@ -69,7 +69,7 @@ func writeClonedTip(d *dataSet, namespace string) {
 func writeFirstRewind(d *dataSet, _ string) {
 	target := d.repositories["stored/small"]
 	d.pushCommit(target, smallPushBytes)
-	require.Contains(d.t, target.tracePushAdvertisement(d.node), markerCapability)
+	require.Equal(d.t, !d.hasRecordedRewinds, strings.Contains(target.tracePushAdvertisement(d.node), markerCapability))
 	d.rewindMain(target)
 	d.checks = append(d.checks, func(node *testcluster.Node) {
 		require.NotContains(d.t, target.tracePushAdvertisement(node), markerCapability)
