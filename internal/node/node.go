@@ -143,7 +143,7 @@ func (n *node) openNetwork() (err error) {
 	keys, _ := n.keys.GetKeyring()
 	n.network, err = transport.NewNetwork(transport.Config{
 		Self: self, Secret: keys.GetNewestKey(api.KeyKindSecret).Secret, ListenAddress: n.config.PeerListenAddress, Resolve: n.directory.ResolveAddress,
-		GetClusterVersion: n.directory.GetClusterVersion,
+		GetClusterVersion: n.directory.GetClusterVersion, GetClusterID: n.directory.GetClusterID,
 	})
 	if err == nil {
 		n.addCloser(n.network.Close)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -93,7 +94,8 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, len(view.Shards)-1)
 	}
 	holders := view.Shards[shard].ListHolders()
-	survivors := s.observeNodes(ctx, view.Map, holders).replicas[shard]
+	observed := s.observeHolders(ctx, view.Map, shard)
+	survivors := observed.replicas[shard]
 	switch leader := findLeader(survivors); {
 	case leader != nil && !leader.HasAllExtents:
 		_, err := callLeader(ctx, s, shard, acceptExtentLossMethod, s.newReplicaRequest(shard))
@@ -103,7 +105,8 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	case len(survivors) == len(holders):
 		return status.Errorf(status.Conflict, "all %d replicas of shard %d are reachable and will elect a leader", len(holders), shard)
 	case !slices.ContainsFunc(survivors, func(replica replicaState) bool { return replica.HasData }):
-		return status.Errorf(status.Conflict, "no reachable replica of shard %d has data; recreate-shard makes it usable again, empty", shard)
+		return cmp.Or(observed.checkHoldersKnown(view.Map, shard),
+			status.Errorf(status.Conflict, "no reachable replica of shard %d has data; recreate-shard makes it usable again, empty", shard))
 	}
 	for _, survivor := range survivors {
 		if _, err := forceRecoverMethod.Call(ctx, s.Network.Peer(survivor.Node), s.newReplicaRequest(shard)); err != nil {

@@ -18,8 +18,10 @@ const bootstrapConcurrency = 64
 // preparedMap is an initial map that has not been activated.
 type preparedMap struct {
 	// mutex is held while the groups are bootstrapped.
-	mutex   sync.Mutex
-	initial atomic.Pointer[plan.Map]
+	mutex sync.Mutex
+	// initial is the newest of candidates, which has the map of each concurrent Initialize by cluster id.
+	initial    atomic.Pointer[plan.Map]
+	candidates map[string]*plan.Map
 }
 
 // getClusterID returns the empty string if no map is prepared.
@@ -43,6 +45,10 @@ func (s *Service) handlePrepareMap(_ context.Context, initial *plan.Map) (*empty
 	if err := s.describeNode().checkEmpty(); err != nil {
 		return nil, status.Errorf(status.Conflict, "%v", err)
 	}
+	if s.prepared.candidates == nil {
+		s.prepared.candidates = map[string]*plan.Map{}
+	}
+	s.prepared.candidates[initial.ClusterID] = initial
 	s.prepared.initial.Store(initial)
 	return &empty{}, nil
 }
@@ -54,7 +60,7 @@ func (s *Service) handleActivateMap(_ context.Context, request *activateRequest)
 		return nil, err
 	}
 	if clusterID := s.getMap().ClusterID; clusterID != "" && clusterID != request.ClusterID {
-		return nil, status.Errorf(status.Conflict, "node %s belongs to cluster %s, not %s", s.Identity.Name, clusterID, request.ClusterID)
+		return nil, status.Errorf(status.Conflict, "%v: node %s belongs to cluster %s, not %s", ErrInitialized, s.Identity.Name, clusterID, request.ClusterID)
 	}
 	return &empty{}, nil
 }
@@ -63,11 +69,12 @@ func (s *Service) handleActivateMap(_ context.Context, request *activateRequest)
 func (s *Service) activatePreparedMap(clusterID string) error {
 	s.prepared.mutex.Lock()
 	defer s.prepared.mutex.Unlock()
-	initial := s.prepared.initial.Load()
-	if initial == nil || initial.ClusterID != clusterID || s.getMap().Version != 0 {
+	initial := s.prepared.candidates[clusterID]
+	if initial == nil || s.getMap().Version != 0 {
 		return nil
 	}
 	s.prepared.initial.Store(nil)
+	s.prepared.candidates = nil
 	slog.Info("bootstrapping", "cluster_id", clusterID, "shard_count", len(initial.Shards)-1)
 	s.Receiver.applyUpdate(initial.GetChanges(0))
 	var bootstraps errgroup.Group

@@ -67,6 +67,9 @@ func OpenDirectory(dataDirectory string, self model.NodeID, gate *versiongate.Ga
 	return d, nil
 }
 
+// GetClusterID returns the empty string until the node has a map.
+func (d *Directory) GetClusterID() string { return d.view.Load().ClusterID }
+
 // GetShardCount implements model.Directory.
 func (d *Directory) GetShardCount() int { return max(len(d.view.Load().Shards)-1, 0) }
 

@@ -39,6 +39,8 @@ type Initialization struct {
 	NodeCount, ShardCount int
 	// IsResumed is set if an earlier call of Initialize began to create the cluster.
 	IsResumed bool
+	// firstAddress is that of the node with the lowest id. It is empty if IsResumed is set.
+	firstAddress string
 }
 
 // Initialize creates a cluster with shardCount data shards from the client's nodes, which must
@@ -56,7 +58,15 @@ func (c *Client) Initialize(ctx context.Context, shardCount int) (*Initializatio
 	if err != nil {
 		return nil, err
 	}
-	_, err = callAll(ctx, c, activateMapMethod, &activateRequest{created.ClusterID})
+	request := &activateRequest{created.ClusterID}
+	if !created.IsResumed {
+		// A node activates one map, so the first node decides between concurrent calls.
+		first := &Client{network: c.network, addresses: []string{created.firstAddress}}
+		if _, err := callAll(ctx, first, activateMapMethod, request); err != nil {
+			return nil, err
+		}
+	}
+	_, err = callAll(ctx, c, activateMapMethod, request)
 	return created, err
 }
 
@@ -79,8 +89,15 @@ func (c *Client) prepareCluster(ctx context.Context, shardCount int) (*Initializ
 			return nil, err
 		}
 		_, err = callAll(ctx, c, prepareMapMethod, initial)
-		if err != nil || len(c.Omitted) == omittedCount {
-			return &Initialization{ClusterID: initial.ClusterID, NodeCount: len(initial.Nodes), ShardCount: shardCount}, err
+		if err != nil {
+			return nil, err
+		}
+		if len(c.Omitted) == omittedCount {
+			created := &Initialization{ClusterID: initial.ClusterID, NodeCount: len(initial.Nodes), ShardCount: shardCount}
+			created.firstAddress = c.addresses[slices.IndexFunc(descriptions, func(described *description) bool {
+				return described.CallerInfo.Identity.Name == initial.Nodes[0].Name
+			})]
+			return created, nil
 		}
 	}
 }

@@ -91,7 +91,7 @@ func findReplacedKeys(current *plan.Map, reports map[model.NodeID]*report, kind 
 	var newestID string
 	for _, node := range current.Nodes {
 		received := reports[node.ID]
-		if node.Removed || node.Liveness == plan.Dead && received == nil {
+		if node.Removed || node.Liveness == plan.Dead && (received == nil || received.IsFaulty) {
 			continue
 		}
 		if received == nil {
@@ -131,11 +131,11 @@ func summarizeKey(m *plan.Map, observed *observation, kind, id string) api.Key {
 	key := api.Key{Kind: kind, ID: id, State: api.KeyPending, MissingNodes: []string{}}
 	for _, node := range m.Nodes {
 		ids := observed.keys[node.ID].Lists[kind].IDs
-		if keyring.FindActiveID(ids, m.Retirements) == id {
+		if keyring.FindActiveID(ids, observed.retirements) == id {
 			key.State = api.KeyActive
 		}
 	}
-	if expiresAt, isRetired := m.Retirements[id]; isRetired {
+	if expiresAt, isRetired := observed.retirements[id]; isRetired {
 		key.State = api.KeyExpired
 		if time.Now().UnixMilli() < expiresAt {
 			key.State, key.ExpiresAt = api.KeyExpiring, new(time.UnixMilli(expiresAt).UTC())

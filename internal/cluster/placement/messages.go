@@ -142,6 +142,8 @@ type description struct {
 	// ShardCount includes the system shard.
 	ShardCount     int  `msg:"n"`
 	HasReachedSeed bool `msg:"s,omitempty"`
+	// Retirements are those that the node acts on. A release that does not support cluster version 4 omits them.
+	Retirements map[string]int64 `msg:"kr,omitempty"`
 	// Reachable and Unreachable are those of a report.
 	Reachable   []model.NodeID `msg:"h,omitempty"`
 	Unreachable []model.NodeID `msg:"u,omitempty"`

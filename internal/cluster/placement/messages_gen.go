@@ -202,20 +202,24 @@ func (z *callerInfo) Msgsize() (s int) {
 func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.HasReachedSeed == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Reachable == nil {
+	if z.Retirements == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Unreachable == nil {
+	if z.Reachable == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Unreachable == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -251,19 +255,28 @@ func (z *description) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.HasReachedSeed)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "h"
-			o = append(o, 0xa1, 0x68)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
-			for za0002 := range z.Reachable {
-				o = msgp.AppendUint64(o, uint64(z.Reachable[za0002]))
+			// string "kr"
+			o = append(o, 0xa2, 0x6b, 0x72)
+			o = msgp.AppendMapHeader(o, uint32(len(z.Retirements)))
+			for za0002, za0003 := range z.Retirements {
+				o = msgp.AppendString(o, za0002)
+				o = msgp.AppendInt64(o, za0003)
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "h"
+			o = append(o, 0xa1, 0x68)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reachable)))
+			for za0004 := range z.Reachable {
+				o = msgp.AppendUint64(o, uint64(z.Reachable[za0004]))
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
-			for za0003 := range z.Unreachable {
-				o = msgp.AppendUint64(o, uint64(z.Unreachable[za0003]))
+			for za0005 := range z.Unreachable {
+				o = msgp.AppendUint64(o, uint64(z.Unreachable[za0005]))
 			}
 		}
 	}
@@ -331,50 +344,78 @@ func (z *description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasReachedSeed")
 				return
 			}
-		case "h":
+		case "kr":
 			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retirements")
+				return
+			}
+			if z.Retirements == nil {
+				z.Retirements = make(map[string]int64, zb0003)
+			} else if len(z.Retirements) > 0 {
+				clear(z.Retirements)
+			}
+			for zb0003 > 0 {
+				var za0003 int64
+				zb0003--
+				var za0002 string
+				za0002, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements")
+					return
+				}
+				za0003, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements", za0002)
+					return
+				}
+				z.Retirements[za0002] = za0003
+			}
+		case "h":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reachable")
 				return
 			}
-			if cap(z.Reachable) >= int(zb0003) {
-				z.Reachable = (z.Reachable)[:zb0003]
+			if cap(z.Reachable) >= int(zb0004) {
+				z.Reachable = (z.Reachable)[:zb0004]
 			} else {
-				z.Reachable = make([]model.NodeID, zb0003)
+				z.Reachable = make([]model.NodeID, zb0004)
 			}
-			for za0002 := range z.Reachable {
+			for za0004 := range z.Reachable {
 				{
-					var zb0004 uint64
-					zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Reachable", za0002)
+						err = msgp.WrapError(err, "Reachable", za0004)
 						return
 					}
-					z.Reachable[za0002] = model.NodeID(zb0004)
+					z.Reachable[za0004] = model.NodeID(zb0005)
 				}
 			}
 		case "u":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unreachable")
 				return
 			}
-			if cap(z.Unreachable) >= int(zb0005) {
-				z.Unreachable = (z.Unreachable)[:zb0005]
+			if cap(z.Unreachable) >= int(zb0006) {
+				z.Unreachable = (z.Unreachable)[:zb0006]
 			} else {
-				z.Unreachable = make([]model.NodeID, zb0005)
+				z.Unreachable = make([]model.NodeID, zb0006)
 			}
-			for za0003 := range z.Unreachable {
+			for za0005 := range z.Unreachable {
 				{
-					var zb0006 uint64
-					zb0006, bts, err = msgp.ReadUint64Bytes(bts)
+					var zb0007 uint64
+					zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Unreachable", za0003)
+						err = msgp.WrapError(err, "Unreachable", za0005)
 						return
 					}
-					z.Unreachable[za0003] = model.NodeID(zb0006)
+					z.Unreachable[za0005] = model.NodeID(zb0007)
 				}
 			}
 		default:
@@ -395,7 +436,14 @@ func (z *description) Msgsize() (s int) {
 	for za0001 := range z.Replicas {
 		s += z.Replicas[za0001].Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 2 + msgp.IntSize + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size))
+	s += 2 + msgp.BoolSize + 2 + msgp.IntSize + 2 + msgp.BoolSize + 3 + msgp.MapHeaderSize
+	if z.Retirements != nil {
+		for za0002, za0003 := range z.Retirements {
+			_ = za0003
+			s += msgp.StringPrefixSize + len(za0002) + msgp.Int64Size
+		}
+	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size))
 	return
 }
 

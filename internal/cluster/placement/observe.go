@@ -27,6 +27,11 @@ type observation struct {
 	// supportedVersions and keys have an entry for each node that responded.
 	supportedVersions map[model.NodeID]model.ClusterVersion
 	keys              map[model.NodeID]nodeKeys
+	// clusterVersion and retirements are those of the map, as far as every node that responded acts on them.
+	clusterVersion model.ClusterVersion
+	retirements    map[string]int64
+	// isStopped is set for a node on whose address no process listens.
+	isStopped map[model.NodeID]bool
 	// faults has the reason of each node that refuses calls.
 	faults map[model.NodeID]string
 	// hasFailed is set for a node that did not respond if its machine or its replica peers confirm that
@@ -39,6 +44,17 @@ type observation struct {
 // observeNodes asks nodes, which must be in m, for the state of their replicas.
 func (s *Service) observeNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) *observation {
 	return newObservation(m, s.queryNodes(ctx, m, nodes))
+}
+
+// observeHolders is observeNodes for the holders of shard, with the full timeout for each. A recovery
+// discards the data of a node that it overlooks, and without a placement leader the map's liveness is outdated.
+func (s *Service) observeHolders(ctx context.Context, m *plan.Map, shard model.ShardID) *observation {
+	allLive := *m
+	allLive.Nodes = slices.Clone(m.Nodes)
+	for index := range allLive.Nodes {
+		allLive.Nodes[index].Liveness = plan.Live
+	}
+	return s.observeNodes(ctx, &allLive, m.Shards[shard].ListHolders())
 }
 
 func (s *Service) queryNodes(ctx context.Context, m *plan.Map, nodes []model.NodeID) []nodeAnswer {
@@ -74,6 +90,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 	observed := &observation{
 		responded: map[model.NodeID]bool{}, supportedVersions: map[model.NodeID]model.ClusterVersion{}, keys: map[model.NodeID]nodeKeys{},
 		faults: map[model.NodeID]string{}, hasFailed: map[model.NodeID]bool{}, replicas: make([][]replicaState, len(m.Shards)),
+		clusterVersion: m.ClusterVersion, retirements: maps.Clone(m.Retirements), isStopped: map[model.NodeID]bool{},
 	}
 	votes := livenessVotes{}
 	for _, answer := range answers {
@@ -84,6 +101,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 		observed.responded[answer.Node] = true
 		observed.supportedVersions[answer.Node] = described.CallerInfo.SupportedVersion
 		observed.keys[answer.Node] = described.CallerInfo.Keys
+		observed.omitUnappliedChanges(described)
 		for _, replica := range described.Replicas {
 			observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
 		}
@@ -94,10 +112,26 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 	for _, answer := range answers {
 		if !observed.responded[answer.Node] {
 			observed.faults[answer.Node] = answer.Fault
+			observed.isStopped[answer.Node] = answer.IsStopped
 			observed.hasFailed[answer.Node] = answer.Description != nil || answer.Fault != "" || answer.IsStopped || votes[answer.Node] < 0
 		}
 	}
 	return observed
+}
+
+// omitUnappliedChanges takes back the changes of the map that the described node has not received.
+func (o *observation) omitUnappliedChanges(described *description) {
+	o.clusterVersion = min(o.clusterVersion, described.CallerInfo.ClusterVersion)
+	if described.CallerInfo.SupportedVersion < model.ClusterVersion4 {
+		return
+	}
+	for id, expiresAt := range o.retirements {
+		if applied, isRetired := described.Retirements[id]; isRetired {
+			o.retirements[id] = max(expiresAt, applied)
+		} else {
+			delete(o.retirements, id)
+		}
+	}
 }
 
 // isUnknown reports whether nothing but the lack of a response suggests that node has failed.
@@ -145,6 +179,7 @@ func (s *Service) handleDescribe(context.Context, *empty) (*description, error) 
 func (s *Service) describeNode() *description {
 	view := s.getMap()
 	described := &description{CallerInfo: s.getCallerInfo(), IsReady: s.IsReady(), ShardCount: len(view.Shards), HasReachedSeed: s.hasReachedSeed.Load()}
+	described.Retirements = view.Retirements
 	described.Reachable, described.Unreachable = s.classifyPeers(view)
 	for shard, group := range s.iterateGroups {
 		state := group.GetStatus()

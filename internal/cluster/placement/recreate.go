@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -18,8 +19,7 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 	if int(shard) >= len(view.Shards) {
 		return status.Errorf(status.NotFound, "shard %d does not exist; the last shard is %d", shard, len(view.Shards)-1)
 	}
-	holders := view.Shards[shard].ListHolders()
-	observed := s.observeNodes(ctx, view.Map, holders)
+	observed := s.observeHolders(ctx, view.Map, shard)
 	for _, replica := range observed.replicas[shard] {
 		if replica.HasData {
 			return s.newHasDataError(replica.Node, shard)
@@ -28,6 +28,9 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 	voters := slices.DeleteFunc(slices.Clone(view.Shards[shard].Replicas), func(node model.NodeID) bool { return !observed.responded[node] })
 	if len(voters) == 0 {
 		return status.Errorf(status.Conflict, "no node of shard %d is reachable; remove its nodes, or start them on empty disks", shard)
+	}
+	if err := observed.checkHoldersKnown(view.Map, shard); err != nil {
+		return err
 	}
 	// The first voter creates the group, after the others have dropped what a snapshot or a damaged
 	// log left behind. They then catch up like any empty disk.
@@ -44,6 +47,17 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 		}
 	}
 	return s.waitForRecovery(ctx, view, shard)
+}
+
+// checkHoldersKnown returns status.Conflict if a holder of shard may be running with data that o lacks.
+func (o *observation) checkHoldersKnown(m *plan.Map, shard model.ShardID) error {
+	for _, holder := range m.Shards[shard].ListHolders() {
+		if node := m.GetNode(holder); !o.responded[holder] && !o.isStopped[holder] && !node.Removed {
+			return status.Errorf(status.Conflict, "node %s did not answer as a member of this cluster, and may have data of shard %d; "+
+				"repeat the command when it answers. If its disk is lost, remove it, or start it on an empty disk with a surviving node among its --seeds", node.Name, shard)
+		}
+	}
+	return nil
 }
 
 func (s *Service) newHasDataError(node model.NodeID, shard model.ShardID) error {

@@ -85,7 +85,7 @@ func (s *Service) collectStatus(ctx context.Context) *api.Cluster {
 
 func summarizeCluster(m *plan.Map, members []model.NodeID, observed *observation) *api.Cluster {
 	cluster := &api.Cluster{
-		ID: m.ClusterID, MapVersion: m.Version, ClusterVersion: int(m.ClusterVersion.Normalize()), ShardCount: len(m.Shards) - 1,
+		ID: m.ClusterID, MapVersion: m.Version, ClusterVersion: int(observed.clusterVersion.Normalize()), ShardCount: len(m.Shards) - 1,
 		ReplicationFactor: min(plan.ReplicationFactor, len(members)),
 		Recovery:          api.Recovery{MovingShards: m.CountMovingShards(), Balanced: true},
 	}

@@ -85,6 +85,9 @@ func (n *Network) authenticateSocket(ctx context.Context, conn net.Conn, to dest
 	config.NextProtos, config.ServerName, config.VerifyConnection = []string{protocol}, clusterHostName, n.verifyPeerVersion
 	if to.seedAddress == "" {
 		config.ServerName = formatHostName(to.node)
+		if clusterID := n.getClusterID(); clusterID != "" {
+			config.NextProtos = append(config.NextProtos, clusterIDPrefix+clusterID)
+		}
 	}
 	stream, err := n.secureDialed(ctx, conn, config)
 	if err == nil && to.isDirectToMember() {

@@ -75,7 +75,7 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 			return nil, errAbandonedHandshake
 		}
 		servedHandshakes.Inc()
-		return nil, nil
+		return nil, n.verifyClusterID(hello)
 	}
 	return performHandshake(n.lifetime, socket.Secure(wrapped, config, tls.Server))
 }

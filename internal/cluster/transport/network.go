@@ -41,6 +41,8 @@ type Config struct {
 	Resolve func(model.NodeID) (address string, ok bool)
 	// GetClusterVersion, if not nil, returns the version that the release of a peer must support.
 	GetClusterVersion func() model.ClusterVersion
+	// GetClusterID, if not nil, returns the cluster of the node's data, or the empty string before it has joined one.
+	GetClusterID func() string
 }
 
 // Network connects a node to the others through one port with mutual TLS.

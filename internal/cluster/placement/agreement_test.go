@@ -1,0 +1,59 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
+)
+
+var rotatedKeys = nodeKeys{Lists: map[string]keyList{api.KeyKindSecret: {IDs: []string{"a", "b"}, OverlapSeconds: []int64{0, 0}}}}
+
+func TestSummarizeCluster_reportsChangeOnlyOnceEveryNodeHasIt(t *testing.T) {
+	m := createMap(3)
+	m.ClusterVersion, m.Retirements = model.ClusterVersion4, map[string]int64{"a": 0}
+	described := &description{CallerInfo: callerInfo{ClusterID: m.ClusterID, ClusterVersion: 3, SupportedVersion: 4, Keys: rotatedKeys}}
+	getSummary := func() []any {
+		cluster := summarizeCluster(m, nil, newObservation(m, []nodeAnswer{{Node: m.Nodes[0].ID, Description: described}}))
+		return []any{cluster.ClusterVersion, cluster.Keys[0].State, cluster.Keys[1].State}
+	}
+	require.Equal(t, []any{3, api.KeyActive, api.KeyPending}, getSummary())
+	described.CallerInfo.ClusterVersion, described.Retirements = m.ClusterVersion, m.Retirements
+	require.Equal(t, []any{4, api.KeyExpired, api.KeyActive}, getSummary())
+}
+
+func TestFindReplacedKeys_doesNotAwaitDeadNodeThatReportsFault(t *testing.T) {
+	m := &plan.Map{Nodes: []plan.Node{{ID: 1}, {ID: 2, Liveness: plan.Dead}}}
+	reports := map[model.NodeID]*report{1: {CallerInfo: callerInfo{Keys: rotatedKeys}}, 2: {IsFaulty: true}}
+	require.Equal(t, map[string]int64{"a": 0}, findReplacedKeys(m, reports, api.KeyKindSecret))
+}
+
+func TestService_GetCallerInfo_omitsSelfAssignedVersion(t *testing.T) {
+	version := startService(t, "n0").getCallerInfo().ClusterVersion
+	knownbug.ExpectFailure(t, "an early node raises the cluster version", func(t require.TestingT) { require.Equal(t, model.ClusterVersion1, version) })
+}
+
+func TestService_HandleActivateMap_activatesOneOfSeveralPreparedMaps(t *testing.T) {
+	s := startService(t, "n0")
+	for _, clusterID := range []string{"first", "second"} {
+		_, err := s.handlePrepareMap(t.Context(), plan.NewMap(clusterID, []plan.Node{plan.NewNode(s.Identity)}, 1))
+		require.NoError(t, err)
+	}
+	_, err := s.handleActivateMap(t.Context(), &activateRequest{"first"})
+	require.NoError(t, err)
+	_, err = s.handleActivateMap(t.Context(), &activateRequest{"second"})
+	require.ErrorContains(t, err, "belongs to cluster first")
+}
+
+func TestObservation_CheckHoldersKnown_refusesUnansweredCall(t *testing.T) {
+	m := createMap(3)
+	m.Nodes[0].Removed = true
+	answers := []nodeAnswer{{Node: m.Nodes[0].ID}, {Node: m.Nodes[1].ID, IsStopped: true}, {Node: m.Nodes[2].ID}}
+	require.ErrorContains(t, newObservation(m, answers).checkHoldersKnown(m, 1), m.Nodes[2].Name)
+	answers[2].Description = &description{CallerInfo: callerInfo{ClusterID: m.ClusterID}}
+	require.NoError(t, newObservation(m, answers).checkHoldersKnown(m, 1))
+}
