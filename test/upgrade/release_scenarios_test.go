@@ -3,6 +3,8 @@ package upgrade
 import (
 	"net/http"
 
+	"github.com/stretchr/testify/require"
+
 	"gitfleet/api"
 	"gitfleet/test/testcluster"
 )
@@ -54,5 +56,7 @@ func writeKeptTags(d *dataSet, namespace string) {
 func writeLabels(d *dataSet, namespace string) {
 	name := namespace + "/labeled"
 	d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: name, Labels: map[string]string{"run": "1"}})
-	d.recordResponse(http.StatusOK, request{method: http.MethodGet, path: "/v1/repos/" + name})
+	d.checks = append(d.checks, func(node *testcluster.Node) {
+		require.Contains(d.t, string(node.Send(http.MethodGet, "/v1/repos/"+name, nil).Body), `"run":"1"`)
+	})
 }
