@@ -15,6 +15,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -32,7 +33,7 @@ type Config struct {
 	// URLs lists base URLs of nodes or load balancers. The client moves to the next after a failure.
 	URLs  []string
 	Token string
-	// RetryTimeout is the time after which a call starts no further attempt.
+	// RetryTimeout is the time after which a call starts no further attempt, except on an untried URL after a timeout.
 	RetryTimeout time.Duration
 	// HTTPClient is optional. Its Timeout must be 0 if ref feeds or archives are streamed.
 	// Its CheckRedirect is ignored: a redirect is an error.
@@ -211,6 +212,9 @@ func (c *Client) sendWithKey(ctx context.Context, r *request, input, output any)
 		r.mediaTypes = []string{jsonType}
 	}
 	if input != nil {
+		if err := checkUTF8(reflect.ValueOf(input), "input"); err != nil {
+			return err
+		}
 		if r.body, err = json.Marshal(input); err != nil {
 			return err
 		}

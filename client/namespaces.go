@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"net/url"
 
@@ -38,10 +40,12 @@ func (c *Client) DeleteNamespaceWithOptions(ctx context.Context, namespace strin
 			query.Set(name, "true")
 		}
 	}
-	// A caller's key would replay the first batch forever.
-	ctx = WithIdempotencyKey(ctx, "")
+	key, _ := ctx.Value(idempotencyKey{}).(string)
 	var total api.NamespaceDeletion
-	for {
+	for batchIndex := 0; ; batchIndex++ {
+		if key != "" && batchIndex > 0 { // One key would replay the first batch forever.
+			ctx = WithIdempotencyKey(ctx, fmt.Sprintf("%x-%d", sha256.Sum256([]byte(key)), batchIndex))
+		}
 		var batch api.NamespaceDeletion
 		err := c.sendWithKey(ctx, &request{method: http.MethodDelete, path: buildNamespacePath(namespace), query: query}, nil, &batch)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"time"
 )
 
@@ -65,7 +66,7 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 // even when the last attempt was refused.
 func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt func(baseURL string) error) error {
 	deadline := time.Now().Add(c.config.RetryTimeout)
-	mayBeApplied := false
+	mayBeApplied, attemptCount := false, 0
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		index := c.urlIndex.Load()
 		err := attempt(c.getBaseURL(index))
@@ -78,7 +79,10 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 			return describeOutcome(err, mayBeApplied)
 		}
 		c.urlIndex.CompareAndSwap(index, index+1)
-		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay {
+		attemptCount++
+		// A silent node can use up the retry timeout in one attempt.
+		hasUntriedURL := attemptCount < len(c.config.URLs) && os.IsTimeout(err)
+		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay || hasUntriedURL {
 			if err = sleepFor(ctx, delay); err == nil {
 				continue
 			}

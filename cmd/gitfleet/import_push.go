@@ -30,7 +30,7 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	}
 	relay := pushRelay{session: s, remote: s.client.GetRemote(options.Name), token: token}
 	// Git only displays what follows the descriptor.
-	arguments := append([]string{"push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", "fd::3/" + options.Name}, source.refspecs...)
+	arguments := append([]string{"-c", "push.negotiate=false", "push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", "fd::3/" + options.Name}, source.refspecs...)
 	for flag, isSet := range map[string]bool{"--atomic": options.existing != nil, "--force": options.isForced, "--prune": options.prunes} {
 		if isSet {
 			arguments = append(arguments, flag)

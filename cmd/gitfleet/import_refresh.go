@@ -21,6 +21,7 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	}
 	isEmpty := existing.SizeBytes+existing.InheritedBytes == 0
 	if !isEmpty {
+		options.inheritsDefaultBranch = options.DefaultBranch == ""
 		options.DefaultBranch = cmp.Or(options.DefaultBranch, existing.DefaultBranch)
 	}
 	source, err := s.inspectSource(directory, options)
@@ -46,9 +47,13 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	if err == nil && (update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil) {
 		refreshed, err = s.client.UpdateRepository(s.ctx, existing.Name, update)
 	}
-	if err != nil || !defersPruning {
-		return refreshed, err
+	if err != nil {
+		return nil, fmt.Errorf("the refs were pushed, but their comparison or the change of settings failed: %w", err)
 	}
-	options.prunes = true
-	return refreshed, s.pushRefs(source, token, options)
+	if options.prunes = defersPruning; defersPruning {
+		if err := s.pushRefs(source, token, options); err != nil {
+			return nil, fmt.Errorf("the refs were pushed and the settings changed, but pruning failed: %w", err)
+		}
+	}
+	return refreshed, nil
 }

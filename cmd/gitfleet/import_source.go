@@ -55,6 +55,8 @@ func (s *session) inspectSource(directory string, options importOptions) (*impor
 		refspecs, revisions = append(refspecs, prefix+"*:"+prefix+"*"), append(revisions, "--glob="+prefix+"*")
 	}
 	switch name := branchPrefix + branch; {
+	case refs[name] == "" && head.detachedID != "" && options.inheritsDefaultBranch:
+		return nil, fmt.Errorf("the source lacks the default branch %q: pass --default-branch to move a branch to its detached HEAD", branch)
 	case refs[name] == "" && head.detachedID != "":
 		s.printProgress("The source's detached HEAD becomes the branch %s.", branch)
 		refs[name], refspecs, revisions = head.detachedID, append(refspecs, head.detachedID+":"+name), append(revisions, head.detachedID)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -22,6 +23,8 @@ type importOptions struct {
 	allowsLFSPointers bool
 	admittedObjects   []string
 	isForced, prunes  bool
+	// inheritsDefaultBranch is set if DefaultBranch is that of existing, and not the value of the flag.
+	inheritsDefaultBranch bool
 	// existing is the repository to refresh, or nil.
 	existing *api.Repository
 }
@@ -74,7 +77,7 @@ func (s *session) importURL(source string, options importOptions) (*api.Reposito
 	return s.importDirectory(directory, options)
 }
 
-// importDirectory creates the repository and pushes to it. A failed import leaves no repository.
+// importDirectory creates the repository and pushes to it. A failed import deletes it, unless it has a ref.
 func (s *session) importDirectory(directory string, options importOptions) (*api.Repository, error) {
 	if options.existing != nil {
 		return s.refreshFromDirectory(directory, options)
@@ -99,6 +102,10 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 	if err == nil {
 		imported.Token, imported.TokenExpiresAt = created.Token, created.TokenExpiresAt
 		return imported, nil
+	}
+	// The name has been public since its creation, so a ref may be another client's acknowledged push.
+	for _, listErr := range owner.ListRefs(uninterrupted, created.Name, "") {
+		return nil, fmt.Errorf("%w\nrepository %s was kept, because it may have refs: run the command again, or delete it", errors.Join(err, listErr), created.Name)
 	}
 	if deleteErr := owner.DeleteRepository(uninterrupted, created.Name); deleteErr != nil {
 		return nil, fmt.Errorf("%w\nthe incomplete repository may remain, so run `gitfleet repo delete %s`: %w", err, created.Name, deleteErr)

@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/support/knownbug"
+	"gitfleet/test/testcluster"
+)
+
+func (f *fixture) runImport(arguments ...string) (string, error) {
+	command := exec.CommandContext(f.t.Context(), testcluster.GetExecutable(f.t), append([]string{"repo", "import"}, arguments...)...)
+	command.Env = f.buildEnvironment("PATH=" + os.Getenv("PATH"))
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+// startPushProxy returns a --url flag whose server calls onPush for a push, and then answers with status 502.
+func (f *fixture) startPushProxy(onPush func(forward func())) string {
+	target, err := url.Parse(f.Nodes[0].URL)
+	require.NoError(f.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{DisableKeepAlives: true}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.HasSuffix(request.URL.Path, "/git-receive-pack") {
+			proxy.ServeHTTP(writer, request)
+			return
+		}
+		onPush(func() { proxy.ServeHTTP(httptest.NewRecorder(), request) })
+		writer.WriteHeader(http.StatusBadGateway)
+	}))
+	f.t.Cleanup(server.Close)
+	return "--url=" + server.URL
+}
+
+func TestImport_changesOnlyWhatItReports(t *testing.T) {
+	t.Parallel()
+	f, source := startFixture(t, 1), testcluster.NewWorkTree(t)
+	source.CommitFile("a", nil)
+	source.RunGit("config", "push.negotiate", "true")
+	expectedRefs := source.RunGit("ls-remote", "--symref", ".")
+	output, _ := f.runImport(source.Directory, "team/app", f.startPushProxy(func(func()) {
+		output, err := f.runImport(source.Directory, "team/app")
+		assert.NoError(t, err, output)
+	}))
+	require.Contains(t, output, "was kept")
+	f.requireIntact("team/app", expectedRefs)
+
+	output, _ = f.runImport(source.Directory, "team/app", "--ttl=99999h")
+	require.Contains(t, output, "the refs were pushed")
+
+	source.RunGit("checkout", "--detach")
+	source.RunGit("branch", "--delete", "main")
+	source.CommitFile("b", nil)
+	output, _ = f.runImport(source.Directory, "team/app")
+	require.Contains(t, output, "lacks the default branch")
+	f.requireIntact("team/app", expectedRefs)
+}
+
+func TestImport_knownIssues(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--restore-window=1h"}}), t: t}
+	f.admin = f.newClient(testcluster.Timeout)
+	source := testcluster.NewWorkTree(t)
+	source.CommitFile("a", nil)
+	_, err := f.runImport(source.Directory, "team/new", f.startPushProxy(func(forward func()) { forward() }))
+	knownbug.ExpectFailure(t, "a lost push response fails an import", func(t require.TestingT) { require.NoError(t, err) })
+
+	expectedRefs := f.listRefs("team/new")
+	source.CommitFile("b", nil)
+	_, err = f.runImport(source.Directory, "team/new", "--ttl=99999h")
+	require.Error(t, err)
+	actualRefs := f.listRefs("team/new")
+	knownbug.ExpectFailure(t, "a refresh with refused settings changes refs", func(t require.TestingT) { require.Equal(t, expectedRefs, actualRefs) })
+
+	deleted := f.Nodes[0].CreateRepository("team/app")
+	f.commitFile("team/app", inlineBytes)
+	require.NoError(t, f.admin.DeleteRepository(t.Context(), "team/app"))
+	_, err = f.runImport(source.Directory, "team/app", f.startPushProxy(func(func()) {}))
+	require.Error(t, err)
+	restored, err := f.admin.RestoreRepository(t.Context(), "team/app", api.RestoreRequest{})
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "a failed import hides a deleted repository", func(t require.TestingT) { require.Equal(t, deleted.ID, restored.ID) })
+}
+
+func TestRestore_knownIssueUncountedRetainingFork(t *testing.T) {
+	t.Parallel()
+	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/base")
+	firstCommit, secretCommit := f.pushFile(tree, "team/base", inlineBytes), f.pushFile(tree, "team/base", rowBytes)
+	f.forkRepository("team/base", api.ForkRequest{Name: "agent/task"})
+	f.createBackup(f.admin)
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), "agent/task"))
+	f.pushFile(tree, "team/base", inlineBytes)
+	f.waitForDiskBytes(0, "agent")
+	require.EqualValues(t, 1, f.restoreBackup(f.admin, backup.RestoreOptions{Selection: "agent"}).RestoredCount)
+	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
+	retainingCount := f.pruneNow("team/base").RetainingForks
+	require.True(t, f.isCommitReadable("agent/task", secretCommit))
+	// The count is right if the pin of the purged fork has outlasted the restore.
+	knownbug.AllowFailure(t, "retaining_forks omits a restored fork", func(t require.TestingT) { require.Equal(t, 1, retainingCount) })
+}
