@@ -111,14 +111,16 @@ func TestFetchSnapshot_durablyCopiesEveryDatabaseOrFails(t *testing.T) {
 		return err
 	}
 	follower.requireDurableDatabases(fetchSnapshot)
+	incomingDirectory := filepath.Join(follower.directory, "repos", "incoming-1", "copies")
 	for _, version := range versions {
-		require.NoError(t, repodb.Verify(follower.directory, version))
+		require.NoError(t, repodb.Verify(incomingDirectory, version))
 	}
 
 	// An earlier process has written this file and was killed before its sync.
 	path := repodb.GetPath(follower.directory, missing.ID)
-	content, err := os.ReadFile(path)
+	content, err := os.ReadFile(repodb.GetPath(incomingDirectory, missing.ID))
 	require.NoError(t, err)
+	require.NoError(t, repodb.Remove(incomingDirectory, missing.ID))
 	follower.requireDurableDatabases(func() error {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		return fetchSnapshot()

@@ -137,7 +137,10 @@ func (r *Replica) copyDatabases(ctx context.Context, source model.NodeID, databa
 	if err != nil {
 		return err
 	}
-	return durable.SyncDirectory(directory)
+	for path := incomingDirectory; path != filepath.Clean(r.config.DataDirectory); path = filepath.Dir(path) {
+		err = errors.Join(err, durable.SyncDirectory(path))
+	}
+	return errors.Join(err, durable.SyncDirectory(directory))
 }
 
 // removeOtherDatabases removes every file of the shard's directory except the given databases.
