@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"gitfleet/api"
+	"gitfleet/internal/support/httpidle"
 )
 
 // DefaultRetryTimeout is the default of Config.RetryTimeout.
@@ -45,6 +46,8 @@ type Client struct {
 	config Config
 	// urlIndex selects the URL of the next attempt, modulo their number.
 	urlIndex *atomic.Uint32
+	// idleTimeout bounds one blocked read or write of a body.
+	idleTimeout time.Duration
 }
 
 // New returns a client. It makes no request.
@@ -72,7 +75,7 @@ func New(config Config) (*Client, error) {
 	httpClient := *config.HTTPClient
 	httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	config.HTTPClient = &httpClient
-	return &Client{config: config, urlIndex: new(atomic.Uint32)}, nil
+	return &Client{config: config, urlIndex: new(atomic.Uint32), idleTimeout: httpidle.DefaultTimeout}, nil
 }
 
 // WithToken returns a client that shares the connections of c and sends token.
@@ -148,7 +151,7 @@ func (c *Client) sendOnce(ctx context.Context, baseURL string, r *request) (*htt
 		// none, which would hide an unanswered attempt from retryAttempts.
 		httpRequest.Body, httpRequest.GetBody = io.NopCloser(bytes.NewReader(r.body)), nil
 	}
-	response, err := c.config.HTTPClient.Do(httpRequest)
+	response, err := httpidle.SendRequest(c.config.HTTPClient.Do, httpRequest, c.idleTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,8 @@ func (c *Client) WatchNamespace(ctx context.Context, namespace, cursor string) i
 
 func (c *Client) watchFeed(ctx context.Context, path, cursor string) iter.Seq2[api.RefEvent, error] {
 	return func(yield func(api.RefEvent, error) bool) {
-		feed := refFeed{client: c, path: path, cursor: cursor, yield: yield}
+		feed := refFeed{client: new(*c), path: path, cursor: cursor, yield: yield}
+		feed.client.idleTimeout = feedIdleTimeout
 		var err error
 		for err == nil {
 			if err = feed.readConnection(ctx); err == nil {
@@ -55,8 +56,6 @@ type refFeed struct {
 
 // readConnection returns nil if the feed should continue on a new connection.
 func (f *refFeed) readConnection(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	body, err := f.client.openStream(ctx, f.path, buildQuery("cursor", f.cursor), "text/event-stream")
 	if err != nil {
 		return err
@@ -65,9 +64,7 @@ func (f *refFeed) readConnection(ctx context.Context) error {
 	reader := bufio.NewReader(body)
 	var eventType string
 	for err == nil {
-		idleTimer := time.AfterFunc(feedIdleTimeout, cancel)
 		line, readErr := reader.ReadString('\n')
-		idleTimer.Stop()
 		if readErr != nil {
 			return nil
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/support/knownbug"
 )
 
 func TestClient_DeleteNamespace_derivesTheKeyOfEachBatch(t *testing.T) {
@@ -62,7 +61,7 @@ func (stalledTransport) RoundTrip(request *http.Request) (*http.Response, error)
 	return &http.Response{StatusCode: http.StatusOK, Header: header, Body: reader, Request: request}, nil
 }
 
-func TestClient_knownIssueStalledBody(t *testing.T) {
+func TestClient_endsStalledBody(t *testing.T) {
 	runScript(t, nil, func(t *testing.T, c *Client, _ *scriptedTransport) {
 		c.config.HTTPClient.Transport = stalledTransport{}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
@@ -72,6 +71,6 @@ func TestClient_knownIssueStalledBody(t *testing.T) {
 		defer body.Close()
 		_, err = io.ReadAll(body)
 		require.Error(t, err)
-		knownbug.ExpectFailure(t, "a paused node hangs a response body", func(t require.TestingT) { require.NoError(t, ctx.Err()) })
+		require.NoError(t, ctx.Err())
 	})
 }

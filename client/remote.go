@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"strings"
 
 	"gitfleet/api"
@@ -10,6 +11,20 @@ import (
 // currently uses. Unlike api.Repository.Remote, it does not depend on a response.
 func (c *Client) GetRemote(name string) string {
 	return formatRemote(c.getBaseURL(c.urlIndex.Load()), name)
+}
+
+// RetryPush calls push with the Git URL of the repository name, and repeats it on the next URL like a
+// mutation. push must be idempotent, and return an *Error for a failure that the server reported.
+// The retry timeout starts after the first attempt, which may be a long upload.
+func (c *Client) RetryPush(ctx context.Context, name string, push func(remote string) error) error {
+	err, isRetry := push(c.GetRemote(name)), false
+	return c.retryAttempts(ctx, true, func(baseURL string) error {
+		if isRetry {
+			err = push(formatRemote(baseURL, name))
+		}
+		isRetry = true
+		return err
+	})
 }
 
 func formatRemote(baseURL, name string) string { return baseURL + "/" + name + ".git" }

@@ -12,8 +12,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/client"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/support/httpidle"
 )
 
 // Git's own HTTP transport compares each pushed ref with every local one, which takes minutes for tens of
@@ -28,7 +30,9 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	if len(source.refs) == 0 {
 		return nil
 	}
-	relay := pushRelay{session: s, remote: s.client.GetRemote(options.Name), token: token}
+	relay := pushRelay{session: s, token: token, transport: http.DefaultTransport.(*http.Transport).Clone()}
+	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
+	defer relay.transport.CloseIdleConnections()
 	// Git only displays what follows the descriptor.
 	arguments := append([]string{"-c", "push.negotiate=false", "push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", "fd::3/" + options.Name}, source.refspecs...)
 	for flag, isSet := range map[string]bool{"--atomic": options.existing != nil, "--force": options.isForced, "--prune": options.prunes} {
@@ -41,10 +45,14 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 		relay.token = strings.TrimSpace(s.config.Token)
 		arguments = append(arguments, "--push-option="+protocol.AdmitObjectsOption+"="+id)
 	}
-	s.printProgress("Pushing to %s", relay.remote)
-	report, err := relay.runPush(source.directory, arguments)
+	// Each attempt reads the refs again, so git sends nothing after a push whose response was lost.
+	err := s.client.RetryPush(s.ctx, options.Name, func(remote string) error {
+		s.printProgress("Pushing to %s", remote)
+		relay.remote = remote
+		return relay.runPush(source.directory, arguments)
+	})
 	if err != nil {
-		return describeRejection(report, fmt.Errorf("git push: %w", err))
+		return fmt.Errorf("git push: %w", err)
 	}
 	return nil
 }
@@ -68,13 +76,14 @@ func describeRejection(report string, err error) error {
 type pushRelay struct {
 	*session
 	remote, token string
+	transport     *http.Transport
 }
 
-// runPush gives git the socket as descriptor 3, and returns its standard output.
-func (r pushRelay) runPush(directory string, arguments []string) (string, error) {
+// runPush gives git the socket as descriptor 3.
+func (r pushRelay) runPush(directory string, arguments []string) error {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return "", os.NewSyscallError("socketpair", err)
+		return newFinalError(os.NewSyscallError("socketpair", err))
 	}
 	socket, gitSocket := os.NewFile(uintptr(descriptors[0]), "relay socket"), os.NewFile(uintptr(descriptors[1]), "git socket")
 	defer socket.Close()
@@ -84,13 +93,37 @@ func (r pushRelay) runPush(directory string, arguments []string) (string, error)
 	err = command.Start()
 	gitSocket.Close()
 	if err != nil {
-		return "", err
+		return newFinalError(err)
 	}
-	relayErr := r.relayRequests(socket)
+	relayErr := r.relayRequests(gitConnection{socket})
 	// Unlike Close, this takes effect during a read of the request body. It fails only if git has exited.
 	_ = unix.Shutdown(descriptors[0], unix.SHUT_RDWR)
-	err = errors.Join(relayErr, command.Wait())
-	return report.String(), err
+	switch err = command.Wait(); {
+	case relayErr != nil && !errors.Is(relayErr, errGitFailed):
+		return relayErr
+	case relayErr != nil || err != nil:
+		return newFinalError(describeRejection(report.String(), errors.Join(relayErr, err)))
+	}
+	return nil
+}
+
+// errGitFailed marks an error on the socket to git, for which no other URL is tried.
+var errGitFailed = errors.New("git stopped")
+
+// newFinalError returns err in a form that client.RetryPush does not retry.
+func newFinalError(err error) error {
+	return &client.Error{Code: client.CodeInvalid, Message: err.Error()}
+}
+
+// gitConnection wraps the write errors of a socket in errGitFailed.
+type gitConnection struct{ io.ReadWriter }
+
+func (c gitConnection) Write(buffer []byte) (int, error) {
+	byteCount, err := c.ReadWriter.Write(buffer)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errGitFailed, err)
+	}
+	return byteCount, err
 }
 
 func (r pushRelay) relayRequests(git io.ReadWriter) error {
@@ -109,8 +142,11 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 		return err
 	}
 	body, err := readPushBody(bufio.NewReader(git))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errGitFailed, err)
+	}
 	if body == nil {
-		return err
+		return nil
 	}
 	result, err := r.sendRequest(http.MethodPost, "/"+protocol.ReceivePackService, body)
 	if err != nil {
@@ -146,7 +182,7 @@ func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadClos
 	}
 	request.Header.Set("Authorization", "Bearer "+r.token)
 	request.Header.Set("Content-Type", "application/x-git-receive-pack-request")
-	response, err := http.DefaultTransport.RoundTrip(request) // A transport follows no redirect.
+	response, err := httpidle.SendRequest(r.transport.RoundTrip, request, httpidle.DefaultTimeout) // A transport follows no redirect.
 	if err != nil {
 		return nil, err
 	}
@@ -155,5 +191,9 @@ func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadClos
 	}
 	defer response.Body.Close()
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes)) // The status is enough for the error.
-	return nil, fmt.Errorf("%s answered %s: %q", r.remote, response.Status, bytes.TrimSpace(message))
+	return nil, &client.Error{
+		StatusCode: response.StatusCode,
+		Retryable:  method == http.MethodGet && response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests,
+		Message:    fmt.Sprintf("%s answered %s: %q", r.remote, response.Status, bytes.TrimSpace(message)),
+	}
 }

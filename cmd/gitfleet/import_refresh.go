@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"gitfleet/api"
+	"gitfleet/client"
+	"gitfleet/internal/gateway"
 )
 
 // refreshFromDirectory updates options.existing in one atomic push. Without --force it only adds
@@ -39,12 +41,21 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	// A push cannot delete the default branch, so pruning the previous one follows the change of that setting.
 	defersPruning := options.prunes && source.refs[branchPrefix+existing.DefaultBranch] == ""
 	options.prunes = options.prunes && !defersPruning
+	if defersPruning && !isEmpty && existing.DenyForcePush {
+		return nil, fmt.Errorf("--prune would delete its default branch %q, which deny_force_push forbids", existing.DefaultBranch)
+	}
+	changesSettings := update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil
+	if changesSettings {
+		if err := s.checkUpdate(existing.Name, options); err != nil {
+			return nil, err
+		}
+	}
 	token := strings.TrimSpace(s.config.Token)
 	if err := s.pushRefs(source, token, options); err != nil {
 		return nil, err
 	}
 	refreshed, err := s.verifyImport(s.client, source, existing.Name)
-	if err == nil && (update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil) {
+	if err == nil && changesSettings {
 		refreshed, err = s.client.UpdateRepository(s.ctx, existing.Name, update)
 	}
 	if err != nil {
@@ -56,4 +67,19 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		}
 	}
 	return refreshed, nil
+}
+
+// checkUpdate fails if the server would refuse the settings of options, which change after the push.
+func (s *session) checkUpdate(name string, options importOptions) error {
+	if options.TTLSeconds > gateway.MaxTTLSeconds {
+		return fmt.Errorf("--ttl is %d seconds: expected at most %d", options.TTLSeconds, gateway.MaxTTLSeconds)
+	}
+	if len(options.Labels) > api.MaxLabelCount {
+		return fmt.Errorf("--label has %d keys: expected at most %d", len(options.Labels), api.MaxLabelCount)
+	}
+	// The server checks the token's permission before it refuses an empty update as invalid.
+	if _, err := s.client.UpdateRepository(s.ctx, name, api.UpdateRequest{}); client.GetCode(err) != client.CodeInvalid {
+		return err
+	}
+	return nil
 }

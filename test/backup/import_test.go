@@ -26,8 +26,8 @@ func (f *fixture) runImport(arguments ...string) (string, error) {
 	return string(output), err
 }
 
-// startPushProxy returns a --url flag whose server calls onPush for a push, and then answers with status 502.
-func (f *fixture) startPushProxy(onPush func(forward func())) string {
+// startPushProxy returns a --url flag whose server calls onPush for a push, and then answers with statusCode.
+func (f *fixture) startPushProxy(statusCode int, onPush func(forward func())) string {
 	target, err := url.Parse(f.Nodes[0].URL)
 	require.NoError(f.t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -38,7 +38,7 @@ func (f *fixture) startPushProxy(onPush func(forward func())) string {
 			return
 		}
 		onPush(func() { proxy.ServeHTTP(httptest.NewRecorder(), request) })
-		writer.WriteHeader(http.StatusBadGateway)
+		writer.WriteHeader(statusCode)
 	}))
 	f.t.Cleanup(server.Close)
 	return "--url=" + server.URL
@@ -50,15 +50,12 @@ func TestImport_changesOnlyWhatItReports(t *testing.T) {
 	source.CommitFile("a", nil)
 	source.RunGit("config", "push.negotiate", "true")
 	expectedRefs := source.RunGit("ls-remote", "--symref", ".")
-	output, _ := f.runImport(source.Directory, "team/app", f.startPushProxy(func(func()) {
+	output, _ := f.runImport(source.Directory, "team/app", f.startPushProxy(http.StatusBadRequest, func(func()) {
 		output, err := f.runImport(source.Directory, "team/app")
 		assert.NoError(t, err, output)
 	}))
 	require.Contains(t, output, "was kept")
 	f.requireIntact("team/app", expectedRefs)
-
-	output, _ = f.runImport(source.Directory, "team/app", "--ttl=99999h")
-	require.Contains(t, output, "the refs were pushed")
 
 	source.RunGit("checkout", "--detach")
 	source.RunGit("branch", "--delete", "main")
@@ -68,26 +65,39 @@ func TestImport_changesOnlyWhatItReports(t *testing.T) {
 	f.requireIntact("team/app", expectedRefs)
 }
 
-func TestImport_knownIssues(t *testing.T) {
+func TestImport_survivesLostResponseAndFailsWithoutEffect(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--restore-window=1h"}}), t: t}
 	f.admin = f.newClient(testcluster.Timeout)
 	source := testcluster.NewWorkTree(t)
 	source.CommitFile("a", nil)
-	_, err := f.runImport(source.Directory, "team/new", f.startPushProxy(func(forward func()) { forward() }))
-	knownbug.ExpectFailure(t, "a lost push response fails an import", func(t require.TestingT) { require.NoError(t, err) })
+	_, err := f.runImport(source.Directory, "team/new", f.startPushProxy(http.StatusBadGateway, func(forward func()) { forward() }))
+	require.NoError(t, err)
 
 	expectedRefs := f.listRefs("team/new")
 	source.CommitFile("b", nil)
-	_, err = f.runImport(source.Directory, "team/new", "--ttl=99999h")
-	require.Error(t, err)
-	actualRefs := f.listRefs("team/new")
-	knownbug.ExpectFailure(t, "a refresh with refused settings changes refs", func(t require.TestingT) { require.Equal(t, expectedRefs, actualRefs) })
+	issued, err := f.admin.CreateToken(t.Context(), api.TokenRequest{Repo: "team/new", Access: "write"})
+	require.NoError(t, err)
+	f.Nodes[0].Call(http.MethodPatch, "/v1/repos/team/new", map[string]bool{"deny_force_push": true}, nil)
+	for expectedMessage, flags := range map[string][]string{
+		"--ttl":                 {"--ttl=99999h"},
+		"namespace write token": {"--label=run=1", "--token=" + issued.Token},
+		"deny_force_push":       {"--force", "--prune", "--default-branch=trunk"},
+	} {
+		if expectedMessage == "deny_force_push" {
+			source.RunGit("branch", "--move", "trunk")
+		}
+		output, err := f.runImport(append([]string{source.Directory, "team/new"}, flags...)...)
+		require.Error(t, err)
+		require.Contains(t, output, expectedMessage)
+		require.Equal(t, expectedRefs, f.listRefs("team/new"))
+		source.RunGit("branch", "--move", "main")
+	}
 
 	deleted := f.Nodes[0].CreateRepository("team/app")
 	f.commitFile("team/app", inlineBytes)
 	require.NoError(t, f.admin.DeleteRepository(t.Context(), "team/app"))
-	_, err = f.runImport(source.Directory, "team/app", f.startPushProxy(func(func()) {}))
+	_, err = f.runImport(source.Directory, "team/app", f.startPushProxy(http.StatusBadRequest, func(func()) {}))
 	require.Error(t, err)
 	restored, err := f.admin.RestoreRepository(t.Context(), "team/app", api.RestoreRequest{})
 	require.NoError(t, err)

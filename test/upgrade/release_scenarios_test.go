@@ -57,6 +57,8 @@ func writeLabels(d *dataSet, namespace string) {
 	name := namespace + "/labeled"
 	d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: name, Labels: map[string]string{"run": "1"}})
 	d.checks = append(d.checks, func(node *testcluster.Node) {
-		require.Contains(d.t, string(node.Send(http.MethodGet, "/v1/repos/"+name, nil).Body), `"run":"1"`)
+		var repository api.Repository
+		node.Call(http.MethodGet, "/v1/repos/"+name, nil, &repository)
+		require.EqualValues(d.t, map[string]string{"run": "1"}, repository.Labels)
 	})
 }

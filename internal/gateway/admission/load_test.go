@@ -131,6 +131,7 @@ func TestController_busyRepositoriesCauseNoRefusalInTheirNamespace(t *testing.T)
 		requestCounts[index] = simulateBusyRepositories(t)
 	}
 	slices.Sort(requestCounts)
+	require.Greater(t, requestCounts[0], int64(3000), "no simulation starves the busy repositories")
 	require.Greater(t, requestCounts[len(requestCounts)/2], int64(3700), "the busy repositories get the other half of the processor")
 }
 

@@ -12,7 +12,6 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/actorapi"
@@ -72,7 +71,10 @@ func (s *shard) runReclamation() {
 	ctx, reporter := s.replica.Context(), s.replica.NewTaskReporter("reclamation")
 	for interval := diskPressureCheckInterval; wait.Sleep(ctx, interval); {
 		interval = diskPressureCheckInterval
-		if status.GetCode(s.service.config.Disk.CheckFreeBytes(diskspace.MinForRestoreWindows)) != status.Overloaded {
+		if group, err := s.replica.GetGroup(); err == nil && len(group.GetStatus().Learners) > 0 {
+			s.service.config.Disk.RecordReplicaMove()
+		}
+		if !s.service.config.Disk.MustEndRestoreWindows() {
 			continue
 		}
 		hasRestorable, _ := replica.QueryCatalog(s.replica, func(c *catalog.Catalog) bool { return len(c.ListLargestRestorable(1)) > 0 })

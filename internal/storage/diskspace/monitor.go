@@ -17,7 +17,7 @@ import (
 // kind. Deletions are never refused.
 const (
 	// Below MinForRestoreWindows, deleted repositories are collected before their restore window ends.
-	// It is lower than MinForExtents, at which replicas move to other nodes.
+	// Below MinForExtents, replicas first get replicaMoveTimeout to start moving to other nodes.
 	MinForRestoreWindows = 768 << 20
 	MinForExtents        = 1 << 30
 	MinForWrites         = 512 << 20
@@ -27,6 +27,8 @@ const (
 
 	// ownerChangeTimeout exceeds the time in which placement moves leadership off a full disk.
 	ownerChangeTimeout = 6 * time.Second
+
+	replicaMoveTimeout = time.Minute
 
 	sampleInterval = 250 * time.Millisecond
 )
@@ -41,6 +43,8 @@ type Monitor struct {
 	freeBytes int64
 	// fullSince is when freeBytes fell below MinForExtents, or zero.
 	fullSince time.Time
+	// movingAt is the time of the last call of RecordReplicaMove.
+	movingAt time.Time
 }
 
 // NewMonitor returns a Monitor of the file system that holds directory.
@@ -99,4 +103,23 @@ func (m *Monitor) CheckOwnerSpace(minimum int64) error {
 		return status.Errorf(status.Unavailable, "%s", status.Convert(err).Message)
 	}
 	return err
+}
+
+// RecordReplicaMove notes that a shard of this node is being copied, which may free its space.
+func (m *Monitor) RecordReplicaMove() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.movingAt = time.Now()
+}
+
+// MustEndRestoreWindows reports whether the space of deleted repositories is needed: the disk is nearly
+// full, or it refuses extents and no replica has been moving for replicaMoveTimeout.
+func (m *Monitor) MustEndRestoreWindows() bool {
+	freeBytes, err := m.sampleFreeBytes()
+	if err != nil || freeBytes >= MinForExtents {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return freeBytes < MinForRestoreWindows || min(time.Since(m.fullSince), time.Since(m.movingAt)) > replicaMoveTimeout
 }

@@ -1,0 +1,8 @@
+# One lost response failed an import
+
+- **Found by** an independent model-run test of the command line.
+- **Symptom:** An import whose push was applied exited with 1, and a forced refresh was reported as failed after it had overwritten a branch.
+- **Cause:** The push bypassed the client's retries.
+- **Fix:** `Client.RetryPush` repeats it on the next URL. Git reads the refs again, so it sends nothing if the first attempt was applied.
+- **Test:** `TestImport_survivesLostResponseAndFailsWithoutEffect`.
+- **Cost:** None.
