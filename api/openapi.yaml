@@ -95,7 +95,9 @@ paths:
     post:
       operationId: collectGarbage
       summary: Remove the objects that no ref reaches
-      description: It is safe to repeat, and takes time in proportion to the packs that it rewrites.
+      description: It takes time in proportion to the packs that it rewrites.
+      parameters:
+        - { $ref: "#/components/parameters/IdempotencyKey" }
       requestBody:
         content: { application/json: { schema: { $ref: "#/components/schemas/GarbageCollectionRequest" } } }
       responses:

@@ -21,6 +21,9 @@ func (s *Server) serveAuditedRoute(c *call, route *route) error {
 		return err
 	}
 	outcome := "applied"
+	if c.isReplay {
+		outcome = "replayed"
+	}
 	if err != nil && !c.hasBegun {
 		if code := getPublicCode(status.GetCode(err)); code != status.OutcomeUnknown && code != status.Internal {
 			return err

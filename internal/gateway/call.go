@@ -39,6 +39,8 @@ type call struct {
 	// input is the decoded request body, if there is one.
 	input    any
 	hasBegun bool
+	// isReplay is set if the response is that of an earlier request with the same Idempotency-Key.
+	isReplay bool
 	// issuedToken is the id of the token in the response, if there is one.
 	issuedToken model.TokenID
 }
@@ -190,6 +192,9 @@ func (c *call) getTarget() shardapi.Target {
 	target.IsAuxiliary = c.metrics == adminMetrics || c.metrics == feedMetrics
 	return target
 }
+
+// trackReplay returns the context of the write whose result is the response.
+func (c *call) trackReplay() context.Context { return shardapi.WithReplayFlag(c.ctx, &c.isReplay) }
 
 // getIdempotency returns nil if the request has no Idempotency-Key. The key is private to the
 // caller's token, so nobody obtains another caller's result by guessing a key. The fingerprint

@@ -90,15 +90,16 @@ func (s *Server) createRecord(c *call, request *shardapi.CreateRequest, options 
 	readRepoIDs, resolveErr := s.resolveReadRepos(c, options)
 	if resolveErr == nil {
 		request.ReadRepos = readRepoIDs
-		return s.backend.Create(c.ctx, request)
+		return s.backend.Create(c.trackReplay(), request)
 	}
 	if code := status.GetCode(resolveErr); request.Idempotency == nil || code != status.NotFound && code != status.Forbidden {
 		return nil, resolveErr
 	}
-	encoded, err := s.backend.GetIdempotencyRecord(c.ctx, request.Target.Name, *request.Idempotency)
+	encoded, err := s.backend.GetIdempotencyRecord(c.ctx, request.Target, *request.Idempotency)
 	if encoded == nil {
 		return nil, cmp.Or(err, resolveErr)
 	}
+	c.isReplay = true
 	record := new(model.Repository)
 	_, err = record.UnmarshalMsg(encoded)
 	return record, err

@@ -40,7 +40,7 @@ type faultyBackend struct {
 	rejection             *model.PushResult
 	isDeleted             bool
 	callCount, writeCount int
-	record                []byte
+	records               map[model.Idempotency][]byte
 }
 
 var (
@@ -74,15 +74,22 @@ func (b *faultyBackend) Get(_ context.Context, target shardapi.Target) (*model.R
 	return newTestRecord(target.Name), b.runCall(nil)
 }
 
-func (b *faultyBackend) GetIdempotencyRecord(context.Context, string, model.Idempotency) ([]byte, error) {
+func (b *faultyBackend) GetIdempotencyRecord(_ context.Context, _ shardapi.Target, key model.Idempotency) ([]byte, error) {
 	if err := b.runCall(nil); err != nil {
 		return nil, err
 	}
-	return b.record, nil
+	return b.records[key], nil
 }
 
-func (b *faultyBackend) PutIdempotencyRecord(_ context.Context, _ string, _ model.Idempotency, record []byte) ([]byte, error) {
-	return record, b.runCall(func() { b.record = record })
+func (b *faultyBackend) PutIdempotencyRecord(_ context.Context, _ shardapi.Target, key model.Idempotency, record []byte) ([]byte, error) {
+	return record, b.runCall(func() { b.putRecord(key, record) })
+}
+
+func (b *faultyBackend) putRecord(key model.Idempotency, record []byte) {
+	if b.records == nil {
+		b.records = map[model.Idempotency][]byte{}
+	}
+	b.records[key] = record
 }
 
 func (b *faultyBackend) RequestContent(_ context.Context, _ shardapi.Target, requestURI string, _ []byte) (*http.Response, error) {
@@ -106,7 +113,7 @@ func (b *faultyBackend) Push(_ context.Context, request *shardapi.PushRequest) (
 	return result, b.runCall(func() {
 		b.writeCount++
 		if request.Idempotency != nil {
-			b.record = record
+			b.putRecord(*request.Idempotency, record)
 		}
 	})
 }
@@ -117,8 +124,8 @@ func (b *faultyBackend) List(context.Context, shardapi.ListRequest) (*shardapi.L
 	return &shardapi.ListPage{Repositories: shardapi.Repositories{newTestRecord("a/b"), newTestRecord("a/c"), protected}}, b.runCall(nil)
 }
 
-func (b *faultyBackend) Delete(_ context.Context, target shardapi.Target, _ *model.Idempotency) error {
-	assert.Equal(b.t, testRepoID, target.ID, "a later repository of that name could be deleted")
+func (b *faultyBackend) DeleteWithOptions(_ context.Context, call shardapi.ChangeCall) error {
+	assert.Equal(b.t, testRepoID, call.Target.ID, "a later repository of that name could be deleted")
 	return b.runCall(func() { b.writeCount++ })
 }
 
@@ -204,7 +211,11 @@ func TestRESTWrites_neverReportARejectedPushAsApplied(t *testing.T) {
 }
 
 func TestDeleteNamespace_reportsItsProgressWhicheverCallFails(t *testing.T) {
-	failEachCall(t, restWrite{http.MethodDelete, "/v1/namespaces/a", ""}, "key", func(_ *Server, backend *faultyBackend, response *httptest.ResponseRecorder) {
+	write := restWrite{http.MethodDelete, "/v1/namespaces/a", ""}
+	failEachCall(t, write, "key", func(server *Server, backend *faultyBackend, response *httptest.ResponseRecorder) {
+		if response.Code == http.StatusGatewayTimeout && backend.fault.callNumber == backend.callCount && backend.writeCount == 2 {
+			return // Only the recording of the result failed.
+		}
 		if response.Code != http.StatusOK {
 			require.Zero(t, backend.writeCount, "%+v", backend.fault)
 			return
@@ -214,6 +225,9 @@ func TestDeleteNamespace_reportsItsProgressWhicheverCallFails(t *testing.T) {
 		require.LessOrEqual(t, deletion.DeletedCount, backend.writeCount, "%+v", backend.fault)
 		require.Equal(t, deletion.DeletedCount < 2, deletion.HasMore, "%+v", backend.fault)
 		require.Equal(t, 1, deletion.SkippedCount)
+		writeCount := backend.writeCount
+		require.Equal(t, response.Body, write.send(server, "key").Body, "%+v", backend.fault)
+		require.Equal(t, writeCount, backend.writeCount, "%+v", backend.fault)
 	})
 }
 

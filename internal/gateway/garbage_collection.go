@@ -10,8 +10,6 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-const maxRetainingForkNames = 1000
-
 func (s *Server) collectGarbage(c *call) error {
 	var input api.GarbageCollectionRequest
 	if err := c.decodeBody(&input, MaxJSONBodyBytes); err != nil {
@@ -23,13 +21,14 @@ func (s *Server) collectGarbage(c *call) error {
 	if err := s.checkClusterVersion3("garbage collection"); err != nil {
 		return err
 	}
-	result, err := s.backend.CollectGarbage(c.ctx, shardapi.CollectCall{Target: c.getTarget(), IsImmediate: input.Prune == api.PruneNow})
+	result, err := s.backend.CollectGarbage(c.ctx, shardapi.CollectCall{Target: c.getTarget(), IsImmediate: input.Prune == api.PruneNow, Idempotency: c.getIdempotency()})
 	if err != nil {
 		return err
 	}
+	c.isReplay = result.IsReplay
 	names := slices.DeleteFunc(result.RetainingForkNames, func(name string) bool { return c.claims.Authorize(auth.List, name) != nil })
 	return c.sendJSON(http.StatusOK, api.GarbageCollection{
 		RemovedObjects: result.RemovedObjectCount, RemovedBytes: result.RemovedBytes, SizeBytes: result.SizeBytes, RetainingForks: result.RetainingForkCount,
-		RetainingForkNames: names[:min(len(names), maxRetainingForkNames)],
+		RetainingForkNames: names[:min(len(names), shardapi.MaxRetainingForkNames)],
 	})
 }

@@ -29,13 +29,12 @@ func decodeIdempotencyRecord[T any](data []byte) (T, error) {
 	return decoded.Result, err
 }
 
-// findIdempotencyRecord returns the result that an earlier request with the call's key recorded in the shard of name.
-func findIdempotencyRecord[T any](s *Server, c *call, name string, decode func([]byte) (T, error)) (result T, found bool, err error) {
-	idempotency := c.getIdempotency()
+// findIdempotencyRecord returns the result that an earlier request recorded under idempotency in the shard of name.
+func findIdempotencyRecord[T any](s *Server, c *call, name string, idempotency *model.Idempotency, decode func([]byte) (T, error)) (result T, found bool, err error) {
 	if idempotency == nil {
 		return result, false, nil
 	}
-	data, err := s.backend.GetIdempotencyRecord(c.ctx, name, *idempotency)
+	data, err := s.backend.GetIdempotencyRecord(c.ctx, c.claims.NewTarget(name), *idempotency)
 	if err != nil || len(data) == 0 {
 		return result, false, err
 	}
@@ -50,7 +49,7 @@ func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push fu
 	if code := status.GetCode(lookupErr); lookupErr != nil && code != status.NotFound && code != status.Forbidden {
 		return result, lookupErr
 	}
-	first, found, err := findIdempotencyRecord(s, c, c.subject, decode)
+	first, found, err := findIdempotencyRecord(s, c, c.subject, c.getIdempotency(), decode)
 	if found || err != nil {
 		return first, err
 	}
@@ -59,34 +58,59 @@ func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push fu
 	}
 	result, pushErr := push(record)
 	// A concurrent request with the same key may have been applied instead of this one.
-	first, found, err = findIdempotencyRecord(s, c, c.subject, decode)
+	first, found, err = findIdempotencyRecord(s, c, c.subject, c.getIdempotency(), decode)
+	if !found && err == nil && pushErr == nil && c.getIdempotency() != nil {
+		first, err = recordUnchangedPush(s, c, result, decode)
+		found = err == nil
+	}
 	switch {
 	case found:
 		return first, nil
+	case status.GetCode(err) == status.Conflict && status.GetCode(pushErr) == status.Conflict:
+		return result, err
 	case err != nil:
 		return result, status.Errorf(status.OutcomeUnknown, "read the result of the request: %v", err)
 	}
 	return result, pushErr
 }
 
-// recordOnce returns the result recorded under the call's key, or records that of compute.
+// recordOnce returns the result recorded under idempotency, or records that of compute.
 // Concurrent requests may each run compute, but all return one result. If only the recording
 // fails, the result of compute accompanies the error.
-func recordOnce[T any](s *Server, c *call, name string, compute func() (T, error)) (T, error) {
-	result, found, err := findIdempotencyRecord(s, c, name, decodeIdempotencyRecord[T])
+func recordOnce[T any](s *Server, c *call, name string, idempotency *model.Idempotency, compute func() (T, error)) (T, error) {
+	result, found, err := findIdempotencyRecord(s, c, name, idempotency, decodeIdempotencyRecord[T])
+	c.isReplay = found
 	if found || err != nil {
 		return result, err
 	}
-	idempotency := c.getIdempotency()
 	if result, err = compute(); err != nil || idempotency == nil {
 		return result, err
 	}
 	data, err := encodeIdempotencyRecord(result)
 	if err == nil {
-		data, err = s.backend.PutIdempotencyRecord(c.ctx, name, *idempotency, data)
+		data, err = s.backend.PutIdempotencyRecord(c.ctx, c.claims.NewTarget(name), *idempotency, data)
 	}
 	if err != nil {
 		return result, err
 	}
 	return decodeIdempotencyRecord[T](data)
+}
+
+// recordUnchangedPush records the result of a push that changed no ref, and therefore has no log entry.
+// It returns the recorded result, which may be that of a concurrent copy.
+func recordUnchangedPush[T any](s *Server, c *call, result T, decode func([]byte) (T, error)) (T, error) {
+	var data []byte
+	var err error
+	if landing, isLanding := any(result).(model.Landing); isLanding {
+		data, err = (&model.PushResult{Landings: []model.Landing{landing}}).MarshalMsg(nil)
+	} else {
+		data, err = encodeIdempotencyRecord(result)
+	}
+	if err == nil {
+		data, err = s.backend.PutIdempotencyRecord(c.ctx, c.getTarget(), *c.getIdempotency(), data)
+	}
+	if err != nil {
+		return result, err
+	}
+	return decode(data)
 }

@@ -25,7 +25,7 @@ func (*recordBackend) Get(context.Context, shardapi.Target) (*model.Repository, 
 	return new(model.Repository), nil
 }
 
-func (b *recordBackend) GetIdempotencyRecord(context.Context, string, model.Idempotency) ([]byte, error) {
+func (b *recordBackend) GetIdempotencyRecord(context.Context, shardapi.Target, model.Idempotency) ([]byte, error) {
 	return b.record, b.err
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"net/http"
 	"strings"
 	"sync"
@@ -107,71 +108,97 @@ func (s *Server) deleteNamespace(c *call) error {
 	if err := cmp.Or(forceErr, purgeErr); err != nil {
 		return err
 	}
-	deletion, err := recordOnce(s, c, c.subject, func() (api.NamespaceDeletion, error) {
-		records, skippedCount, err := s.listDeletable(c, isForced)
+	idempotency := c.getIdempotency()
+	deletion, err := recordOnce(s, c, c.subject, idempotency, func() (api.NamespaceDeletion, error) {
+		plan, err := recordOnce(s, c, c.subject, deriveIdempotency(idempotency, "plan"), func() (deletionPlan, error) { return s.planDeletion(c, isForced) })
 		if err != nil {
 			return api.NamespaceDeletion{}, err
 		}
-		deletedCount, err := s.deleteRecords(c, records[:min(len(records), api.MaxPageSize)], purges)
-		// A refusal must mean that nothing was applied, so partial progress is a success.
-		if err != nil && deletedCount == 0 {
-			return api.NamespaceDeletion{}, err
-		}
-		return api.NamespaceDeletion{DeletedCount: deletedCount, SkippedCount: skippedCount, HasMore: err != nil || len(records) > api.MaxPageSize}, nil
+		c.isReplay = false // A recorded plan may be unfinished.
+		return s.executeDeletion(c, plan, shardapi.ChangeCall{Idempotency: idempotency, Purges: purges, SkipsProtected: !isForced})
 	})
-	if err != nil && deletion.DeletedCount == 0 {
-		return err
+	switch {
+	case err == nil:
+		return c.sendJSON(http.StatusOK, deletion)
+	case deletion.DeletedCount > 0:
+		return status.Errorf(status.OutcomeUnknown, "%d repositories were deleted, but the result was not recorded; repeat the request: %v", deletion.DeletedCount, err)
 	}
-	return c.sendJSON(http.StatusOK, deletion)
+	return err
 }
 
-// listDeletable returns more than a page of the namespace's repositories, or all. Unless isForced it skips
-// the protected ones, but not those that a repository token has protected, which could then escape deletion.
-func (s *Server) listDeletable(c *call, isForced bool) (records []*model.Repository, skippedCount int, err error) {
+// deriveIdempotency returns the key of one step of a request, or nil if request is nil.
+func deriveIdempotency(request *model.Idempotency, step string) *model.Idempotency {
+	if request == nil {
+		return nil
+	}
+	key := sha256.Sum256([]byte(string(request.Key[:]) + step))
+	return &model.Idempotency{Key: [16]byte(key[:]), Fingerprint: request.Fingerprint}
+}
+
+// deletionPlan lists what a namespace deletion may delete. It is recorded before the first deletion,
+// so no copy of the request deletes a repository that was created later.
+type deletionPlan struct {
+	Repositories map[string]model.RepoID `json:"repositories"`
+	SkippedCount int                     `json:"skipped_count"`
+	HasMore      bool                    `json:"has_more"`
+}
+
+func (s *Server) planDeletion(c *call, isForced bool) (deletionPlan, error) {
+	plan := deletionPlan{Repositories: map[string]model.RepoID{}}
 	request := shardapi.ListRequest{Token: c.claims.ID, Prefix: c.subject + "/", Limit: api.MaxPageSize + 1}
 	for {
 		listed, err := s.backend.List(c.ctx, request)
 		if err != nil {
-			return nil, 0, err
+			return plan, err
 		}
 		for _, record := range listed.Repositories {
 			request.AfterName = record.Name
-			if record.IsProtected() && !record.IsSelfProtected && !isForced {
-				skippedCount++
-			} else {
-				records = append(records, record)
+			switch {
+			case record.SurvivesNamespaceDeletion() && !isForced:
+				plan.SkippedCount++
+			case len(plan.Repositories) == api.MaxPageSize:
+				plan.HasMore = true
+			default:
+				plan.Repositories[record.Name] = record.State.ID
 			}
 		}
-		if len(listed.Repositories) < request.Limit || len(records) > api.MaxPageSize {
-			return records, skippedCount, nil
+		if len(listed.Repositories) < request.Limit || plan.HasMore {
+			return plan, nil
 		}
 	}
 }
 
-// deleteRecords returns the number of deletions and one of the errors, an unknown outcome first.
-func (s *Server) deleteRecords(c *call, records []*model.Repository, purges bool) (deletedCount int, failure error) {
-	deleteRepository := s.backend.Delete
-	if purges {
-		deleteRepository = s.backend.Purge
-	}
+// executeDeletion fails only if it deleted nothing, with an unknown outcome in preference to a refusal.
+// Each deletion has its own idempotency key, so copies of the request count it alike, and none undoes a restore.
+func (s *Server) executeDeletion(c *call, plan deletionPlan, template shardapi.ChangeCall) (api.NamespaceDeletion, error) {
+	deletion := api.NamespaceDeletion{SkippedCount: plan.SkippedCount}
+	var failure error
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(namespaceDeletionConcurrency)
-	for _, record := range records {
+	for name, id := range plan.Repositories {
 		group.Go(func() error {
-			target := c.claims.NewTarget(record.Name)
-			target.ID = record.State.ID
-			err := deleteRepository(c.ctx, target, nil)
+			change := template
+			change.Target, change.Idempotency = c.claims.NewTarget(name), deriveIdempotency(template.Idempotency, id.String())
+			change.Target.ID = id
+			err := s.backend.DeleteWithOptions(c.ctx, change)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if code := status.GetCode(err); err == nil {
-				deletedCount++
-			} else if code == status.OutcomeUnknown || code != status.NotFound && failure == nil {
+			switch code := status.GetCode(err); {
+			case err == nil:
+				deletion.DeletedCount++
+			case code == status.Forbidden:
+				deletion.SkippedCount++
+			case code == status.OutcomeUnknown || code != status.NotFound && failure == nil:
 				failure = err
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // Errors are collected in failure.
-	return deletedCount, failure
+	deletion.HasMore = plan.HasMore || failure != nil
+	if deletion.DeletedCount == 0 {
+		return deletion, failure
+	}
+	return deletion, nil
 }

@@ -53,7 +53,7 @@ func (s *Server) updateRepository(c *call) error {
 	if settings == (model.RepoSettings{}) {
 		return status.Errorf(status.Invalid, "the request changes nothing: set ttl_seconds (0 removes the expiry), default_branch, read_only, deny_force_push, max_bytes or labels")
 	}
-	record, err := s.backend.Update(c.ctx, c.getTarget(), settings, c.getIdempotency())
+	record, err := s.backend.Update(c.trackReplay(), c.getTarget(), settings, c.getIdempotency())
 	if err != nil {
 		return err
 	}
@@ -66,12 +66,12 @@ func (s *Server) deleteRepository(c *call) error {
 		return err
 	}
 	if !purges {
-		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.ctx, c.getTarget(), c.getIdempotency()))
+		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.trackReplay(), c.getTarget(), c.getIdempotency()))
 	}
 	if err := c.claims.CheckPermission(auth.Manage); err != nil {
 		return err
 	}
-	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.ctx, c.getTarget(), c.getIdempotency()))
+	return c.sendEmpty(http.StatusNoContent, s.backend.Purge(c.trackReplay(), c.getTarget(), c.getIdempotency()))
 }
 
 func (s *Server) restoreRepository(c *call) error {
@@ -82,7 +82,7 @@ func (s *Server) restoreRepository(c *call) error {
 	if err := cmp.Or(validateTTL(input.TTLSeconds, MaxTTLSeconds), s.checkClusterVersion3("restoring a repository")); err != nil {
 		return err
 	}
-	record, err := s.backend.Restore(c.ctx, c.getTarget(), input.TTLSeconds, c.getIdempotency())
+	record, err := s.backend.Restore(c.trackReplay(), c.getTarget(), input.TTLSeconds, c.getIdempotency())
 	if err != nil {
 		return err
 	}

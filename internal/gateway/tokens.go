@@ -89,7 +89,10 @@ func (s *Server) mintToken(c *call) error {
 		return err
 	}
 	// The idempotency record holds the claims, so no token is stored.
-	claims, err = recordOnce(s, c, claims.Subject, func() (auth.Claims, error) {
+	claims, err = recordOnce(s, c, claims.Subject, c.getIdempotency(), func() (auth.Claims, error) {
+		if err := s.bindToRepository(c, &claims); err != nil {
+			return claims, err
+		}
 		readRepoIDs, err := s.resolveReadRepos(c, options)
 		options.applyToClaims(&claims, readRepoIDs)
 		return claims, err
@@ -140,19 +143,25 @@ func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, err
 		claims.Scope, claims.Subject, claims.ID = auth.NamespaceScope, input.Namespace, model.NewTokenID(model.SystemShard)
 		return claims, cmp.Or(markInvalid(api.ValidateNamespace(input.Namespace)), c.claims.CheckPermission(auth.Administer))
 	}
-	if err := cmp.Or(markInvalid(api.ValidateName(input.Repo)), c.claims.Authorize(auth.Manage, input.Repo)); err != nil {
-		return claims, err
+	claims.Scope, claims.Subject = auth.RepositoryScope, input.Repo
+	return claims, cmp.Or(markInvalid(api.ValidateName(input.Repo)), c.claims.Authorize(auth.Manage, input.Repo))
+}
+
+// bindToRepository completes the claims of a repository token.
+func (s *Server) bindToRepository(c *call, claims *auth.Claims) error {
+	if claims.Scope != auth.RepositoryScope {
+		return nil
 	}
-	record, err := s.backend.Get(c.ctx, c.claims.NewTarget(input.Repo))
+	record, err := s.backend.Get(c.ctx, c.claims.NewTarget(claims.Subject))
 	if err != nil {
-		return claims, err
+		return err
 	}
-	claims.Scope, claims.Subject, claims.Repo = auth.RepositoryScope, input.Repo, record.State.ID
+	claims.Repo = record.State.ID
 	claims.ID = model.NewTokenID(record.State.ID.Shard())
 	if s.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		claims.Family = c.claims.DeriveFamily()
 	}
-	return claims, nil
+	return nil
 }
 
 // revokeToken lets any token revoke itself, and the admin token revoke any other by id.

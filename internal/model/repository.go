@@ -123,6 +123,8 @@ type Repository struct {
 	ReadRepos []RepoID `msg:"G,omitempty"`
 	// IsSelfProtected is set while ReadOnly and DenyForcePush are as a repository token chose them.
 	IsSelfProtected bool `msg:"P,omitempty"`
+	// SelfProtections, from cluster version 4, has those that a repository token chose and no update has named. The first update sets it.
+	SelfProtections Protections `msg:"SP,omitempty"`
 	// DeletedIndex is the log index at which the repository became Restorable.
 	DeletedIndex uint64 `msg:"D,omitempty"`
 	// Origin is set if the repository was restored from a backup. It then pins every ancestor itself.
@@ -131,6 +133,29 @@ type Repository struct {
 
 // IsProtected reports whether deleting the repository would remove history that a push cannot.
 func (r *Repository) IsProtected() bool { return r.ReadOnly || r.State.DenyForcePush }
+
+// SurvivesNamespaceDeletion reports whether deleting the namespace skips the repository unless it is forced.
+// A repository token's own protection does not count, because its forks could then escape deletion.
+func (r *Repository) SurvivesNamespaceDeletion() bool { return r.IsProtected() && !r.IsSelfProtected }
+
+// Protections is a bit set of ReadOnly (1) and DenyForcePush (2).
+type Protections uint8
+
+// NewProtections returns the set of the protections whose argument is true.
+func NewProtections(readOnly, denyForcePush bool) (protections Protections) {
+	if readOnly {
+		protections |= 1
+	}
+	if denyForcePush {
+		protections |= 2
+	}
+	return protections
+}
+
+// GetProtections returns the protections that are set.
+func (r *Repository) GetProtections() Protections {
+	return NewProtections(r.ReadOnly, r.State.DenyForcePush)
+}
 
 // Change is the part of an effect that the catalog records.
 type Change struct {

@@ -26,6 +26,9 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		if err := admitLineage(ctx, parent); err != nil {
 			return nil, err
 		}
+		if err := r.reserveForkKey(ctx, request); err != nil {
+			return nil, err
+		}
 		bound.Parent = &shardapi.Target{Name: parent.Name, ID: parent.State.ID}
 		if request.Limits != nil {
 			bound.Limits = &shardapi.ForkLimits{TokenExpiresAt: request.Limits.TokenExpiresAt, ExpiresAt: parent.ExpiresAt, MaxBytes: parent.MaxBytes}
@@ -35,6 +38,17 @@ func (r *Router) Create(ctx context.Context, request *shardapi.CreateRequest) (*
 		func(leader transport.Endpoint, attempt model.Attempt) (*shardapi.WriteResponse, error) {
 			return shardapi.Create.Call(ctx, leader, &shardapi.CreateCall{Attempt: attempt, Request: bound})
 		}))
+}
+
+// reserveForkKey makes the parent's shard refuse another request with the idempotency key of a fork.
+// The result of the fork is recorded in the shard of its own name.
+func (r *Router) reserveForkKey(ctx context.Context, request *shardapi.CreateRequest) error {
+	shardCount := r.directory.GetShardCount()
+	if request.Idempotency == nil || request.Parent.FindShard(shardCount) == request.Target.FindShard(shardCount) {
+		return nil
+	}
+	_, err := r.PutIdempotencyRecord(ctx, *request.Parent, *request.Idempotency, msgp.AppendNil(nil))
+	return err
 }
 
 // admitLineage charges the activation of a fork of parent, which requests a layer for each ancestor.
@@ -54,7 +68,7 @@ func (r *Router) findEarlierFork(ctx context.Context, request *shardapi.CreateRe
 	if request.Idempotency == nil || code != status.NotFound && code != status.Forbidden {
 		return nil, parentError
 	}
-	idempotencyRecord, err := r.GetIdempotencyRecord(ctx, request.Target.Name, *request.Idempotency)
+	idempotencyRecord, err := r.GetIdempotencyRecord(ctx, request.Target, *request.Idempotency)
 	if err == nil && idempotencyRecord == nil {
 		return nil, parentError
 	}
@@ -87,13 +101,17 @@ func (r *Router) Update(ctx context.Context, target shardapi.Target, settings mo
 
 // Delete implements shardapi.Backend.
 func (r *Router) Delete(ctx context.Context, target shardapi.Target, idempotency *model.Idempotency) error {
-	_, err := r.changeRepository(ctx, shardapi.Delete, shardapi.ChangeCall{Target: target, Idempotency: idempotency})
-	return err
+	return r.DeleteWithOptions(ctx, shardapi.ChangeCall{Target: target, Idempotency: idempotency})
 }
 
 // Purge implements shardapi.Backend.
 func (r *Router) Purge(ctx context.Context, target shardapi.Target, idempotency *model.Idempotency) error {
-	_, err := r.changeRepository(ctx, shardapi.Delete, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Purges: true})
+	return r.DeleteWithOptions(ctx, shardapi.ChangeCall{Target: target, Idempotency: idempotency, Purges: true})
+}
+
+// DeleteWithOptions implements shardapi.Backend.
+func (r *Router) DeleteWithOptions(ctx context.Context, call shardapi.ChangeCall) error {
+	_, err := r.changeRepository(ctx, shardapi.Delete, call)
 	return err
 }
 
@@ -112,16 +130,17 @@ func (r *Router) changeRepository(ctx context.Context, method transport.Method[s
 }
 
 // GetIdempotencyRecord implements shardapi.Backend.
-func (r *Router) GetIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error) {
-	return r.exchangeIdempotencyRecord(ctx, &shardapi.IdempotencyRecordCall{Name: name, Idempotency: idempotency})
+func (r *Router) GetIdempotencyRecord(ctx context.Context, target shardapi.Target, idempotency model.Idempotency) ([]byte, error) {
+	return r.exchangeIdempotencyRecord(ctx, target, &shardapi.IdempotencyRecordCall{Idempotency: idempotency})
 }
 
 // PutIdempotencyRecord implements shardapi.Backend.
-func (r *Router) PutIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error) {
-	return r.exchangeIdempotencyRecord(ctx, &shardapi.IdempotencyRecordCall{Name: name, Idempotency: idempotency, Put: true, IdempotencyRecord: idempotencyRecord})
+func (r *Router) PutIdempotencyRecord(ctx context.Context, target shardapi.Target, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error) {
+	return r.exchangeIdempotencyRecord(ctx, target, &shardapi.IdempotencyRecordCall{Idempotency: idempotency, Put: true, IdempotencyRecord: idempotencyRecord})
 }
 
-func (r *Router) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) ([]byte, error) {
+func (r *Router) exchangeIdempotencyRecord(ctx context.Context, target shardapi.Target, call *shardapi.IdempotencyRecordCall) ([]byte, error) {
+	call.Name, call.TokenID, call.TokenFamily = target.Name, target.TokenID, target.TokenFamily
 	response, err := Call(ctx, r, shardapi.IdempotencyRecord, call)
 	if err != nil || !response.Found {
 		return nil, err

@@ -209,6 +209,9 @@ func (r *Router) sendWrite(ctx context.Context, target *shardapi.Target, send se
 		if response.Index != baseIndex { // The response to a replay only repeats baseIndex.
 			route.base.setIndex(response.Index)
 		}
+		if response.IsReplay {
+			shardapi.ReportReplay(ctx)
+		}
 		result = response.Result
 		return nil
 	})

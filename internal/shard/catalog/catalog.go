@@ -106,12 +106,15 @@ func (c *Catalog) Apply(index uint64, command *Command) Outcome {
 	return outcome
 }
 
-// applyOnce executes command unless one of its attempts is void or its idempotency key has a result.
+// applyOnce executes command unless one of its attempts is void, one of its tokens is revoked, or its idempotency key has a result.
 func (c *Catalog) applyOnce(command *Command) Outcome {
 	for _, attempt := range command.Attempts {
 		if err := c.CheckAttempt(attempt); err != nil {
 			return Outcome{Err: err}
 		}
+	}
+	if err := c.checkTokens(command); err != nil {
+		return Outcome{Err: err}
 	}
 	if idempotencyRecord, err := c.GetIdempotencyRecord(command.Idempotency); err != nil || idempotencyRecord != nil {
 		return Outcome{Err: err, Result: idempotencyRecord, Repeated: true}

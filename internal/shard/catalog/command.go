@@ -24,6 +24,10 @@ type Command struct {
 	Idempotency *model.Idempotency `msg:"i,omitempty"`
 	// ByRepositoryToken keeps Delete from removing history that the token could not overwrite.
 	ByRepositoryToken bool `msg:"k,omitempty"`
+	// SkipsProtected, from cluster version 4, refuses the Delete of a repository that a namespace deletion skips.
+	SkipsProtected bool `msg:"sp,omitempty"`
+	// Tokens, from cluster version 4, lists the tokens and token families of the requests. If one is revoked, the command fails.
+	Tokens []model.TokenID `msg:"tk,omitempty"`
 	// RestoreWindow is how long the repositories that Delete or Expire removes stay restorable, in milliseconds.
 	RestoreWindow int64 `msg:"rw,omitempty"`
 
@@ -160,6 +164,8 @@ type Commit struct {
 	ExpectedDefaultBranch string       `msg:"b"`
 	ExpectedDenyForcePush bool         `msg:"d,omitempty"`
 	Effect                Effect       `msg:"e"`
+	// ExpectedMaxBytes is set for pushes from cluster version 4.
+	ExpectedMaxBytes *int64 `msg:"m,omitempty"`
 	// Pushes has one element per Command.Attempts; a compaction has none.
 	Pushes []Push `msg:"p,omitempty"`
 	// Event, if not empty, is the Data of the effect's model.FeedEvent.

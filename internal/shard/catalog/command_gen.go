@@ -214,8 +214,8 @@ func (z *ClonedTips) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(37)
-	var zb0001Mask uint64 /* 37 bits */
+	zb0001Len := uint32(39)
+	var zb0001Mask uint64 /* 39 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -233,137 +233,145 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.RestoreWindow == 0 {
+	if z.SkipsProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Create == nil {
+	if z.Tokens == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Pin == nil {
+	if z.RestoreWindow == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.FinishFork == nil {
+	if z.Create == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.AbortFork == nil {
+	if z.Pin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Update == nil {
+	if z.FinishFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Delete == nil {
+	if z.AbortFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Unpin == nil {
+	if z.Update == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Restore == nil {
+	if z.Delete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Import == nil {
+	if z.Unpin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.EndRestoreWindow == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Purge == nil {
+	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Commit == nil {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.OpenStage == 0 {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.DiscardStage == 0 {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Resolve == nil {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Revoke == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Derive == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.AppendEvents == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.TrimOutbox == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Recovery == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.RestorePins == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.RecordPins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.MarkLost == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.ClearLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.ReviewLineage == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.FinishReview == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.FinishCollection == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.AddClonedTips == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Collect == false {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Expire == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
+	}
+	if z.Collect == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -406,11 +414,28 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.ByRepositoryToken)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "sp"
+			o = append(o, 0xa2, 0x73, 0x70)
+			o = msgp.AppendBool(o, z.SkipsProtected)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "tk"
+			o = append(o, 0xa2, 0x74, 0x6b)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Tokens)))
+			for za0002 := range z.Tokens {
+				o, err = z.Tokens[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Tokens", za0002)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "rw"
 			o = append(o, 0xa2, 0x72, 0x77)
 			o = msgp.AppendInt64(o, z.RestoreWindow)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "cr"
 			o = append(o, 0xa2, 0x63, 0x72)
 			if z.Create == nil {
@@ -423,7 +448,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "pi"
 			o = append(o, 0xa2, 0x70, 0x69)
 			if z.Pin == nil {
@@ -436,7 +461,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "ff"
 			o = append(o, 0xa2, 0x66, 0x66)
 			if z.FinishFork == nil {
@@ -449,7 +474,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "af"
 			o = append(o, 0xa2, 0x61, 0x66)
 			if z.AbortFork == nil {
@@ -462,7 +487,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "up"
 			o = append(o, 0xa2, 0x75, 0x70)
 			if z.Update == nil {
@@ -485,7 +510,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "de"
 			o = append(o, 0xa2, 0x64, 0x65)
 			if z.Delete == nil {
@@ -498,7 +523,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "un"
 			o = append(o, 0xa2, 0x75, 0x6e)
 			if z.Unpin == nil {
@@ -521,7 +546,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "rt"
 			o = append(o, 0xa2, 0x72, 0x74)
 			if z.Restore == nil {
@@ -551,7 +576,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "im"
 			o = append(o, 0xa2, 0x69, 0x6d)
 			if z.Import == nil {
@@ -564,7 +589,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "rr"
 			o = append(o, 0xa2, 0x72, 0x72)
 			if z.EndRestoreWindow == nil {
@@ -577,7 +602,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -590,7 +615,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -603,17 +628,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -626,7 +651,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -639,7 +664,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "dt"
 			o = append(o, 0xa2, 0x64, 0x74)
 			if z.Derive == nil {
@@ -665,31 +690,31 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
-			for za0002 := range z.AppendEvents {
-				if z.AppendEvents[za0002] == nil {
+			for za0003 := range z.AppendEvents {
+				if z.AppendEvents[za0003] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.AppendEvents[za0002].MarshalMsg(o)
+					o, err = z.AppendEvents[za0003].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0002)
+						err = msgp.WrapError(err, "AppendEvents", za0003)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
-			for za0003 := range z.TrimOutbox {
-				o = msgp.AppendUint64(o, z.TrimOutbox[za0003])
+			for za0004 := range z.TrimOutbox {
+				o = msgp.AppendUint64(o, z.TrimOutbox[za0004])
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -708,75 +733,75 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
-			for za0004 := range z.RestorePins {
-				o, err = z.RestorePins[za0004].MarshalMsg(o)
+			for za0005 := range z.RestorePins {
+				o, err = z.RestorePins[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0004)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "ra"
-			o = append(o, 0xa2, 0x72, 0x61)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
-			for za0005 := range z.RecordPins {
-				o, err = z.RecordPins[za0005].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0005)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "ml"
-			o = append(o, 0xa2, 0x6d, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
-			for za0006 := range z.MarkLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.MarkLost[za0006].Repo.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0006, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0006].Extent.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0006, "Extent")
+					err = msgp.WrapError(err, "RestorePins", za0005)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "ul"
-			o = append(o, 0xa2, 0x75, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
-			for za0007 := range z.ClearLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.ClearLost[za0007].Repo.MarshalMsg(o)
+			// string "ra"
+			o = append(o, 0xa2, 0x72, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
+			for za0006 := range z.RecordPins {
+				o, err = z.RecordPins[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0007, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.ClearLost[za0007].Extent.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0007, "Extent")
+					err = msgp.WrapError(err, "RecordPins", za0006)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "ml"
+			o = append(o, 0xa2, 0x6d, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
+			for za0007 := range z.MarkLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.MarkLost[za0007].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.MarkLost[za0007].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "ul"
+			o = append(o, 0xa2, 0x75, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
+			for za0008 := range z.ClearLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.ClearLost[za0008].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.ClearLost[za0008].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -789,7 +814,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -802,7 +827,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
@@ -839,7 +864,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -852,7 +877,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
@@ -889,17 +914,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -973,6 +998,31 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				err = msgp.WrapError(err, "ByRepositoryToken")
 				return
+			}
+		case "sp":
+			z.SkipsProtected, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkipsProtected")
+				return
+			}
+		case "tk":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tokens")
+				return
+			}
+			if cap(z.Tokens) >= int(zb0003) {
+				z.Tokens = (z.Tokens)[:zb0003]
+			} else {
+				z.Tokens = make([]model.TokenID, zb0003)
+			}
+			for za0002 := range z.Tokens {
+				bts, err = z.Tokens[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tokens", za0002)
+					return
+				}
 			}
 		case "rw":
 			z.RestoreWindow, bts, err = msgp.ReadInt64Bytes(bts)
@@ -1059,14 +1109,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Update == nil {
 					z.Update = new(Update)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Update")
 					return
 				}
-				for zb0003 > 0 {
-					zb0003--
+				for zb0004 > 0 {
+					zb0004--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Update")
@@ -1122,14 +1172,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Unpin == nil {
 					z.Unpin = new(PinKey)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unpin")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Unpin")
@@ -1168,14 +1218,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Restore == nil {
 					z.Restore = new(Restore)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Restore")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Restore")
@@ -1328,14 +1378,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Derive == nil {
 					z.Derive = new(Derivation)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Derive")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Derive")
@@ -1370,51 +1420,51 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fa":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AppendEvents")
 				return
 			}
-			if cap(z.AppendEvents) >= int(zb0007) {
-				z.AppendEvents = (z.AppendEvents)[:zb0007]
+			if cap(z.AppendEvents) >= int(zb0008) {
+				z.AppendEvents = (z.AppendEvents)[:zb0008]
 			} else {
-				z.AppendEvents = make([]*OutboxEvent, zb0007)
+				z.AppendEvents = make([]*OutboxEvent, zb0008)
 			}
-			for za0002 := range z.AppendEvents {
+			for za0003 := range z.AppendEvents {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.AppendEvents[za0002] = nil
+					z.AppendEvents[za0003] = nil
 				} else {
-					if z.AppendEvents[za0002] == nil {
-						z.AppendEvents[za0002] = new(OutboxEvent)
+					if z.AppendEvents[za0003] == nil {
+						z.AppendEvents[za0003] = new(OutboxEvent)
 					}
-					bts, err = z.AppendEvents[za0002].UnmarshalMsg(bts)
+					bts, err = z.AppendEvents[za0003].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0002)
+						err = msgp.WrapError(err, "AppendEvents", za0003)
 						return
 					}
 				}
 			}
 		case "fk":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrimOutbox")
 				return
 			}
-			if cap(z.TrimOutbox) >= int(zb0008) {
-				z.TrimOutbox = (z.TrimOutbox)[:zb0008]
+			if cap(z.TrimOutbox) >= int(zb0009) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0009]
 			} else {
-				z.TrimOutbox = make([]uint64, zb0008)
+				z.TrimOutbox = make([]uint64, zb0009)
 			}
-			for za0003 := range z.TrimOutbox {
-				z.TrimOutbox[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0004 := range z.TrimOutbox {
+				z.TrimOutbox[za0004], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrimOutbox", za0003)
+					err = msgp.WrapError(err, "TrimOutbox", za0004)
 					return
 				}
 			}
@@ -1429,14 +1479,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -1451,13 +1501,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0010 uint8
-							zb0010, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0011 uint8
+							zb0011, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0010)
+							z.Recovery.Phase = RecoveryPhase(zb0011)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1469,134 +1519,134 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0011) {
-				z.RestorePins = (z.RestorePins)[:zb0011]
+			if cap(z.RestorePins) >= int(zb0012) {
+				z.RestorePins = (z.RestorePins)[:zb0012]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0011)
+				z.RestorePins = make([]PinClaim, zb0012)
 			}
-			for za0004 := range z.RestorePins {
-				bts, err = z.RestorePins[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.RestorePins {
+				bts, err = z.RestorePins[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0004)
+					err = msgp.WrapError(err, "RestorePins", za0005)
 					return
 				}
 			}
 		case "ra":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0012) {
-				z.RecordPins = (z.RecordPins)[:zb0012]
+			if cap(z.RecordPins) >= int(zb0013) {
+				z.RecordPins = (z.RecordPins)[:zb0013]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0012)
+				z.RecordPins = make([]PinClaim, zb0013)
 			}
-			for za0005 := range z.RecordPins {
-				bts, err = z.RecordPins[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.RecordPins {
+				bts, err = z.RecordPins[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0005)
+					err = msgp.WrapError(err, "RecordPins", za0006)
 					return
 				}
 			}
 		case "ml":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0013) {
-				z.MarkLost = (z.MarkLost)[:zb0013]
+			if cap(z.MarkLost) >= int(zb0014) {
+				z.MarkLost = (z.MarkLost)[:zb0014]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0013)
+				z.MarkLost = make([]ExtentKey, zb0014)
 			}
-			for za0006 := range z.MarkLost {
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0007 := range z.MarkLost {
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0006)
+					err = msgp.WrapError(err, "MarkLost", za0007)
 					return
 				}
-				for zb0014 > 0 {
-					zb0014--
+				for zb0015 > 0 {
+					zb0015--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "MarkLost", za0006)
+						err = msgp.WrapError(err, "MarkLost", za0007)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.MarkLost[za0006].Repo.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0007].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0006, "Repo")
+							err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.MarkLost[za0006].Extent.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0007].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0006, "Extent")
+							err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0006)
+							err = msgp.WrapError(err, "MarkLost", za0007)
 							return
 						}
 					}
 				}
 			}
 		case "ul":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClearLost")
 				return
 			}
-			if cap(z.ClearLost) >= int(zb0015) {
-				z.ClearLost = (z.ClearLost)[:zb0015]
+			if cap(z.ClearLost) >= int(zb0016) {
+				z.ClearLost = (z.ClearLost)[:zb0016]
 			} else {
-				z.ClearLost = make([]ExtentKey, zb0015)
+				z.ClearLost = make([]ExtentKey, zb0016)
 			}
-			for za0007 := range z.ClearLost {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0008 := range z.ClearLost {
+				var zb0017 uint32
+				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0007)
+					err = msgp.WrapError(err, "ClearLost", za0008)
 					return
 				}
-				for zb0016 > 0 {
-					zb0016--
+				for zb0017 > 0 {
+					zb0017--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ClearLost", za0007)
+						err = msgp.WrapError(err, "ClearLost", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.ClearLost[za0007].Repo.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0008].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0007, "Repo")
+							err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.ClearLost[za0007].Extent.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0008].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0007, "Extent")
+							err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0007)
+							err = msgp.WrapError(err, "ClearLost", za0008)
 							return
 						}
 					}
@@ -1647,14 +1697,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishReview == nil {
 					z.FinishReview = new(HousekeepingTask)
 				}
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishReview")
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishReview")
@@ -1716,14 +1766,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddClonedTips == nil {
 					z.AddClonedTips = new(ClonedTips)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddClonedTips")
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddClonedTips")
@@ -1799,7 +1849,11 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
-	s += 2 + msgp.BoolSize + 3 + msgp.Int64Size + 3
+	s += 2 + msgp.BoolSize + 3 + msgp.BoolSize + 3 + msgp.ArrayHeaderSize
+	for za0002 := range z.Tokens {
+		s += z.Tokens[za0002].Msgsize()
+	}
+	s += 3 + msgp.Int64Size + 3
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {
@@ -1890,11 +1944,11 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Derive.Issuer.Msgsize() + 2 + z.Derive.Derived.Msgsize() + 2 + msgp.Int64Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0002 := range z.AppendEvents {
-		if z.AppendEvents[za0002] == nil {
+	for za0003 := range z.AppendEvents {
+		if z.AppendEvents[za0003] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.AppendEvents[za0002].Msgsize()
+			s += z.AppendEvents[za0003].Msgsize()
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3
@@ -1904,20 +1958,20 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0004 := range z.RestorePins {
-		s += z.RestorePins[za0004].Msgsize()
+	for za0005 := range z.RestorePins {
+		s += z.RestorePins[za0005].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0005 := range z.RecordPins {
-		s += z.RecordPins[za0005].Msgsize()
+	for za0006 := range z.RecordPins {
+		s += z.RecordPins[za0006].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0006 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0006].Repo.Msgsize() + 2 + z.MarkLost[za0006].Extent.Msgsize()
+	for za0007 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0007].Repo.Msgsize() + 2 + z.MarkLost[za0007].Extent.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0007 := range z.ClearLost {
-		s += 1 + 2 + z.ClearLost[za0007].Repo.Msgsize() + 2 + z.ClearLost[za0007].Extent.Msgsize()
+	for za0008 := range z.ClearLost {
+		s += 1 + 2 + z.ClearLost[za0008].Repo.Msgsize() + 2 + z.ClearLost[za0008].Extent.Msgsize()
 	}
 	s += 3
 	if z.ReviewLineage == nil {
@@ -1957,24 +2011,28 @@ func (z *Command) Msgsize() (s int) {
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.ExpectedDenyForcePush == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Pushes == nil {
+	if z.ExpectedMaxBytes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Event == nil {
+	if z.Pushes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Stages == nil {
+	if z.Event == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Stages == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2007,6 +2065,15 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "m"
+			o = append(o, 0xa1, 0x6d)
+			if z.ExpectedMaxBytes == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendInt64(o, *z.ExpectedMaxBytes)
+			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Pushes)))
@@ -2018,12 +2085,12 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendBytes(o, z.Event)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "g"
 			o = append(o, 0xa1, 0x67)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Stages)))
@@ -2083,6 +2150,23 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Effect")
 				return
 			}
+		case "m":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ExpectedMaxBytes = nil
+			} else {
+				if z.ExpectedMaxBytes == nil {
+					z.ExpectedMaxBytes = new(int64)
+				}
+				*z.ExpectedMaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ExpectedMaxBytes")
+					return
+				}
+			}
 		case "p":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -2141,7 +2225,13 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 2 + z.Effect.Msgsize() + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.ExpectedDefaultBranch) + 2 + msgp.BoolSize + 2 + z.Effect.Msgsize() + 2
+	if z.ExpectedMaxBytes == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Int64Size
+	}
+	s += 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Pushes {
 		s += z.Pushes[za0001].Msgsize()
 	}

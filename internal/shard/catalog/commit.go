@@ -49,6 +49,9 @@ func (c *Catalog) applyCommit(command *Command) error {
 	if !c.isCommitCurrent(commit, current) {
 		return ErrStale
 	}
+	if command.Version >= model.ClusterVersion4 && slices.ContainsFunc(commit.Pushes, c.hasUsedKey) {
+		return ErrStale
+	}
 	repository := *current
 	c.appendEffect(&repository, &commit.Effect)
 	c.trackGarbage(&repository, &current.State.Lineage, &commit.Effect.Change, command.Time)
@@ -64,6 +67,11 @@ func (c *Catalog) applyCommit(command *Command) error {
 	c.putRepository(&repository)
 	c.observer.OnRepositoryChange(&repository)
 	return nil
+}
+
+func (c *Catalog) hasUsedKey(push Push) bool {
+	record, err := c.GetIdempotencyRecord(push.Idempotency)
+	return record != nil || err != nil
 }
 
 // CheckCommit returns the error with which commit would fail if it were applied now.
@@ -82,6 +90,7 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 	return state.Seq == commit.ExpectedSeq &&
 		state.DefaultBranch == commit.ExpectedDefaultBranch &&
 		state.DenyForcePush == commit.ExpectedDenyForcePush &&
+		(commit.ExpectedMaxBytes == nil || *commit.ExpectedMaxBytes == repository.MaxBytes) &&
 		(len(commit.Pushes) == 0 || !repository.ReadOnly) &&
 		(!repository.IsLineageFrozen || !addsLayers(&state.Lineage, commit.Effect.Change.Lineage)) &&
 		!slices.ContainsFunc(commit.Stages, isClosed)

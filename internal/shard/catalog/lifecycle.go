@@ -80,7 +80,9 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	assignIfSet(&repository.State.DenyForcePush, settings.DenyForcePush)
 	assignIfSet(&repository.ReadOnly, settings.ReadOnly)
 	assignIfSet(&repository.MaxBytes, settings.MaxBytes)
-	if settings.ReadOnly != nil && *settings.ReadOnly || settings.DenyForcePush != nil && *settings.DenyForcePush {
+	if command.Version >= model.ClusterVersion4 {
+		updateSelfProtection(&repository, current, &settings)
+	} else if settings.ReadOnly != nil && *settings.ReadOnly || settings.DenyForcePush != nil && *settings.DenyForcePush {
 		repository.IsSelfProtected = false
 	}
 	if settings.Labels != nil {
@@ -90,6 +92,17 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	}
 	c.putRepository(&repository)
 	return c.recordResult(command, appendValue(nil, &repository))
+}
+
+// updateSelfProtection attributes each protection that settings names to the caller, who is no repository token.
+func updateSelfProtection(updated, previous *model.Repository, settings *model.RepoSettings) {
+	selfChosen := previous.SelfProtections
+	if previous.IsSelfProtected {
+		selfChosen = previous.GetProtections()
+	}
+	selfChosen &^= model.NewProtections(settings.ReadOnly != nil, settings.DenyForcePush != nil)
+	updated.SelfProtections = selfChosen
+	updated.IsSelfProtected = selfChosen != 0 && selfChosen == updated.GetProtections()
 }
 
 func assignIfSet[T any](field, value *T) {
@@ -107,8 +120,16 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 		return Outcome{Err: status.Errorf(status.Forbidden,
 			"repository %q has read_only or deny_force_push set: deleting it requires a namespace write token or the admin token", repository.Name)}
 	}
+	if command.SkipsProtected && repository.SurvivesNamespaceDeletion() {
+		return Outcome{Err: NewProtectedError(repository.Name)}
+	}
 	c.deleteWithWindow(*repository, command)
 	return c.recordResult(command, nil)
+}
+
+// NewProtectedError returns the error of a Delete with SkipsProtected.
+func NewProtectedError(name string) error {
+	return status.Errorf(status.Forbidden, "repository %s has read_only or deny_force_push set", name)
 }
 
 // markDeleted deletes a repository or pending fork finally. Its data stays while it is pinned.

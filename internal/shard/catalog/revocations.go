@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -55,4 +57,17 @@ func (c *Catalog) ListDerivedTokens(issuer, after model.TokenID, limit int) (tok
 		}
 	}
 	return tokens
+}
+
+// checkTokens fails if one of command.Tokens is revoked. A batch of pushes is then stale, so
+// that each push is admitted again by itself.
+func (c *Catalog) checkTokens(command *Command) error {
+	index := slices.IndexFunc(command.Tokens, c.IsRevoked)
+	switch {
+	case index < 0:
+		return nil
+	case command.Commit != nil:
+		return ErrStale
+	}
+	return NewRevokedError(command.Tokens[index])
 }

@@ -32,7 +32,7 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 	}()
 
 	// A pending fork has no result, so a result here is that of an earlier request.
-	response, err = l.proposeAttempt(&catalog.Command{Create: repository}, call.Attempt, request.Idempotency)
+	response, err = l.proposeAttempt(l.requireToken(&catalog.Command{Create: repository}, &request.Target), call.Attempt, request.Idempotency)
 	if err != nil || response.Result != nil {
 		return response, err
 	}
@@ -60,7 +60,7 @@ func (l leader) createFork(ctx context.Context, call *shardapi.CreateCall, repos
 		finish.Effect = &catalog.Effect{Change: point.Change, Data: point.Effect}
 		finish.Pin.DefaultBranch = point.DefaultBranch
 	}
-	return l.proposeAttempt(&catalog.Command{Time: repository.CreatedAt, FinishFork: finish}, call.Attempt, request.Idempotency)
+	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: repository.CreatedAt, FinishFork: finish}, &request.Target), call.Attempt, request.Idempotency)
 }
 
 func (l leader) addPin(ctx context.Context, call *pinCall) (*pinResponse, error) {

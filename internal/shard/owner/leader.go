@@ -86,7 +86,7 @@ func (l leader) proposeAttempt(command *catalog.Command, attempt model.Attempt, 
 	if err != nil {
 		return nil, err
 	}
-	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index}, nil
+	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index, IsReplay: outcome.Repeated}, nil
 }
 
 // readRepository is getRepository for a request that the limiter charges to the repository.

@@ -46,7 +46,7 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if request.Parent != nil {
 		return l.createFork(ctx, call, repository)
 	}
-	return l.proposeAttempt(&catalog.Command{Time: now, Create: repository}, call.Attempt, request.Idempotency)
+	return l.proposeAttempt(l.requireToken(&catalog.Command{Time: now, Create: repository}, &request.Target), call.Attempt, request.Idempotency)
 }
 
 // limitFork keeps a fork from outliving or outgrowing the repository whose token makes it.
@@ -95,13 +95,13 @@ func (l leader) changeRepository(ctx context.Context, call *shardapi.ChangeCall,
 		return nil, err
 	}
 	if idempotencyRecord != nil {
-		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex}, nil
+		return &shardapi.WriteResponse{Result: idempotencyRecord, Index: call.Attempt.BaseIndex, IsReplay: true}, nil
 	}
 	command.Time, err = l.readExpiryBase(call.Settings.GetTTLSeconds())
 	if err != nil {
 		return nil, err
 	}
-	return l.proposeAttempt(command, call.Attempt, call.Idempotency)
+	return l.proposeAttempt(l.requireToken(command, &call.Target), call.Attempt, call.Idempotency)
 }
 
 func (l leader) getBaseIndex(context.Context, *shardapi.ResolveCall) (*shardapi.WriteResponse, error) {
@@ -132,12 +132,17 @@ func (l leader) resolveAttempt(ctx context.Context, call *shardapi.ResolveCall) 
 }
 
 func (l leader) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
+	target := &shardapi.Target{TokenID: call.TokenID, TokenFamily: call.TokenFamily}
 	if call.Put {
-		outcome, err := l.propose(&catalog.Command{Time: l.readClock().latest, Idempotency: &call.Idempotency, PutIdempotencyRecord: call.IdempotencyRecord})
+		command := &catalog.Command{Time: l.readClock().latest, Idempotency: &call.Idempotency, PutIdempotencyRecord: call.IdempotencyRecord}
+		outcome, err := l.propose(l.requireToken(command, target))
 		return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err
 	}
 	var idempotencyRecord []byte
 	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
+		if err := checkTargetToken(c, target); err != nil {
+			return err
+		}
 		idempotencyRecord, err = c.GetIdempotencyRecord(&call.Idempotency)
 		return err
 	})

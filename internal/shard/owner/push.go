@@ -151,6 +151,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if err != nil {
 		return err
 	}
+	l.addPushConditions(command, repository, batch)
 	var index uint64
 	if len(prepared.Effect) == 0 {
 		index, err = l.confirmRejections(command.Commit)
@@ -162,6 +163,19 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 		write.response.Index = index
 	}
 	return err
+}
+
+// addPushConditions has the catalog check the tokens and the quota of batch again when it applies command.
+func (l leader) addPushConditions(command *catalog.Command, repository *model.Repository, batch []*queuedWrite) {
+	if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+		return
+	}
+	for _, write := range batch {
+		if write.call != nil {
+			command.Commit.ExpectedMaxBytes = &repository.MaxBytes
+			l.requireToken(command, &write.call.Request.Target)
+		}
+	}
 }
 
 // newCommitCommand builds the log entry of a prepared batch and the response of each write.

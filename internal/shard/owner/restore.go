@@ -34,17 +34,23 @@ func (s *Service) getRestoreWindow() int64 {
 
 func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
 	var restorableID model.RepoID
+	wasLive := false
 	response, err := l.changeRepository(ctx, call, func(c *catalog.Catalog) (*catalog.Command, error) {
 		repository, err := findTarget(c, &call.Target)
 		if status.GetCode(err) == status.NotFound && call.Purges {
-			if deleted := c.FindRestorable(call.Target.Name); deleted != nil && call.Target.ID.IsZero() {
+			if deleted := findRestorableTarget(c, call); deleted != nil {
 				return &catalog.Command{EndRestoreWindow: &deleted.State.ID}, nil
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
+		if call.SkipsProtected && repository.SurvivesNamespaceDeletion() {
+			return nil, catalog.NewProtectedError(repository.Name)
+		}
+		wasLive = true
 		command := &catalog.Command{Delete: &repository.State.ID, ByRepositoryToken: !call.Target.TokenRepo.IsZero()}
+		command.SkipsProtected = call.SkipsProtected && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4
 		if !call.Purges {
 			command.RestoreWindow = l.service.getRestoreWindow()
 		}
@@ -53,10 +59,26 @@ func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall)
 		}
 		return command, nil
 	})
+	if call.Purges && wasLive && status.GetCode(err) == status.NotFound {
+		// The router repeats the request, which then ends the restore window.
+		return nil, status.Errorf(status.Unavailable, "repository %s was deleted during its purge", call.Target.Name)
+	}
 	if err == nil && !restorableID.IsZero() {
 		l.service.config.Workers.Evict(restorableID) // Collection would do that only after the window.
 	}
 	return response, err
+}
+
+// findRestorableTarget returns the deleted repository whose restore window a purge ends, or nil.
+func findRestorableTarget(c *catalog.Catalog, call *shardapi.ChangeCall) *model.Repository {
+	if call.Target.ID.IsZero() {
+		return c.FindRestorable(call.Target.Name)
+	}
+	deleted := c.GetRepository(call.Target.ID)
+	if deleted == nil || deleted.Phase != model.Restorable || deleted.Name != call.Target.Name || call.SkipsProtected && deleted.SurvivesNamespaceDeletion() {
+		return nil
+	}
+	return deleted
 }
 
 func (l leader) restoreRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {

@@ -37,7 +37,7 @@ func TestIdempotencyKey_returnsTheFirstResultAfterTheStateHasChanged(t *testing.
 	require.Equal(t, status.Conflict, status.GetCode(n.router.Delete(ctx, target, reused)))
 
 	for _, value := range []string{"first", "second"} {
-		record, err := n.router.PutIdempotencyRecord(ctx, target.Name, *newKey(4), []byte(value))
+		record, err := n.router.PutIdempotencyRecord(ctx, target, *newKey(4), []byte(value))
 		require.NoError(t, err)
 		require.Equal(t, "first", string(record))
 	}

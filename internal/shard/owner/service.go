@@ -72,8 +72,10 @@ type Service struct {
 	recentPushes *recentPushCache
 	forwarder    forwarder
 	tipProposals singleflight.Group
-	resends      resendCaches
-	requests     requestCounter
+	// keyedCollections joins the concurrent copies of a collection request.
+	keyedCollections singleflight.Group
+	resends          resendCaches
+	requests         requestCounter
 
 	compactionSlots *scheduler.Queue
 	maintenanceRate *rate.Limiter
@@ -119,7 +121,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.GetUsage, leader.getUsage)
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)
-	handleOnLeader(s, shardapi.CollectGarbage, leader.serveCollection)
+	handleOnLeader(s, shardapi.CollectGarbage, leader.serveCollectionOnce)
 	handleOnLeader(s, describeAncestorMethod, leader.describeAncestor)
 	handleOnLeader(s, requestReviewMethod, leader.requestReview)
 	handleOnLeader(s, visitRetainingMethod, leader.visitRetainingForks)

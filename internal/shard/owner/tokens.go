@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"slices"
 
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
@@ -23,6 +24,19 @@ func checkTargetToken(c *catalog.Catalog, target *shardapi.Target) error {
 		return status.Errorf(status.Unauthenticated, "token %s was revoked with the namespace token from which it was derived", target.TokenID)
 	}
 	return err
+}
+
+// requireToken makes command fail if the token of target is revoked before the command is applied.
+func (l leader) requireToken(command *catalog.Command, target *shardapi.Target) *catalog.Command {
+	if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+		return command
+	}
+	for _, token := range [...]model.TokenID{target.TokenID, target.TokenFamily} {
+		if !token.IsZero() && !slices.Contains(command.Tokens, token) {
+			command.Tokens = append(command.Tokens, token)
+		}
+	}
+	return command
 }
 
 func checkToken(c *catalog.Catalog, token model.TokenID) error {

@@ -19,6 +19,8 @@ type Backend interface {
 	Delete(ctx context.Context, target Target, idempotency *model.Idempotency) error
 	// Purge is Delete without a restore window. If no live repository has the name, it ends the window of the newest deleted one.
 	Purge(ctx context.Context, target Target, idempotency *model.Idempotency) error
+	// DeleteWithOptions is the general form of Delete and Purge. It sets call.Attempt itself.
+	DeleteWithOptions(ctx context.Context, call ChangeCall) error
 	// Restore makes the newest restorable repository with the name of target live again.
 	Restore(ctx context.Context, target Target, ttlSeconds int64, idempotency *model.Idempotency) (*model.Repository, error)
 	List(ctx context.Context, request ListRequest) (*ListPage, error)
@@ -45,10 +47,11 @@ type Backend interface {
 	// RevokeTokenAndDerived is RevokeToken for token and every token that it obtained, directly or not.
 	// isCaller is set if token itself asks. It then fails with status.Unauthenticated after a RevokeToken of token.
 	RevokeTokenAndDerived(ctx context.Context, token model.TokenID, expiresAt int64, isCaller bool) error
-	// GetIdempotencyRecord returns the record stored under idempotency in the shard of name, or nil.
-	GetIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency) ([]byte, error)
+	// GetIdempotencyRecord returns the record stored under idempotency in the shard of target, or nil.
+	// Like PutIdempotencyRecord it refuses a revoked token, and needs no repository.
+	GetIdempotencyRecord(ctx context.Context, target Target, idempotency model.Idempotency) ([]byte, error)
 	// PutIdempotencyRecord records idempotencyRecord unless one exists, and returns the recorded one.
-	PutIdempotencyRecord(ctx context.Context, name string, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error)
+	PutIdempotencyRecord(ctx context.Context, target Target, idempotency model.Idempotency, idempotencyRecord []byte) ([]byte, error)
 	// CollectTraffic returns the traffic of those of nodes that answer before ctx ends.
 	CollectTraffic(ctx context.Context, nodes []model.NodeID) (Traffic, error)
 }

@@ -21,6 +21,8 @@ type ChangeCall struct {
 	Settings    model.RepoSettings
 	// Purges deletes without a restore window.
 	Purges bool `msg:",omitempty"`
+	// SkipsProtected is that of catalog.Command.
+	SkipsProtected bool `msg:",omitempty"`
 }
 
 // PushCall is one attempt of a PushRequest. Upload is set if the pack was spooled.
@@ -44,6 +46,8 @@ type WriteResponse struct {
 	Index uint64
 	// Aborted is set by Resolve if the attempt was not and will never be applied.
 	Aborted bool
+	// IsReplay is set if Result is that of an earlier request with the same idempotency key.
+	IsReplay bool `msg:",omitempty"`
 }
 
 // UploadResponse names a spooled pack that the leader has validated and replicated.
@@ -154,6 +158,8 @@ type IdempotencyRecordCall struct {
 	Idempotency       model.Idempotency
 	Put               bool
 	IdempotencyRecord []byte `msg:"Receipt"`
+	// TokenID and TokenFamily are those of Target.
+	TokenID, TokenFamily model.TokenID
 }
 
 // IdempotencyRecordResponse is an idempotency record, if Found.

@@ -8,11 +8,15 @@ import (
 // CollectGarbage removes unreachable objects. It is safe to repeat, and needs cluster version 3.
 var CollectGarbage = transport.NewMethod[CollectCall, CollectResponse](154)
 
+// MaxRetainingForkNames bounds api.GarbageCollection.RetainingForkNames.
+const MaxRetainingForkNames = 1000
+
 // CollectCall is the request of CollectGarbage.
 type CollectCall struct {
 	Target Target
 	// IsImmediate also selects the objects whose retention has not ended.
 	IsImmediate bool
+	Idempotency *model.Idempotency `msg:",omitempty"`
 }
 
 // FindShard implements Routable.
@@ -24,4 +28,6 @@ type CollectResponse struct {
 	RetainingForkCount                          int
 	// RetainingForkNames is sorted, and includes those that the caller may not list.
 	RetainingForkNames []string
+	// IsReplay is that of WriteResponse.
+	IsReplay bool `msg:",omitempty"`
 }

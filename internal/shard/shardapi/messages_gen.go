@@ -363,12 +363,16 @@ func (z *Advertisement) Msgsize() (s int) {
 func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Purges == false {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.SkipsProtected == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -411,6 +415,11 @@ func (z *ChangeCall) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "Purges"
 			o = append(o, 0xa6, 0x50, 0x75, 0x72, 0x67, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.Purges)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "SkipsProtected"
+			o = append(o, 0xae, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x50, 0x72, 0x6f, 0x74, 0x65, 0x63, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.SkipsProtected)
 		}
 	}
 	return
@@ -475,6 +484,12 @@ func (z *ChangeCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Purges")
 				return
 			}
+		case "SkipsProtected":
+			z.SkipsProtected, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkipsProtected")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -495,24 +510,50 @@ func (z *ChangeCall) Msgsize() (s int) {
 	} else {
 		s += z.Idempotency.Msgsize()
 	}
-	s += 9 + z.Settings.Msgsize() + 7 + msgp.BoolSize
+	s += 9 + z.Settings.Msgsize() + 7 + msgp.BoolSize + 15 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Target"
-	o = append(o, 0x82, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Idempotency == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "IsImmediate"
-	o = append(o, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
-	o = msgp.AppendBool(o, z.IsImmediate)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		// string "IsImmediate"
+		o = append(o, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+		o = msgp.AppendBool(o, z.IsImmediate)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Idempotency"
+			o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
+			if z.Idempotency == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Idempotency.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Idempotency")
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -546,6 +587,23 @@ func (z *CollectCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsImmediate")
 				return
 			}
+		case "Idempotency":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Idempotency = nil
+			} else {
+				if z.Idempotency == nil {
+					z.Idempotency = new(model.Idempotency)
+				}
+				bts, err = z.Idempotency.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Idempotency")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -560,31 +618,54 @@ func (z *CollectCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 12 + msgp.BoolSize
+	s = 1 + 7 + z.Target.Msgsize() + 12 + msgp.BoolSize + 12
+	if z.Idempotency == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Idempotency.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "RemovedObjectCount"
-	o = append(o, 0x85, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt64(o, z.RemovedObjectCount)
-	// string "RemovedBytes"
-	o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.RemovedBytes)
-	// string "SizeBytes"
-	o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.SizeBytes)
-	// string "RetainingForkCount"
-	o = append(o, 0xb2, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
-	o = msgp.AppendInt(o, z.RetainingForkCount)
-	// string "RetainingForkNames"
-	o = append(o, 0xb2, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6b, 0x4e, 0x61, 0x6d, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.RetainingForkNames)))
-	for za0001 := range z.RetainingForkNames {
-		o = msgp.AppendString(o, z.RetainingForkNames[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.IsReplay == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "RemovedObjectCount"
+		o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt64(o, z.RemovedObjectCount)
+		// string "RemovedBytes"
+		o = append(o, 0xac, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.RemovedBytes)
+		// string "SizeBytes"
+		o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.SizeBytes)
+		// string "RetainingForkCount"
+		o = append(o, 0xb2, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.RetainingForkCount)
+		// string "RetainingForkNames"
+		o = append(o, 0xb2, 0x52, 0x65, 0x74, 0x61, 0x69, 0x6e, 0x69, 0x6e, 0x67, 0x46, 0x6f, 0x72, 0x6b, 0x4e, 0x61, 0x6d, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.RetainingForkNames)))
+		for za0001 := range z.RetainingForkNames {
+			o = msgp.AppendString(o, z.RetainingForkNames[za0001])
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "IsReplay"
+			o = append(o, 0xa8, 0x49, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x79)
+			o = msgp.AppendBool(o, z.IsReplay)
+		}
 	}
 	return
 }
@@ -650,6 +731,12 @@ func (z *CollectResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "IsReplay":
+			z.IsReplay, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsReplay")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -668,6 +755,7 @@ func (z *CollectResponse) Msgsize() (s int) {
 	for za0001 := range z.RetainingForkNames {
 		s += msgp.StringPrefixSize + len(z.RetainingForkNames[za0001])
 	}
+	s += 9 + msgp.BoolSize
 	return
 }
 
@@ -1868,9 +1956,9 @@ func (z *ForkPage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *IdempotencyRecordCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 6
 	// string "Name"
-	o = append(o, 0x84, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x86, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Idempotency"
 	o = append(o, 0xab, 0x49, 0x64, 0x65, 0x6d, 0x70, 0x6f, 0x74, 0x65, 0x6e, 0x63, 0x79)
@@ -1885,6 +1973,20 @@ func (z *IdempotencyRecordCall) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Receipt"
 	o = append(o, 0xa7, 0x52, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 	o = msgp.AppendBytes(o, z.IdempotencyRecord)
+	// string "TokenID"
+	o = append(o, 0xa7, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x49, 0x44)
+	o, err = z.TokenID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TokenID")
+		return
+	}
+	// string "TokenFamily"
+	o = append(o, 0xab, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x46, 0x61, 0x6d, 0x69, 0x6c, 0x79)
+	o, err = z.TokenFamily.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TokenFamily")
+		return
+	}
 	return
 }
 
@@ -1930,6 +2032,18 @@ func (z *IdempotencyRecordCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IdempotencyRecord")
 				return
 			}
+		case "TokenID":
+			bts, err = z.TokenID.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenID")
+				return
+			}
+		case "TokenFamily":
+			bts, err = z.TokenFamily.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenFamily")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1944,7 +2058,7 @@ func (z *IdempotencyRecordCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *IdempotencyRecordCall) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 12 + z.Idempotency.Msgsize() + 4 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.IdempotencyRecord)
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 12 + z.Idempotency.Msgsize() + 4 + msgp.BoolSize + 8 + msgp.BytesPrefixSize + len(z.IdempotencyRecord) + 8 + z.TokenID.Msgsize() + 12 + z.TokenFamily.Msgsize()
 	return
 }
 
@@ -4146,16 +4260,34 @@ func (z *UsageCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Result"
-	o = append(o, 0x83, 0xa6, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74)
-	o = msgp.AppendBytes(o, z.Result)
-	// string "Index"
-	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
-	o = msgp.AppendUint64(o, z.Index)
-	// string "Aborted"
-	o = append(o, 0xa7, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Aborted)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.IsReplay == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Result"
+		o = append(o, 0xa6, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74)
+		o = msgp.AppendBytes(o, z.Result)
+		// string "Index"
+		o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+		o = msgp.AppendUint64(o, z.Index)
+		// string "Aborted"
+		o = append(o, 0xa7, 0x41, 0x62, 0x6f, 0x72, 0x74, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Aborted)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "IsReplay"
+			o = append(o, 0xa8, 0x49, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x79)
+			o = msgp.AppendBool(o, z.IsReplay)
+		}
+	}
 	return
 }
 
@@ -4195,6 +4327,12 @@ func (z *WriteResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Aborted")
 				return
 			}
+		case "IsReplay":
+			z.IsReplay, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsReplay")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4209,6 +4347,6 @@ func (z *WriteResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteResponse) Msgsize() (s int) {
-	s = 1 + 7 + msgp.BytesPrefixSize + len(z.Result) + 6 + msgp.Uint64Size + 8 + msgp.BoolSize
+	s = 1 + 7 + msgp.BytesPrefixSize + len(z.Result) + 6 + msgp.Uint64Size + 8 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
