@@ -63,6 +63,7 @@ type Plan struct {
 
 	// packSizes is indexed like the store's packs.
 	packSizes []packSize
+	roots     *roots
 }
 
 type packSize struct{ reachableBytes, garbageBytes int64 }
@@ -120,7 +121,7 @@ func (c *Collection) planKeeping(keptCount int, walker *revwalk.Walker, start *r
 	lineage := c.Lineage
 	lineage.Ancestors = slices.Clone(lineage.Ancestors[:keptCount])
 	// The root of a restriction has to be in the kept ancestors.
-	plan := &Plan{HidesInherited: lineage.RestrictedCount > keptCount || len(lineage.Flattened) > 0}
+	plan := &Plan{roots: start, HidesInherited: lineage.RestrictedCount > keptCount || len(lineage.Flattened) > 0}
 	if c.IsImmediate && !plan.HidesInherited {
 		if plan.HidesInherited, err = c.mayInheritGarbage(keptCount, walker, start); err != nil {
 			return nil, err

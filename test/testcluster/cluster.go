@@ -23,6 +23,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/node/localcluster"
 	"gitfleet/internal/support/panics"
+	"gitfleet/internal/worker/actorapi"
 )
 
 const (
@@ -100,6 +101,10 @@ func (c *Cluster) cleanUp() {
 	require.NoError(c.t, c.local.Close())
 	for _, node := range c.Nodes {
 		log, _ := os.ReadFile(node.LogPath) // A node that never started has no log.
+		// Unlike gitfleet_shard_integrity_failures_total, the log outlasts a restart.
+		if strings.Contains(string(log), actorapi.IntegrityLogMessage) {
+			c.t.Errorf("node %s logged %q", node.ID, actorapi.IntegrityLogMessage)
+		}
 		if crash := crashPattern.Find(log); crash != nil {
 			c.t.Errorf("node %s or one of its workers crashed:\n%s", node.ID, crash)
 		}

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"gitfleet/internal/cluster/transport"
@@ -10,6 +11,7 @@ import (
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
 	"gitfleet/internal/worker"
+	"gitfleet/internal/worker/actorapi"
 )
 
 // callActor runs method on the repository's actor.
@@ -24,6 +26,11 @@ func runOnWorker[R any](ctx context.Context, l leader, id model.RepoID, use func
 	result, err := runStep(l.service, workerStep, nil, func() (*R, error) { return replica.RunWithRepair(ctx, l.replica, id, use) })
 	if status.GetCode(err) == status.SnapshotLost {
 		return nil, l.shard.classifyLostSnapshot(ctx, id, err)
+	}
+	if status.GetCode(err) == status.Inconsistent {
+		integrityFailureCounter.Inc()
+		slog.Error(actorapi.IntegrityLogMessage, "repository_id", id, "error", err)
+		return nil, status.Errorf(status.Unavailable, "%v", err)
 	}
 	return result, err
 }

@@ -43,6 +43,8 @@ const (
 	LineageTooLarge Code = "lineage_too_large"
 	// Corrupt reports a damaged or missing local database, which a peer can replace.
 	Corrupt Code = "corrupt"
+	// Inconsistent reports that an actor has discarded a result which would have lost data.
+	Inconsistent Code = "inconsistent"
 	// SnapshotLost reports that a shard's leader does not retain a requested layer.
 	SnapshotLost Code = "snapshot_lost"
 )

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"runtime"
@@ -62,6 +63,12 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request.PinnedSeqs, store, plan)
 	}
 	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection); err != nil {
+		return nil, err
+	}
+	err = h.checkRewrite(ctx, committed, *cmp.Or(plan.Lineage, &inherited.lineage), plan.FirstPack, work.Pack, func(result *odb.Store) (bool, error) {
+		return plan.IsComplete(ctx, store, result)
+	})
+	if err != nil {
 		return nil, err
 	}
 	if work.Pack != nil {

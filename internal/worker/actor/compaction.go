@@ -35,6 +35,9 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return nil, err
 	}
 	defer runtime.KeepAlive(committed)
+	if err := h.checkStore(request.Repo.ID, committed); err != nil {
+		return nil, err
+	}
 	if request.Collection != nil {
 		return h.collectGarbage(ctx, request, committed, request.Collection, len(committed.inherited.layers))
 	}
@@ -65,6 +68,16 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	isFlattening := input.AncestorCount > 0
 	work.Pack, err = h.writeMergedPack(ctx, request, getMaxLoggedMergeBytes(isFlattening, packs), func(data, index io.Writer) error {
 		return repack.Merge(ctx, source, first, end, data, index)
+	})
+	if err != nil {
+		return nil, err
+	}
+	lineage := committed.inherited.lineage
+	if isFlattening {
+		lineage = flattenLineage(lineage, input.KeptAncestorCount)
+	}
+	err = h.checkRewrite(ctx, committed, lineage, first, work.Pack, func(result *odb.Store) (bool, error) {
+		return housekeeping.IsMergeComplete(ctx, source, first, end, result)
 	})
 	if err != nil {
 		return nil, err

@@ -188,5 +188,6 @@ func (d *effectBuilder) buildVersion(ctx context.Context) (*version, error) {
 	if len(d.rowMutations) > 0 {
 		return d.host.buildVersion(ctx, d.inherited, own) // d.store would keep their bytes in memory.
 	}
-	return &version{inherited: d.inherited, own: own, store: d.store.WithAccount(nil), refs: d.inherited.refs.WithLayer(own)}, nil
+	built := &version{inherited: d.inherited, own: own, store: d.store.WithAccount(nil), refs: d.inherited.refs.WithLayer(own)}
+	return built, d.host.checkStore(d.state.ID, built)
 }

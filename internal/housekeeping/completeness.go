@@ -1,0 +1,59 @@
+package housekeeping
+
+import (
+	"context"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+)
+
+// lookupBatchSize bounds the memory of the ids whose visibility is checked together.
+const lookupBatchSize = 1 << 14
+
+// IsMergeComplete reports whether result, which ends with the merge of the packs [first, end) of source,
+// has every visible object of those packs and every delta base of the merged pack.
+func IsMergeComplete(ctx context.Context, source *odb.Store, first, end int, result *odb.Store) (bool, error) {
+	var required revwalk.Set
+	for packIndex := first; packIndex < end; packIndex++ {
+		for location := range iteratePack(source, packIndex) {
+			if source.IsVisible(location) {
+				required.Add(location)
+			}
+		}
+	}
+	_, err := listIndexedDependencies(result, len(result.ListPacks())-1)
+	hasLinks := err == nil
+	hasRequired, err := hasCopies(ctx, source, &required, result)
+	return hasLinks && hasRequired, err
+}
+
+// IsComplete reports whether result, the store after the plan, has every root, and every link of the rewritten pack.
+// Unlike the selection from source, it reads the trees and uses no change table.
+func (p *Plan) IsComplete(ctx context.Context, source, result *odb.Store) (bool, error) {
+	if p.Copies.Len() > 0 {
+		if hasDependencies, err := HasDependencies(ctx, result); !hasDependencies {
+			return false, err
+		}
+	}
+	var required revwalk.Set
+	required.AddAll(&p.roots.commits)
+	required.AddAll(&p.roots.tags)
+	required.AddAll(&p.roots.contents)
+	return hasCopies(ctx, source, &required, result)
+}
+
+// hasCopies reports whether each of the objects of source in required is visible in result.
+func hasCopies(ctx context.Context, source *odb.Store, required *revwalk.Set, result *odb.Store) (bool, error) {
+	var ids []object.ID
+	for location := range required.All() {
+		ids = append(ids, source.GetID(location))
+		if len(ids) == lookupBatchSize {
+			if hasObjects, err := HasObjects(ctx, result, ids); !hasObjects {
+				return false, err
+			}
+			ids = ids[:0]
+		}
+	}
+	return HasObjects(ctx, result, ids)
+}

@@ -1,0 +1,62 @@
+package actor
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/revwalk"
+	"gitfleet/internal/housekeeping"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
+)
+
+func TestHost_refusesAndEvictsAStoreThatDiffersFromItsLayer(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	tip := r.pushCommit(mainBranch)
+	corruptStore := func() {
+		_, committed, err := r.node.host.getVersion(t.Context(), &r.state)
+		require.NoError(t, err)
+		committed.store = committed.store.WithPack(committed.store.ListPacks()[0])
+	}
+	corruptStore()
+	_, err := tryCallHost(r.node, (*Host).Compact, r.newStageRequest())
+	require.Equal(t, status.Inconsistent, status.GetCode(err))
+	corruptStore()
+	creation := newMutation(nil, newUpdate("heads/topic", object.ID{}, tip))
+	_, err = tryCallHost(r.node, (*Host).Prepare, &actorapi.PrepareRequest{Repo: r.state, Mutations: []actorapi.Mutation{creation}})
+	require.Equal(t, status.Inconsistent, status.GetCode(err))
+	r.pushAccepted(creation)
+}
+
+func TestHost_checkRewrite_refusesAPackThatLacksAnObject(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	r.deleteRef("refs/heads/topic", r.pushCommit("refs/heads/topic"))
+	tip := r.pushCommit(mainBranch)
+	ctx, host := t.Context(), r.node.exclusiveHost
+	_, committed, err := host.getVersion(ctx, &r.state)
+	require.NoError(t, err)
+	store := committed.store
+	input := housekeeping.Collection{Store: store, FirstPacks: []int{0}, Roots: []object.ID{tip}, IsProtected: func(odb.Location) bool { return false }}
+	plan, err := input.ComputePlan(ctx)
+	require.NoError(t, err)
+	var blobs revwalk.Set
+	for location := range plan.Copies.All() {
+		if store.GetType(location) == object.TypeBlob {
+			blobs.Add(location)
+		}
+	}
+	for _, expected := range []status.Code{"", status.Inconsistent} {
+		rewritten, err := host.writeReachableObjects(ctx, r.newStageRequest(), store, &plan.Selection)
+		require.NoError(t, err)
+		for _, isComplete := range []func(*odb.Store) (bool, error){
+			func(result *odb.Store) (bool, error) { return plan.IsComplete(ctx, store, result) },
+			func(result *odb.Store) (bool, error) { return housekeeping.IsMergeComplete(ctx, store, 1, 2, result) },
+		} {
+			require.Equal(t, expected, status.GetCode(host.checkRewrite(ctx, committed, r.state.Lineage, 0, rewritten, isComplete)))
+		}
+		plan.Copies.RemoveAll(&blobs)
+	}
+}
