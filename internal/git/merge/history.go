@@ -17,6 +17,8 @@ const (
 	spareCommitCount = 1024
 	// historyKeyBytes is the memory of one element of History.keys.
 	historyKeyBytes = 24
+	// mergeKey is in History.keys if a merge commit is indexed.
+	mergeKey = 0
 )
 
 var errTooFarBehind = NewLimitRefusal("the commits are more than %d commits behind the branch; pull first", MaxCommitsBehind)
@@ -112,23 +114,52 @@ func appendKeys(keys []uint64, store *odb.Store, commit odb.Location) ([]uint64,
 	}
 	defer store.GetAccount().Uncharge(int64(len(content)))
 	keys = append(keys, maphash.Comparable(commitSeed, store.GetID(commit)))
+	if store.GetCommit(commit).CountParents() > 1 {
+		keys = append(keys, mergeKey)
+	}
 	for _, origin := range parseOrigins(store.GetFormat(), content) {
 		keys = append(keys, maphash.Comparable(originSeed, origin))
 	}
 	return keys, nil
 }
 
-// parseOrigins returns the ids of the first maxOriginCount origin headers of a commit.
+// parseOrigins returns the ids of the first maxOriginCount origin headers of a commit,
+// or none if its treeHeader does not name its tree.
 func parseOrigins(format object.Format, content []byte) (origins []object.ID) {
 	headers, _, _ := bytes.Cut(content, []byte("\n\n"))
+	tree, _, _ := bytes.Cut(bytes.TrimPrefix(headers, []byte("tree ")), []byte("\n"))
+	isCopy := false
 	for line := range bytes.SplitSeq(headers, []byte("\n")) {
+		if text, isTree := bytes.CutPrefix(line, []byte(treeHeader)); isTree {
+			isCopy = bytes.Equal(text, tree)
+		}
 		if text, isOrigin := bytes.CutPrefix(line, []byte(originHeader)); isOrigin && len(origins) < maxOriginCount {
 			if id, err := format.ParseID(text); err == nil {
 				origins = append(origins, id)
 			}
 		}
 	}
+	if !isCopy {
+		return nil
+	}
 	return origins
+}
+
+// indexRange indexes every commit that tip reaches and source does not, whatever its generation. h must be at tip.
+func (h *History) indexRange(store *odb.Store, walker *revwalk.Walker, tip, source odb.Location) error {
+	oldest := h
+	for oldest.older != nil {
+		oldest = oldest.older
+	}
+	commitCount := 0
+	return walker.WalkCommits(&revwalk.Range{Include: []odb.Location{tip}, Exclude: []odb.Location{source}}, func(commit odb.Location) (bool, error) {
+		commitCount++
+		h.recordSearch(commitCount)
+		if id := store.GetID(commit); !h.hasKey(maphash.Comparable(commitSeed, id)) {
+			return true, oldest.indexCommit(store, walker, id)
+		}
+		return true, nil
+	})
 }
 
 // deepen indexes every commit whose generation is at least minGeneration.

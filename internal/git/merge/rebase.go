@@ -15,7 +15,7 @@ const (
 	// MaxReplayedCommits bounds the commits of one rebase.
 	MaxReplayedCommits = 1000
 	// originHeader names, in a replayed commit, the commit that it was made from. A commit that is
-	// replayed again keeps the newest maxOriginCount of these headers.
+	// replayed again has a second one for the first original, which all of its copies share.
 	originHeader   = "landed-from "
 	maxOriginCount = 2
 	// treeHeader repeats the tree of a replayed commit. Git keeps unknown headers when it amends a
@@ -55,10 +55,7 @@ func (w *Workspace) pickCommit(history *History, tip createdCommit, commit, pare
 	if err != nil {
 		return tip, err
 	}
-	origins := []object.ID{id}
-	if bytes.Contains(original, []byte("\n"+treeHeader+tree.String()+"\n")) {
-		origins = append(origins, parseOrigins(w.format, original)...)
-	}
+	origins := append([]object.ID{id}, parseOrigins(w.format, original)...)
 	if slices.ContainsFunc(origins[1:], history.contains) {
 		return tip, nil
 	}
@@ -96,6 +93,9 @@ func (w *Workspace) listUnlandedCommits(history *History, tip, source odb.Locati
 			return nil, parent, err
 		}
 	}
+	if err := w.completeHistory(history, tip, commits); err != nil {
+		return nil, parent, err
+	}
 	// A replayed commit may have a lower generation than its origin, and was then indexed late.
 	count := slices.IndexFunc(commits, hasLanded)
 	if count < 0 {
@@ -113,6 +113,28 @@ func (w *Workspace) listUnlandedCommits(history *History, tip, source odb.Locati
 	return commits[:count], commits[count], nil
 }
 
+// completeHistory indexes every commit of the branch that can be an origin or a copy of one of commits, a chain
+// whose newest is first. None is among their ancestors. On a branch without merge commits, the copy of an
+// original descends from the landed parent of that original, so history already has it.
+func (w *Workspace) completeHistory(history *History, tip odb.Location, commits []odb.Location) error {
+	needsRange := history.hasKey(mergeKey)
+	for _, commit := range commits[:min(len(commits), MaxReplayedCommits)] {
+		if needsRange || history.contains(w.store.GetID(commit)) {
+			break
+		}
+		content, err := w.store.Read(commit)
+		if err != nil {
+			return err
+		}
+		needsRange = len(parseOrigins(w.format, content)) > 0
+		w.store.GetAccount().Uncharge(int64(len(content)))
+	}
+	if !needsRange {
+		return nil
+	}
+	return history.indexRange(w.store, w.newWalker(), tip, commits[0])
+}
+
 // replayCommit copies the commit original with another tree, parent and committer time. It omits signatures, which would not verify.
 func (w *Workspace) replayCommit(original []byte, origins []object.ID, created createdCommit, parent object.ID, now time.Time) (object.ID, error) {
 	parsed, err := w.format.ParseCommit(original)
@@ -127,7 +149,7 @@ func (w *Workspace) replayCommit(original []byte, origins []object.ID, created c
 			content = fmt.Appendf(content, "%s\n", bytes.TrimSuffix(line, []byte("\n")))
 		}
 	}
-	for _, id := range origins[:min(len(origins), maxOriginCount)] {
+	for _, id := range slices.Compact([]object.ID{origins[0], origins[len(origins)-1]}) {
 		content = fmt.Appendf(content, "%s%s\n", originHeader, id)
 	}
 	return w.addCommit(created, fmt.Appendf(content, "%s%s\n\n%s", treeHeader, created.tree, parsed.Message))
