@@ -47,8 +47,10 @@ func TestPushUsesNewConnectionAndAnonymousProbe(t *testing.T) {
 	require.NoError(t, err)
 	defer advertisement.Body.Close()
 	require.True(t, advertisement.Close, "libcurl may repeat a POST on a reused connection")
-	require.Equal(t, 200, node.WithToken("").Send("POST", "/team/app.git/git-receive-pack", "0000").StatusCode)
-	require.Equal(t, 401, node.WithToken("").Send("POST", "/team/app.git/git-receive-pack", "0001").StatusCode)
+	for _, service := range []string{"git-receive-pack", "git-upload-pack"} {
+		require.Equal(t, 200, node.WithToken("").Send("POST", "/team/app.git/"+service, "0000").StatusCode)
+		require.Equal(t, 401, node.WithToken("").Send("POST", "/team/app.git/"+service, "0001").StatusCode)
+	}
 }
 
 func TestBadPackGetsClearErrorAndChangesNothing(t *testing.T) {

@@ -15,17 +15,21 @@ import (
 
 const pushResultType = "application/x-git-receive-pack-result"
 
-// isProbe reports whether request is the flush packet that Git posts before a chunked push.
+// isProbe reports whether request is the flush packet that Git posts before a chunked push or fetch.
 // Some versions send it without credentials, and it reads and changes nothing.
 func isProbe(request *Request) bool {
-	return request.Operation == Push && request.Authorization == "" && request.ContentLength == int64(len(pktline.FlushPacket))
+	return (request.Operation == Push || request.Operation == Fetch) && request.Authorization == "" && request.ContentLength == int64(len(pktline.FlushPacket))
 }
 
 func serveProbe(request *Request, response ResponseWriter) error {
 	if body, err := io.ReadAll(request.Body); err != nil || string(body) != pktline.FlushPacket {
 		return ErrNoCredentials
 	}
-	response.Begin(Header{ContentType: pushResultType})
+	header := Header{ContentType: pushResultType}
+	if request.Operation == Fetch {
+		header.ContentType = fetchResultType
+	}
+	response.Begin(header)
 	return nil
 }
 

@@ -146,8 +146,14 @@ func (x *indexer) admitEntry(entry *Entry) error {
 	return x.chargeInflation(entry.Size, entry.Offset)
 }
 
+// minDeltaBytes is the size of the shortest delta that Git applies.
+const minDeltaBytes = 4
+
 // scanDelta sets entry.Size to the size of the delta's result.
 func (x *indexer) scanDelta(source *scanner, entry *Entry) error {
+	if entry.DataSize < minDeltaBytes {
+		return newInvalidError("a delta has %d bytes, but Git requires at least %d", entry.DataSize, minDeltaBytes)
+	}
 	delta, err := source.readDeltaPrefix(entry.DataSize)
 	if err != nil {
 		return err

@@ -18,12 +18,25 @@ const (
 	TagPrefix    = "refs/tags/"
 )
 
-// ValidateRefName checks that name is a full ref name that a Git client can store.
+// ValidateRefName checks that name is a full ref name that follows Git's rules.
 func ValidateRefName(name string) error {
 	if violation := findRefNameViolation(name); violation != "" {
 		return fmt.Errorf("ref name %.200q %s", name, violation)
 	}
 	return nil
+}
+
+// maxRefComponentBytes leaves room for the suffix ".lock" in a file name of 255 bytes.
+const maxRefComponentBytes = 250
+
+// ValidateNewRefName also checks that a client can store the ref in a file. An existing ref may fail this check.
+func ValidateNewRefName(name string) error {
+	for component := range strings.SplitSeq(name, "/") {
+		if len(component) > maxRefComponentBytes {
+			return fmt.Errorf("ref name %.60q has a component longer than %d bytes, which Git clients cannot store", name, maxRefComponentBytes)
+		}
+	}
+	return ValidateRefName(name)
 }
 
 func findRefNameViolation(name string) string {

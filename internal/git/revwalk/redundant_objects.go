@@ -59,10 +59,13 @@ func (s *rangeSelector) isFastForward() bool {
 }
 
 // listSearchedCommits returns the edges and the excluded commits, which are searched first and so listed
-// last, and some of the client's other commits from oldestPack on.
+// last, and, if the request has a shallow boundary, some of the client's other commits from oldestPack on.
 func (s *rangeSelector) listSearchedCommits(oldestPack int) ([]odb.Location, error) {
 	first := slices.Concat(s.edges, s.commits.Exclude)
 	slices.SortStableFunc(first, s.compareGenerations)
+	if s.commits.Grafts.Len() == 0 {
+		return first, nil // go-git declares its shallow commits only together with a depth, so it may lack every ancestor.
+	}
 	maxCommitCount := maxClientCommits
 	if s.deepensHistory {
 		maxCommitCount = maxDeepeningClientCommits

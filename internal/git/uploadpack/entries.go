@@ -95,7 +95,8 @@ func (w *entryWriter) tryAddEntry(ordinal int) (base deltaBase, err error) {
 	}
 	w.table.setPending(ordinal)
 	entry, baseOrdinal := w.findEntry(ordinal)
-	if entry.kind.IsDelta() {
+	location := w.table.getLocation(ordinal)
+	if entry.kind.IsDelta() && !isEmptyDelta(w.store.GetEntry(location)) {
 		base, err = w.describeBase(entry.base, baseOrdinal)
 	}
 	// Whoever stored an object whole has compared it with its other versions, but not with the client's.
@@ -107,7 +108,7 @@ func (w *entryWriter) tryAddEntry(ordinal int) (base deltaBase, err error) {
 		return base, err
 	}
 
-	location, offset := w.table.getLocation(ordinal), w.size
+	offset := w.size
 	var delta chosenDelta
 	if isReused {
 		delta = chosenDelta{base: base, length: entry.length - int64(entry.headerLength), dataSize: entry.dataSize}
@@ -139,6 +140,9 @@ func (w *entryWriter) tryAddEntry(ordinal int) (base deltaBase, err error) {
 	}
 	return base, err
 }
+
+// isEmptyDelta reports whether stored is a delta without instructions, which some clients cannot apply.
+func isEmptyDelta(stored pack.Entry) bool { return stored.Size == 0 && stored.Kind.IsDelta() }
 
 // tryNewDelta returns the smaller of best and a new delta of the object at location on base.
 func (w *entryWriter) tryNewDelta(location odb.Location, base deltaBase, best chosenDelta) (chosenDelta, error) {

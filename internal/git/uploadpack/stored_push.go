@@ -70,7 +70,7 @@ func findPushChain(pushes []StoredPush, request *protocol.UploadRequest) (chain 
 			continue
 		}
 		index, err := pack.ParseIndex(push.Index)
-		if err != nil || slices.Contains(request.Shallows, commit) {
+		if err != nil || slices.Contains(request.Shallows, commit) || hasEmptyDelta(index) {
 			break
 		}
 		chain = slices.Insert(chain, 0, odb.NewPack(index, pack.Bytes(push.Pack)))
@@ -121,6 +121,15 @@ func (e *exchange) planPushChain(chain []*odb.Pack) (*model.Plan, error) {
 func hasInternalRefDelta(index *pack.Index) bool {
 	for position := range index.Len() {
 		if entry := index.GetEntry(position); entry.Kind == pack.RefDelta && !index.IsExternal(entry.Base) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasEmptyDelta(index *pack.Index) bool {
+	for position := range index.Len() {
+		if isEmptyDelta(index.GetEntry(position)) {
 			return true
 		}
 	}

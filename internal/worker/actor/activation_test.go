@@ -117,7 +117,7 @@ func (n *testNode) createRepositoryWithRefs(size int) *testRepository {
 	commit := r.pushCommit(mainBranch)
 	updates := make([]model.RefUpdate, size/1100)
 	for number := range updates {
-		updates[number] = newUpdate(fmt.Sprintf("tags/%01000d", number), object.ID{}, commit)
+		updates[number] = newUpdate(fmt.Sprintf("tags/%0249d/%0249[1]d/%0250[1]d/%0249[1]d", number), object.ID{}, commit)
 	}
 	r.push(newMutation(nil, updates...))
 	return r

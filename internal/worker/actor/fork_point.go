@@ -119,7 +119,7 @@ func (v *version) newStartRef(ctx context.Context, name string, id object.ID) (m
 	if strings.HasPrefix(name, protocol.LandingPrefix) {
 		return model.Ref{}, status.Errorf(status.Invalid, "ref %.200q is reserved for landings", name)
 	}
-	if err := protocol.ValidateRefName(name); err != nil {
+	if err := protocol.ValidateNewRefName(name); err != nil {
 		return model.Ref{}, status.Errorf(status.Invalid, "%v", err)
 	}
 	location, found, err := visibility.NewChecker(ctx, v.store).Find(id)

@@ -53,10 +53,10 @@ func (p *push) checkCommands() {
 }
 
 func (p *push) checkCommand(update *model.RefUpdate) (reason string) {
-	if err := protocol.ValidateRefName(update.Name); err != nil {
+	current, exists := p.effectBuilder.refs.Find(update.Name)
+	if err := protocol.ValidateNewRefName(update.Name); err != nil && !exists {
 		return err.Error()
 	}
-	current, exists := p.effectBuilder.refs.Find(update.Name)
 	branch, isBranch := strings.CutPrefix(update.Name, protocol.BranchPrefix)
 	deletesBranch := isBranch && exists && update.New.IsZero()
 	switch {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,7 @@ func TestHost_Prepare_appliesRefRules(t *testing.T) {
 		"partial":               {updates: updates{create("heads/x"), create("heads/main")}, expected: []string{"", reasonStale}},
 		"atomic":                {updates: updates{create("heads/x"), create("heads/main")}, atomic: true, expected: []string{reasonAtomic, reasonStale}},
 		"invalid name":          {updates: updates{create("heads/a..b")}, expected: []string{`".."`}},
+		"long component":        {updates: updates{create("heads/" + strings.Repeat("x", 250)), create("tags/" + strings.Repeat("x", 251) + "/y")}, expected: []string{"", "250 bytes"}},
 		"duplicate name":        {updates: updates{create("heads/x"), create("heads/x")}, expected: []string{reasonDuplicate, reasonDuplicate}},
 		"missing object":        {updates: updates{newUpdate("heads/x", zero, absent)}, expected: []string{reasonMissingObject}},
 		"other object format":   {updates: updates{newUpdate("heads/x", zero, padded)}, expected: []string{reasonObjectFormat}},
