@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"gitfleet/api"
 	"gitfleet/internal/model"
@@ -131,9 +132,15 @@ func TestLostShardIsRecreated(t *testing.T) {
 			recoverShard(shard.Shard)
 		}
 	}
-	for _, node := range lost {
-		h.callUntilAccepted(http.MethodDelete, "/v1/cluster/nodes/"+node.ID)
-	}
+	testcluster.WaitUntil(t, func() error {
+		var removals errgroup.Group // Each waits until no other lost node may have the lost shard.
+		for _, node := range lost {
+			removals.Go(func() error {
+				return survivor.TryCall(http.MethodDelete, "/v1/cluster/nodes/"+node.ID+"?accept_data_loss=true", nil, nil)
+			})
+		}
+		return removals.Wait()
+	})
 	for shard := range survivor.GetStatus().ShardCount {
 		recoverShard(uint32(shard + 1))
 	}

@@ -86,7 +86,7 @@ func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) err
 // ForceRecover makes the reachable replicas of a leaderless shard continue without the others,
 // and returns once they have a leader. Writes that only the unreachable replicas had are lost.
 // Of a shard that has a leader, it marks the extents that no reachable replica holds as lost. It refuses
-// if there is none, or if the shard will elect a leader because every replica answers.
+// if there is none, or if the shard will elect a leader because every replica answers and a voter has data.
 func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 	ctx = context.WithoutCancel(ctx)
 	view := s.getMap()
@@ -102,9 +102,9 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 		return err
 	case leader != nil:
 		return status.Errorf(status.Conflict, "shard %d has the leader %s and needs no recovery", shard, s.Directory.GetNodeName(leader.Node))
-	case len(survivors) == len(holders):
+	case len(survivors) == len(holders) && slices.ContainsFunc(survivors, func(replica replicaState) bool { return replica.HasData && !replica.IsNonVoter }):
 		return status.Errorf(status.Conflict, "all %d replicas of shard %d are reachable and will elect a leader", len(holders), shard)
-	case !slices.ContainsFunc(survivors, func(replica replicaState) bool { return replica.HasData }):
+	case !slices.ContainsFunc(survivors, hasData):
 		return cmp.Or(observed.checkHoldersKnown(view.Map, shard),
 			status.Errorf(status.Conflict, "no reachable replica of shard %d has data; recreate-shard makes it usable again, empty", shard))
 	}

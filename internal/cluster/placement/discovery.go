@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/support/status"
 )
 
 // discoveryPeerCount peers are tried in a round, because one may be the failed placement leader.
@@ -86,6 +87,12 @@ func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*disc
 	}
 	view := s.getMap()
 	switch {
+	case view.Version == 0 && caller.MapVersion > 0:
+		// If every seed has lost its disk, only their callers have the map. A rejection of this node must not stop the caller.
+		if err := s.fetchMap(ctx, s.Network.Seed(caller.Identity.Address)); err != nil {
+			return nil, status.Errorf(status.Unavailable, "node %s has no map and cannot fetch that of its caller: %v", s.Identity.Name, err)
+		}
+		return &discoverResponse{}, nil
 	case view.Version == 0:
 		return &discoverResponse{}, nil
 	case caller.PreparedClusterID == view.ClusterID: // The caller has the first map, and only needs to activate it.

@@ -175,6 +175,8 @@ type replicaState struct {
 	HasData       bool          `msg:"d,omitempty"`
 	HasAllExtents bool          `msg:"b,omitempty"`
 	IsLeader      bool          `msg:"l,omitempty"`
+	// IsNonVoter is omitted by a release that does not support cluster version 4.
+	IsNonVoter bool `msg:"o,omitempty"`
 	// HasAllExtents holds for the log up to AppliedIndex, which release 679e562 omits.
 	AppliedIndex uint64 `msg:"a,omitempty"`
 	// Only a leader reports the fields below.

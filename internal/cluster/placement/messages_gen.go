@@ -1354,8 +1354,8 @@ func (z *replicaRequest) Msgsize() (s int) {
 func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.IsRecovering == false {
 		zb0001Len--
@@ -1373,21 +1373,25 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.AppliedIndex == 0 {
+	if z.IsNonVoter == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.ExtentChangeIndex == 0 {
+	if z.AppliedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Voters == nil {
+	if z.ExtentChangeIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.CaughtUp == nil {
+	if z.Voters == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.CaughtUp == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1424,16 +1428,21 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.IsLeader)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "o"
+			o = append(o, 0xa1, 0x6f)
+			o = msgp.AppendBool(o, z.IsNonVoter)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendUint64(o, z.AppliedIndex)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendUint64(o, z.ExtentChangeIndex)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
@@ -1441,7 +1450,7 @@ func (z *replicaState) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, uint64(z.Voters[za0001]))
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.CaughtUp)))
@@ -1521,6 +1530,12 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsLeader")
 				return
 			}
+		case "o":
+			z.IsNonVoter, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsNonVoter")
+				return
+			}
 		case "a":
 			z.AppliedIndex, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1593,7 +1608,7 @@ func (z *replicaState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replicaState) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CaughtUp) * (msgp.Uint64Size))
+	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CaughtUp) * (msgp.Uint64Size))
 	return
 }
 

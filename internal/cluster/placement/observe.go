@@ -185,7 +185,7 @@ func (s *Service) describeNode() *description {
 		state := group.GetStatus()
 		replica := replicaState{
 			Shard: shard, Node: s.self, Term: state.Term, HasData: state.Applied > 0,
-			IsRecovering: state.Recovering, AppliedIndex: state.Applied,
+			IsRecovering: state.Recovering, IsNonVoter: !state.IsVoter, AppliedIndex: state.Applied,
 		}
 		if term, err := group.GetLeaderTerm(); err == nil && term == state.Term {
 			replica.IsLeader, replica.Voters, replica.CaughtUp = true, state.Voters, state.CaughtUp
@@ -214,6 +214,8 @@ func findLeader(replicas []replicaState) *replicaState {
 	}
 	return nil
 }
+
+func hasData(replica replicaState) bool { return replica.HasData }
 
 func (r *replicaState) isVoterOf(leader *replicaState) bool {
 	return !r.IsRecovering && r.Term == leader.Term && slices.Contains(leader.Voters, r.Node)

@@ -27,7 +27,7 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 	}
 	voters := slices.DeleteFunc(slices.Clone(view.Shards[shard].Replicas), func(node model.NodeID) bool { return !observed.responded[node] })
 	if len(voters) == 0 {
-		return status.Errorf(status.Conflict, "no node of shard %d is reachable; remove its nodes, or start them on empty disks", shard)
+		return status.Errorf(status.Conflict, "no node of shard %d is reachable; remove its nodes with --accept-data-loss, or start them on empty disks", shard)
 	}
 	if err := observed.checkHoldersKnown(view.Map, shard); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (o *observation) checkHoldersKnown(m *plan.Map, shard model.ShardID) error 
 	for _, holder := range m.Shards[shard].ListHolders() {
 		if node := m.GetNode(holder); !o.responded[holder] && !o.isStopped[holder] && !node.Removed {
 			return status.Errorf(status.Conflict, "node %s did not answer as a member of this cluster, and may have data of shard %d; "+
-				"repeat the command when it answers. If its disk is lost, remove it, or start it on an empty disk with a surviving node among its --seeds", node.Name, shard)
+				"repeat the command when it answers. If its disk is lost, remove it, or start it on an empty disk", node.Name, shard)
 		}
 	}
 	return nil

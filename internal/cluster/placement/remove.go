@@ -14,10 +14,6 @@ import (
 // removalTimeout covers the election of a placement leader and its verdict that the node is down.
 const removalTimeout = 15 * time.Second
 
-// A shard with fewer than minSurvivorCount replicas that have data does not prevent a removal, because
-// RecreateShard needs its nodes to be replaced first.
-const minSurvivorCount = 1
-
 // RemoveNode removes a drained or unreachable node. The replicas of an unreachable node are replaced
 // without a grace period. If a shard waits for the node, that node may have the only copy of an
 // acknowledged write, so RemoveNode returns status.Conflict.
@@ -29,7 +25,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	var blocked []model.ShardID
 	err := retryTransientErrors(ctx, func(ctx context.Context) error {
 		if !isAnswering {
-			blocked = s.findBlockedShards(ctx, node, minSurvivorCount)
+			blocked = s.findBlockedShards(ctx, node, false)
 		}
 		if len(blocked) > 0 {
 			return status.Errorf(status.Unavailable, "%s wait for node %s", describeShards(blocked), name)
@@ -46,7 +42,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 }
 
 // ForceRemoveNode removes a node and gives up the writes that only it has. It returns once every shard
-// has resumed without the node. That includes the system shard, so it needs no placement leader at first.
+// that has another copy has resumed without the node. That includes the system shard, so it needs no placement leader at first.
 // The exemption is not stored in the map, because it must not apply to a later restart.
 func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
@@ -56,7 +52,7 @@ func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
 	return retryTransientErrors(ctx, func(ctx context.Context) error {
 		var blocked []model.ShardID
 		if !isAnswering {
-			blocked = s.findBlockedShards(ctx, node, 0)
+			blocked = s.findBlockedShards(ctx, node, true)
 		}
 		if len(blocked) > 0 {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -67,8 +63,8 @@ func (s *Service) ForceRemoveNode(ctx context.Context, name string) error {
 		if len(blocked) == 0 || err != nil && !isUnanswered(err) {
 			return err
 		}
-		return status.Errorf(status.OutcomeUnknown, "%s have not resumed without node %s; start their other nodes and repeat the removal, or use force-recover",
-			describeShards(blocked), name)
+		return status.Errorf(status.OutcomeUnknown, "%s have not resumed without node %s; start their other nodes and repeat the removal, "+
+			"or remove those too, or use force-recover", describeShards(blocked), name)
 	})
 }
 
@@ -76,9 +72,9 @@ func describeShards(shards []model.ShardID) string {
 	return fmt.Sprintf("%d shards %v", len(shards), shards[:min(len(shards), maxListedShards)])
 }
 
-func (s *Service) findBlockedShards(ctx context.Context, node model.NodeID, minReplicaCount int) []model.ShardID {
+func (s *Service) findBlockedShards(ctx context.Context, node model.NodeID, omitsLostShards bool) []model.ShardID {
 	view := s.getMap()
-	return listBlockedShards(view.Map, node, s.observeNodes(ctx, view.Map, listReplicaPeers(view.Map, node)), minReplicaCount)
+	return listBlockedShards(view.Map, node, s.observeNodes(ctx, view.Map, listReplicaPeers(view.Map, node)), omitsLostShards)
 }
 
 // listReplicaPeers returns the other holders of the shards of node.
@@ -92,12 +88,10 @@ func listReplicaPeers(m *plan.Map, node model.NodeID) (peers []model.NodeID) {
 	return slices.DeleteFunc(slices.Compact(peers), func(peer model.NodeID) bool { return peer == node })
 }
 
-// listBlockedShards returns the shards that have not demoted the unreachable node, among those with
-// at least minReplicaCount observed replicas that have data.
-func listBlockedShards(m *plan.Map, node model.NodeID, observed *observation, minReplicaCount int) (blocked []model.ShardID) {
+// listBlockedShards returns the shards that have not demoted the unreachable node.
+func listBlockedShards(m *plan.Map, node model.NodeID, observed *observation, omitsLostShards bool) (blocked []model.ShardID) {
 	for _, shard := range m.Shards {
-		replicas := slices.DeleteFunc(slices.Clone(observed.replicas[shard.ID]), func(replica replicaState) bool { return !replica.HasData })
-		if !shard.HasHolder(node) || len(replicas) < minReplicaCount {
+		if !shard.HasHolder(node) || omitsLostShards && observed.isLostWithout(m, &shard, node) {
 			continue
 		}
 		if leader := findLeader(observed.replicas[shard.ID]); leader == nil || leader.isOnlyLaggingVoter(node) {
@@ -105,6 +99,15 @@ func listBlockedShards(m *plan.Map, node model.NodeID, observed *observation, mi
 		}
 	}
 	return blocked
+}
+
+// isLostWithout reports whether each holder of shard but node is removed or has answered that it has no data.
+// Only RecreateShard makes such a shard usable.
+func (o *observation) isLostWithout(m *plan.Map, shard *plan.Shard, node model.NodeID) bool {
+	mayHaveData := func(holder model.NodeID) bool {
+		return holder != node && !o.responded[holder] && !m.GetNode(holder).Removed
+	}
+	return !slices.ContainsFunc(o.replicas[shard.ID], hasData) && !slices.ContainsFunc(shard.ListHolders(), mayHaveData)
 }
 
 // isOnlyLaggingVoter reports whether node is the one voter that the leader r does not list as caught up.

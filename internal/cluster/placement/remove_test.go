@@ -90,8 +90,17 @@ func TestListBlockedShards_selectsShardsThatHaveNotDemotedTheNode(t *testing.T) 
 		"empty disk":          {replicaState{Node: 1}, true},
 	} {
 		observed := &observation{replicas: [][]replicaState{{test.first, follower}}}
-		require.Equal(t, test.isBlocked, len(listBlockedShards(m, 3, observed, minSurvivorCount)) == 1, name)
-		require.Empty(t, listBlockedShards(m, 4, observed, 0), name)
+		require.Equal(t, test.isBlocked, len(listBlockedShards(m, 3, observed, false)) == 1, name)
+		require.Empty(t, listBlockedShards(m, 4, observed, true), name)
 	}
-	require.Empty(t, listBlockedShards(m, 3, &observation{replicas: [][]replicaState{{{Node: 1}}}}, minSurvivorCount), "no replica has data")
+}
+
+func TestListBlockedShards_omitsShardWithoutAnotherCopyOnlyWithConsent(t *testing.T) {
+	m := &plan.Map{Nodes: []plan.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Shards: []plan.Shard{{Replicas: []model.NodeID{1, 2, 3}}}}
+	observed := &observation{responded: map[model.NodeID]bool{1: true}, replicas: [][]replicaState{{{Node: 1}}}}
+	require.Len(t, listBlockedShards(m, 3, observed, false), 1)
+	require.Len(t, listBlockedShards(m, 3, observed, true), 1, "node 2 may have data")
+	m.Nodes[1].Removed = true
+	require.Len(t, listBlockedShards(m, 3, observed, false), 1)
+	require.Empty(t, listBlockedShards(m, 3, observed, true))
 }

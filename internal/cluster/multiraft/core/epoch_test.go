@@ -77,3 +77,35 @@ func TestDiscardDroppedHistory_needsALaterEpochAtACommittedIndex(t *testing.T) {
 		require.Equal(t, test.isDropped, follower.discardDroppedHistory(request), name)
 	}
 }
+
+func TestForceRecover_promotesTheLearnerIfEveryVoterIsEmpty(t *testing.T) {
+	for name, missingCount := range map[string]int{"all voters answer": 0, "a majority answers": 1} {
+		t.Run(name, func(t *testing.T) {
+			g, first, second, third := startThreeVoters(t)
+			learner := g.addLearner()
+			first.proposeValue("kept").requireSuccess()
+			g.runTicks(longTicks)
+			survivors := []*testNode{first, second, third, learner}[missingCount:]
+			for _, n := range g.nodes {
+				g.blockLinks(n, g.nodes...)
+			}
+			learner.restartWithDisk(learner.copyDisk())
+			for _, n := range []*testNode{first, second, third} {
+				n.restartWithDisk(testDisk{})
+			}
+			g.unblockLinks()
+			if missingCount > 0 {
+				g.blockLinks(first, survivors...)
+			}
+			g.runTicks(longTicks, survivors...)
+			require.Nil(t, learner.leadership)
+			for _, n := range survivors {
+				n.ForceRecover()
+			}
+			g.runTicks(2*longTicks, survivors...)
+			require.NotNil(t, learner.leadership)
+			require.NotZero(t, model.GetRecoveryEpoch(learner.log.term))
+			require.Equal(t, []string{"kept"}, second.values)
+		})
+	}
+}

@@ -152,19 +152,27 @@ func (r *Replica) evaluateReports() {
 		r.renewRequest()
 	}
 	floor, missing := r.computeFloor(newest.voters), slices.DeleteFunc(slices.Clone(required), r.hasReported)
+	hasLostCommit := r.recovery.isForced && r.isCommitMissingFromVoters(newest, floor)
 	switch {
 	case len(required) == 0:
-	case len(missing) == 0:
+	case len(missing) == 0 && !hasLostCommit:
 		r.admitReplica(floor)
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
 		if r.isAwaitingReports() {
 			r.beginEpoch()
-			r.removeMissingVoters(missing)
+			r.removeMissingVoters(missing, hasLostCommit)
 		}
 		r.admitReplica(floor)
 	case len(missing) == 1 && slices.Contains(r.recovery.exempted, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
 		r.proceedWithout(missing[0], newest, floor)
 	}
+}
+
+// isCommitMissingFromVoters reports whether a committed entry is in no reported log of a voter. Only a learner,
+// which cannot campaign, then has it.
+func (r *Replica) isCommitMissingFromVoters(newest report, floor entryID) bool {
+	hasCommit := slices.Contains(newest.voters, r.node.config.Self) && !r.log.getLast().isBefore(newest.committed)
+	return !hasCommit && floor.isBefore(newest.committed)
 }
 
 // admitReplica sets the floor and, the first time, lets the replica take part in Raft.
@@ -209,16 +217,16 @@ func (r *Replica) ForceRecover() {
 	}
 }
 
-// removeMissingVoters rewrites the membership if the surviving voters are not a majority.
+// removeMissingVoters rewrites the membership if the surviving voters are not a majority, or if hasLostCommit is set.
 // Only the survivor with the best log does so; the others learn it from that one.
-func (r *Replica) removeMissingVoters(missing []model.NodeID) {
+func (r *Replica) removeMissingVoters(missing []model.NodeID, hasLostCommit bool) {
 	self, last := r.node.config.Self, r.log.getLast()
 	hasMajority := func(m membership) bool {
 		survivors := slices.DeleteFunc(slices.Clone(m.voters), func(node model.NodeID) bool { return slices.Contains(missing, node) })
 		return len(survivors) > len(m.voters)/2
 	}
 	current := r.log.getMembership(last.index)
-	if last.index == 0 || r.snapshot.isInstalling || hasMajority(current) && hasMajority(r.log.getMembership(r.log.commit)) {
+	if last.index == 0 || r.snapshot.isInstalling || !hasLostCommit && hasMajority(current) && hasMajority(r.log.getMembership(r.log.commit)) {
 		return
 	}
 	for _, node := range slices.Concat(current.voters, current.learners) {

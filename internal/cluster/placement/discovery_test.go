@@ -1,0 +1,14 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestService_DiscoverMap_givesTheMapToAnEmptySeed(t *testing.T) {
+	t.Parallel()
+	member, seed := startSystemShard(t)[0], startService(t, "seed")
+	require.NoError(t, member.fetchMap(t.Context(), member.Network.Seed(seed.Identity.Address)))
+	require.Equal(t, member.getMap().ClusterID, seed.getMap().ClusterID)
+}
