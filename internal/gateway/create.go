@@ -44,6 +44,9 @@ func (s *Server) forkRepository(c *call) error {
 	if err := cmp.Or(markInvalid(api.ValidateName(input.Name)), c.claims.AuthorizeForkName(input.Name)); err != nil {
 		return err
 	}
+	if input.KeepTags && input.Ref == "" && input.Commit == "" {
+		return status.Errorf(status.Invalid, "keep_tags requires ref or commit: without them the fork would have the whole history")
+	}
 	request := &shardapi.CreateRequest{
 		Target:        shardapi.Target{Name: input.Name, TokenID: c.claims.ID, TokenFamily: c.claims.Family},
 		Parent:        new(c.getTarget()),

@@ -55,6 +55,29 @@ func decodeJSON(body []byte, input any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return status.Errorf(status.Invalid, "the request body has data after its JSON object")
 	}
+	return checkRestrictingFields(body)
+}
+
+// checkRestrictingFields refuses "" and null in the optional fields whose absence removes a restriction or
+// selects another branch. Such a value usually comes from an unset variable. body is valid JSON or blank.
+func checkRestrictingFields(body []byte) error {
+	var fields struct {
+		Ref, Commit, Access, Branch json.RawMessage
+		SourceRepo                  json.RawMessage `json:"source_repo"`
+		ExpectedTip                 json.RawMessage `json:"expected_tip"`
+		ExpectedParent              json.RawMessage `json:"expected_parent"`
+		Land                        bool
+	}
+	_ = json.Unmarshal(body, &fields) // A blank body has no field.
+	if !fields.Land {
+		fields.ExpectedParent = nil // Its absence then requires a new branch.
+	}
+	names := []string{"ref", "commit", "access", "branch", "source_repo", "expected_tip", "expected_parent"}
+	for index, value := range []json.RawMessage{fields.Ref, fields.Commit, fields.Access, fields.Branch, fields.SourceRepo, fields.ExpectedTip, fields.ExpectedParent} {
+		if string(value) == `""` || string(value) == "null" {
+			return status.Errorf(status.Invalid, "field %q is empty or null: set a value, or omit the field", names[index])
+		}
+	}
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
@@ -36,8 +37,9 @@ type faultyBackend struct {
 	t     *testing.T
 	mutex sync.Mutex
 	fault backendFault
-	// rejection, if not nil, is the result of every push.
+	// rejection, if not nil, is the result of every push, or with rejectsOnce of the next one.
 	rejection             *model.PushResult
+	rejectsOnce           bool
 	isDeleted             bool
 	callCount, writeCount int
 	records               map[model.Idempotency][]byte
@@ -102,8 +104,11 @@ func (b *faultyBackend) RequestContent(_ context.Context, _ shardapi.Target, req
 
 func (b *faultyBackend) Push(_ context.Context, request *shardapi.PushRequest) (*model.PushResult, error) {
 	assert.Equal(b.t, testRepoID, request.Target.ID, "a later repository of that name could apply the push")
-	if b.rejection != nil {
-		return b.rejection, nil
+	if rejection := b.rejection; rejection != nil {
+		if b.rejectsOnce {
+			b.rejection = nil
+		}
+		return rejection, nil
 	}
 	result, record := new(model.PushResult), request.IdempotencyRecord
 	if request.Landing != nil {
@@ -239,4 +244,18 @@ func TestMintToken_returnsOnlyARecordedTokenWhicheverCallFails(t *testing.T) {
 		require.Equal(t, http.StatusCreated, repeated.Code)
 		require.Equal(t, repeated.Body, write.send(server, "key").Body)
 	})
+}
+
+func TestRESTWrites_startAgainIfACollectionRemovedAnObjectThatTheyOmitted(t *testing.T) {
+	reason := pack.ErrMissingObject.Error()
+	for name, write := range pushingWrites {
+		for _, rejection := range []*model.PushResult{{UnpackError: reason + ": delta base"}, {Rejections: []string{reason}}} {
+			backend := &faultyBackend{t: t, rejection: rejection, rejectsOnce: true}
+			server := newTestServer(t, backend)
+			require.Less(t, write.send(server, "").Code, 300, name)
+			require.Equal(t, 1, backend.writeCount, name)
+			backend.rejection, backend.rejectsOnce = rejection, false
+			require.Contains(t, write.send(server, "").Body.String(), reason, name)
+		}
+	}
 }

@@ -3,7 +3,9 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 
+	"gitfleet/internal/git/pack"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -57,21 +59,30 @@ func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push fu
 		return result, lookupErr
 	}
 	result, pushErr := push(record)
+	if isMissingObjectRejection(pushErr) {
+		// The pack omits what the repository had, and a collection may have removed some of that since.
+		result, pushErr = push(record)
+	}
 	// A concurrent request with the same key may have been applied instead of this one.
 	first, found, err = findIdempotencyRecord(s, c, c.subject, c.getIdempotency(), decode)
 	if !found && err == nil && pushErr == nil && c.getIdempotency() != nil {
 		first, err = recordUnchangedPush(s, c, result, decode)
 		found = err == nil
 	}
-	switch {
+	switch code := status.GetCode(err); {
 	case found:
 		return first, nil
-	case status.GetCode(err) == status.Conflict && status.GetCode(pushErr) == status.Conflict:
+	case code == status.GetCode(pushErr) && (code == status.Conflict || code == status.Unauthenticated):
 		return result, err
 	case err != nil:
 		return result, status.Errorf(status.OutcomeUnknown, "read the result of the request: %v", err)
 	}
 	return result, pushErr
+}
+
+func isMissingObjectRejection(err error) bool {
+	code := status.GetCode(err)
+	return (code == status.Invalid || code == status.Conflict) && strings.Contains(err.Error(), pack.ErrMissingObject.Error())
 }
 
 // recordOnce returns the result recorded under idempotency, or records that of compute.

@@ -269,3 +269,31 @@ func TestTokenCannotExtendItsOwnAccess(t *testing.T) {
 	f.requireStatus(401, created.Token, "GET", "/v1/repos/team/app", nil)
 	f.requireStatus(200, minted.Token, "GET", "/v1/repos/team/app", nil)
 }
+
+func TestReadRepos_endWithTheRepositoryOfEachTokenThatPassedThemOn(t *testing.T) {
+	f := startFixture(t)
+	f.createWithReadme("other/library")
+	f.createWithReadme("team/base")
+	forkRepository := func(token, parent, name string, readRepos ...string) string {
+		body := f.requireStatus(201, token, "POST", "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: name, ReadRepos: readRepos})
+		return decodeJSON[api.Repository](t, body).Token
+	}
+	agent := forkRepository(f.AdminToken, "team/base", "team/agent", "other/library")
+	child := forkRepository(agent, "team/agent", "team/child", "other/library")
+	grandchild := forkRepository(child, "team/child", "team/grandchild", "other/library", "team/child")
+	minted := f.mintToken(api.TokenRequest{Repo: "team/child", Access: api.AccessRead, ReadRepos: []string{"other/library"}}).Token
+	requireLibraryStatus := func(expectedStatus int, tokens ...string) {
+		for _, token := range tokens {
+			for _, path := range []string{"/v1/repos/other/library/raw?path=README", "/other/library.git/info/refs?service=git-upload-pack"} {
+				f.requireStatus(expectedStatus, token, "GET", path, nil)
+			}
+		}
+	}
+	f.Nodes[0].DeleteRepository("team/base")
+	requireLibraryStatus(200, agent, child, grandchild, minted)
+	f.Nodes[0].DeleteRepository("team/agent")
+	f.createWithReadme("team/agent")
+	requireLibraryStatus(403, agent, child, grandchild)
+	requireLibraryStatus(200, minted)
+	f.requireStatus(200, grandchild, "GET", "/v1/repos/team/child/raw?path=README", nil)
+}

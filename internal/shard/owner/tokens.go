@@ -51,16 +51,26 @@ func checkToken(c *catalog.Catalog, token model.TokenID) error {
 }
 
 // checkTokenHome fails if a repository token that reads another repository has been revoked, which
-// only the shard of its own repository records, or if its own repository is gone.
+// only the shard of its own repository records, or if its own repository is gone. If another repository
+// token passed the grant on by forking, the repository of that token must exist too.
 func (l leader) checkTokenHome(ctx context.Context, target *shardapi.Target) error {
-	if target.TokenHome == nil {
-		return nil
+	holder := target.TokenID
+	for home := target.TokenHome; home != nil; {
+		record, err := l.service.router.Get(ctx, *home)
+		if code := status.GetCode(err); code == status.NotFound || code == status.Forbidden {
+			return status.Errorf(status.Forbidden, "the token no longer reads %s, because the grant belongs to repository %s, which was deleted", target.Name, home.Name)
+		}
+		if err != nil {
+			return err
+		}
+		isFromRepositoryToken := holder == model.TokenID(record.State.ID) && !record.CreatedBy.IsZero() && record.CreatedBy.Shard() != model.SystemShard
+		if !isFromRepositoryToken || record.ParentID == target.TokenRepo {
+			break
+		}
+		// A repository token forks only its own repository. It may have been revoked with keep_derived since.
+		holder, home = record.CreatedBy, &shardapi.Target{Name: record.ParentName, ID: record.ParentID, IsAuxiliary: true}
 	}
-	_, err := l.service.router.Get(ctx, *target.TokenHome)
-	if code := status.GetCode(err); code == status.NotFound || code == status.Forbidden {
-		return status.Errorf(status.Forbidden, "the token no longer reads %s, because its own repository %s was deleted", target.Name, target.TokenHome.Name)
-	}
-	return err
+	return nil
 }
 
 func (l leader) revokeToken(_ context.Context, call *shardapi.RevokeCall) (*actorapi.Empty, error) {

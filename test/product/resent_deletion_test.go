@@ -1,0 +1,38 @@
+package product
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/test/testcluster"
+)
+
+func TestShippedNginx_appliesAResentDeletionOnce(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--restore-window=1h"}})
+	nodeURL, err := url.Parse(f.Nodes[0].URL)
+	require.NoError(t, err)
+	var dropsResponse atomic.Bool
+	forwarder := httputil.NewSingleHostReverseProxy(nodeURL)
+	link := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if dropsResponse.Swap(false) {
+			forwarder.ServeHTTP(httptest.NewRecorder(), request)
+			panic(http.ErrAbortHandler)
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	defer link.Close()
+	proxied := testcluster.NewClient(t, "http://"+testcluster.StartShippedProxy(t, "nginx", "", link.Listener.Addr().String()).Address, f.AdminToken)
+
+	older, _ := f.createWithReadme("team/app")
+	f.Nodes[0].DeleteRepository("team/app")
+	f.Nodes[0].CreateRepository("team/app")
+	dropsResponse.Store(true)
+	require.Equal(t, http.StatusNoContent, proxied.Send("DELETE", "/v1/repos/team/app?purge=true", nil).StatusCode)
+	require.Contains(t, string(f.requireStatus(200, f.AdminToken, "POST", "/v1/repos/team/app/restore", struct{}{})), older.ID)
+}
