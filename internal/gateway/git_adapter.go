@@ -38,12 +38,12 @@ func (s *Server) adaptGitRequest(writer http.ResponseWriter, request *http.Reque
 		ContentEncoding:  getField(request.Header, "Content-Encoding"),
 		RequestID:        getField(request.Header, api.RequestIDHeader),
 		ClosesConnection: request.Close,
-		IsForwarded:      operation == smarthttp.Push && isForwarded(request.Header),
+		IsForwarded:      (operation == smarthttp.Push || operation == smarthttp.AdvertisePush) && isForwarded(request.Header),
 		IsAdmitted:       httpserver.WasAdmitted(writer),
 		ContentLength:    request.ContentLength,
 		Body:             openBody(&call.timeline, writer, request),
 	}
-	httpserver.GetConnectionState[smarthttp.Connection](writer).RecordRequest(&call.request)
+	call.request.DetectProxy()
 	s.serveGit(&call.timeline, &call.request, &call.response)
 }
 

@@ -131,7 +131,7 @@ func TestOpenAPI_listsEveryRouteAndQueryParameter(t *testing.T) {
 // overloadedBackend fails a started command with NotFound, which shows that it was not refused.
 type overloadedBackend struct{ shardapi.Backend }
 
-func (overloadedBackend) Advertise(context.Context, shardapi.Target, bool, int) (*shardapi.Advertisement, error) {
+func (overloadedBackend) Advertise(context.Context, shardapi.Target, *shardapi.PushClient, int) (*shardapi.Advertisement, error) {
 	return nil, status.Errorf(status.NotFound, "reason")
 }
 

@@ -17,8 +17,6 @@ type Proxy struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	onLoss  atomic.Pointer[func()]
-
-	connectionCount atomic.Int64
 }
 
 // Start relays connections to the address target until Close.
@@ -36,7 +34,6 @@ func Start(target string) (*Proxy, error) {
 			if err != nil {
 				return
 			}
-			p.connectionCount.Add(1)
 			p.running.Go(func() { p.relayConnection(ctx, client, target) })
 		}
 	})
@@ -48,9 +45,6 @@ func (p *Proxy) Close() {
 	p.stop()
 	p.running.Wait()
 }
-
-// GetConnectionCount returns the number of connections that the proxy has accepted.
-func (p *Proxy) GetConnectionCount() int64 { return p.connectionCount.Load() }
 
 // LoseNextReport makes the proxy withhold the next response to a push, call onLoss, and close that connection.
 func (p *Proxy) LoseNextReport(onLoss func()) { p.onLoss.Store(&onLoss) }

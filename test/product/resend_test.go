@@ -112,8 +112,8 @@ func TestPush_withLostResponseIsAppliedOnceAndNeverReportedAsRejected(t *testing
 	}
 }
 
-// A repository without a rewind lets git keep its connection, on which git itself resends a push.
-func TestPush_onOneConnectionIsAppliedOnceWhateverItsTokenDoesMeanwhile(t *testing.T) {
+// The marker shows that a push was advertised before the first rewind of its repository.
+func TestPush_beforeFirstRewindIsAppliedOnceWhateverItsTokenDoesMeanwhile(t *testing.T) {
 	node := startFixture(t).Nodes[0]
 	workTree := testcluster.NewWorkTree(t)
 	a, b := workTree.CommitFile("a", nil), workTree.CommitFile("b", nil)
@@ -125,11 +125,7 @@ func TestPush_onOneConnectionIsAppliedOnceWhateverItsTokenDoesMeanwhile(t *testi
 				remote := strings.Replace(direct, getAddress(node), address, 1)
 				reset := []string{"push", "--force", direct, a + ":refs/heads/main", a + ":refs/heads/topic"}
 				workTree.RunGit(reset...)
-				connectionCount := lossy.GetConnectionCount()
 				require.ErrorContains(t, pushAfterRival(t, workTree, remote, b+":refs/tags/raced", direct, a+":refs/tags/raced"), "fetch first")
-				if pathName == "tcp" {
-					require.Equal(t, connectionCount+1, lossy.GetConnectionCount())
-				}
 				expected := workTree.RunGit("ls-remote", direct)
 				requireUnknownOutcome(t, workTree, lossy, remote, refspec, func() {
 					for range 2 { // The second command gets an advertisement and sends nothing.
@@ -270,4 +266,31 @@ func TestCreateCommit_replayAfterDeletionReturnsFirstResult(t *testing.T) {
 	replayed, err := f.admin.CreateCommit(ctx, "team/app", input)
 	require.NoError(t, err)
 	require.Equal(t, first, replayed)
+}
+
+func TestPush_copyIsNotAppliedAfterAnIdleCommandOrARecreation(t *testing.T) {
+	node := startFixture(t).Nodes[0]
+	workTree := testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", nil)
+	for pathName, startPath := range lossyPaths {
+		t.Run(pathName, func(t *testing.T) {
+			address, lossy := startPath(t, getAddress(node))
+			name := node.CreateRepository("idle/" + pathName).Name
+			direct := node.GetRemote(name)
+			remote := strings.Replace(direct, getAddress(node), address, 1)
+			requireUnknownOutcome(t, workTree, lossy, remote, "HEAD:refs/heads/main", func() {
+				node.DeleteRepository(name)
+				node.CreateRepository(name)
+			})
+			require.Empty(t, workTree.RunGit("ls-remote", direct))
+
+			workTree.RunGit("push", remote, "HEAD:refs/heads/topic")
+			workTree.RunGit("push", remote, ":topic")
+			requireUnknownOutcome(t, workTree, lossy, remote, "HEAD:refs/heads/topic", func() {
+				workTree.RunGit("push", remote, ":topic")
+				workTree.RunGit("push", "--dry-run", remote, "HEAD:refs/heads/topic")
+			})
+			require.Empty(t, workTree.RunGit("ls-remote", direct))
+		})
+	}
 }

@@ -13,9 +13,12 @@ import (
 )
 
 // Advertise implements shardapi.Backend.
-func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush bool, protocolVersion int) (*shardapi.Advertisement, error) {
+func (r *Router) Advertise(ctx context.Context, target shardapi.Target, pushClient *shardapi.PushClient, protocolVersion int) (*shardapi.Advertisement, error) {
 	start := time.Now()
-	call := shardapi.AdvertiseCall{Target: target, ForPush: forPush, ProtocolVersion: protocolVersion}
+	call := shardapi.AdvertiseCall{Target: target, ProtocolVersion: protocolVersion}
+	if pushClient != nil {
+		call.ForPush, call.Client = true, *pushClient
+	}
 	response, err := advertiseWithRuns(call, func(call shardapi.AdvertiseCall) (*shardapi.AdvertiseResponse, error) {
 		return r.callAdvertise(ctx, call)
 	})
@@ -23,7 +26,7 @@ func (r *Router) Advertise(ctx context.Context, target shardapi.Target, forPush 
 		return nil, err
 	}
 	limiter.Get().RecordAdvertisement(target.Name, time.Since(start), response.Family, response.IsElastic)
-	if forPush {
+	if call.ForPush {
 		r.getRoute(target.FindShard(r.directory.GetShardCount())).base.setIndex(response.Index)
 	}
 	return &response.Advertisement, nil

@@ -42,7 +42,7 @@ func TestAdvertise_usesResponseOnlyIfTermReportIsAsExpected(t *testing.T) {
 				return &model.TermReport{Node: followerNode, Term: term.Load()}, nil
 			})
 			advertise := func(name string) error {
-				_, err := router.Advertise(t.Context(), shardapi.Target{Name: name}, false, 0)
+				_, err := router.Advertise(t.Context(), shardapi.Target{Name: name}, nil, 0)
 				return err
 			}
 			term.Store(5)

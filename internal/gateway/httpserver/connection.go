@@ -70,8 +70,6 @@ type connection struct {
 	readDeadline  time.Time
 	wasAdmitted   bool
 	requestCount  int
-	// handlerState is the value of GetConnectionState.
-	handlerState any
 
 	mutex sync.Mutex
 	// cancelRequest is nil between requests.

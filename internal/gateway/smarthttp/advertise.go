@@ -11,7 +11,7 @@ import (
 
 func (e *exchange) advertiseFetch(ctx context.Context) error {
 	protocolVersion := e.request.getProtocolVersion()
-	advertisement, err := e.getAdvertisement(ctx, false, protocolVersion)
+	advertisement, err := e.getAdvertisement(ctx, nil, protocolVersion)
 	if err != nil {
 		return err
 	}
@@ -31,18 +31,18 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	return e.sendBuffer(ctx, header, buffer)
 }
 
-// advertisePush keeps the connection only for a push with the marker, of which the owner recognizes every
-// copy. Git never resends a POST that starts a connection. haproxy passes the end of a connection on to
-// the client only if it also delimits the body, which libgit2 cannot read.
+// advertisePush ends the connection, because git never resends a POST that starts one. haproxy passes the
+// end of a connection on to the client only if it also delimits the body, which libgit2 cannot read.
 func (e *exchange) advertisePush(ctx context.Context) error {
-	advertisement, err := e.getAdvertisement(ctx, true, 0)
+	isGit := usesLibcurl(e.request.UserAgent)
+	advertisement, err := e.getAdvertisement(ctx, &shardapi.PushClient{IsForwarded: e.request.IsForwarded, EchoesTag: isGit}, 0)
 	if err != nil {
 		return err
 	}
-	isGit := usesLibcurl(e.request.UserAgent)
-	hasMarker := isGit && advertisement.AllowsMarker
-	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: !hasMarker, IsCloseDelimited: isGit && !hasMarker}
-	options := protocol.ReceivePackOptions{HasMarker: hasMarker, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/")}
+	header := Header{ContentType: "application/x-git-receive-pack-advertisement", CloseConnection: true, IsCloseDelimited: isGit}
+	options := protocol.ReceivePackOptions{
+		HasMarker: isGit && advertisement.AllowsMarker, Tag: advertisement.Tag, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/"),
+	}
 	if advertisement.Refs.Omitted {
 		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, options)
@@ -53,11 +53,11 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 	return e.sendBuffer(ctx, header, buffer)
 }
 
-func (e *exchange) getAdvertisement(ctx context.Context, forPush bool, protocolVersion int) (*shardapi.Advertisement, error) {
+func (e *exchange) getAdvertisement(ctx context.Context, pushClient *shardapi.PushClient, protocolVersion int) (*shardapi.Advertisement, error) {
 	if err := e.reservation.Enter(ctx, e.Admission.Initial); err != nil {
 		return nil, err
 	}
-	return e.Backend.Advertise(ctx, e.target, forPush, protocolVersion)
+	return e.Backend.Advertise(ctx, e.target, pushClient, protocolVersion)
 }
 
 // getProtocolVersion returns 2 if the client lists that version, and otherwise 0. Version 1 differs

@@ -208,7 +208,7 @@ func (e *exchange) awaitPush(ctx context.Context, push *pendingPush, hasSideBand
 // finishReport ends a response that has begun. Only an error that guarantees that nothing was
 // applied becomes a message; any other is returned, which aborts the connection.
 func (e *exchange) finishReport(ctx context.Context, push *pendingPush) error {
-	result, err := e.getReport(push.commands, push.result, push.err)
+	result, err := e.getReport(push.result, push.err)
 	if errors.Is(err, errPossibleCopy) {
 		return e.sendFatalError(err.Error())
 	}

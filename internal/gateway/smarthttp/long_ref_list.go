@@ -45,7 +45,7 @@ func (w slotWriter) Write(chunk []byte) (int, error) {
 
 // sendDeferredList answers an ls-refs request that the owner has left to this gateway.
 func (e *exchange) sendDeferredList(ctx context.Context, body []byte) error {
-	advertisement, err := e.Backend.Advertise(ctx, e.target.AsAuxiliary(), false, 0)
+	advertisement, err := e.Backend.Advertise(ctx, e.target.AsAuxiliary(), nil, 0)
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ type Request struct {
 	Method, Path, RemoteAddress string
 	// Authorization, GitProtocol, UserAgent, ContentEncoding and RequestID are the values of those headers.
 	Authorization, GitProtocol, UserAgent, ContentEncoding, RequestID string
-	// IsForwarded is set for a push that came through an HTTP proxy.
+	// IsForwarded is set for a push or push advertisement that came through an HTTP proxy.
 	IsForwarded bool
 	// ClosesConnection is set if the request announces that no other follows it.
 	ClosesConnection bool
@@ -32,8 +32,8 @@ type Request struct {
 	// Rejection is set by Service.Serve to the reason of a failure that it has reported with status 200.
 	Rejection string
 
-	// Connection.RecordRequest sets these for a push.
-	mayBeResent, startsConnection bool
+	// mayBeResent is set by DetectProxy.
+	mayBeResent bool
 }
 
 // Field is a header field. Its value is sent without validation.

@@ -76,14 +76,16 @@ func parsePush(body []byte) (commands *protocol.PushRequest, rest []byte, err er
 }
 
 func (e *exchange) newPushRequest(commands *protocol.PushRequest) *shardapi.PushRequest {
-	// The actor recognizes the copy of a landing by its commits, and answers it with success. The owner checks only for a rewind.
+	// The actor recognizes the copy of a landing by its commits, and answers it with success.
 	isOnlyLanding := len(commands.Updates) == 1 && protocol.IsLanding(commands.Updates[0])
-	return &shardapi.PushRequest{
+	request := &shardapi.PushRequest{
 		Target: e.target, Updates: commands.Updates, Atomic: commands.Atomic, FromShallow: commands.FromShallow,
-		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: !isOnlyLanding,
-		// isomorphic-git sends the marker unasked.
-		HasMarker: commands.HasMarker && usesLibcurl(e.request.UserAgent), IsForwarded: e.request.IsForwarded,
+		AdmittedObjects: commands.AdmittedObjects, FollowsAdvertisement: !isOnlyLanding, IsForwarded: e.request.IsForwarded,
 	}
+	if usesLibcurl(e.request.UserAgent) { // isomorphic-git sends the marker unasked.
+		request.HasMarker, request.Tag = commands.HasMarker, commands.GetTag()
+	}
+	return request
 }
 
 // selectPack returns the pack in rest, which is the part of the body after commands.
@@ -98,7 +100,7 @@ func selectPack(commands *protocol.PushRequest, rest []byte) ([]byte, error) {
 }
 
 func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushRequest, result *model.PushResult, err error) error {
-	result, err = e.getReport(commands, result, err)
+	result, err = e.getReport(result, err)
 	if errors.Is(err, errPossibleCopy) && commands.SideBand {
 		return e.sendFatalError(err.Error())
 	}
@@ -113,12 +115,12 @@ func (e *exchange) sendReport(ctx context.Context, commands *protocol.PushReques
 }
 
 // getReport returns the result to report for a push that ended with result or err.
-func (e *exchange) getReport(commands *protocol.PushRequest, result *model.PushResult, err error) (*model.PushResult, error) {
+func (e *exchange) getReport(result *model.PushResult, err error) (*model.PushResult, error) {
 	result, err = convertRejection(result, err)
 	if err != nil {
 		return nil, err
 	}
-	return result, e.request.checkReport(commands, result)
+	return result, e.request.checkReport(result)
 }
 
 // convertRejection turns an error that the content of a push caused into a report, because Git

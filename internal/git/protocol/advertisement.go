@@ -40,6 +40,7 @@ type advertisementEncoder struct {
 	// peelsTags adds the target of each annotated tag.
 	peelsTags    bool
 	numbersHaves bool
+	omitsFormat  bool
 }
 
 func (e *advertisementEncoder) appendRef(ref *model.Ref) {
@@ -54,9 +55,11 @@ func (e *advertisementEncoder) appendLine(id object.ID, name, suffix string) {
 	buffer = append(e.format.AppendHex(buffer, id), ' ')
 	buffer = append(append(buffer, name...), suffix...)
 	if e.capabilities != "" {
-		// libgit2 1.9 fails if object-format is the last capability.
-		buffer = append(append(buffer, "\x00object-format="...), e.format.String()...)
-		buffer = append(append(buffer, ' '), e.capabilities...)
+		buffer = append(buffer, 0)
+		if !e.omitsFormat { // libgit2 1.9 fails if object-format is the last capability.
+			buffer = append(append(append(buffer, "object-format="...), e.format.String()...), ' ')
+		}
+		buffer = append(buffer, e.capabilities...)
 		if e.headTarget != "" {
 			buffer = append(append(buffer, " symref=HEAD:"...), e.headTarget...)
 		}
@@ -122,6 +125,8 @@ func AppendCapabilitiesV2(buffer []byte, format object.Format) []byte {
 type ReceivePackOptions struct {
 	// HasMarker makes git's push have PushRequest.HasMarker.
 	HasMarker bool
+	// Tag becomes that of PushRequest.GetTag. It must be model.NoTag unless the format is SHA-1.
+	Tag model.AdvertisementTag
 	// NumbersHaves gives each `.have` line its own name. dulwich keeps one line of a name, and git ignores such names.
 	NumbersHaves bool
 }
@@ -141,5 +146,8 @@ func newReceivePackEncoder(buffer []byte, format object.Format, lineCount int, o
 	if options.HasMarker {
 		capabilities = receivePackCapabilities + " " + markerPrefix + "gitfleet"
 	}
-	return advertisementEncoder{buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities, numbersHaves: options.NumbersHaves}
+	return advertisementEncoder{
+		buffer: appendServiceHeader(buffer, ReceivePackService, lineCount), format: format, capabilities: capabilities,
+		numbersHaves: options.NumbersHaves, omitsFormat: options.Tag == model.FormatOmitted,
+	}
 }

@@ -62,7 +62,7 @@ type PushRequest struct {
 	AdmittedObjects []object.ID
 	OptionError     error
 
-	hasOptions bool
+	hasOptions, hasFormat bool
 }
 
 // ReadPushRequest reads the shallow lines, commands and push options of a push, and leaves
@@ -145,6 +145,8 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 			r.SideBand = true
 		case "quiet":
 			r.Quiet = true
+		case "object-format=sha1":
+			r.hasFormat = true
 		case "push-options":
 			r.hasOptions = true
 		default:
@@ -153,20 +155,16 @@ func (r *PushRequest) parseCapabilities(capabilities []byte) {
 	}
 }
 
-// MayHaveMarker reports whether a push that begins with start can have PushRequest.HasMarker.
-func MayHaveMarker(start []byte) bool {
-	var request PushRequest
-	for len(request.Updates) == 0 {
-		kind, line, rest, err := pktline.Cut(start)
-		if err != nil {
-			return true
-		}
-		if kind != pktline.Data || request.parseLine(pktline.TrimNewline(line)) != nil {
-			return false
-		}
-		start = rest
+// GetTag returns the tag of the advertisement that the push of git itself follows.
+// Git has echoed the object format since 2.28, and ReportStatusV2 since 2.29.
+func (r *PushRequest) GetTag() model.AdvertisementTag {
+	switch {
+	case !r.ReportsOptions || r.Format != object.SHA1:
+		return model.NoTag
+	case r.hasFormat:
+		return model.FormatOffered
 	}
-	return request.HasMarker
+	return model.FormatOmitted
 }
 
 // cutWord splits text at its first space.

@@ -30,6 +30,8 @@ type Command struct {
 	Tokens []model.TokenID `msg:"tk,omitempty"`
 	// RestoreWindow is how long the repositories that Delete or Expire removes stay restorable, in milliseconds.
 	RestoreWindow int64 `msg:"rw,omitempty"`
+	// PushSteps, from cluster version 4, changes no row. Every replica's owner caches it. It needs no operation.
+	PushSteps []model.PushStep `msg:"ps,omitempty"`
 
 	// Create adds a live repository or a pending fork.
 	Create     *model.Repository `msg:"cr,omitempty"`

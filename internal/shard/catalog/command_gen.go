@@ -214,8 +214,8 @@ func (z *ClonedTips) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(39)
-	var zb0001Mask uint64 /* 39 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -245,133 +245,137 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Create == nil {
+	if z.PushSteps == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Pin == nil {
+	if z.Create == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.FinishFork == nil {
+	if z.Pin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.AbortFork == nil {
+	if z.FinishFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Update == nil {
+	if z.AbortFork == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Delete == nil {
+	if z.Update == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Unpin == nil {
+	if z.Delete == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Restore == nil {
+	if z.Unpin == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Import == nil {
+	if z.Restore == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.EndRestoreWindow == nil {
+	if z.Import == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Purge == nil {
+	if z.EndRestoreWindow == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Commit == nil {
+	if z.Purge == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.OpenStage == 0 {
+	if z.Commit == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.DiscardStage == 0 {
+	if z.OpenStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Resolve == nil {
+	if z.DiscardStage == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Revoke == nil {
+	if z.Resolve == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Derive == nil {
+	if z.Revoke == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.AppendEvents == nil {
+	if z.Derive == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.TrimOutbox == nil {
+	if z.AppendEvents == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Recovery == nil {
+	if z.TrimOutbox == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.RestorePins == nil {
+	if z.Recovery == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.RecordPins == nil {
+	if z.RestorePins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.MarkLost == nil {
+	if z.RecordPins == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.ClearLost == nil {
+	if z.MarkLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.ReviewLineage == nil {
+	if z.ClearLost == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.FreezeLineage == nil {
+	if z.ReviewLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.FinishReview == nil {
+	if z.FreezeLineage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.FinishCollection == nil {
+	if z.FinishReview == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.AddClonedTips == nil {
+	if z.FinishCollection == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Collect == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Expire == false {
+	if z.Collect == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -436,6 +440,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendInt64(o, z.RestoreWindow)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "ps"
+			o = append(o, 0xa2, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.PushSteps)))
+			for za0003 := range z.PushSteps {
+				o, err = z.PushSteps[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "PushSteps", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "cr"
 			o = append(o, 0xa2, 0x63, 0x72)
 			if z.Create == nil {
@@ -448,7 +464,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "pi"
 			o = append(o, 0xa2, 0x70, 0x69)
 			if z.Pin == nil {
@@ -461,7 +477,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "ff"
 			o = append(o, 0xa2, 0x66, 0x66)
 			if z.FinishFork == nil {
@@ -474,7 +490,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "af"
 			o = append(o, 0xa2, 0x61, 0x66)
 			if z.AbortFork == nil {
@@ -487,7 +503,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "up"
 			o = append(o, 0xa2, 0x75, 0x70)
 			if z.Update == nil {
@@ -510,7 +526,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "de"
 			o = append(o, 0xa2, 0x64, 0x65)
 			if z.Delete == nil {
@@ -523,7 +539,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "un"
 			o = append(o, 0xa2, 0x75, 0x6e)
 			if z.Unpin == nil {
@@ -546,7 +562,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "rt"
 			o = append(o, 0xa2, 0x72, 0x74)
 			if z.Restore == nil {
@@ -576,7 +592,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "im"
 			o = append(o, 0xa2, 0x69, 0x6d)
 			if z.Import == nil {
@@ -589,7 +605,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "rr"
 			o = append(o, 0xa2, 0x72, 0x72)
 			if z.EndRestoreWindow == nil {
@@ -602,7 +618,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "pu"
 			o = append(o, 0xa2, 0x70, 0x75)
 			if z.Purge == nil {
@@ -615,7 +631,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "co"
 			o = append(o, 0xa2, 0x63, 0x6f)
 			if z.Commit == nil {
@@ -628,17 +644,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "os"
 			o = append(o, 0xa2, 0x6f, 0x73)
 			o = msgp.AppendUint64(o, z.OpenStage)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "ds"
 			o = append(o, 0xa2, 0x64, 0x73)
 			o = msgp.AppendUint64(o, z.DiscardStage)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "rs"
 			o = append(o, 0xa2, 0x72, 0x73)
 			if z.Resolve == nil {
@@ -651,7 +667,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "rv"
 			o = append(o, 0xa2, 0x72, 0x76)
 			if z.Revoke == nil {
@@ -664,7 +680,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "dt"
 			o = append(o, 0xa2, 0x64, 0x74)
 			if z.Derive == nil {
@@ -690,31 +706,31 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.Derive.ExpiresAt)
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "fa"
 			o = append(o, 0xa2, 0x66, 0x61)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AppendEvents)))
-			for za0003 := range z.AppendEvents {
-				if z.AppendEvents[za0003] == nil {
+			for za0004 := range z.AppendEvents {
+				if z.AppendEvents[za0004] == nil {
 					o = msgp.AppendNil(o)
 				} else {
-					o, err = z.AppendEvents[za0003].MarshalMsg(o)
+					o, err = z.AppendEvents[za0004].MarshalMsg(o)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0003)
+						err = msgp.WrapError(err, "AppendEvents", za0004)
 						return
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "fk"
 			o = append(o, 0xa2, 0x66, 0x6b)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.TrimOutbox)))
-			for za0004 := range z.TrimOutbox {
-				o = msgp.AppendUint64(o, z.TrimOutbox[za0004])
+			for za0005 := range z.TrimOutbox {
+				o = msgp.AppendUint64(o, z.TrimOutbox[za0005])
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "rc"
 			o = append(o, 0xa2, 0x72, 0x63)
 			if z.Recovery == nil {
@@ -733,75 +749,75 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, uint8(z.Recovery.Phase))
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestorePins)))
-			for za0005 := range z.RestorePins {
-				o, err = z.RestorePins[za0005].MarshalMsg(o)
+			for za0006 := range z.RestorePins {
+				o, err = z.RestorePins[za0006].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0005)
-					return
-				}
-			}
-		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
-			// string "ra"
-			o = append(o, 0xa2, 0x72, 0x61)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
-			for za0006 := range z.RecordPins {
-				o, err = z.RecordPins[za0006].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0006)
+					err = msgp.WrapError(err, "RestorePins", za0006)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
-			// string "ml"
-			o = append(o, 0xa2, 0x6d, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
-			for za0007 := range z.MarkLost {
-				// map header, size 2
-				// string "r"
-				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.MarkLost[za0007].Repo.MarshalMsg(o)
+			// string "ra"
+			o = append(o, 0xa2, 0x72, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RecordPins)))
+			for za0007 := range z.RecordPins {
+				o, err = z.RecordPins[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
-					return
-				}
-				// string "b"
-				o = append(o, 0xa1, 0x62)
-				o, err = z.MarkLost[za0007].Extent.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
+					err = msgp.WrapError(err, "RecordPins", za0007)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
-			// string "ul"
-			o = append(o, 0xa2, 0x75, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
-			for za0008 := range z.ClearLost {
+			// string "ml"
+			o = append(o, 0xa2, 0x6d, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLost)))
+			for za0008 := range z.MarkLost {
 				// map header, size 2
 				// string "r"
 				o = append(o, 0x82, 0xa1, 0x72)
-				o, err = z.ClearLost[za0008].Repo.MarshalMsg(o)
+				o, err = z.MarkLost[za0008].Repo.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
+					err = msgp.WrapError(err, "MarkLost", za0008, "Repo")
 					return
 				}
 				// string "b"
 				o = append(o, 0xa1, 0x62)
-				o, err = z.ClearLost[za0008].Extent.MarshalMsg(o)
+				o, err = z.MarkLost[za0008].Extent.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
+					err = msgp.WrapError(err, "MarkLost", za0008, "Extent")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "ul"
+			o = append(o, 0xa2, 0x75, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClearLost)))
+			for za0009 := range z.ClearLost {
+				// map header, size 2
+				// string "r"
+				o = append(o, 0x82, 0xa1, 0x72)
+				o, err = z.ClearLost[za0009].Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0009, "Repo")
+					return
+				}
+				// string "b"
+				o = append(o, 0xa1, 0x62)
+				o, err = z.ClearLost[za0009].Extent.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "ClearLost", za0009, "Extent")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "hr"
 			o = append(o, 0xa2, 0x68, 0x72)
 			if z.ReviewLineage == nil {
@@ -814,7 +830,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "hz"
 			o = append(o, 0xa2, 0x68, 0x7a)
 			if z.FreezeLineage == nil {
@@ -827,7 +843,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "hf"
 			o = append(o, 0xa2, 0x68, 0x66)
 			if z.FinishReview == nil {
@@ -864,7 +880,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "hc"
 			o = append(o, 0xa2, 0x68, 0x63)
 			if z.FinishCollection == nil {
@@ -877,7 +893,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
@@ -914,17 +930,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1030,6 +1046,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "RestoreWindow")
 				return
 			}
+		case "ps":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PushSteps")
+				return
+			}
+			if cap(z.PushSteps) >= int(zb0004) {
+				z.PushSteps = (z.PushSteps)[:zb0004]
+			} else {
+				z.PushSteps = make([]model.PushStep, zb0004)
+			}
+			for za0003 := range z.PushSteps {
+				bts, err = z.PushSteps[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PushSteps", za0003)
+					return
+				}
+			}
 		case "cr":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1109,14 +1144,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Update == nil {
 					z.Update = new(Update)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Update")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0005 > 0 {
+					zb0005--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Update")
@@ -1172,14 +1207,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Unpin == nil {
 					z.Unpin = new(PinKey)
 				}
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unpin")
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Unpin")
@@ -1218,14 +1253,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Restore == nil {
 					z.Restore = new(Restore)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Restore")
 					return
 				}
-				for zb0006 > 0 {
-					zb0006--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Restore")
@@ -1378,14 +1413,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Derive == nil {
 					z.Derive = new(Derivation)
 				}
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Derive")
 					return
 				}
-				for zb0007 > 0 {
-					zb0007--
+				for zb0008 > 0 {
+					zb0008--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Derive")
@@ -1420,51 +1455,51 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "fa":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AppendEvents")
 				return
 			}
-			if cap(z.AppendEvents) >= int(zb0008) {
-				z.AppendEvents = (z.AppendEvents)[:zb0008]
+			if cap(z.AppendEvents) >= int(zb0009) {
+				z.AppendEvents = (z.AppendEvents)[:zb0009]
 			} else {
-				z.AppendEvents = make([]*OutboxEvent, zb0008)
+				z.AppendEvents = make([]*OutboxEvent, zb0009)
 			}
-			for za0003 := range z.AppendEvents {
+			for za0004 := range z.AppendEvents {
 				if msgp.IsNil(bts) {
 					bts, err = msgp.ReadNilBytes(bts)
 					if err != nil {
 						return
 					}
-					z.AppendEvents[za0003] = nil
+					z.AppendEvents[za0004] = nil
 				} else {
-					if z.AppendEvents[za0003] == nil {
-						z.AppendEvents[za0003] = new(OutboxEvent)
+					if z.AppendEvents[za0004] == nil {
+						z.AppendEvents[za0004] = new(OutboxEvent)
 					}
-					bts, err = z.AppendEvents[za0003].UnmarshalMsg(bts)
+					bts, err = z.AppendEvents[za0004].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "AppendEvents", za0003)
+						err = msgp.WrapError(err, "AppendEvents", za0004)
 						return
 					}
 				}
 			}
 		case "fk":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "TrimOutbox")
 				return
 			}
-			if cap(z.TrimOutbox) >= int(zb0009) {
-				z.TrimOutbox = (z.TrimOutbox)[:zb0009]
+			if cap(z.TrimOutbox) >= int(zb0010) {
+				z.TrimOutbox = (z.TrimOutbox)[:zb0010]
 			} else {
-				z.TrimOutbox = make([]uint64, zb0009)
+				z.TrimOutbox = make([]uint64, zb0010)
 			}
-			for za0004 := range z.TrimOutbox {
-				z.TrimOutbox[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0005 := range z.TrimOutbox {
+				z.TrimOutbox[za0005], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "TrimOutbox", za0004)
+					err = msgp.WrapError(err, "TrimOutbox", za0005)
 					return
 				}
 			}
@@ -1479,14 +1514,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Recovery == nil {
 					z.Recovery = new(Recovery)
 				}
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Recovery")
 					return
 				}
-				for zb0010 > 0 {
-					zb0010--
+				for zb0011 > 0 {
+					zb0011--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Recovery")
@@ -1501,13 +1536,13 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					case "p":
 						{
-							var zb0011 uint8
-							zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+							var zb0012 uint8
+							zb0012, bts, err = msgp.ReadUint8Bytes(bts)
 							if err != nil {
 								err = msgp.WrapError(err, "Recovery", "Phase")
 								return
 							}
-							z.Recovery.Phase = RecoveryPhase(zb0011)
+							z.Recovery.Phase = RecoveryPhase(zb0012)
 						}
 					default:
 						bts, err = msgp.Skip(bts)
@@ -1519,134 +1554,134 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "rp":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestorePins")
 				return
 			}
-			if cap(z.RestorePins) >= int(zb0012) {
-				z.RestorePins = (z.RestorePins)[:zb0012]
+			if cap(z.RestorePins) >= int(zb0013) {
+				z.RestorePins = (z.RestorePins)[:zb0013]
 			} else {
-				z.RestorePins = make([]PinClaim, zb0012)
+				z.RestorePins = make([]PinClaim, zb0013)
 			}
-			for za0005 := range z.RestorePins {
-				bts, err = z.RestorePins[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.RestorePins {
+				bts, err = z.RestorePins[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RestorePins", za0005)
+					err = msgp.WrapError(err, "RestorePins", za0006)
 					return
 				}
 			}
 		case "ra":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RecordPins")
 				return
 			}
-			if cap(z.RecordPins) >= int(zb0013) {
-				z.RecordPins = (z.RecordPins)[:zb0013]
+			if cap(z.RecordPins) >= int(zb0014) {
+				z.RecordPins = (z.RecordPins)[:zb0014]
 			} else {
-				z.RecordPins = make([]PinClaim, zb0013)
+				z.RecordPins = make([]PinClaim, zb0014)
 			}
-			for za0006 := range z.RecordPins {
-				bts, err = z.RecordPins[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.RecordPins {
+				bts, err = z.RecordPins[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "RecordPins", za0006)
+					err = msgp.WrapError(err, "RecordPins", za0007)
 					return
 				}
 			}
 		case "ml":
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkLost")
 				return
 			}
-			if cap(z.MarkLost) >= int(zb0014) {
-				z.MarkLost = (z.MarkLost)[:zb0014]
+			if cap(z.MarkLost) >= int(zb0015) {
+				z.MarkLost = (z.MarkLost)[:zb0015]
 			} else {
-				z.MarkLost = make([]ExtentKey, zb0014)
+				z.MarkLost = make([]ExtentKey, zb0015)
 			}
-			for za0007 := range z.MarkLost {
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0008 := range z.MarkLost {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "MarkLost", za0007)
+					err = msgp.WrapError(err, "MarkLost", za0008)
 					return
 				}
-				for zb0015 > 0 {
-					zb0015--
+				for zb0016 > 0 {
+					zb0016--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "MarkLost", za0007)
+						err = msgp.WrapError(err, "MarkLost", za0008)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.MarkLost[za0007].Repo.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0008].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0007, "Repo")
+							err = msgp.WrapError(err, "MarkLost", za0008, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.MarkLost[za0007].Extent.UnmarshalMsg(bts)
+						bts, err = z.MarkLost[za0008].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0007, "Extent")
+							err = msgp.WrapError(err, "MarkLost", za0008, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "MarkLost", za0007)
+							err = msgp.WrapError(err, "MarkLost", za0008)
 							return
 						}
 					}
 				}
 			}
 		case "ul":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClearLost")
 				return
 			}
-			if cap(z.ClearLost) >= int(zb0016) {
-				z.ClearLost = (z.ClearLost)[:zb0016]
+			if cap(z.ClearLost) >= int(zb0017) {
+				z.ClearLost = (z.ClearLost)[:zb0017]
 			} else {
-				z.ClearLost = make([]ExtentKey, zb0016)
+				z.ClearLost = make([]ExtentKey, zb0017)
 			}
-			for za0008 := range z.ClearLost {
-				var zb0017 uint32
-				zb0017, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0009 := range z.ClearLost {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClearLost", za0008)
+					err = msgp.WrapError(err, "ClearLost", za0009)
 					return
 				}
-				for zb0017 > 0 {
-					zb0017--
+				for zb0018 > 0 {
+					zb0018--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "ClearLost", za0008)
+						err = msgp.WrapError(err, "ClearLost", za0009)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "r":
-						bts, err = z.ClearLost[za0008].Repo.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0009].Repo.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0008, "Repo")
+							err = msgp.WrapError(err, "ClearLost", za0009, "Repo")
 							return
 						}
 					case "b":
-						bts, err = z.ClearLost[za0008].Extent.UnmarshalMsg(bts)
+						bts, err = z.ClearLost[za0009].Extent.UnmarshalMsg(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0008, "Extent")
+							err = msgp.WrapError(err, "ClearLost", za0009, "Extent")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "ClearLost", za0008)
+							err = msgp.WrapError(err, "ClearLost", za0009)
 							return
 						}
 					}
@@ -1697,14 +1732,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.FinishReview == nil {
 					z.FinishReview = new(HousekeepingTask)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FinishReview")
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "FinishReview")
@@ -1766,14 +1801,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddClonedTips == nil {
 					z.AddClonedTips = new(ClonedTips)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddClonedTips")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddClonedTips")
@@ -1853,7 +1888,11 @@ func (z *Command) Msgsize() (s int) {
 	for za0002 := range z.Tokens {
 		s += z.Tokens[za0002].Msgsize()
 	}
-	s += 3 + msgp.Int64Size + 3
+	s += 3 + msgp.Int64Size + 3 + msgp.ArrayHeaderSize
+	for za0003 := range z.PushSteps {
+		s += z.PushSteps[za0003].Msgsize()
+	}
+	s += 3
 	if z.Create == nil {
 		s += msgp.NilSize
 	} else {
@@ -1944,11 +1983,11 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Derive.Issuer.Msgsize() + 2 + z.Derive.Derived.Msgsize() + 2 + msgp.Int64Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0003 := range z.AppendEvents {
-		if z.AppendEvents[za0003] == nil {
+	for za0004 := range z.AppendEvents {
+		if z.AppendEvents[za0004] == nil {
 			s += msgp.NilSize
 		} else {
-			s += z.AppendEvents[za0003].Msgsize()
+			s += z.AppendEvents[za0004].Msgsize()
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.TrimOutbox) * (msgp.Uint64Size)) + 3
@@ -1958,20 +1997,20 @@ func (z *Command) Msgsize() (s int) {
 		s += 1 + 2 + z.Recovery.Epoch.Msgsize() + 2 + msgp.Uint8Size
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0005 := range z.RestorePins {
-		s += z.RestorePins[za0005].Msgsize()
+	for za0006 := range z.RestorePins {
+		s += z.RestorePins[za0006].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0006 := range z.RecordPins {
-		s += z.RecordPins[za0006].Msgsize()
+	for za0007 := range z.RecordPins {
+		s += z.RecordPins[za0007].Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0007 := range z.MarkLost {
-		s += 1 + 2 + z.MarkLost[za0007].Repo.Msgsize() + 2 + z.MarkLost[za0007].Extent.Msgsize()
+	for za0008 := range z.MarkLost {
+		s += 1 + 2 + z.MarkLost[za0008].Repo.Msgsize() + 2 + z.MarkLost[za0008].Extent.Msgsize()
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0008 := range z.ClearLost {
-		s += 1 + 2 + z.ClearLost[za0008].Repo.Msgsize() + 2 + z.ClearLost[za0008].Extent.Msgsize()
+	for za0009 := range z.ClearLost {
+		s += 1 + 2 + z.ClearLost[za0009].Repo.Msgsize() + 2 + z.ClearLost[za0009].Extent.Msgsize()
 	}
 	s += 3
 	if z.ReviewLineage == nil {

@@ -186,8 +186,8 @@ func TestCheckRejections_failsOnlyAPushOfWhichNothingWasApplied(t *testing.T) {
 	for _, firstReason := range []string{"", protocol.StaleReason} {
 		result, err := (&model.PushResult{Rejections: []string{firstReason, protocol.StaleReason}}).MarshalMsg(nil)
 		require.NoError(t, err)
-		deleted := model.NewRepoID(1)
-		response, err := l.checkRejections(t.Context(), deleted, call, &shardapi.WriteResponse{Result: result})
+		toDeletedRepository := &queuedWrite{call: call, origin: &pushOrigin{step: model.PushStep{Repo: model.NewRepoID(1)}}}
+		response, err := l.finishPush(t.Context(), toDeletedRepository, &shardapi.WriteResponse{Result: result}, nil)
 		require.Equal(t, firstReason == "", err == nil)
 		if err == nil {
 			require.Contains(t, string(response.Result), protocol.PossibleCopyReason)

@@ -39,22 +39,17 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		}
 	}
 	l.service.requests.recordRequest(&request.Target)
-	response, err := l.submitPush(ctx, repository, call)
-	if err != nil {
-		return nil, err
-	}
-	return l.checkRejections(ctx, repository.State.ID, call, response)
+	write := &queuedWrite{call: call}
+	response, err := l.submitPush(ctx, repository, write)
+	return l.finishPush(ctx, write, response, err)
 }
 
-// submitPush waits for the batch that decides call.
-func (l leader) submitPush(ctx context.Context, repository *model.Repository, call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
-	request := &call.Request
-	write := &queuedWrite{
-		call: call,
-		mutation: actorapi.Mutation{
-			Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack,
-			AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs, Landing: request.Landing,
-		},
+// submitPush waits for the batch that decides write.call.
+func (l leader) submitPush(ctx context.Context, repository *model.Repository, write *queuedWrite) (*shardapi.WriteResponse, error) {
+	call, request := write.call, &write.call.Request
+	write.mutation = actorapi.Mutation{
+		Updates: request.Updates, Atomic: request.Atomic, FromShallow: request.FromShallow, Pack: request.Pack,
+		AdmittedObjects: request.AdmittedObjects, RequiresNoRefs: request.RequiresNoRefs, Landing: request.Landing,
 	}
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		write.mutation.Pusher = &model.Pusher{Token: request.Target.TokenID, Label: request.Target.TokenLabel}
@@ -211,6 +206,9 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 				push.IdempotencyRecord = push.Result // The gateway could not know the new tip.
 			}
 			commit.Pushes = append(commit.Pushes, push)
+			if write.origin != nil && write.origin.isLogged {
+				command.PushSteps = append(command.PushSteps, write.origin.step)
+			}
 		}
 	}
 	return command, nil

@@ -1,75 +1,80 @@
 package owner
 
 import (
-	"hash/maphash"
-	"sync"
+	"context"
+	"math/rand/v2"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/status"
 )
 
-// maxUnusedAdvertisements are remembered for each token of a repository.
-const maxUnusedAdvertisements = 8
-
-type advertisementKey struct {
-	termRepository
-	token model.TokenID
+// precedesFirstRewind reports whether the next rewind of a ref would set state.FirstRewindSeq.
+func (l leader) precedesFirstRewind(state *model.RepoState) bool {
+	return state.FirstRewindSeq == 0 && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3
 }
 
-// advertisementRecord holds the repository's sequence numbers at a token's push advertisements. 0 means none.
-type advertisementRecord struct {
-	newestSeq uint64
-	// unusedSeqs lists those that no push has followed, newest first. A push does not name its
-	// advertisement, so it removes the newest, which never leaves a later one than it should.
-	unusedSeqs [maxUnusedAdvertisements]uint64
-	// lastPushHash identifies the updates of the last push, which used lastPushSeq.
-	lastPushHash, lastPushSeq uint64
+func (l leader) newPushStep(state *model.RepoState, target *shardapi.Target) model.PushStep {
+	return model.PushStep{Name: target.Name, Token: target.TokenID, Epoch: model.GetRecoveryEpoch(l.term), Repo: state.ID, Seq: state.Seq}
 }
 
-// advertisementCache is safe for concurrent use.
-type advertisementCache struct {
-	mutex   sync.Mutex
-	records *simplelru.LRU[advertisementKey, *advertisementRecord]
+// needsLogEntry reports whether the next owner needs a step of the pusher of record to distinguish a copy from a new push.
+// A copy takes a proxy, and a new push resembles one only after a rewind or after a push to another repository of its name.
+func (l leader) needsLogEntry(state *model.RepoState, record *pusherRecord, isForwarded bool) bool {
+	return l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 &&
+		(isForwarded || state.FirstRewindSeq != 0 || record.hasPushToOtherRepository())
 }
 
-func newAdvertisementCache(maxBytes int64) *advertisementCache {
-	const entryBytes = 240
-	records, _ := simplelru.NewLRU[advertisementKey, *advertisementRecord](int(maxBytes/entryBytes)+1, nil) // Fails only for a size below 1.
-	return &advertisementCache{records: records}
-}
-
-func (c *advertisementCache) addAdvertisement(key advertisementKey, seq uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	record, found := c.records.Get(key)
-	if !found {
-		record = new(advertisementRecord)
-		c.records.Add(key, record)
+// recordPushAdvertisement must follow the listing of the refs. It sets the tag and the log index of response.
+func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, call *shardapi.AdvertiseCall, response *shardapi.AdvertiseResponse) error {
+	var repository *model.Repository
+	err := l.viewCatalog(ctx, func(c *catalog.Catalog) (err error) {
+		response.Index = c.GetAppliedIndex()
+		repository, err = c.GetLiveRepository(id)
+		return err
+	})
+	if status.GetCode(err) == status.NotFound {
+		return status.Errorf(status.Unavailable, "%v", err) // Another repository may have the name by now.
+	} else if err != nil {
+		return err
 	}
-	copy(record.unusedSeqs[1:], record.unusedSeqs[:])
-	record.newestSeq, record.unusedSeqs[0] = seq, seq
+	state, isLogged := new(repository.GetActorState()), false
+	step := l.newPushStep(state, &call.Target)
+	step.AdvertisementID = rand.Uint64() | 1
+	l.service.resends.pushers.updateRecord(&step, func(record *pusherRecord) {
+		record.enterTerm(l.term, state.Seq)
+		isLogged = l.needsLogEntry(state, record, call.Client.IsForwarded)
+		if call.Client.EchoesTag && state.Format == object.SHA1 {
+			step.Tag, step.TagSeq = record.tag, record.tagSeq
+		}
+	})
+	if err := l.advanceTag(ctx, state, &step); err != nil {
+		return err
+	}
+	response.Advertisement.Tag = step.Tag
+	if !isLogged {
+		l.service.resends.pushers.applyStep(&step)
+		return nil
+	}
+	_, err = l.propose(&catalog.Command{PushSteps: []model.PushStep{step}})
+	if status.GetCode(err) == status.OutcomeUnknown {
+		return status.Errorf(status.Unavailable, "log the push advertisement: %v", err)
+	}
+	return err
 }
 
-// takeAdvertisement removes the newest unused advertisement of key for a push of updates. If the
-// last push had the same updates, its advertisement still counts as unused.
-func (c *advertisementCache) takeAdvertisement(key advertisementKey, updates []model.RefUpdate) (newestSeq, newestUnusedSeq uint64) {
-	var pushHash uint64
-	for _, update := range updates {
-		pushHash += maphash.Comparable(updateSeed, update)
+// advanceTag inverts the tag of step if a push with that tag may have been undone, so that its copy matches no later advertisement.
+func (l leader) advanceTag(ctx context.Context, state *model.RepoState, step *model.PushStep) error {
+	if step.Tag == model.NoTag || state.FirstRewindSeq == 0 || step.TagSeq >= state.Seq {
+		return nil
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	record, found := c.records.Peek(key)
-	if !found {
-		return 0, 0
+	isUndone, err := l.runCopySearch(ctx, state, step.Token, func(search *copySearch) (bool, error) {
+		return search.hasUndoneUpdate(step.TagSeq)
+	})
+	if isUndone {
+		step.Tag, step.TagSeq = step.Tag.Invert(), state.Seq
 	}
-	newestUnusedSeq = record.unusedSeqs[0]
-	if record.lastPushHash == pushHash {
-		newestUnusedSeq = max(newestUnusedSeq, record.lastPushSeq)
-	}
-	record.lastPushHash, record.lastPushSeq = pushHash, newestUnusedSeq
-	copy(record.unusedSeqs[:], record.unusedSeqs[1:])
-	record.unusedSeqs[maxUnusedAdvertisements-1] = 0
-	return record.newestSeq, newestUnusedSeq
+	return err
 }

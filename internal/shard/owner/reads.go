@@ -63,7 +63,7 @@ func (l leader) advertiseRefs(ctx context.Context, call *shardapi.AdvertiseCall)
 			return nil, err
 		}
 		response.Advertisement.AllowsMarker = l.precedesFirstRewind(state)
-		response.Index, err = l.recordPushAdvertisement(ctx, state.ID, call.Target.TokenID)
+		err = l.recordPushAdvertisement(ctx, state.ID, call, response)
 	}
 	return response, err
 }

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/maypok86/otter/v2"
@@ -11,11 +12,12 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 )
 
 // The POST of a push can arrive twice, and it carries no request id. An update is a possible copy if
-// the ref events contain the same name, old id and new id. It is applied only if its advertisement may
+// the ref events contain the same name, old id, new id and token. It is decided only if its advertisement may
 // have followed the ref's return to the old id, as that of a client that repeats an update on purpose has.
 // Otherwise its outcome is unknown: it is not accepted, because it may come from a second client that
 // creates the same lock ref, and not reported as rejected, because it may come from the first.
@@ -27,18 +29,17 @@ type termRepository struct {
 	repo model.RepoID
 }
 
-// resendCaches hold nothing that safety needs: without an entry, the events are read and
-// the token counts as having received no advertisement.
+// resendCaches hold hints. Without an entry, the events are read and the token counts as having received no advertisement.
 type resendCaches struct {
-	advertisements *advertisementCache
-	histories      *otter.Cache[termRepository, *updateHistory]
+	pushers   *pusherCache
+	histories *otter.Cache[termRepository, *updateHistory]
 }
 
 func newResendCaches() resendCaches {
 	const entryBytes, pastUpdateBytes = 160, 80
 	maxBytes := quota.ResendCache.GetBytes() / 2
 	return resendCaches{
-		advertisements: newAdvertisementCache(maxBytes),
+		pushers: newPusherCache(maxBytes),
 		histories: otter.Must(&otter.Options[termRepository, *updateHistory]{
 			MaximumWeight: uint64(maxBytes),
 			Weigher: func(_ termRepository, history *updateHistory) uint32 {
@@ -46,24 +47,6 @@ func newResendCaches() resendCaches {
 			},
 		}),
 	}
-}
-
-// precedesFirstRewind reports whether the next rewind of a ref would set state.FirstRewindSeq.
-func (l leader) precedesFirstRewind(state *model.RepoState) bool {
-	return state.FirstRewindSeq == 0 && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3
-}
-
-// recordPushAdvertisement must follow the listing of the refs. It returns the applied index.
-func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, token model.TokenID) (index uint64, err error) {
-	err = l.viewCatalog(ctx, func(c *catalog.Catalog) error {
-		index = c.GetAppliedIndex()
-		// The view excludes commits, so an entry never decreases.
-		if repository := c.GetRepository(id); repository != nil {
-			l.service.resends.advertisements.addAdvertisement(advertisementKey{termRepository{l.term, id}, token}, repository.State.Seq)
-		}
-		return nil
-	})
-	return index, err
 }
 
 // dropCopies answers the writes of batch that may have been applied up to state, and returns the others.
@@ -76,7 +59,7 @@ func (l leader) dropCopies(state *model.RepoState, batch []*queuedWrite) []*queu
 			continue
 		}
 		request := &write.call.Request
-		isCopy, err := l.isPossibleCopy(state, request, &earlier)
+		isCopy, err := l.isPossibleCopy(state, write, &earlier)
 		switch {
 		case err != nil:
 			write.err = err
@@ -92,7 +75,8 @@ func (l leader) dropCopies(state *model.RepoState, batch []*queuedWrite) []*queu
 	return remaining
 }
 
-func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushRequest, earlier *batchPrefix) (bool, error) {
+func (l leader) isPossibleCopy(state *model.RepoState, write *queuedWrite, earlier *batchPrefix) (bool, error) {
+	request := &write.call.Request
 	if request.Idempotency != nil {
 		var record []byte
 		err := l.replica.ViewCatalog(func(c *catalog.Catalog) (err error) {
@@ -101,159 +85,190 @@ func (l leader) isPossibleCopy(state *model.RepoState, request *shardapi.PushReq
 		})
 		return record != nil || slices.Contains(earlier.idempotencyKeys, request.Idempotency.Key), err
 	}
-	observedSeq := l.takeObservedSeq(state, request)
-	isCopy, err := l.mayRepeatLanding(state, request, observedSeq)
-	if isCopy || err != nil || !request.FollowsAdvertisement {
-		return isCopy, err
+	if !isGitPush(request) {
+		return false, nil
 	}
+	if write.origin == nil { // A batch that exceeds the quota is decided again.
+		write.origin = l.beginPush(state, request)
+	}
+	if write.origin.isCopy {
+		return true, nil
+	}
+	return l.mayRepeatUpdates(state, request, write.origin, earlier)
+}
+
+// mayRepeatUpdates reports whether request may have been applied and then undone, so that the actor would apply it again.
+func (l leader) mayRepeatUpdates(state *model.RepoState, request *shardapi.PushRequest, origin *pushOrigin, earlier *batchPrefix) (bool, error) {
 	// Only an update whose ref has returned to its old id can pass its compare-and-swap twice.
+	swaps, landedBranches := splitUpdates(request.Updates, state.DefaultBranch)
 	var reverted []model.RefUpdate
-	for _, update := range request.Updates {
+	for _, update := range swaps {
 		if earlier.newValues[model.Ref{Name: update.Name, ID: update.Old}] {
-			if earlier.newValues[model.Ref{Name: update.Name, ID: update.New}] {
+			if earlier.updates[tokenUpdate{request.Target.TokenID, update}] {
 				return true, nil
 			}
 			reverted = append(reverted, update)
 		}
 	}
-	if observedSeq < state.Seq || len(reverted) > 0 {
-		err := l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) error {
-			revertedInHistory, err := history.listReverted(request.Updates, observedSeq, state.Seq, readEvents)
-			reverted = append(reverted, revertedInHistory...)
-			if err == nil && request.HasMarker {
-				isCopy, err = history.mayHideOriginal(len(reverted) > 0, observedSeq, state.Seq, readEvents)
-			}
-			return err
-		})
-		if isCopy || err != nil {
-			return isCopy, err
-		}
+	// No rewind up to observedSeq makes request a possible copy.
+	observedSeq := origin.advertisedSeq
+	if request.HasMarker && l.precedesFirstRewind(state) {
+		observedSeq = state.Seq
+	} else if request.HasMarker {
+		observedSeq = max(state.FirstRewindSeq, 1) - 1
 	}
-	return l.mayHaveApplied(l.ctx, state, request, reverted)
-}
-
-// takeObservedSeq returns a sequence number up to which no rewind makes request a possible copy.
-// It is exact with a marker. Otherwise it is that of an advertisement to the same token.
-func (l leader) takeObservedSeq(state *model.RepoState, request *shardapi.PushRequest) uint64 {
-	if request.Landing != nil || !request.FollowsAdvertisement && !slices.ContainsFunc(request.Updates, protocol.IsLanding) {
-		return state.Seq // A REST write has no advertisement.
-	}
-	newestSeq, newestUnusedSeq := l.service.resends.advertisements.takeAdvertisement(advertisementKey{termRepository{l.term, state.ID}, request.Target.TokenID}, request.Updates)
-	switch {
-	case request.HasMarker && l.precedesFirstRewind(state):
-		return state.Seq
-	case request.HasMarker:
-		return max(state.FirstRewindSeq, 1) - 1
-	case request.IsForwarded:
-		return newestUnusedSeq
-	}
-	return newestSeq // Only a proxy that hides itself resends such a push.
-}
-
-// mayRepeatLanding reports whether a Git client's landing may have been applied and rewound after
-// observedSeq. The actor recognizes a copy only while the branch has its commits.
-func (l leader) mayRepeatLanding(state *model.RepoState, request *shardapi.PushRequest, observedSeq uint64) (isRewound bool, err error) {
-	if request.Landing != nil || observedSeq >= state.Seq {
+	if observedSeq >= state.Seq && len(reverted) == 0 {
 		return false, nil
 	}
-	for _, update := range request.Updates {
-		if !protocol.IsLanding(update) {
-			continue
+	return l.runCopySearch(l.ctx, state, request.Target.TokenID, func(search *copySearch) (bool, error) {
+		if len(reverted) > 0 || !l.precedesFirstRewind(state) {
+			search.requiredSeq = origin.requiredSeq
 		}
-		branch := protocol.ResolveLandingBranch(update, state.DefaultBranch)
-		err = l.useHistory(l.ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
-			if request.HasMarker {
-				isRewound, err = history.mayHaveRewoundUpdate(branch, request.Target.TokenID, observedSeq, state.Seq, readEvents)
-			} else {
-				isRewound, err = history.hasRewoundUpdate(branch, request.Target.TokenID, observedSeq, state.Seq, readEvents)
+		for _, branch := range landedBranches {
+			if isCopy, err := mayRepeatLanding(search, origin, branch, observedSeq); isCopy || err != nil {
+				return isCopy, err
 			}
-			return err
-		})
-		if isRewound || err != nil {
-			break
+		}
+		revertedInHistory, err := search.listReverted(swaps, observedSeq)
+		if reverted = append(reverted, revertedInHistory...); err != nil || len(reverted) == 0 {
+			return false, err
+		}
+		return mayRepeatSwaps(search, origin, request, reverted)
+	})
+}
+
+// splitUpdates returns the compare-and-swaps that change a ref, and the branches of the landings.
+func splitUpdates(updates []model.RefUpdate, defaultBranch string) (swaps []model.RefUpdate, landedBranches []string) {
+	for _, update := range updates {
+		if protocol.IsLanding(update) {
+			landedBranches = append(landedBranches, protocol.ResolveLandingBranch(update, defaultBranch))
+		} else if update.Old != update.New {
+			swaps = append(swaps, update)
 		}
 	}
+	return swaps, landedBranches
+}
+
+// mayRepeatLanding reports whether a landing on branch may have been applied, and rewound after
+// observedSeq. The actor recognizes a copy only while the branch has its commits.
+func mayRepeatLanding(search *copySearch, origin *pushOrigin, branch string, observedSeq uint64) (bool, error) {
+	isRewound, err := search.hasRewind(branch, observedSeq)
+	if isRewound && err == nil {
+		_, isRewound, err = search.findLanding(branch, origin.landedAfterSeq, origin.landedUntilSeq, origin.advertisedSeq)
+	}
 	return isRewound, err
+}
+
+// mayRepeatSwaps reports whether the events have the original of one of the updates suspects of request.
+// Of an atomic push they must have every compare-and-swap.
+func mayRepeatSwaps(search *copySearch, origin *pushOrigin, request *shardapi.PushRequest, suspects []model.RefUpdate) (bool, error) {
+	if request.Atomic {
+		suspects, _ = splitUpdates(request.Updates, "")
+	}
+	appliedCount, hasOriginal, err := search.findOriginals(suspects, origin.advertisedSeq)
+	requiredCount := min(len(suspects), maxHistoryLength/2) // The cached history has only a part of a larger push.
+	return hasOriginal && (!request.Atomic || appliedCount >= requiredCount), err
+}
+
+type tokenUpdate struct {
+	token  model.TokenID
+	update model.RefUpdate
 }
 
 // batchPrefix describes the pushes that precede one in its batch.
 type batchPrefix struct {
 	newValues       map[model.Ref]bool
+	updates         map[tokenUpdate]bool
 	idempotencyKeys [][16]byte
 }
 
 func (p *batchPrefix) addRequest(request *shardapi.PushRequest, defaultBranch string) {
 	if p.newValues == nil {
-		p.newValues = map[model.Ref]bool{}
+		p.newValues, p.updates = map[model.Ref]bool{}, map[tokenUpdate]bool{}
 	}
 	for _, update := range request.Updates {
 		if protocol.IsLanding(update) {
 			update.Name = protocol.ResolveLandingBranch(update, defaultBranch) // It may be a fast-forward.
 		}
 		p.newValues[model.Ref{Name: update.Name, ID: update.New}] = true
+		p.updates[tokenUpdate{request.Target.TokenID, update}] = true
 	}
 	if request.Idempotency != nil {
 		p.idempotencyKeys = append(p.idempotencyKeys, request.Idempotency.Key)
 	}
 }
 
-// checkRejections returns response, unless it rejects an update that has been applied before.
-func (l leader) checkRejections(ctx context.Context, id model.RepoID, call *shardapi.PushCall, response *shardapi.WriteResponse) (*shardapi.WriteResponse, error) {
-	if len(response.Result) == 0 || !call.Request.FollowsAdvertisement {
-		return response, nil
+// finishPush returns the answer to write, for which its batch returned response or pushErr.
+func (l leader) finishPush(ctx context.Context, write *queuedWrite, response *shardapi.WriteResponse, pushErr error) (*shardapi.WriteResponse, error) {
+	origin, request := write.origin, &write.call.Request
+	if origin == nil {
+		return response, pushErr
 	}
 	var result model.PushResult
-	if _, err := result.UnmarshalMsg(response.Result); err != nil {
+	err := pushErr
+	if code := status.GetCode(err); code == status.Invalid || code == status.LimitExceeded {
+		result.UnpackError, err = err.Error(), nil // The gateway reports these as rejections.
+	} else if err == nil && len(response.Result) > 0 {
+		_, err = result.UnmarshalMsg(response.Result)
+	}
+	rejected := listRejected(request.Updates, &result)
+	isCopy := slices.Contains(result.Rejections, protocol.PossibleCopyReason)
+	if err == nil && !isCopy && len(rejected) > 0 {
+		isCopy, err = l.checkRejections(ctx, request, origin, rejected)
+	}
+	if err == nil && !isCopy {
+		l.service.resends.pushers.recordOutcome(origin, len(rejected), len(request.Updates))
+		return response, pushErr
+	}
+	l.service.resends.pushers.restoreAdvertisement(origin)
+	if err != nil {
 		return nil, err
 	}
-	var rejected []model.RefUpdate
+	return newCopyResponse(write.call)
+}
+
+func listRejected(updates []model.RefUpdate, result *model.PushResult) (rejected []model.RefUpdate) {
+	if result.UnpackError != "" {
+		return updates
+	}
 	for index, reason := range result.Rejections {
-		if reason != "" && reason != protocol.PossibleCopyReason {
-			rejected = append(rejected, call.Request.Updates[index])
+		if reason != "" && index < len(updates) {
+			rejected = append(rejected, updates[index])
 		}
 	}
-	if result.UnpackError != "" {
-		rejected = call.Request.Updates
-	}
-	if len(rejected) == 0 {
-		return response, nil
-	}
-	isCopy := false
-	repository, err := l.replica.GetLiveRepository(id)
+	return rejected
+}
+
+// checkRejections reports whether an earlier copy of request may have applied one of the updates rejected.
+func (l leader) checkRejections(ctx context.Context, request *shardapi.PushRequest, origin *pushOrigin, rejected []model.RefUpdate) (isCopy bool, err error) {
+	repository, err := l.replica.GetLiveRepository(origin.step.Repo)
 	if err == nil {
-		isCopy, err = l.mayHaveApplied(ctx, new(repository.GetActorState()), &call.Request, rejected)
+		state := new(repository.GetActorState())
+		swaps, landedBranches := splitUpdates(rejected, state.DefaultBranch)
+		isCopy, err = l.runCopySearch(ctx, state, request.Target.TokenID, func(search *copySearch) (bool, error) {
+			if !origin.hasPrevious && (!request.IsForwarded || origin.consumed.id != 0) {
+				return mayRepeatSwaps(search, origin, request, swaps) // For a landing, every earlier update by the token would match.
+			}
+			search.requiredSeq = origin.requiredSeq
+			for _, branch := range landedBranches {
+				afterSeq := max(origin.landedAfterSeq, origin.advertisedSeq)
+				if isUpdated, _, err := search.findLanding(branch, afterSeq, origin.landedUntilSeq, 0); isUpdated || err != nil {
+					return isUpdated, err
+				}
+			}
+			return mayRepeatSwaps(search, origin, request, swaps)
+		})
 	}
-	switch {
-	case err != nil && len(rejected) == len(call.Request.Updates):
-		return nil, err
-	case err != nil || isCopy: // An error would claim that the accepted updates were not applied.
-		return newCopyResponse(call)
+	if err != nil && len(rejected) < len(request.Updates) {
+		return true, nil // An error would claim that the accepted updates were not applied.
 	}
-	return response, nil
+	return isCopy, err
 }
 
 func newCopyResponse(call *shardapi.PushCall) (*shardapi.WriteResponse, error) {
 	result := model.PushResult{Rejections: slices.Repeat([]string{protocol.PossibleCopyReason}, max(1, len(call.Request.Updates)))}
 	encoded, err := result.MarshalMsg(nil)
 	return &shardapi.WriteResponse{Result: encoded, Index: call.Attempt.BaseIndex}, err
-}
-
-// mayHaveApplied reports whether the recent events have one of the updates suspects of request.
-// Of an atomic push they must have every update.
-func (l leader) mayHaveApplied(ctx context.Context, state *model.RepoState, request *shardapi.PushRequest, suspects []model.RefUpdate) (bool, error) {
-	if len(suspects) == 0 {
-		return false, nil
-	}
-	requiredCount, appliedCount := 1, 0
-	if request.Atomic {
-		suspects = slices.DeleteFunc(slices.Clone(request.Updates), func(update model.RefUpdate) bool { return update.Old == update.New })
-		requiredCount = max(1, min(len(suspects), maxHistoryLength/2)) // The history has only a part of a larger push.
-	}
-	err := l.useHistory(ctx, state, func(history *updateHistory, readEvents eventReader) (err error) {
-		appliedCount, err = history.countApplied(suspects, state.Seq, readEvents)
-		return err
-	})
-	return appliedCount >= requiredCount, err
 }
 
 // extendHistory adds a committed batch to the repository's cached history, which saves a contended
@@ -273,13 +288,19 @@ func (l leader) extendHistory(request *actorapi.PrepareRequest, prepared *actora
 	l.service.resends.histories.Set(key, history) // This updates its weight.
 }
 
-func (l leader) useHistory(ctx context.Context, state *model.RepoState, use func(*updateHistory, eventReader) error) error {
+// runCopySearch returns the result of isCopy, or true if that requires events that have expired.
+func (l leader) runCopySearch(ctx context.Context, state *model.RepoState, token model.TokenID, isCopy func(*copySearch) (bool, error)) (bool, error) {
 	key := termRepository{l.term, state.ID}
 	history, _ := l.service.resends.histories.SetIfAbsent(key, new(updateHistory))
 	defer l.service.resends.histories.Set(key, history) // This updates its weight.
-	return use(history, func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error) {
+	readEvents := func(afterSeq, untilSeq uint64) (*actorapi.EventsResponse, error) {
 		request := &actorapi.EventsRequest{Repo: *state, AfterSeq: afterSeq}
 		request.Repo.Seq = untilSeq
 		return callActor(ctx, l, state.ID, actorapi.ReadEvents, request)
-	})
+	}
+	result, err := isCopy(&copySearch{history: history, readEvents: readEvents, token: token, seq: state.Seq, requiredSeq: state.Seq})
+	if errors.Is(err, errEventsExpired) {
+		return true, nil
+	}
+	return result, err
 }

@@ -109,7 +109,7 @@ func (c *routedCluster) readContent(target shardapi.Target, requestURI string) s
 }
 
 func (c *routedCluster) listRefs(target shardapi.Target) []model.Ref {
-	advertisement := readOrZero(c.t, func() (*shardapi.Advertisement, error) { return c.router.Advertise(c.t.Context(), target, false, 0) })
+	advertisement := readOrZero(c.t, func() (*shardapi.Advertisement, error) { return c.router.Advertise(c.t.Context(), target, nil, 0) })
 	return append([]model.Ref(nil), advertisement.Refs.Refs...)
 }
 

@@ -1,8 +1,10 @@
 package owner
 
 import (
+	"errors"
 	"hash/maphash"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -12,10 +14,12 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-// maxHistoryLength is the number of a repository's newest ref updates in which a resent push is found.
+// maxHistoryLength is the number of a repository's newest ref updates that are cached.
 const maxHistoryLength = 4096
 
 var updateSeed = maphash.MakeSeed()
+
+var errEventsExpired = errors.New("ref events that the search for a resent push requires have expired")
 
 // pastUpdate is a ref update of the effect at seq. A hash collision makes the outcome of a push unknown.
 type pastUpdate struct {
@@ -23,6 +27,11 @@ type pastUpdate struct {
 	tokenHash                               uint32
 	// isRewind is set for a forced update and for a deletion.
 	isRewind bool
+}
+
+// mayHaveToken is true for every tokenHash if the update predates cluster version 3, which records tokens.
+func (u *pastUpdate) mayHaveToken(tokenHash uint32) bool {
+	return u.tokenHash == tokenHash || u.tokenHash == 0
 }
 
 // eventReader returns the first ref events in (afterSeq, untilSeq]. It fails with status.Invalid if some have expired.
@@ -41,89 +50,42 @@ type updateHistory struct {
 	expiredSeq uint64
 }
 
-// listReverted returns those of updates whose ref was set to their old id in (observedSeq, seq].
-func (h *updateHistory) listReverted(updates []model.RefUpdate, observedSeq, seq uint64, readEvents eventReader) (reverted []model.RefUpdate, err error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if err := h.loadRange(observedSeq, seq, readEvents); err != nil {
-		return nil, err
+// scanUpdates visits the cached updates in (afterSeq, untilSeq], oldest first. If those lack some that follow
+// requiredSeq, it visits the events after requiredSeq instead, or fails with errEventsExpired.
+func (h *updateHistory) scanUpdates(afterSeq, requiredSeq, untilSeq uint64, readEvents eventReader, visit func(*pastUpdate)) error {
+	if afterSeq >= untilSeq {
+		return nil
 	}
-	assigned := map[uint64]bool{}
-	for index := len(h.updates) - 1; index >= 0 && h.updates[index].seq > observedSeq; index-- {
-		assigned[h.updates[index].newValueHash] = true
+	if isCached, err := h.scanCachedUpdates(afterSeq, requiredSeq, untilSeq, readEvents, visit); isCached || err != nil {
+		return err
 	}
-	for _, update := range updates {
-		if assigned[hashRefValue(update.Name, update.Old)] {
-			reverted = append(reverted, update)
+	var updates []pastUpdate
+	err := visitEvents(requiredSeq, untilSeq, readEvents, func(event *model.RefEvent) {
+		updates = appendEvent(updates[:0], event, len(event.Updates))
+		for index := range updates {
+			visit(&updates[index])
 		}
+	})
+	if status.GetCode(err) == status.Invalid {
+		return errEventsExpired
 	}
-	return reverted, nil
+	return err
 }
 
-// hasRewoundUpdate reports whether (observedSeq, seq] has an update of the ref name by token, and a later rewind of that ref.
-func (h *updateHistory) hasRewoundUpdate(name string, token model.TokenID, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
+func (h *updateHistory) scanCachedUpdates(afterSeq, requiredSeq, untilSeq uint64, readEvents eventReader, visit func(*pastUpdate)) (isCached bool, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if err := h.loadRange(observedSeq, seq, readEvents); err != nil {
+	if err := h.loadRange(afterSeq, untilSeq, readEvents); err != nil {
 		return false, err
 	}
-	nameHash, tokenHash, isRewound := maphash.String(updateSeed, name), hashToken(token), false
-	for index := len(h.updates) - 1; index >= 0 && h.updates[index].seq > observedSeq; index-- {
-		if past := &h.updates[index]; past.nameHash == nameHash {
-			if isRewound && past.tokenHash == tokenHash {
-				return true, nil
-			}
-			isRewound = isRewound || past.isRewind
-		}
+	if requiredSeq < untilSeq && (h.expiredSeq > requiredSeq || len(h.updates) == maxHistoryLength && h.updates[0].seq > requiredSeq) {
+		return false, nil
 	}
-	return false, nil
-}
-
-// mayHaveRewoundUpdate is hasRewoundUpdate for an update at any time, given that every rewind follows observedSeq.
-// It assumes the worst of the updates that the history lacks.
-func (h *updateHistory) mayHaveRewoundUpdate(name string, token model.TokenID, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
-	isFound, err := h.hasRewoundUpdate(name, token, 0, seq, readEvents)
-	if isFound || err != nil {
-		return isFound, err
+	start := sort.Search(len(h.updates), func(index int) bool { return h.updates[index].seq > afterSeq })
+	for index := start; index < len(h.updates); index++ {
+		visit(&h.updates[index])
 	}
-	nameHash := maphash.String(updateSeed, name)
-	h.mutex.Lock()
-	isRewound := slices.ContainsFunc(h.updates, func(past pastUpdate) bool { return past.isRewind && past.nameHash == nameHash })
-	h.mutex.Unlock()
-	return h.mayHideOriginal(isRewound, observedSeq, seq, readEvents)
-}
-
-// mayHideOriginal reports whether the history lacks an update that could reveal a copy: a rewind after
-// observedSeq, or, if isRewound reports that one was found, an original at any time.
-func (h *updateHistory) mayHideOriginal(isRewound bool, observedSeq, seq uint64, readEvents eventReader) (bool, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if isRewound {
-		observedSeq = 0
-	}
-	err := h.loadRange(observedSeq, seq, readEvents)
-	return h.expiredSeq > observedSeq || len(h.updates) == maxHistoryLength && h.updates[0].seq > observedSeq, err
-}
-
-// countApplied returns how many of updates were made up to seq.
-func (h *updateHistory) countApplied(updates []model.RefUpdate, seq uint64, readEvents eventReader) (int, error) {
-	hashes := make([]uint64, len(updates))
-	for index, update := range updates {
-		hashes[index] = maphash.Comparable(updateSeed, update)
-	}
-	slices.Sort(hashes)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if err := h.loadRange(0, seq, readEvents); err != nil {
-		return 0, err
-	}
-	applied := map[uint64]bool{}
-	for _, past := range h.updates {
-		if _, found := slices.BinarySearch(hashes, past.updateHash); found {
-			applied[past.updateHash] = true
-		}
-	}
-	return len(applied), nil
+	return true, nil
 }
 
 // addEvent does nothing unless event directly follows the history.
@@ -186,17 +148,24 @@ func (h *updateHistory) readNewestUpdates(afterSeq, untilSeq uint64, maxCount in
 
 // readUpdates reads all events in (afterSeq, untilSeq], and returns their last maxCount updates.
 func readUpdates(afterSeq, untilSeq uint64, maxCount int, readEvents eventReader) (updates []pastUpdate, err error) {
+	err = visitEvents(afterSeq, untilSeq, readEvents, func(event *model.RefEvent) {
+		updates = keepNewest(appendEvent(updates, event, maxCount), maxCount)
+	})
+	return updates, err
+}
+
+func visitEvents(afterSeq, untilSeq uint64, readEvents eventReader, visit func(*model.RefEvent)) error {
 	for afterSeq < untilSeq {
 		page, err := readEvents(afterSeq, untilSeq)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, event := range page.Events {
-			updates = appendEvent(updates, &event, maxCount)
+		for index := range page.Events {
+			visit(&page.Events[index])
 		}
-		updates, afterSeq = keepNewest(updates, maxCount), page.LastSeq
+		afterSeq = page.LastSeq
 	}
-	return updates, nil
+	return nil
 }
 
 // appendEvent appends the last maxCount updates of event.

@@ -38,6 +38,11 @@ func (l *eventLog) readEvents(afterSeq, untilSeq uint64) (*actorapi.EventsRespon
 	return &actorapi.EventsResponse{Events: l.events[afterSeq:untilSeq], LastSeq: untilSeq}, nil
 }
 
+func (l *eventLog) newSearch(history *updateHistory, token model.TokenID) *copySearch {
+	seq := uint64(len(l.events))
+	return &copySearch{history: history, readEvents: l.readEvents, token: token, seq: seq, requiredSeq: seq}
+}
+
 func (l *eventLog) hasUpdate(afterSeq int, matches func(model.RefUpdate) bool) bool {
 	return slices.ContainsFunc(l.events[afterSeq:], func(event model.RefEvent) bool { return slices.ContainsFunc(event.Updates, matches) })
 }
@@ -72,11 +77,12 @@ func TestUpdateHistory_matchesScanOfEvents(t *testing.T) {
 					expectedCount++
 				}
 			}
-			reverted, err := history.listReverted(pushed, uint64(observedSeq), uint64(len(log.events)), log.readEvents)
+			search := log.newSearch(&history, model.TokenID{})
+			reverted, err := search.listReverted(pushed, uint64(observedSeq))
 			require.NoError(t, err)
-			require.Equal(t, expectedReverted, reverted)
+			require.ElementsMatch(t, expectedReverted, reverted)
 			if len(reverted) > 0 {
-				appliedCount, err := history.countApplied(pushed, uint64(len(log.events)), log.readEvents)
+				appliedCount, _, err := search.findOriginals(pushed, 0)
 				require.NoError(t, err)
 				require.Equal(t, expectedCount, appliedCount)
 			}
@@ -85,7 +91,7 @@ func TestUpdateHistory_matchesScanOfEvents(t *testing.T) {
 	})
 }
 
-func TestUpdateHistory_countApplied_readsBoundedRetainedEvents(t *testing.T) {
+func TestUpdateHistory_readsBoundedRetainedEvents(t *testing.T) {
 	for _, expiredSeq := range []uint64{0, 3*maxHistoryLength - 100} {
 		log := eventLog{expiredSeq: expiredSeq}
 		var seq uint64
@@ -93,7 +99,7 @@ func TestUpdateHistory_countApplied_readsBoundedRetainedEvents(t *testing.T) {
 			seq = log.addEvent(newUpdate(ref, 1, 2))
 		}
 		var history updateHistory
-		appliedCount, err := history.countApplied(log.events[seq-50].Updates, seq, log.readEvents)
+		appliedCount, _, err := log.newSearch(&history, model.TokenID{}).findOriginals(log.events[seq-50].Updates, 0)
 		require.NoError(t, err)
 		require.Equal(t, 1, appliedCount)
 		require.LessOrEqual(t, len(history.updates), maxHistoryLength)
@@ -123,22 +129,27 @@ func TestUpdateHistory_findsOnlyRewindsAfterAnUpdateByTheToken(t *testing.T) {
 		"fast-forwarded":              {"refs/heads/1", lander, 0, false},
 		"rewound before the update":   {"refs/heads/2", lander, 0, false},
 	} {
-		actual, err := new(updateHistory).hasRewoundUpdate(input.ref, input.token, input.observedSeq, seq, log.readEvents)
+		_, actual, err := log.newSearch(new(updateHistory), input.token).findLanding(input.ref, input.observedSeq, seq, 0)
 		require.NoError(t, err)
 		require.Equal(t, input.expected, actual, name)
 	}
 }
 
-func TestUpdateHistory_mayHideOriginal_ifEventsHaveExpired(t *testing.T) {
+func TestCopySearch_failsIfRequiredEventsHaveExpired(t *testing.T) {
 	for _, expiredSeq := range []uint64{0, 2, 15} {
 		log := eventLog{expiredSeq: expiredSeq}
 		for ref := range 20 {
 			log.addEvent(newUpdate(ref, 1, 2))
 		}
-		for isRewound, expected := range map[bool]bool{false: expiredSeq > 10, true: expiredSeq > 0} {
-			actual, err := new(updateHistory).mayHideOriginal(isRewound, 10, 20, log.readEvents)
-			require.NoError(t, err)
-			require.Equal(t, expected, actual, "%d, %t", expiredSeq, isRewound)
+		for _, requiredSeq := range []uint64{0, 10} {
+			search := log.newSearch(new(updateHistory), model.TokenID{})
+			search.requiredSeq = requiredSeq
+			_, _, err := search.findOriginals(log.events[19].Updates, 0)
+			if expiredSeq > requiredSeq {
+				require.ErrorIs(t, err, errEventsExpired)
+			} else {
+				require.NoError(t, err)
+			}
 		}
 	}
 }

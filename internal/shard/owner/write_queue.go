@@ -26,6 +26,8 @@ type queuedWrite struct {
 	call *shardapi.PushCall
 	// stage is nil for a small push.
 	stage *stage
+	// origin is set for the push of a Git client once it has reached a batch.
+	origin *pushOrigin
 
 	// mergedRows is the result of a compaction that becomes a row extent.
 	mergedRows []byte

@@ -27,9 +27,9 @@ type Backend interface {
 	ListForks(ctx context.Context, call ListForksCall) (*ForkPage, error)
 	GetUsage(ctx context.Context, namespace string, token model.TokenID) (Usage, error)
 
-	// Advertise lists the refs, unless protocolVersion is 2. With forPush it refuses a
+	// Advertise lists the refs, unless protocolVersion is 2. With pushClient, which is nil for a fetch, it refuses a
 	// read-only repository and a full disk.
-	Advertise(ctx context.Context, target Target, forPush bool, protocolVersion int) (*Advertisement, error)
+	Advertise(ctx context.Context, target Target, pushClient *PushClient, protocolVersion int) (*Advertisement, error)
 	// Fetch answers a git-upload-pack request. It sets call.TermReport itself.
 	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)

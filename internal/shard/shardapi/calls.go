@@ -65,6 +65,7 @@ type AdvertiseCall struct {
 
 	Target  Target
 	ForPush bool
+	Client  PushClient `msg:"pc,omitempty"`
 	// ProtocolVersion is 0 for protocol v0. Release 679e562 reads its key as a limit on the number of
 	// refs, and sends 64 for protocol v2.
 	ProtocolVersion int              `msg:"RefLimit"`

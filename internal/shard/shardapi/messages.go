@@ -72,6 +72,16 @@ type Advertisement struct {
 	Refs          model.RefList
 	// AllowsMarker is set for a push if the repository records rewinds and has had none.
 	AllowsMarker bool `msg:"M,omitempty"`
+	// Tag is set for a push if PushClient.EchoesTag is.
+	Tag model.AdvertisementTag `msg:"T,omitempty"`
+}
+
+// PushClient describes the request for a push advertisement.
+type PushClient struct {
+	// IsForwarded is set if the request came through an HTTP proxy.
+	IsForwarded bool `msg:"X,omitempty"`
+	// EchoesTag is set if the client accepts an advertisement with any tag.
+	EchoesTag bool `msg:"T,omitempty"`
 }
 
 // PushRequest is one push.
@@ -89,6 +99,8 @@ type PushRequest struct {
 	FollowsAdvertisement bool `msg:",omitempty"`
 	// HasMarker proves that the push follows an advertisement with AllowsMarker.
 	HasMarker bool `msg:"M,omitempty"`
+	// Tag is that of the advertisement which the push follows, or model.NoTag.
+	Tag model.AdvertisementTag `msg:"T,omitempty"`
 	// IsForwarded is set if the push came through an HTTP proxy.
 	IsForwarded bool `msg:"X,omitempty"`
 	// Landing is nil for the push of a Git client. A landing needs cluster version 3.

@@ -13,8 +13,8 @@ import (
 func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.AcceptsRuns == false {
 		zb0001Len--
@@ -27,6 +27,10 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.KnownRuns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Client == (PushClient{}) {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -65,6 +69,38 @@ func (z *AdvertiseCall) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ForPush"
 		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x50, 0x75, 0x73, 0x68)
 		o = msgp.AppendBool(o, z.ForPush)
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "pc"
+			o = append(o, 0xa2, 0x70, 0x63)
+			// check for omitted fields
+			zb0002Len := uint32(2)
+			var zb0002Mask uint8 /* 2 bits */
+			_ = zb0002Mask
+			if z.Client.IsForwarded == false {
+				zb0002Len--
+				zb0002Mask |= 0x1
+			}
+			if z.Client.EchoesTag == false {
+				zb0002Len--
+				zb0002Mask |= 0x2
+			}
+			// variable map header, size zb0002Len
+			o = append(o, 0x80|uint8(zb0002Len))
+
+			// skip if no fields are to be emitted
+			if zb0002Len != 0 {
+				if (zb0002Mask & 0x1) == 0 { // if not omitted
+					// string "X"
+					o = append(o, 0xa1, 0x58)
+					o = msgp.AppendBool(o, z.Client.IsForwarded)
+				}
+				if (zb0002Mask & 0x2) == 0 { // if not omitted
+					// string "T"
+					o = append(o, 0xa1, 0x54)
+					o = msgp.AppendBool(o, z.Client.EchoesTag)
+				}
+			}
+		}
 		// string "RefLimit"
 		o = append(o, 0xa8, 0x52, 0x65, 0x66, 0x4c, 0x69, 0x6d, 0x69, 0x74)
 		o = msgp.AppendInt(o, z.ProtocolVersion)
@@ -140,6 +176,41 @@ func (z *AdvertiseCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ForPush")
 				return
 			}
+		case "pc":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Client")
+				return
+			}
+			for zb0003 > 0 {
+				zb0003--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Client")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "X":
+					z.Client.IsForwarded, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Client", "IsForwarded")
+						return
+					}
+				case "T":
+					z.Client.EchoesTag, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Client", "EchoesTag")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Client")
+						return
+					}
+				}
+			}
 		case "RefLimit":
 			z.ProtocolVersion, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -170,7 +241,7 @@ func (z *AdvertiseCall) Msgsize() (s int) {
 	for za0001 := range z.KnownRuns {
 		s += z.KnownRuns[za0001].Msgsize()
 	}
-	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
+	s += 7 + z.Target.Msgsize() + 8 + msgp.BoolSize + 3 + 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 9 + msgp.IntSize + 8 + z.TermReport.Msgsize()
 	return
 }
 
@@ -261,8 +332,8 @@ func (z *AdvertiseResponse) Msgsize() (s int) {
 func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.AllowsMarker == false {
 		zb0001Len--
@@ -294,6 +365,13 @@ func (z *Advertisement) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "M"
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.AllowsMarker)
+		}
+		// string "T"
+		o = append(o, 0xa1, 0x54)
+		o, err = z.Tag.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
 		}
 	}
 	return
@@ -341,6 +419,12 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AllowsMarker")
 				return
 			}
+		case "T":
+			bts, err = z.Tag.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -355,7 +439,7 @@ func (z *Advertisement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advertisement) Msgsize() (s int) {
-	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + msgp.BoolSize
+	s = 1 + 7 + z.Format.Msgsize() + 14 + msgp.StringPrefixSize + len(z.DefaultBranch) + 5 + z.Refs.Msgsize() + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize()
 	return
 }
 
@@ -2799,11 +2883,93 @@ func (z *PushCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z PushClient) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.IsForwarded == false {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.EchoesTag == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "X"
+			o = append(o, 0xa1, 0x58)
+			o = msgp.AppendBool(o, z.IsForwarded)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "T"
+			o = append(o, 0xa1, 0x54)
+			o = msgp.AppendBool(o, z.EchoesTag)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PushClient) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "X":
+			z.IsForwarded, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsForwarded")
+				return
+			}
+		case "T":
+			z.EchoesTag, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EchoesTag")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z PushClient) Msgsize() (s int) {
+	s = 1 + 2 + msgp.BoolSize + 2 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
@@ -2823,11 +2989,11 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	if z.IsForwarded == false {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x200
 	}
 	if z.Landing == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2884,12 +3050,19 @@ func (z *PushRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			o = append(o, 0xa1, 0x4d)
 			o = msgp.AppendBool(o, z.HasMarker)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		// string "T"
+		o = append(o, 0xa1, 0x54)
+		o, err = z.Tag.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "X"
 			o = append(o, 0xa1, 0x58)
 			o = msgp.AppendBool(o, z.IsForwarded)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "Landing"
 			o = append(o, 0xa7, 0x4c, 0x61, 0x6e, 0x64, 0x69, 0x6e, 0x67)
 			if z.Landing == nil {
@@ -3026,6 +3199,12 @@ func (z *PushRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HasMarker")
 				return
 			}
+		case "T":
+			bts, err = z.Tag.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tag")
+				return
+			}
 		case "X":
 			z.IsForwarded, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3117,7 +3296,7 @@ func (z *PushRequest) Msgsize() (s int) {
 	for za0002 := range z.AdmittedObjects {
 		s += z.AdmittedObjects[za0002].Msgsize()
 	}
-	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 8
+	s += 15 + msgp.BoolSize + 21 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + z.Tag.Msgsize() + 2 + msgp.BoolSize + 8
 	if z.Landing == nil {
 		s += msgp.NilSize
 	} else {

@@ -1,0 +1,237 @@
+package owner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/shardapi"
+)
+
+// beginCommand requests an advertisement as git does, and returns the push of updates that follows it.
+func (p gitPusher) beginCommand(isForwarded bool, updates ...model.RefUpdate) shardapi.PushRequest {
+	call := &shardapi.AdvertiseCall{Target: p.target, ForPush: true, Client: shardapi.PushClient{IsForwarded: isForwarded, EchoesTag: true}}
+	advertisement := requireCall(p.node, shardapi.Advertise, call).Advertisement
+	return shardapi.PushRequest{Updates: updates, HasMarker: advertisement.AllowsMarker, Tag: advertisement.Tag, IsForwarded: isForwarded}
+}
+
+func (p gitPusher) requireCommand(updates ...model.RefUpdate) {
+	p.node.t.Helper()
+	require.Empty(p.node.t, p.sendPush(p.beginCommand(false, updates...)))
+}
+
+func (p gitPusher) requireCopy(request shardapi.PushRequest) {
+	p.node.t.Helper()
+	seq := p.node.getState(p.target).Seq
+	require.Contains(p.node.t, p.sendPush(request), protocol.PossibleCopyReason)
+	require.Equal(p.node.t, seq, p.node.getState(p.target).Seq)
+}
+
+func (p gitPusher) withNewToken() gitPusher {
+	p.target.TokenID = model.NewTokenID(1)
+	return p
+}
+
+// createRewoundRepository returns a pusher and the tip of a repository that has had a rewind.
+func createRewoundRepository(n *testNode, name string) (gitPusher, object.ID) {
+	p := gitPusher{n, n.createTarget(name)}
+	tip := n.pushCommit(p.target, object.ID{})
+	updates := newTagUpdates("earlier", 1, tip)
+	p.requireCommand(updates...)
+	p.requireCommand(invertUpdates(updates)...)
+	return p.withNewToken(), tip
+}
+
+func invertUpdates(updates []model.RefUpdate) (inverted []model.RefUpdate) {
+	for _, update := range updates {
+		inverted = append(inverted, model.RefUpdate{Name: update.Name, Old: update.New, New: update.Old})
+	}
+	return inverted
+}
+
+// Each client has its own token, and resends only before its next command. Every outcome is then decidable.
+func TestPush_randomCommandsAreDecidedOnceAcrossFailovers(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		target := owner.createTarget(fmt.Sprint("a/", seed))
+		first := owner.pushCommit(target, object.ID{})
+		values, refs := []object.ID{{}, first, owner.pushCommit(target, first)}, map[string]object.ID{}
+		var clients [3]struct {
+			token             model.TokenID
+			request           shardapi.PushRequest
+			isSent, isApplied bool
+		}
+		for index := range clients {
+			clients[index].token, clients[index].isSent = model.NewTokenID(1), true
+		}
+		for stepIndex := range 150 {
+			if random.IntN(25) == 0 {
+				follower.takeLeadership(owner)
+				owner, follower = follower, owner
+			}
+			client := &clients[random.IntN(len(clients))]
+			target.TokenID = client.token
+			p := gitPusher{owner, target}
+			switch {
+			case !client.isSent && random.IntN(8) > 0:
+				client.isSent = true
+				client.isApplied = !slices.ContainsFunc(client.request.Updates, func(update model.RefUpdate) bool { return refs[update.Name] != update.Old })
+				result := p.sendPush(client.request)
+				require.NotContains(t, result, protocol.PossibleCopyReason, "seed %d, step %d", seed, stepIndex)
+				require.Equal(t, client.isApplied, result == "", "seed %d, step %d", seed, stepIndex)
+				for _, update := range client.request.Updates {
+					if client.isApplied {
+						refs[update.Name] = update.New
+					}
+				}
+			case client.isApplied && random.IntN(3) > 0:
+				p.requireCopy(client.request)
+			default:
+				var updates []model.RefUpdate
+				for _, ref := range random.Perm(2)[:1+random.IntN(2)] {
+					name := fmt.Sprint("refs/tags/", ref)
+					value := values[(slices.Index(values, refs[name])+1+random.IntN(2))%len(values)]
+					updates = append(updates, model.RefUpdate{Name: name, Old: refs[name], New: value})
+				}
+				client.request, client.isSent, client.isApplied = p.beginCommand(random.IntN(2) == 0, updates...), false, false
+				client.request.Atomic = true
+				if seed%2 == 0 {
+					client.request.Tag = model.NoTag
+				}
+			}
+		}
+	}
+}
+
+func TestPush_copyIsRecognizedBeyondTheCachedHistory(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	for index, counts := range []struct{ pushed, before, after int }{{1, maxHistoryLength, 1}, {1, 1, maxHistoryLength}, {3000, 1, 1}} {
+		for _, isForwarded := range []bool{false, true} {
+			p, tip := createRewoundRepository(owner, fmt.Sprint("a/", index, "-", isForwarded))
+			other := p.withNewToken()
+			request := p.beginCommand(isForwarded, newTagUpdates("", counts.pushed, tip)...)
+			request.Atomic = true
+			require.Empty(t, p.sendPush(request))
+			other.requireCommand(newTagUpdates("before", counts.before, tip)...)
+			other.requireCommand(invertUpdates(request.Updates)...)
+			other.requireCommand(newTagUpdates("after", counts.after, tip)...)
+			p.requireCopy(request)
+			follower.takeLeadership(owner)
+			owner, follower, p.node = follower, owner, follower
+			p.requireCopy(request)
+			p.requireCommand(request.Updates...)
+		}
+	}
+}
+
+func TestPush_copyDoesNotUseALaterAdvertisementOfItsToken(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	for _, isForwarded := range []bool{false, true} {
+		p, tip := createRewoundRepository(n, fmt.Sprint("a/", isForwarded))
+		request := p.beginCommand(isForwarded, newTagUpdates("", 1, tip)...)
+		require.Empty(t, p.sendPush(request))
+		p.requireCommand(invertUpdates(request.Updates)...)
+		p.requireCommand(newTagUpdates("other", 1, tip)...)
+		repetition := p.beginCommand(isForwarded, request.Updates...)
+		p.requireCopy(request)
+		require.Empty(t, p.sendPush(repetition))
+	}
+}
+
+func TestPush_copyDoesNotReachTheNextRepositoryOfItsName(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	p := gitPusher{owner, shardapi.Target{Name: owner.createTarget("a/b").Name}}
+	original := newPushCall(p.target, object.ID{}, 0).Request
+	request := p.beginCommand(true, original.Updates...)
+	request.Pack = original.Pack
+	require.Empty(t, p.sendPush(request))
+	requireCommand(t, owner.waitForLeader(1), catalog.Command{Delete: &owner.getState(p.target).ID})
+	owner.createTarget(p.target.Name)
+	p.requireCopy(request)
+	follower.takeLeadership(owner)
+	p.node = follower
+	p.requireCopy(request)
+
+	repetition := p.beginCommand(false, original.Updates...)
+	repetition.Pack = original.Pack
+	owner.takeLeadership(follower)
+	p.node = owner
+	require.Empty(t, p.sendPush(repetition))
+}
+
+// newLanding returns a push that lands a new child of parent on main, and makes updates.
+func (p gitPusher) newLanding(parent object.ID, updates ...model.RefUpdate) shardapi.PushRequest {
+	commit := newPushCall(p.target, parent, 0).Request
+	request := p.beginCommand(true, append(updates, model.RefUpdate{Name: "refs/land/main", New: commit.Updates[0].New})...)
+	request.Pack = commit.Pack
+	return request
+}
+
+func TestPush_copyOfAnAtomicLandingIsNeitherAppliedNorRejected(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	tags := newTagUpdates("", 1, tip)
+	request := p.newLanding(tip, tags...)
+	request.Atomic = true
+	p.sendPush(request)
+	require.Equal(t, request.Updates[1].New, n.readTip(p.target))
+	p.requireCopy(request)
+	p.withNewToken().requireCommand(invertUpdates(tags)...)
+	p.requireCopy(request)
+}
+
+func TestPush_copyOfALandingWhosePackFailsIsNotRejected(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	request := p.newLanding(tip)
+	invalid := request
+	invalid.Pack = request.Pack[:len(request.Pack)-1] // The truncation stands for the collection of a delta base.
+	p.sendPush(request)
+	p.requireCopy(invalid)
+}
+
+func TestPush_newLandingSucceedsAfterARewindOfItsToken(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	p, tip := createRewoundRepository(owner, "a/b")
+	var landings []shardapi.PushRequest
+	for range 24 {
+		landings = append(landings, p.newLanding(tip))
+	}
+	for index, landing := range landings {
+		if index == len(landings)-1 {
+			landing = p.newLanding(tip)
+			follower.takeLeadership(owner)
+			p.node = follower
+		}
+		p.sendPush(landing)
+		require.Equal(t, landing.Updates[0].New, p.node.readTip(p.target), index)
+		p.requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: landing.Updates[0].New, New: tip})
+	}
+}
+
+// A proxy's copy has overtaken the original, which arrives once the ref has its old id again.
+func TestPush_isNotAppliedAfterItsCopyWasRejected(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	request, other := p.beginCommand(true, newTagUpdates("", 1, tip)...), p.withNewToken()
+	other.requireCommand(request.Updates...)
+	require.Contains(t, p.sendPush(request), protocol.StaleReason)
+	other.requireCommand(invertUpdates(request.Updates)...)
+	p.requireCopy(request)
+	require.Empty(t, p.sendPush(p.beginCommand(true, request.Updates...)))
+}

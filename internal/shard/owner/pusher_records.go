@@ -1,0 +1,173 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"gitfleet/internal/model"
+)
+
+// maxPusherEntries bounds both the unused advertisements and the pushes of a pusherRecord.
+const maxPusherEntries = maxQueuedWrites
+
+// pusherKey has the repository's name, because the copy of a push can reach a later repository of that name.
+type pusherKey struct {
+	name  string
+	token model.TokenID
+}
+
+// epochRepository identifies a repository within one recovery epoch, in which no committed sequence number recurs.
+type epochRepository struct {
+	epoch model.RecoveryEpoch
+	repo  model.RepoID
+}
+
+type pushAdvertisement struct {
+	id, seq uint64
+	tag     model.AdvertisementTag
+}
+
+// receivedPush can have been applied to repository only after seq.
+type receivedPush struct {
+	repository                   epochRepository
+	updatesHash, seq             uint64
+	hasAdvertisement, isRejected bool
+	// advertisedSeq is the highest pushOrigin.advertisedSeq of its arrivals. A gateway repeats a failed call.
+	advertisedSeq uint64
+}
+
+// pusherRecord describes the Git commands of one token on one name. Its lists are oldest first.
+type pusherRecord struct {
+	// All fields but pushes describe repository.
+	repository epochRepository
+	// pushes has every push that was applied after completeSeq, as long as this node leads in term.
+	term, completeSeq uint64
+	pushes            []receivedPush
+	// tag has been that of new advertisements since tagSeq.
+	tag    model.AdvertisementTag
+	tagSeq uint64
+	// newestSeqs has the sequence number of the newest advertisement with each tag.
+	newestSeqs [model.FormatOmitted + 1]uint64
+	// unused lists the advertisements that no push has consumed.
+	unused []pushAdvertisement
+}
+
+func (r *pusherRecord) estimateBytes() int64 { return int64(320 + 24*cap(r.unused) + 56*cap(r.pushes)) }
+
+func (r *pusherRecord) enterRepository(step *model.PushStep) {
+	if repository := (epochRepository{step.Epoch, step.Repo}); repository != r.repository {
+		*r = pusherRecord{repository: repository, pushes: r.pushes, tag: r.tag.Invert(), tagSeq: step.Seq}
+		if len(r.pushes) == 0 {
+			r.tag = model.FormatOffered
+		}
+	}
+}
+
+// enterTerm must precede the use of r by the leader of term, whose repository is at seq.
+func (r *pusherRecord) enterTerm(term, seq uint64) {
+	if r.term != term {
+		r.term, r.completeSeq = term, seq
+	}
+}
+
+func (r *pusherRecord) hasPushToOtherRepository() bool {
+	return slices.ContainsFunc(r.pushes, func(push receivedPush) bool { return push.repository.repo != r.repository.repo })
+}
+
+func (r *pusherRecord) addAdvertisement(added pushAdvertisement) {
+	r.newestSeqs[added.tag] = max(r.newestSeqs[added.tag], added.seq)
+	index, _ := slices.BinarySearchFunc(r.unused, added.seq+1, func(a pushAdvertisement, seq uint64) int { return cmp.Compare(a.seq, seq) })
+	r.unused = keepNewest(slices.Insert(r.unused, index, added), maxPusherEntries)
+}
+
+// takeAdvertisement removes the advertisement that a push with tag is assumed to follow. The id of the result is 0 if there
+// is none. Taking the oldest would leave a recent one for a copy after each command that had nothing to push.
+func (r *pusherRecord) takeAdvertisement(tag model.AdvertisementTag) (taken pushAdvertisement) {
+	for _, requiresEqualTag := range []bool{true, false} {
+		for index, unused := range slices.Backward(r.unused) {
+			if unused.tag == tag || !requiresEqualTag && unused.tag.Matches(tag) {
+				r.unused = slices.Delete(r.unused, index, index+1)
+				return unused
+			}
+		}
+	}
+	return taken
+}
+
+// findNewestSeq returns the sequence number of the newest advertisement that matches tag, even if it is consumed.
+func (r *pusherRecord) findNewestSeq(tag model.AdvertisementTag) (newestSeq uint64) {
+	for other, seq := range r.newestSeqs {
+		if tag.Matches(model.AdvertisementTag(other)) {
+			newestSeq = max(newestSeq, seq)
+		}
+	}
+	return newestSeq
+}
+
+func (r *pusherRecord) findPush(updatesHash uint64) int {
+	return slices.IndexFunc(r.pushes, func(push receivedPush) bool { return push.updatesHash == updatesHash })
+}
+
+// putPush replaces the push with the updates of step.
+func (r *pusherRecord) putPush(step *model.PushStep) {
+	if index := r.findPush(step.UpdatesHash); index >= 0 {
+		r.pushes = slices.Delete(r.pushes, index, index+1)
+	} else if len(r.pushes) == maxPusherEntries {
+		r.completeSeq, r.pushes = max(r.completeSeq, step.Seq), r.pushes[1:]
+	}
+	r.pushes = append(r.pushes, receivedPush{
+		repository: r.repository, updatesHash: step.UpdatesHash, seq: step.Seq, hasAdvertisement: step.AdvertisementID != 0,
+	})
+}
+
+// applyStep adds an advertisement, or a push that has been applied.
+func (r *pusherRecord) applyStep(step *model.PushStep) {
+	if step.UpdatesHash != 0 {
+		r.unused = slices.DeleteFunc(r.unused, func(unused pushAdvertisement) bool { return unused.id == step.AdvertisementID })
+		r.putPush(step)
+		return
+	}
+	r.addAdvertisement(pushAdvertisement{step.AdvertisementID, step.Seq, step.Tag})
+	if step.Tag != model.NoTag && step.TagSeq >= r.tagSeq {
+		r.tag, r.tagSeq = step.Tag, step.TagSeq
+	}
+}
+
+// pusherCache is safe for concurrent use.
+type pusherCache struct {
+	mutex     sync.Mutex
+	freeBytes int64
+	records   *simplelru.LRU[pusherKey, *pusherRecord]
+}
+
+func newPusherCache(maxBytes int64) *pusherCache {
+	records, _ := simplelru.NewLRU[pusherKey, *pusherRecord](int(maxBytes)+1, nil) // Fails only for a size below 1.
+	return &pusherCache{freeBytes: maxBytes, records: records}
+}
+
+// updateRecord calls update with the record of step, which it first moves to the repository of step.
+func (c *pusherCache) updateRecord(step *model.PushStep, update func(*pusherRecord)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	key := pusherKey{step.Name, step.Token}
+	record, found := c.records.Get(key)
+	if found {
+		c.freeBytes += record.estimateBytes()
+	} else {
+		record = new(pusherRecord)
+		c.records.Add(key, record)
+	}
+	record.enterRepository(step)
+	update(record)
+	for c.freeBytes -= record.estimateBytes(); c.freeBytes < 0; {
+		_, evicted, _ := c.records.RemoveOldest()
+		c.freeBytes += evicted.estimateBytes()
+	}
+}
+
+func (c *pusherCache) applyStep(step *model.PushStep) {
+	c.updateRecord(step, func(record *pusherRecord) { record.applyStep(step) })
+}
