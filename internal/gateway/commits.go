@@ -35,7 +35,7 @@ func (s *Server) createCommit(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.sendJSON(http.StatusCreated, commit)
+	return c.sendJSON(http.StatusCreated, completeCommit(commit, &input))
 }
 
 // newPushRequest starts a push that only the repository of record may apply. The read of record has counted the request.
@@ -77,8 +77,12 @@ func (s *Server) landCommit(c *call, input *api.CommitRequest) (api.Commit, erro
 	if landing.New == landing.Old {
 		return api.Commit{}, &refError{error: status.Errorf(status.Conflict, "an identical commit has already landed"), currentTip: landing.Old.String()}
 	}
-	commit, err := readContent[api.Commit](s, c, c.getTarget(), "/commit?ref="+landing.New.String(), nil)
-	if err != nil {
+	// A second record keeps the description for a request that is repeated after the commit was removed.
+	commit, err := recordOnce(s, c, c.subject, deriveIdempotency(c.getIdempotency(), "commit"), func() (api.Commit, error) {
+		commit, err := readContent[api.Commit](s, c, c.getTarget(), "/commit?ref="+landing.New.String(), nil)
+		return stripCommit(commit), err
+	})
+	if err != nil && commit.ID == "" {
 		return commit, status.Errorf(status.OutcomeUnknown, "the commit has landed as %s, but cannot be read: %v", landing.New, err)
 	}
 	return commit, nil
@@ -110,7 +114,10 @@ func (s *Server) buildAndPush(c *call, record *model.Repository, request *sharda
 	if err == nil {
 		request.Updates[0].New, err = record.State.Format.ParseID([]byte(commit.ID))
 	}
-	if err == nil {
+	if s.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+		commit = stripCommit(commit) // An earlier release would replay it without its message.
+	}
+	if err == nil && request.Idempotency != nil && request.Landing == nil {
 		request.IdempotencyRecord, err = encodeIdempotencyRecord(commit)
 	}
 	if err != nil {
