@@ -59,7 +59,7 @@ func TestCreateCommit_acceptsAMessageThatJSONEscapesBeyondTheEntryLimit(t *testi
 	for _, key := range []string{"", "key"} {
 		body := `{"branch": "topic` + key + `", "orphan": true, "message": "` + strings.Repeat("<", 3<<20) +
 			`", "author": {"name": "A", "email": "a@example.com"}, "changes": [{"path": "a", "content": "a"}]}`
-		request, err := http.NewRequest("POST", f.Nodes[0].URL+"/v1/repos/team/app/commits", strings.NewReader(body))
+		request, err := http.NewRequest(http.MethodPost, f.Nodes[0].URL+"/v1/repos/team/app/commits", strings.NewReader(body))
 		require.NoError(t, err)
 		request.Header = http.Header{"Authorization": {"Bearer " + f.AdminToken}, api.IdempotencyKeyHeader: {key}}
 		response, err := http.DefaultClient.Do(request)
