@@ -11,7 +11,7 @@ could not step back to 0, so it published that layer with the earlier lineage.
 **Fix:** The later versions go into a separate nameless record. The stored backup was correct, so old backups restore too. As a guard, the
 owner opens each written import above its final lineage and looks up the object of each of its own refs before it gives it a name.
 
-**Test:** `TestRestore_keepsAParentUnwrittenWhoseForkWasBackedUpLater` and `TestRestore_namesNoRepositoryWithAMissingRefTarget`.
+**Test:** `TestRestore_keepsAParentUnwrittenWhoseForkWasBackedUpLater` and `TestRestore_reportsARepositoryWithAMissingRefTarget`.
 
 **Cost:** A restore activates one actor for each written repository; the time was not measured. `verify` compares only checksums, so it does
 not predict the refusal of a repository that already lacked an object when it was backed up.

@@ -34,8 +34,8 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
 	defer relay.transport.CloseIdleConnections()
 	// Git only displays what follows the descriptor.
-	arguments := append([]string{"-c", "push.negotiate=false", "push", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", "fd::3/" + options.Name}, source.refspecs...)
-	for flag, isSet := range map[string]bool{"--atomic": options.existing != nil, "--force": options.isForced, "--prune": options.prunes} {
+	arguments := append([]string{"-c", "push.negotiate=false", "push", "--atomic", "--porcelain", "--no-verify", "--no-signed", "--recurse-submodules=no", "fd::3/" + options.Name}, source.refspecs...)
+	for flag, isSet := range map[string]bool{"--force": options.isForced, "--prune": options.prunes} {
 		if isSet {
 			arguments = append(arguments, flag)
 		}

@@ -76,7 +76,7 @@ func TestRestore_keepsAParentUnwrittenWhoseForkWasBackedUpLater(t *testing.T) {
 	f.requireIntact("copy/task", f.listRefs("team/task"))
 }
 
-func TestRestore_namesNoRepositoryWithAMissingRefTarget(t *testing.T) {
+func TestRestore_reportsARepositoryWithAMissingRefTarget(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)
 	f.Nodes[0].CreateRepository("team/base")
@@ -98,7 +98,8 @@ func TestRestore_namesNoRepositoryWithAMissingRefTarget(t *testing.T) {
 	}}, backup.RestoreOptions{Selection: "team/fork", NewName: "copy/fork"})
 	require.Len(t, report.Failures, 1)
 	require.Contains(t, report.Failures[0].Error, "refs/heads/other names the missing object")
-	require.Equal(t, http.StatusNotFound, f.Nodes[0].Send(http.MethodGet, "/v1/repos/copy/fork", nil).StatusCode)
+	require.Zero(t, report.RestoredCount)
+	require.Contains(t, f.listRefs("copy/fork"), "refs/heads/other")
 }
 
 func TestRestore_keepsWhatASeparatelyRestoredForkMergesFromItsParent(t *testing.T) {

@@ -54,6 +54,7 @@ func TestImport_copiesSourceOrLeavesNoRepository(t *testing.T) {
 		"lfs-quoted": {expectedBranch: "trunk", prepare: func(source *testcluster.WorkTree) {
 			source.CommitFile("README", append([]byte("A pointer:\n"), lfsPointer...))
 		}},
+		"one-refused-ref": {expectedError: "refs/heads/aaa", prepare: runGit("branch " + strings.Repeat(strings.Repeat("a", 200)+"/", 6) + "b")},
 		"broken-ref": {expectedError: "refs/heads/broken", isLocalOnly: true, prepare: func(source *testcluster.WorkTree) {
 			require.NoError(t, os.WriteFile(filepath.Join(source.Directory, ".git/refs/heads/broken"), []byte("junk\n"), 0o600))
 		}},

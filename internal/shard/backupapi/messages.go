@@ -153,6 +153,8 @@ type FinishCall struct {
 	Import model.ImportID
 	// Repository, unless it is nil, has the settings and the lineage with which the import becomes live.
 	Repository *model.Repository
+	// AllowsBrokenRefs publishes Repository although a ref names a missing object, which is otherwise Invalid.
+	AllowsBrokenRefs bool `msg:",omitempty"`
 }
 
 // ReleaseCall unpins the versions of the imports that a BeginCall with these fields has started.

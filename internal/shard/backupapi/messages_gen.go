@@ -580,23 +580,41 @@ func (z *ExportResponse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FinishCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Import"
-	o = append(o, 0x82, 0xa6, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
-	o, err = z.Import.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Import")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.AllowsBrokenRefs == false {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Repository"
-	o = append(o, 0xaa, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x79)
-	if z.Repository == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Repository.MarshalMsg(o)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Import"
+		o = append(o, 0xa6, 0x49, 0x6d, 0x70, 0x6f, 0x72, 0x74)
+		o, err = z.Import.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Repository")
+			err = msgp.WrapError(err, "Import")
 			return
+		}
+		// string "Repository"
+		o = append(o, 0xaa, 0x52, 0x65, 0x70, 0x6f, 0x73, 0x69, 0x74, 0x6f, 0x72, 0x79)
+		if z.Repository == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Repository.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Repository")
+				return
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "AllowsBrokenRefs"
+			o = append(o, 0xb0, 0x41, 0x6c, 0x6c, 0x6f, 0x77, 0x73, 0x42, 0x72, 0x6f, 0x6b, 0x65, 0x6e, 0x52, 0x65, 0x66, 0x73)
+			o = msgp.AppendBool(o, z.AllowsBrokenRefs)
 		}
 	}
 	return
@@ -643,6 +661,12 @@ func (z *FinishCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "AllowsBrokenRefs":
+			z.AllowsBrokenRefs, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AllowsBrokenRefs")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -663,6 +687,7 @@ func (z *FinishCall) Msgsize() (s int) {
 	} else {
 		s += z.Repository.Msgsize()
 	}
+	s += 17 + msgp.BoolSize
 	return
 }
 

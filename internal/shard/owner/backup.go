@@ -116,7 +116,7 @@ func (l leader) finishImport(ctx context.Context, call *backupapi.FinishCall) (*
 		if err := l.pinImportedLineage(ctx, call.Import.Repo, call.Repository); err != nil {
 			return nil, err
 		}
-		if err := l.verifyImportedRefs(ctx, imported, call.Repository); err != nil {
+		if err := l.verifyImportedRefs(ctx, imported, call.Repository); err != nil && (!call.AllowsBrokenRefs || status.GetCode(err) != status.Invalid) {
 			return nil, err
 		}
 	}

@@ -127,8 +127,17 @@ func TestFetchSnapshot_durablyCopiesEveryDatabaseOrFails(t *testing.T) {
 	})
 
 	require.NoError(t, os.Remove(path))
-	durabletest.FailSyncs(t, filepath.Dir(path))
-	require.Error(t, fetchSnapshot())
+	t.Run("failed sync", func(t *testing.T) {
+		durabletest.FailSyncs(t, filepath.Dir(path))
+		require.Error(t, fetchSnapshot())
+	})
+
+	_, install, err := follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+	require.NoError(t, err)
+	require.NoError(t, install())
+	for _, version := range versions {
+		require.NoError(t, repodb.Verify(follower.directory, version))
+	}
 }
 
 func TestRepair_neverCopiesADamagedDatabase(t *testing.T) {

@@ -63,7 +63,7 @@ func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multi
 		}
 	})
 	if err == nil && r.config.Disk.CheckFreeBytes(diskspace.MinForWrites) != nil {
-		err = r.removeReleasedFiles(databases, imported.Position.Index)
+		err = errors.Join(os.RemoveAll(r.getIncomingRoot()), r.removeReleasedFiles(databases, imported.Position.Index))
 	}
 	if err == nil {
 		err = r.copyDatabases(ctx, source, databases, imported.Position.Index)
@@ -174,8 +174,9 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 		return err
 	}
 	dataDirectory := r.getIncomingDirectory()
-	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 {
-		dataDirectory = r.config.DataDirectory // There is no state to preserve, and the copy outlasts a restart.
+	// A replica without state has nothing to preserve, and a low disk has no room for second copies.
+	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 || r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
+		dataDirectory = r.config.DataDirectory
 	}
 	size, err := r.copyDatabase(ctx, source, snapshot, index, dataDirectory)
 	switch status.GetCode(err) {

@@ -74,8 +74,10 @@ func (c *creation) loadBase(ctx context.Context, name string, sizes bundleSizes,
 	if err != nil {
 		return err
 	}
-	if err := base.Repositories.visitEntries(ctx, c.store, "", func(tableEntry) error { return nil }); err != nil {
-		return err
+	for _, pages := range []table{base.Repositories, base.Layers} {
+		if err := pages.visitEntries(ctx, c.store, "", func(tableEntry) error { return nil }); err != nil {
+			return err
+		}
 	}
 	for _, page := range slices.Concat(base.Repositories, base.Layers) {
 		c.basePages[page.Block.Hash] = page.Block

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -56,6 +57,8 @@ func visitBlocks(ctx context.Context, source rangeReader, blocks []block, visit 
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			return fmt.Errorf("%w: %s is missing", errDamaged, name)
+		case errors.Is(err, syscall.EIO):
+			return fmt.Errorf("%w: the disk cannot read %s", errDamaged, name)
 		case err != nil:
 			return err
 		case int64(len(data)) < length:

@@ -1,8 +1,12 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"path"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +81,45 @@ func TestDelete_countsOnlyBackupsThatMatchTheirChecksums(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{oldest.ID}, deletion.Deleted)
 	require.Contains(t, deletion.Warning, newest.ID)
+}
+
+// unreadableStore fails the reads of one byte with EIO.
+type unreadableStore struct {
+	*memoryStore
+	damaged block
+}
+
+func (s unreadableStore) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == s.damaged.Bundle.getObjectName() && offset <= s.damaged.Offset && s.damaged.Offset < offset+length {
+		return nil, syscall.EIO
+	}
+	return s.memoryStore.GetRange(ctx, name, offset, length)
+}
+
+func TestRestore_continuesAfterAnUnreadableTablePage(t *testing.T) {
+	const repositoryCount = 1500
+	source, intact := newModelCluster(), newMemoryStore()
+	for index := range repositoryCount {
+		source.addRepository(fmt.Sprint("team/", index), model.NewRepoID(1), newFileLayer(1))
+	}
+	id := createBackup(t, source, intact, false).ID
+	m, err := readManifest(t.Context(), intact, path.Join(manifestDirectory, id))
+	require.NoError(t, err)
+	for _, pages := range []table{m.Repositories, m.Layers} {
+		// The smallest page leaves most entries intact, wherever random ids put the boundaries.
+		store := unreadableStore{intact, slices.MinFunc(pages, func(a, b pageLocation) int { return cmp.Compare(a.Block.Size, b.Block.Size) }).Block}
+		verification, err := Verify(t.Context(), store, id)
+		require.NoError(t, err)
+		require.NotZero(t, verification.FailedCount)
+		report, err := Restore(t.Context(), newModelCluster(), store, RestoreOptions{ID: id, Log: discardLog})
+		require.NoError(t, err)
+		require.Equal(t, verification.FailedCount, report.FailedCount)
+		require.Equal(t, verification.IntactCount, report.RestoredCount)
+		require.True(t, len(pages) == 1 || report.RestoredCount > 0)
+		created, err := Create(t.Context(), source, store, CreateOptions{Log: discardLog})
+		require.NoError(t, err)
+		verification, err = Verify(t.Context(), store, created.ID)
+		require.NoError(t, err)
+		require.EqualValues(t, repositoryCount, verification.IntactCount)
+	}
 }

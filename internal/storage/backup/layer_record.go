@@ -57,9 +57,12 @@ func (c *recordCache) readBlock(ctx context.Context, b block) ([]byte, error) {
 }
 
 func (c *recordCache) readRecord(ctx context.Context, encodedEntry []byte) (*layerRecord, error) {
+	if len(encodedEntry) == 0 {
+		return nil, fmt.Errorf("%w: its table lacks a layer", errDamaged)
+	}
 	entry, err := decodeValue[layerEntry](encodedEntry, nil)
-	if entry == nil {
-		return nil, cmp.Or(err, fmt.Errorf("%w: its table lacks a layer", errDamaged))
+	if err != nil {
+		return nil, err
 	}
 	stored, err := decodeValue[storedLayer](c.readBlock(ctx, entry.Record))
 	if err != nil {

@@ -62,7 +62,9 @@ type restoration struct {
 	// outcomes has an importOutcome for each finished repository id, and versions the model.Snapshot that replaces each shared layer.
 	outcomes, versions scratchTable
 	// damagedVersions has the inheritedFailure of each shared layer that does not match its checksums.
-	damagedVersions        scratchTable
+	damagedVersions scratchTable
+	// exportErrorCodes has the result of each version that isVersionLost has requested. It is empty for a success.
+	exportErrorCodes       scratchTable
 	repositoryLocks        keyedMutex
 	loggedBytes, fileSlots *semaphore.Weighted
 
@@ -105,7 +107,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
 			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"),
 		},
-		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"),
+		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"), exportErrorCodes: scratch.getTable("e"),
 		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),
 	}
 	if err := r.buildPlan(ctx, m); err != nil {
@@ -159,14 +161,38 @@ func (r *restoration) updateReport(update func(*RestoreReport)) {
 	}
 }
 
-func (r *restoration) recordTakenName(source, holder *model.Repository) {
+func (r *restoration) recordTakenName(ctx context.Context, source, holder *model.Repository) error {
+	failure := "a repository with this name already exists: delete it, or restore under another name with --as"
+	if snapshot := source.State.GetSnapshot(); holder.State.GetSnapshot() == snapshot || holder.Origin != nil && holder.Origin.Source == snapshot {
+		failure = ""
+		for _, ancestor := range holder.State.Lineage.Ancestors {
+			if isLost, err := r.isVersionLost(ctx, ancestor); err != nil {
+				return err
+			} else if isLost {
+				failure = "the cluster has lost data that the repository with this name inherits: purge it, and restore again"
+			}
+		}
+	}
 	r.updateReport(func(report *RestoreReport) {
-		if snapshot := source.State.GetSnapshot(); holder.State.GetSnapshot() == snapshot || holder.Origin != nil && holder.Origin.Source == snapshot {
+		if failure == "" {
 			report.PresentCount++
 		} else {
-			report.addFailure(holder.Name, "a repository with this name already exists: delete it, or restore under another name with --as")
+			report.addFailure(holder.Name, failure)
 		}
 	})
+	return nil
+}
+
+// isVersionLost asks the cluster once for each version.
+func (r *restoration) isVersionLost(ctx context.Context, version model.Snapshot) (bool, error) {
+	code, err := r.exportErrorCodes.getValue(makeLayerKey(version))
+	if code == nil && err == nil {
+		_, err = callWithRetries(ctx, r.cluster, backupapi.ExportOperation, &backupapi.ExportCall{Snapshot: version})
+		if code = []byte(client.GetCode(err)); err == nil || string(code) == client.CodeNotFound || string(code) == client.CodeConflict {
+			err = r.exportErrorCodes.putValue(makeLayerKey(version), code)
+		}
+	}
+	return len(code) > 0, err
 }
 
 // importOnce imports a selected repository or an ancestor, after those that it depends on. Those are older, so
@@ -241,7 +267,7 @@ func (r *restoration) importRepository(ctx context.Context, call *backupapi.Begi
 		err = cmp.Or(err, r.versions.putValue(makeLayerKey(version.Source), []byte(makeLayerKey(version.Restored))))
 	}
 	if holder != nil && source != nil {
-		r.recordTakenName(source, holder)
+		err = cmp.Or(err, r.recordTakenName(ctx, source, holder))
 	}
 	if holder != nil && (holder.State.ID == call.Source || holder.Origin != nil && holder.Origin.Source.Repo == call.Source) {
 		id = holder.State.ID
@@ -306,12 +332,22 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 	if isExpired {
 		published.ExpiresAt = time.Now().Add(expiredLifetime).UnixMilli()
 	}
-	_, err = callWithRetries(ctx, r.cluster, backupapi.FinishOperation, &backupapi.FinishCall{Import: id, Repository: published})
+	call := &backupapi.FinishCall{Import: id, Repository: published}
+	_, checkErr := callWithRetries(ctx, r.cluster, backupapi.FinishOperation, call)
+	// The ref may have been broken before the backup, and the other refs may exist nowhere else.
+	if err = checkErr; client.GetCode(err) == client.CodeInvalid {
+		call.AllowsBrokenRefs = true
+		_, err = callWithRetries(ctx, r.cluster, backupapi.FinishOperation, call)
+	}
 	if client.GetCode(err) == client.CodeInvalid {
 		return nil, fmt.Errorf("%w: %s", errDamaged, err.Error()) // No repetition can succeed, so it is no clusterError.
 	}
 	if err == nil && published != nil {
 		r.updateReport(func(report *RestoreReport) {
+			if checkErr != nil {
+				report.addFailure(published.Name, "it was restored, but cannot be cloned until its broken refs are deleted: "+checkErr.Error())
+				return
+			}
 			report.RestoredCount++
 			if isExpired {
 				report.ExtendedCount++

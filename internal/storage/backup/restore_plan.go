@@ -70,8 +70,8 @@ func (r *restoration) buildPlan(ctx context.Context, m *manifest) error {
 			r.report.addFailure(omitted.Name, omittedPrefix+omitted.Error)
 		}
 	}
-	isFound := r.options.Selection == "" || r.report.FailedCount > 0
-	err = m.Repositories.visitEntries(ctx, r.store, sourcePrefix, func(entry tableEntry) error {
+	isFound := r.options.Selection == ""
+	err = m.Repositories.visitIntactEntries(ctx, r.store, sourcePrefix, r.report.addDamagedPage, func(entry tableEntry) error {
 		name := r.options.getNewName(entry.Key)
 		if name == "" {
 			return nil
@@ -84,11 +84,13 @@ func (r *restoration) buildPlan(ctx context.Context, m *manifest) error {
 		}
 		isFree := holder == nil || holder.Name != name
 		if !isFree {
-			r.recordTakenName(source, holder)
+			if err := r.recordTakenName(ctx, source, holder); err != nil {
+				return err
+			}
 		}
 		return r.plan.addRepository(source, name, isFree)
 	})
-	if err == nil && !isFound {
+	if err == nil && !isFound && r.report.FailedCount == 0 {
 		return fmt.Errorf("backup %s has no repository or namespace %s", r.report.ID, r.options.Selection)
 	} else if err != nil {
 		return err
@@ -124,7 +126,7 @@ func (p *restorePlan) loadLayerEntries(ctx context.Context, source rangeReader, 
 	if err != nil {
 		return err
 	}
-	return pages.visitEntries(ctx, source, "", func(entry tableEntry) error {
+	return pages.visitIntactEntries(ctx, source, "", ignoreLayerPage, func(entry tableEntry) error {
 		if value, err := p.layers.getValue(entry.Key); value == nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -50,9 +51,7 @@ func (t table) searchPage(key string) int {
 
 // visitEntries calls visit, in order, with the entries whose key has prefix, which is text.
 func (t table) visitEntries(ctx context.Context, source rangeReader, prefix string, visit func(tableEntry) error) error {
-	if prefix != "" {
-		t = t[t.searchPage(prefix):min(t.searchPage(prefix+"\xff")+1, len(t))]
-	}
+	t = t.selectPages(prefix)
 	blocks := make([]block, len(t))
 	for index := range t {
 		blocks[index] = t[index].Block
@@ -74,3 +73,27 @@ func (t table) visitEntries(ctx context.Context, source rangeReader, prefix stri
 	}
 	return nil
 }
+
+// selectPages returns the pages that can have a key with prefix.
+func (t table) selectPages(prefix string) table {
+	if prefix == "" {
+		return t
+	}
+	return t[t.searchPage(prefix):min(t.searchPage(prefix+"\xff")+1, len(t))]
+}
+
+// visitIntactEntries is visitEntries, but it passes a damaged page to onDamage and continues.
+// visit must not return errDamaged.
+func (t table) visitIntactEntries(ctx context.Context, source rangeReader, prefix string, onDamage func(pageLocation, error), visit func(tableEntry) error) error {
+	for _, page := range t.selectPages(prefix) {
+		if err := (table{page}).visitEntries(ctx, source, prefix, visit); errors.Is(err, errDamaged) {
+			onDamage(page, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ignoreLayerPage is an onDamage for the table of layers. The repositories that need an absent layer report it.
+func ignoreLayerPage(pageLocation, error) {}

@@ -31,6 +31,11 @@ func (l *FailureList) addFailure(name, message string) {
 	}
 }
 
+// addDamagedPage counts a page of the table of repositories as one failure, because its names are unknown.
+func (l *FailureList) addDamagedPage(page pageLocation, damage error) {
+	l.addFailure(page.LastKey, "its record is unreadable, and so may be those of a few hundred preceding names: "+damage.Error())
+}
+
 // Verification is the result of Verify.
 type Verification struct {
 	ID          string `json:"id"`
@@ -79,7 +84,7 @@ func (v *verifier) verifyBackup(ctx context.Context, id string) (*Verification, 
 	for _, omitted := range m.Omitted {
 		result.addFailure(omitted.Name, omittedPrefix+omitted.Error)
 	}
-	return result, m.Repositories.visitEntries(ctx, v.store, "", func(entry tableEntry) error {
+	return result, m.Repositories.visitIntactEntries(ctx, v.store, "", result.addDamagedPage, func(entry tableEntry) error {
 		repository, err := decodeValue[model.Repository](entry.Value, nil)
 		if err != nil {
 			return err
@@ -101,7 +106,7 @@ func (v *verifier) verifyLayers(ctx context.Context, layers table, report func(e
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentVerifications)
 	var locks keyedMutex
-	err := layers.visitEntries(ctx, v.store, "", func(entry tableEntry) error {
+	err := layers.visitIntactEntries(ctx, v.store, "", ignoreLayerPage, func(entry tableEntry) error {
 		group.Go(func() error {
 			defer locks.lock(parseLayerKey(entry.Key).Repo)()
 			err := v.verifyLayer(ctx, entry.Value)

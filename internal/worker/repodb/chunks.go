@@ -1,11 +1,15 @@
 package repodb
 
 import (
+	"database/sql/driver"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"slices"
+	"strconv"
+	"strings"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
@@ -14,7 +18,7 @@ import (
 )
 
 // The chunks table holds the bytes of row extents. It is added, with chunksSchemaVersion, when a
-// database stores its first one. ordinal and added_seq are those of the pack's row in packs.
+// database stores its first one. ordinal and added_seq are those of the pack's row in packs, and only earlier releases read them.
 const (
 	chunksSchema        = `CREATE TABLE chunks(id INTEGER PRIMARY KEY, ordinal, added_seq, record);`
 	chunksSchemaVersion = 2
@@ -58,12 +62,40 @@ func (db *database) writeChunks(pack *layer.Pack, addedSeq int64, readRows RowsR
 	return err
 }
 
-// pruneChunks follows a deletion from packs.
-func (db *database) pruneChunks() (err error) {
-	if db.hasChunks {
-		_, err = db.executeStatement(`DELETE FROM chunks WHERE (ordinal, added_seq) NOT IN (SELECT ordinal, added_seq FROM packs)`)
+// pruneChunks follows a deletion from packs. It selects rows by id, because no checksum covers ordinal and added_seq.
+func (db *database) pruneChunks() error {
+	if !db.hasChunks {
+		return nil
+	}
+	keptKeys, err := db.listChunkKeys()
+	if err == nil {
+		_, err = db.executeStatement(`DELETE FROM chunks WHERE id >> 16 NOT IN (SELECT value FROM json_each(?))`, "["+strings.Join(keptKeys, ",")+"]")
 	}
 	return err
+}
+
+// listChunkKeys returns, for each row extent in packs, the decimal chunk id without its offset bits.
+func (db *database) listChunkKeys() (keys []string, err error) {
+	rows, err := db.connection.Query(`SELECT record FROM packs`, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	row := make([]driver.Value, 1)
+	for err = rows.Next(row); err == nil; err = rows.Next(row) {
+		var pack layer.Pack
+		record, _ := row[0].([]byte) // Another type fails the checksum.
+		if err := db.decodeRecord(record, &pack); err != nil {
+			return nil, err
+		}
+		if pack.IsRows() {
+			keys = append(keys, strconv.FormatInt(getChunkID(pack.DataExtent, 0)>>16, 10))
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return keys, nil
 }
 
 var errChunkMissing = status.Errorf(status.Corrupt, "a chunk row is missing")

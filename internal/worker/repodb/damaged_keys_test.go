@@ -1,6 +1,7 @@
 package repodb
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -63,4 +64,43 @@ func TestCheckVersions_missingPinnedVersionIsCorrupt(t *testing.T) {
 	require.NoError(t, h.checkpoint(1, 40, 4))
 	require.NoError(t, CheckVersions(h.directory, model.Snapshot{Repo: h.repo}, []uint64{0, 4, 39, 40, 41}))
 	require.Equal(t, status.Corrupt, status.GetCode(CheckVersions(h.directory, model.Snapshot{Repo: h.repo}, []uint64{4, 5})))
+}
+
+func TestCheckpoint_keepsChunksWithDamagedKeyColumns(t *testing.T) {
+	const pinnedSeq, lastSeq = 4, 60
+	for _, statement := range []string{`UPDATE chunks SET ordinal = ordinal + 64`, `UPDATE chunks SET added_seq = added_seq + 64`} {
+		h := newHistory(t, 1, lastSeq, 100_000, 6)
+		require.NoError(t, h.checkpoint(1, pinnedSeq))
+		require.NoError(t, withDatabase(GetPath(h.directory, h.repo), writeParameters, h.repo, false, func(db *database) error {
+			_, err := db.executeStatement(statement)
+			return err
+		}))
+		require.NoError(t, h.checkpoint(pinnedSeq+1, lastSeq, pinnedSeq))
+		require.NotEmpty(t, h.listRowExtents(pinnedSeq))
+		require.NoError(t, h.verify(lastSeq), statement)
+	}
+}
+
+// A file that Verify accepts is copied to other replicas, so their checkpoints must be able to update it.
+func TestVerify_acceptsNoFlippedBitThatBreaksACheckpoint(t *testing.T) {
+	const headerBytes = 100
+	h := newHistory(t, 1, 40, 20, 5)
+	require.NoError(t, h.checkpoint(1, 8, 4))
+	intact := h.readFile()
+	// Rows fill a page from its end, so the newest event comes first.
+	eventsOffset := (eventsRootPage - 1) * pageSize
+	eventsOffset += int(binary.BigEndian.Uint16(intact[eventsOffset+5:]))
+	for bit := range 8 * (headerBytes + 4) {
+		offset := bit / 8
+		if offset >= headerBytes {
+			offset += eventsOffset - headerBytes
+		}
+		damaged := slices.Clone(intact)
+		damaged[offset] ^= 1 << (bit % 8)
+		h.writeFile(damaged)
+		if h.verify(8) == nil {
+			require.NoError(t, h.checkpoint(9, 40, 4), "bit %d of byte %d", bit%8, offset)
+			require.NoError(t, h.verify(40), "bit %d of byte %d", bit%8, offset)
+		}
+	}
 }

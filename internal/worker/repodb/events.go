@@ -41,7 +41,7 @@ func (r *reader) readEvents(account *quota.Account, afterSeq, untilSeq uint64, v
 		if err := r.decodeRecord(row.ReadBlob(seqRecordColumn), &event); err != nil {
 			return err
 		}
-		if afterSeq >= untilSeq || event.Seq != afterSeq+1 {
+		if afterSeq >= untilSeq || event.Seq != afterSeq+1 || row.ID != int64(event.Seq) {
 			return sqlitefile.ErrStop
 		}
 		visitNext(event)

@@ -31,6 +31,14 @@ func Verify(dataDirectory string, snapshot model.Snapshot) error {
 
 // verifyTables checks everything by which an update of the tables selects rows.
 func (r *reader) verifyTables(repo model.RepoID) error {
+	// SQLite still reads a file whose write version it does not know.
+	const writeVersionOffset, expectedWriteVersion = 18, 1
+	var writeVersion [1]byte
+	if _, err := r.image.ReadAt(writeVersion[:], writeVersionOffset); err != nil {
+		return err
+	} else if writeVersion[0] != expectedWriteVersion {
+		return status.Errorf(status.Corrupt, "the write version is %d, expected %d", writeVersion[0], expectedWriteVersion)
+	}
 	if err := withMountedDatabase(&r.image, readParameters, repo, r.hasChunks, (*database).verifyStructure); err != nil {
 		return err
 	}

@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/storage/objectstore"
+	"gitfleet/test/testcluster"
+)
+
+func TestRestore_namesTheForksThatInheritFromARecreatedShard(t *testing.T) {
+	t.Parallel()
+	const shardCount = 4
+	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{NodeCount: 6, ShardCount: shardCount}), t: t}
+	f.admin = f.newClient(testcluster.Timeout)
+	var err error
+	f.store, err = objectstore.Open(t.TempDir(), objectstore.S3Config{})
+	require.NoError(t, err)
+	f.WaitUntilBalanced()
+	f.Nodes[0].CreateRepository("team/base")
+	f.commitFile("team/base", rowBytes)
+	lostNodes, forkName := f.Nodes[0].GetPlacement("team/base").Replicas, ""
+	for index := 0; ; index++ {
+		require.Less(t, index, 50, "every shard is on the nodes %v", lostNodes)
+		forkName = fmt.Sprint("team/fork-", index)
+		f.forkRepository("team/base", api.ForkRequest{Name: forkName})
+		if slices.ContainsFunc(f.Nodes[0].GetPlacement(forkName).Replicas, func(id string) bool { return !slices.Contains(lostNodes, id) }) {
+			break
+		}
+		require.NoError(t, f.admin.PurgeRepository(t.Context(), forkName))
+	}
+	expectedRefs := f.listRefs(forkName)
+	f.createBackup(f.admin)
+
+	f.KillAll()
+	for _, id := range lostNodes {
+		f.GetNode(id).RemoveData()
+	}
+	for _, node := range f.Nodes {
+		node.Start()
+	}
+	testcluster.WaitUntil(t, func() error {
+		for shard := range shardCount + 1 {
+			// Each request is refused for a shard that does not need it.
+			for _, action := range []string{"recreate", "force-recover"} {
+				_ = f.Nodes[0].TryCall(http.MethodPost, fmt.Sprintf("/v1/cluster/shards/%d/%s", shard, action), nil, nil)
+			}
+		}
+		return f.Nodes[0].TryCall(http.MethodGet, "/v1/repos?namespace=team", nil, nil)
+	})
+	f.WaitUntilHealthy()
+	report := f.restoreBackup(f.admin, backup.RestoreOptions{})
+	require.Len(t, report.Failures, 1)
+	require.Equal(t, forkName, report.Failures[0].Name)
+	require.NoError(t, f.admin.PurgeRepository(t.Context(), forkName))
+	require.Empty(t, f.restoreBackup(f.admin, backup.RestoreOptions{}).Failures)
+	f.requireIntact(forkName, expectedRefs)
+}
