@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -119,3 +120,6 @@ func (s *Shard) Remove() error {
 	defer s.shardList.invalidate()
 	return s.pebble.DeleteRange([]byte(s.prefix), getPrefixEnd(s.prefix), pebble.Sync)
 }
+
+// RemoveImport removes the file of an Import that was not committed.
+func (s *Shard) RemoveImport() error { return os.RemoveAll(s.importPath) }

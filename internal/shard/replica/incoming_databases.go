@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/repodb"
 )
 
@@ -19,6 +21,9 @@ import (
 //  2. That directory is sealed: it is renamed to the snapshot's log index.
 //  3. The catalog is stored.
 //  4. Loading the checkpoint of that index moves the files, also after a crash.
+
+// fetchResumeTimeout is how long the copies of a failed fetch are kept for the next one.
+const fetchResumeTimeout = 20 * time.Second
 
 func (r *Replica) getIncomingRoot() string {
 	return filepath.Join(r.config.DataDirectory, "repos", "incoming-"+strconv.Itoa(int(r.id)))
@@ -56,6 +61,33 @@ func (r *Replica) installIncomingDatabases(index uint64) error {
 		return err
 	}
 	return os.RemoveAll(r.getIncomingRoot())
+}
+
+// runIncomingCleanup removes the files of a snapshot that Raft no longer needs, because they may hold purged data.
+func (r *Replica) runIncomingCleanup() {
+	reporter := r.NewTaskReporter("snapshot cleanup")
+	for wait.Sleep(r.ctx, fetchResumeTimeout/2) {
+		if group, err := r.GetGroup(); err == nil {
+			reporter.ReportResult(r.removeAbandonedFiles(func() bool { return group.GetStatus().Recovering }))
+		}
+	}
+}
+
+func (r *Replica) removeAbandonedFiles(isInstalling func() bool) error {
+	r.fetchMutex.Lock()
+	defer r.fetchMutex.Unlock()
+	if r.fetchEndTime.IsZero() || time.Since(r.fetchEndTime) < fetchResumeTimeout || isInstalling() {
+		return nil
+	}
+	err := r.removeIncomingFiles()
+	if err == nil {
+		r.fetchEndTime = time.Time{}
+	}
+	return err
+}
+
+func (r *Replica) removeIncomingFiles() error {
+	return errors.Join(os.RemoveAll(r.getIncomingRoot()), r.rows.RemoveImport())
 }
 
 // lockAllDatabases is called before r.mutex is acquired.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -64,6 +65,10 @@ type Replica struct {
 	databaseScan       databaseScanState
 	databaseScanSignal wait.Signal
 
+	// fetchMutex is held during FetchSnapshot. fetchEndTime is zero unless a fetch may have left files.
+	fetchMutex   sync.Mutex
+	fetchEndTime time.Time
+
 	extents                  pendingExtents
 	extentSignal, scanSignal wait.Signal
 }
@@ -83,7 +88,7 @@ func (s *Store) OpenReplica(host *multiraft.Host, shard model.ShardID, observer 
 		cancel()
 		return nil, err
 	}
-	for _, run := range []func(){r.runExtentSync, r.runExtentScans, r.runDatabaseScans, r.runScrub, r.runEarlyCheckpoints} {
+	for _, run := range []func(){r.runExtentSync, r.runExtentScans, r.runDatabaseScans, r.runScrub, r.runEarlyCheckpoints, r.runIncomingCleanup} {
 		r.StartTask(run)
 	}
 	s.replicas.Store(shard, r)
@@ -134,7 +139,7 @@ func (r *Replica) Destroy() error {
 	if err == nil {
 		err = r.rows.Remove()
 	}
-	return errors.Join(err, os.RemoveAll(r.getIncomingRoot()), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Extents.RemoveShard(r.id))
+	return errors.Join(err, r.removeIncomingFiles(), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Extents.RemoveShard(r.id))
 }
 
 // GetCheckpoint implements multiraft.StateMachine.

@@ -54,6 +54,9 @@ func (s *Store) serveCatalog(w http.ResponseWriter, request *http.Request) error
 // source and each database at that checkpoint or later. A repeated call skips the finished copies.
 // Extents follow after the installation.
 func (r *Replica) FetchSnapshot(ctx context.Context, source model.NodeID) (multiraft.Position, func() error, error) {
+	r.fetchMutex.Lock()
+	defer r.fetchMutex.Unlock()
+	defer func() { r.fetchEndTime = time.Now() }()
 	var databases []model.Snapshot
 	hasCollections := false
 	imported, err := r.importCatalog(ctx, source, func(key string, value []byte) {

@@ -50,6 +50,11 @@ type Monitor struct {
 // NewMonitor returns a Monitor of the file system that holds directory.
 func NewMonitor(directory string) *Monitor { return &Monitor{directory: directory} }
 
+// NewFixedMonitor returns a Monitor for tests, which always reports freeBytes.
+func NewFixedMonitor(freeBytes int64) *Monitor {
+	return &Monitor{sampledAt: time.Now().AddDate(1, 0, 0), freeBytes: freeBytes}
+}
+
 // GetFreeBytes returns the free space, or 0 if it cannot be read.
 func (m *Monitor) GetFreeBytes() int64 {
 	freeBytes, _ := m.sampleFreeBytes()
