@@ -82,6 +82,14 @@ func (s *Server) validateCall(c *call, route *route) error {
 	if err := s.authenticateCall(c); err != nil {
 		return err
 	}
+	// The last surviving node cannot confirm a token, and has to serve the status and the recovery of its shards.
+	isRecoveryRoute := route.class == nil && route.method == http.MethodGet || strings.HasPrefix(route.path, "/v1/cluster/shards/")
+	if !isRecoveryRoute {
+		token, _ := auth.ParseAuthorization(c.request.Header.Get("Authorization"))
+		if err := s.authority.ConfirmToken(c.ctx, token); err != nil {
+			return err
+		}
+	}
 	if c.request.Header.Get(api.MonitorHeader) != "" && c.claims.CheckPermission(auth.Administer) == nil {
 		c.metrics = adminMetrics
 	}

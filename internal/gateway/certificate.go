@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/tls"
@@ -12,7 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
+
+	"gitfleet/internal/support/wait"
 )
 
 const certificateReloadInterval = 10 * time.Second
@@ -25,18 +27,18 @@ var certificateExpiryGauge = promauto.NewGauge(prometheus.GaugeOpts{
 type certificateFiles struct {
 	certificatePath, keyPath string
 	current                  atomic.Pointer[tls.Certificate]
-	reloads                  rate.Sometimes
 }
 
-// newTLSConfig returns nil if both paths are empty.
-func newTLSConfig(certificatePath, keyPath string) (*tls.Config, error) {
+// newTLSConfig returns nil if both paths are empty. The files are reloaded until ctx ends.
+func newTLSConfig(ctx context.Context, certificatePath, keyPath string) (*tls.Config, error) {
 	if certificatePath == "" && keyPath == "" {
 		return nil, nil
 	}
-	files := &certificateFiles{certificatePath: certificatePath, keyPath: keyPath, reloads: rate.Sometimes{Interval: certificateReloadInterval}}
+	files := &certificateFiles{certificatePath: certificatePath, keyPath: keyPath}
 	if err := files.loadCertificate(); err != nil {
 		return nil, err
 	}
+	go files.runReloads(ctx)
 	return &tls.Config{
 		GetCertificate: files.getCertificate,
 		// HTTP/2 is not offered: a push relies on the order of the requests in a connection.
@@ -49,29 +51,34 @@ func newTLSConfig(certificatePath, keyPath string) (*tls.Config, error) {
 
 // getCertificate does not wait for the disk.
 func (f *certificateFiles) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	f.reloads.Do(func() { go f.reloadCertificate() })
 	return f.current.Load(), nil
 }
 
-func (f *certificateFiles) reloadCertificate() {
-	if err := f.loadCertificate(); err != nil {
-		slog.Error("the previous TLS certificate stays in use", "error", err)
+func (f *certificateFiles) runReloads(ctx context.Context) {
+	for wait.Sleep(ctx, certificateReloadInterval) {
+		if err := f.loadCertificate(); err != nil {
+			slog.Error("the previous TLS certificate stays in use", "error", err)
+		}
 	}
 }
 
-// loadCertificate accepts an expired certificate only at the start, because the node's replicas do not depend on it.
+// loadCertificate accepts a certificate outside its validity period only at the start, because the node's replicas do not depend on it.
 func (f *certificateFiles) loadCertificate() error {
 	certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
 	if err != nil {
 		return fmt.Errorf("load TLS certificate %q and key %q: %w", f.certificatePath, f.keyPath, err)
 	}
-	expiry := certificate.Leaf.NotAfter
-	if time.Now().After(expiry) {
-		err := fmt.Errorf("TLS certificate %q expired at %s", f.certificatePath, expiry.Format(time.RFC3339))
+	start, expiry := certificate.Leaf.NotBefore, certificate.Leaf.NotAfter
+	if now := time.Now(); now.After(expiry) {
+		err = fmt.Errorf("TLS certificate %q expired at %s", f.certificatePath, expiry.Format(time.RFC3339))
+	} else if now.Before(start) {
+		err = fmt.Errorf("TLS certificate %q is not valid before %s", f.certificatePath, start.Format(time.RFC3339))
+	}
+	if err != nil {
 		if f.current.Load() != nil {
 			return err
 		}
-		slog.Error("clients will refuse this node until its certificate is renewed", "error", err)
+		slog.Error("clients will refuse this node until it has a valid certificate", "error", err)
 	}
 	if key, isECDSA := certificate.PrivateKey.(*ecdsa.PrivateKey); isECDSA {
 		certificate.PrivateKey = deterministicSigner{key}

@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func writeCertificate(t *testing.T, certificatePath, keyPath string, expiry time.Time) {
+func writeCertificate(t *testing.T, certificatePath, keyPath string, start, expiry time.Time) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	template := &x509.Certificate{NotAfter: expiry}
+	template := &x509.Certificate{NotBefore: start, NotAfter: expiry}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	require.NoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(privateKey)
@@ -38,8 +38,8 @@ func TestNewTLSConfig_servesNewestUsableCertificate(t *testing.T) {
 	log.SetOutput(logFile) // The default handler of slog writes there.
 	synctest.Test(t, func(t *testing.T) {
 		expired, renewed := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
-		writeCertificate(t, certificatePath, keyPath, expired)
-		config, err := newTLSConfig(certificatePath, keyPath)
+		writeCertificate(t, certificatePath, keyPath, expired, expired)
+		config, err := newTLSConfig(t.Context(), certificatePath, keyPath)
 		require.NoError(t, err)
 		readServedExpiry := func() time.Time {
 			clientSide, serverSide := net.Pipe()
@@ -55,14 +55,18 @@ func TestNewTLSConfig_servesNewestUsableCertificate(t *testing.T) {
 		require.NoError(t, err)
 		require.Regexp(t, "ERROR clients will refuse this node .* expired at", string(logged))
 		for _, changeFiles := range []func(){
-			func() { writeCertificate(t, certificatePath, keyPath, renewed) },
-			func() { writeCertificate(t, certificatePath, keyPath+".other", renewed.Add(time.Hour)) },
-			func() { writeCertificate(t, certificatePath, keyPath, expired) },
+			func() { writeCertificate(t, certificatePath, keyPath, expired, renewed) },
+			func() { writeCertificate(t, certificatePath, keyPath+".other", expired, renewed.Add(time.Hour)) },
+			func() { writeCertificate(t, certificatePath, keyPath, expired, expired) },
+			func() {
+				writeCertificate(t, certificatePath, keyPath, renewed.Add(-time.Minute), renewed.Add(time.Hour))
+			},
 		} {
 			changeFiles()
 			time.Sleep(2 * certificateReloadInterval) // In virtual time.
-			readServedExpiry()
 			require.WithinDuration(t, renewed, readServedExpiry(), 0)
 		}
+		time.Sleep(time.Until(renewed))
+		require.WithinDuration(t, renewed.Add(time.Hour), readServedExpiry(), 0, "the last file has become valid")
 	})
 }

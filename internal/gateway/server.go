@@ -95,7 +95,8 @@ type Server struct {
 func New(config Config) (*Server, error) {
 	config.PublicURL = strings.TrimRight(config.PublicURL, "/")
 	s := &Server{config: config, backend: config.Backend, authority: config.Authority, admission: admission.NewController(config.TemporaryDirectory)}
-	tlsConfig, err := newTLSConfig(config.TLSCertificateFile, config.TLSKeyFile)
+	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
+	tlsConfig, err := newTLSConfig(s.stopping, config.TLSCertificateFile, config.TLSKeyFile)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +107,6 @@ func New(config Config) (*Server, error) {
 		Handler: s, TLS: tlsConfig, StallTimeout: stallTimeout, IdleTimeout: config.IdleTimeout,
 		MaxConnections: connlimit.GetClientLimit(), ConnectionFilter: connectionFilter{s.admission},
 	})
-	s.stopping, s.stopFeeds = context.WithCancel(context.Background())
 	shardapi.GetRequestCounters.Handle(config.Network.Mux(), s.encodeLocalTraffic)
 	return s, nil
 }

@@ -240,7 +240,7 @@ func (n *node) startReplication() (err error) {
 }
 
 func (n *node) startGateway() (err error) {
-	authority := new(auth.Authority)
+	authority := &auth.Authority{ConfirmKeys: n.placement.ConfirmKeys}
 	n.keys.Subscribe(authority.SetKeys)
 	backend := router.New(n.network, n.directory)
 	n.gateway, err = gateway.New(gateway.Config{

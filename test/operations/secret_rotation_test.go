@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -230,4 +231,61 @@ func TestSecretRotation_nodeThatMissedItAcceptsNoExpiredKey(t *testing.T) {
 		return nil
 	})
 	testcluster.WaitUntil(t, func() error { return f.checkTokens(http.StatusOK, f.AdminToken) })
+}
+
+func TestSecretRotation_pausedNodeAppliesNoRequestOfExpiredToken(t *testing.T) {
+	t.Parallel()
+	f := startRotationFixture(t, "5s")
+	paused, leakedToken := f.Nodes[2], f.AdminToken
+	f.Nodes[0].CreateRepository("team/base")
+	paused.Pause()
+	f.runCommand("secret", "rotate", "--admin-token-only", "--overlap=0s")
+	f.distributeFile(0, 1)
+	f.AdminToken = f.runCommand("admin-token")
+	f.waitForStatusText(" expired")
+
+	// With the others paused, the node cannot learn of the rotation before it reads the requests.
+	f.Nodes[0].Pause()
+	f.Nodes[1].Pause()
+	paused.Resume()
+	leaked := paused.WithToken(leakedToken)
+	var requests sync.WaitGroup
+	requests.Go(func() { assert.Error(t, leaked.TryCall(http.MethodDelete, "/v1/repos/team/base", nil, nil)) })
+	assert.ErrorContains(t, leaked.TryCall(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessWrite}, nil), "status 503")
+	f.Nodes[0].Resume()
+	f.Nodes[1].Resume()
+	requests.Wait()
+	testcluster.WaitUntil(t, func() error {
+		return f.Nodes[0].WithToken(f.AdminToken).TryCall(http.MethodGet, "/v1/repos/team/base", nil, nil)
+	})
+}
+
+func TestSecretRotation_recoveryOfSystemShardRevivesNoExpiredToken(t *testing.T) {
+	t.Parallel()
+	f := startRotationFixture(t, "1h")
+	survivor, oldToken := f.Nodes[0], f.AdminToken
+	// The survivor's disk and file are those of a node that was dead during a whole rotation.
+	f.KillAll()
+	f.runCommand("secret", "rotate", "--admin-token-only", "--overlap=1h")
+	f.distributeFile(0)
+	survivor.Start()
+	admin := survivor.WithToken(f.runCommand("admin-token"))
+	testcluster.WaitUntil(t, func() error { return admin.TryCall(http.MethodPost, getRecoveryPath(0), nil, nil) })
+	require.Equal(t, http.StatusUnauthorized, survivor.WithToken(oldToken).Send(http.MethodGet, "/v1/cluster", nil).StatusCode)
+}
+
+func TestSecretRotation_newClusterAcceptsOnlyTheNewestKeys(t *testing.T) {
+	t.Parallel()
+	f := startRotationFixture(t, "1h")
+	f.KillAll()
+	f.runCommand("secret", "rotate", "--overlap=1h")
+	f.distributeFile(0, 1, 2)
+	var addresses []string
+	for _, node := range f.Nodes {
+		node.RemoveData()
+		node.Start()
+		addresses = append(addresses, node.PeerAddress)
+	}
+	f.runCommand("init", "--shards=1", "--nodes="+strings.Join(addresses, ","))
+	require.NoError(t, f.checkTokens(http.StatusUnauthorized, f.AdminToken))
 }

@@ -73,3 +73,31 @@ func TestLatestRelease_atVersion1IsUpgradedOneNodeAtATime(t *testing.T) {
 	absent.Start()
 	waitForSupportedVersion(cluster)
 }
+
+func TestFirstRelease_keepsServingBesideAnEarlyNodeUnderLatestReleaseLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterOfRelease(t, testcluster.FirstRelease)
+	leader := cluster.GetNode(cluster.WaitUntilBalanced().PlacementLeader)
+	leader.Command[0] = testcluster.GetReleasedExecutable(t, testcluster.LatestRelease)
+	leader.Restart()
+	cluster.WaitForStatus(func(status *api.Cluster) bool { return status.PlacementLeader == leader.ID && status.Recovery.Balanced })
+	early := cluster.Nodes[(leader.Index+1)%len(cluster.Nodes)]
+	early.Stop()
+	installCurrentBinary(early, testcluster.GetExecutable(t))
+	early.Start()
+	testcluster.WaitUntil(t, func() error {
+		require.EqualValues(t, model.ClusterVersion1, leader.GetStatus().ClusterVersion)
+		if !strings.Contains(early.ReadLogTail(), "stays unready beside an earlier release") {
+			return fmt.Errorf("node %s has logged no refusal", early.ID)
+		}
+		return nil
+	})
+	require.Equal(t, http.StatusServiceUnavailable, early.Send(http.MethodGet, "/readyz", nil).StatusCode)
+	d := newDataSet(t, cluster)
+	d.node = leader
+	writeSmallPacks(d, "after")
+	require.EqualValues(t, model.ClusterVersion1, leader.GetStatus().ClusterVersion)
+	for _, node := range cluster.Nodes {
+		require.True(t, node.IsRunning(), "node %s has exited", node.ID)
+	}
+}

@@ -108,23 +108,24 @@ func (s *Service) ForceRecover(ctx context.Context, shard model.ShardID) error {
 		return cmp.Or(observed.checkHoldersKnown(view.Map, shard),
 			status.Errorf(status.Conflict, "no reachable replica of shard %d has data; recreate-shard makes it usable again, empty", shard))
 	}
+	epoch := s.prepareEpoch(ctx, view.Map, shard)
 	for _, survivor := range survivors {
 		if _, err := forceRecoverMethod.Call(ctx, s.Network.Peer(survivor.Node), s.newReplicaRequest(shard)); err != nil {
 			return err
 		}
 	}
-	return s.waitForRecovery(ctx, view, shard)
+	return s.waitForRecovery(ctx, view, shard, epoch)
 }
 
 // waitForRecovery returns once shard has a leader again, and requires no extent that only an unreachable replica has.
-func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard model.ShardID) error {
+func (s *Service) waitForRecovery(ctx context.Context, view *mapView, shard model.ShardID, epoch *epochRequest) error {
 	return retryDuringElection(ctx, func(attemptContext context.Context) (err error) {
 		leader := findLeader(s.observeNodes(attemptContext, view.Map, view.Shards[shard].ListHolders()).replicas[shard])
 		switch {
 		case leader == nil:
 			err = status.Errorf(status.OutcomeUnknown, "the recovery of shard %d is still running", shard)
 		case shard == model.SystemShard:
-			_, err = callLeader(attemptContext, s, shard, beginEpochMethod, &empty{})
+			_, err = callLeader(attemptContext, s, shard, beginEpochMethod, epoch)
 		case !leader.HasAllExtents:
 			_, err = acceptExtentLossMethod.Call(ctx, s.Network.Peer(leader.Node), s.newReplicaRequest(shard))
 			if status.GetCode(err) == status.Conflict {
@@ -157,6 +158,12 @@ func (s *Service) handleForceRecover(ctx context.Context, request *replicaReques
 	return &empty{}, s.Host.ForceRecover(request.Shard)
 }
 
-func (s *Service) handleBeginEpoch(context.Context, *empty) (*empty, error) {
-	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) { return current.NewEpoch(), nil })
+func (s *Service) handleBeginEpoch(_ context.Context, request *epochRequest) (*empty, error) {
+	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
+		update := current.NewEpoch()
+		if current.ClusterVersion >= model.ClusterVersion3 {
+			update.Retirements = request.Retirements
+		}
+		return update, nil
+	})
 }

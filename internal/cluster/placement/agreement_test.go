@@ -8,7 +8,6 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 )
 
 var rotatedKeys = nodeKeys{Lists: map[string]keyList{api.KeyKindSecret: {IDs: []string{"a", "b"}, OverlapSeconds: []int64{0, 0}}}}
@@ -32,11 +31,6 @@ func TestFindReplacedKeys_doesNotAwaitDeadNodeThatReportsFault(t *testing.T) {
 	require.Equal(t, map[string]int64{"a": 0}, findReplacedKeys(m, reports, api.KeyKindSecret))
 }
 
-func TestService_GetCallerInfo_omitsSelfAssignedVersion(t *testing.T) {
-	version := startService(t, "n0").getCallerInfo().ClusterVersion
-	knownbug.ExpectFailure(t, "an early node raises the cluster version", func(t require.TestingT) { require.Equal(t, model.ClusterVersion1, version) })
-}
-
 func TestService_HandleActivateMap_activatesOneOfSeveralPreparedMaps(t *testing.T) {
 	s := startService(t, "n0")
 	for _, clusterID := range []string{"first", "second"} {
@@ -56,4 +50,16 @@ func TestObservation_CheckHoldersKnown_refusesUnansweredCall(t *testing.T) {
 	require.ErrorContains(t, newObservation(m, answers).checkHoldersKnown(m, 1), m.Nodes[2].Name)
 	answers[2].Description = &description{CallerInfo: callerInfo{ClusterID: m.ClusterID}}
 	require.NoError(t, newObservation(m, answers).checkHoldersKnown(m, 1))
+}
+
+func TestService_StopIfDuplicate_findsProcessAtItsAdvertisedAddress(t *testing.T) {
+	t.Parallel()
+	original := startSystemShard(t)[0]
+	var rejection error
+	duplicate := &Service{Config: original.Config, self: original.self}
+	duplicate.OnRejected = func(err error) { rejection = err }
+	require.False(t, duplicate.stopIfDuplicate(t.Context()))
+	duplicate.Identity.StartedAt++
+	duplicate.runNodeRound(t.Context())
+	require.ErrorContains(t, rejection, "node name n0 is in use by the running node")
 }

@@ -62,6 +62,7 @@ func (s *Service) fetchMapFromAny(ctx context.Context, endpoints []transport.End
 
 // fetchMap announces this node to endpoint and adopts what it knows.
 func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) error {
+	sentAt := time.Now()
 	response, err := discoverMethod.Call(ctx, endpoint, new(s.getCallerInfo()))
 	if err != nil {
 		s.stopIfRejected(err)
@@ -70,14 +71,16 @@ func (s *Service) fetchMap(ctx context.Context, endpoint transport.Endpoint) err
 	for _, identity := range response.Announced {
 		s.Directory.recordAnnouncement(identity)
 	}
-	if response.Update == nil {
-		return nil
+	if response.Update != nil {
+		if err := s.activatePreparedMap(response.Update.ClusterID); err != nil {
+			return err
+		}
+		s.Receiver.applyUpdate(response.Update)
+		s.Receiver.nodeSignal.Notify()
 	}
-	if err := s.activatePreparedMap(response.Update.ClusterID); err != nil {
-		return err
+	if s.getMap().Version > 0 {
+		s.renewKeyLease(sentAt)
 	}
-	s.Receiver.applyUpdate(response.Update)
-	s.Receiver.nodeSignal.Notify()
 	return nil
 }
 

@@ -17,6 +17,8 @@ const (
 	shardsPerNode = 16
 	// maxShardCount keeps the whole map within one log entry and one RPC.
 	maxShardCount = 32768
+	// bootstrapTerm is the Raft term of a new group until its first election.
+	bootstrapTerm = 1
 )
 
 // ErrInitialized is returned by Initialize if a node already belongs to a complete cluster.
@@ -102,16 +104,25 @@ func (c *Client) prepareCluster(ctx context.Context, shardCount int) (*Initializ
 	}
 }
 
-// findInterruptedCreation returns the cluster of member if one of its nodes has not started to serve.
+// findInterruptedCreation returns the cluster of member if a node has not activated its map, or a shard has never had an election.
 func findInterruptedCreation(member *description, descriptions []*description) (*Initialization, error) {
 	found := &Initialization{ClusterID: member.CallerInfo.ClusterID, NodeCount: len(descriptions), ShardCount: member.ShardCount - 1}
+	hasElected := map[model.ShardID]bool{}
 	for _, described := range descriptions {
 		if described.isMember() && (found.ClusterID == "" || described.CallerInfo.ClusterID != found.ClusterID) {
 			return nil, described.checkEmpty()
 		}
-		if described.CallerInfo.PreparedClusterID == found.ClusterID || described.isMember() && !described.IsReady {
+		if described.CallerInfo.PreparedClusterID == found.ClusterID {
 			found.IsResumed = true
 		}
+		for _, replica := range described.Replicas {
+			if replica.Term > 0 { // Otherwise the replica is empty.
+				hasElected[replica.Shard] = hasElected[replica.Shard] || replica.Term > bootstrapTerm
+			}
+		}
+	}
+	for _, isElected := range hasElected {
+		found.IsResumed = found.IsResumed || !isElected
 	}
 	if !found.IsResumed {
 		return nil, member.checkEmpty()
@@ -137,7 +148,7 @@ func (c *Client) planCluster(descriptions []*description, shardCount int) (*plan
 		version = min(version, described.CallerInfo.SupportedVersion)
 	}
 	initial := plan.NewMap(strings.ToLower(rand.Text()), nodes, shardCount)
-	initial.ClusterVersion = version
+	initial.ClusterVersion, initial.Retirements = version, expireUnrecordedKeys(descriptions)
 	return initial, nil
 }
 

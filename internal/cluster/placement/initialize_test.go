@@ -101,3 +101,16 @@ func TestClient_Initialize_resumesInterruptedCreation(t *testing.T) {
 	_, err = client.Initialize(ctx, 4)
 	require.ErrorIs(t, err, ErrInitialized)
 }
+
+func TestFindInterruptedCreation_ignoresUnreadyNodeOfServingCluster(t *testing.T) {
+	newMember := func(term uint64) *description {
+		return &description{CallerInfo: callerInfo{ClusterID: "test"}, Replicas: []replicaState{{Term: term}}}
+	}
+	for _, terms := range [][2]uint64{{2, 2}, {1, 2}, {0, 0}} {
+		_, err := findInterruptedCreation(newMember(terms[0]), []*description{newMember(terms[0]), newMember(terms[1])})
+		require.ErrorIs(t, err, ErrInitialized, "terms %v", terms)
+	}
+	found, err := findInterruptedCreation(newMember(1), []*description{newMember(1), newMember(0)})
+	require.NoError(t, err)
+	require.True(t, found.IsResumed)
+}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -69,16 +70,24 @@ func computeRetirements(current *plan.Map, reports map[model.NodeID]*report, now
 		return nil
 	}
 	var added keyring.Retirements
+	retireKey := func(id string, expiresAt int64) {
+		if stored, isRetired := current.Retirements[id]; !isRetired || expiresAt < stored {
+			slog.Info("retiring a key", "key", id, "overlap_seconds", max(expiresAt-now.UnixMilli(), 0)/1000)
+			added = plan.MergeRetirements(added, keyring.Retirements{id: expiresAt})
+		}
+	}
+	for _, received := range reports {
+		for id, expiresAt := range received.Retirements {
+			retireKey(id, expiresAt)
+		}
+	}
 	for _, kind := range keyring.Kinds {
 		for id, overlapSeconds := range findReplacedKeys(current, reports, kind) {
 			var expiresAt int64 // Without an overlap, no node's clock matters.
 			if overlapSeconds > 0 {
 				expiresAt = now.UnixMilli() + 1000*overlapSeconds
 			}
-			if stored, isRetired := current.Retirements[id]; !isRetired || expiresAt < stored {
-				slog.Info("retiring a key", "kind", kind, "key", id, "overlap_seconds", overlapSeconds)
-				added = plan.MergeRetirements(added, keyring.Retirements{id: expiresAt})
-			}
+			retireKey(id, expiresAt)
 		}
 	}
 	return added
@@ -110,6 +119,64 @@ func findReplacedKeys(current *plan.Map, reports map[model.NodeID]*report, kind 
 		}
 	}
 	return overlapSeconds
+}
+
+// expireUnrecordedKeys is for a new or recovered map, in which an earlier rotation may be unknown. If none of descriptions
+// has the retirement of a key that all have replaced, its overlap may have ended, so the older keys of that kind expire at once.
+func expireUnrecordedKeys(descriptions []*description) (expired keyring.Retirements) {
+	var known keyring.Retirements
+	for _, described := range descriptions {
+		known = plan.MergeRetirements(known, described.Retirements)
+	}
+	for _, kind := range keyring.Kinds {
+		replaced := listReplacedKeys(descriptions, kind)
+		if slices.ContainsFunc(replaced, func(id string) bool { _, isRetired := known[id]; return !isRetired }) {
+			for _, id := range replaced {
+				expired = plan.MergeRetirements(expired, keyring.Retirements{id: 0})
+			}
+		}
+	}
+	return expired
+}
+
+// listReplacedKeys returns the keys of kind that are older than the newest one which all of descriptions have.
+func listReplacedKeys(descriptions []*description, kind string) (replaced []string) {
+	holderCounts := map[string]int{}
+	for _, described := range descriptions {
+		for _, id := range described.CallerInfo.Keys.Lists[kind].IDs {
+			holderCounts[id]++
+		}
+	}
+	for _, described := range descriptions {
+		ids := described.CallerInfo.Keys.Lists[kind].IDs
+		for index, id := range slices.Backward(ids) {
+			if holderCounts[id] == len(descriptions) {
+				replaced = append(replaced, ids[:index]...)
+				break
+			}
+		}
+	}
+	return replaced
+}
+
+// prepareEpoch precedes the recovery of shard, after which the placement leader would begin a forgotten overlap again.
+func (s *Service) prepareEpoch(ctx context.Context, m *plan.Map, shard model.ShardID) *epochRequest {
+	descriptions := []*description{s.describeNode()}
+	if shard != model.SystemShard || expireUnrecordedKeys(descriptions) == nil {
+		return &epochRequest{}
+	}
+	var members []model.NodeID
+	for _, node := range m.Nodes {
+		if !node.Removed {
+			members = append(members, node.ID)
+		}
+	}
+	for _, answer := range s.queryNodes(ctx, m, members) {
+		if answer.Description != nil && answer.Description.CallerInfo.ClusterID == m.ClusterID {
+			descriptions = append(descriptions, answer.Description)
+		}
+	}
+	return &epochRequest{Retirements: expireUnrecordedKeys(descriptions)}
 }
 
 // summarizeKeys describes the keys that the responding nodes hold.

@@ -51,3 +51,28 @@ func TestComputeRetirements_laterRotationDoesNotExtendPendingOverlap(t *testing.
 	current := &plan.Map{ClusterVersion: model.ClusterVersion3, Nodes: []plan.Node{{ID: 1}}}
 	require.Equal(t, keyring.Retirements{"leaked": 0, "second": 6000}, computeRetirements(current, reports, time.Unix(1, 0)))
 }
+
+func TestComputeRetirements_restoresThoseOfReports(t *testing.T) {
+	current := &plan.Map{ClusterVersion: model.ClusterVersion3, Nodes: []plan.Node{{ID: 1}, {ID: 2}}}
+	reports := map[model.NodeID]*report{1: {Retirements: keyring.Retirements{"a": 500}}}
+	require.Equal(t, keyring.Retirements{"a": 500}, computeRetirements(current, reports, time.Unix(1, 0)))
+}
+
+func TestExpireUnrecordedKeys(t *testing.T) {
+	for name, test := range map[string]struct {
+		secondKeys      string
+		known, expected keyring.Retirements
+	}{
+		"no rotation is recorded":  {secondKeys: "bc", expected: keyring.Retirements{"a": 0, "b": 0}},
+		"the last one is pending":  {secondKeys: "ab", expected: keyring.Retirements{"a": 0}},
+		"the last one is unknown":  {secondKeys: "abc", known: keyring.Retirements{"a": 9}, expected: keyring.Retirements{"a": 0, "b": 0}},
+		"the overlaps are running": {secondKeys: "abc", known: keyring.Retirements{"a": 9, "b": 9}},
+		"a node reports no keys":   {},
+	} {
+		describeKeys := func(keys string) callerInfo {
+			return callerInfo{Keys: nodeKeys{Lists: map[string]keyList{api.KeyKindSecret: {IDs: strings.Split(keys, "")}}}}
+		}
+		descriptions := []*description{{CallerInfo: describeKeys("abc")}, {CallerInfo: describeKeys(test.secondKeys), Retirements: test.known}}
+		require.Equal(t, test.expected, expireUnrecordedKeys(descriptions), name)
+	}
+}

@@ -41,7 +41,7 @@ var (
 	getStatusMethod  = transport.NewMethod[empty, statusResponse](28)
 	drainNodeMethod  = transport.NewMethod[nodeRequest, empty](29)
 	removeNodeMethod = transport.NewMethod[nodeRequest, empty](30)
-	beginEpochMethod = transport.NewMethod[empty, empty](32)
+	beginEpochMethod = transport.NewMethod[epochRequest, empty](32)
 )
 
 type empty struct{}
@@ -92,6 +92,8 @@ type report struct {
 	Space         plan.Space      `msg:"p,omitempty"`
 	// IsFaulty is true while the node refuses calls or cannot write its log.
 	IsFaulty bool `msg:"f,omitempty"`
+	// Retirements are those of the node's map. They restore what a forced recovery has dropped.
+	Retirements map[string]int64 `msg:"kr,omitempty"`
 }
 
 type shardVersion struct {
@@ -101,6 +103,11 @@ type shardVersion struct {
 
 type reportResponse struct {
 	Update *plan.Update `msg:"u"`
+}
+
+type epochRequest struct {
+	// Retirements are merged into those of the map.
+	Retirements map[string]int64 `msg:"kr,omitempty"`
 }
 
 type activateRequest struct {

@@ -602,6 +602,101 @@ func (z empty) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *epochRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(1)
+	var zb0001Mask uint8 /* 1 bits */
+	_ = zb0001Mask
+	if z.Retirements == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+	if (zb0001Mask & 0x1) == 0 { // if not omitted
+		// string "kr"
+		o = append(o, 0xa2, 0x6b, 0x72)
+		o = msgp.AppendMapHeader(o, uint32(len(z.Retirements)))
+		for za0001, za0002 := range z.Retirements {
+			o = msgp.AppendString(o, za0001)
+			o = msgp.AppendInt64(o, za0002)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *epochRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "kr":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retirements")
+				return
+			}
+			if z.Retirements == nil {
+				z.Retirements = make(map[string]int64, zb0002)
+			} else if len(z.Retirements) > 0 {
+				clear(z.Retirements)
+			}
+			for zb0002 > 0 {
+				var za0002 int64
+				zb0002--
+				var za0001 string
+				za0001, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements")
+					return
+				}
+				za0002, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements", za0001)
+					return
+				}
+				z.Retirements[za0001] = za0002
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *epochRequest) Msgsize() (s int) {
+	s = 1 + 3 + msgp.MapHeaderSize
+	if z.Retirements != nil {
+		for za0001, za0002 := range z.Retirements {
+			_ = za0002
+			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *keyList) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -1616,8 +1711,8 @@ func (z *replicaState) Msgsize() (s int) {
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.WaitingShards == nil {
 		zb0001Len--
@@ -1630,6 +1725,10 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.IsFaulty == false {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Retirements == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1684,6 +1783,15 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "f"
 			o = append(o, 0xa1, 0x66)
 			o = msgp.AppendBool(o, z.IsFaulty)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "kr"
+			o = append(o, 0xa2, 0x6b, 0x72)
+			o = msgp.AppendMapHeader(o, uint32(len(z.Retirements)))
+			for za0005, za0006 := range z.Retirements {
+				o = msgp.AppendString(o, za0005)
+				o = msgp.AppendInt64(o, za0006)
+			}
 		}
 	}
 	return
@@ -1850,6 +1958,34 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsFaulty")
 				return
 			}
+		case "kr":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Retirements")
+				return
+			}
+			if z.Retirements == nil {
+				z.Retirements = make(map[string]int64, zb0012)
+			} else if len(z.Retirements) > 0 {
+				clear(z.Retirements)
+			}
+			for zb0012 > 0 {
+				var za0006 int64
+				zb0012--
+				var za0005 string
+				za0005, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements")
+					return
+				}
+				za0006, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Retirements", za0005)
+					return
+				}
+				z.Retirements[za0005] = za0006
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1864,7 +2000,13 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + 2 + z.CallerInfo.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size + 2 + msgp.BoolSize
+	s = 1 + 2 + z.CallerInfo.Msgsize() + 2 + msgp.ArrayHeaderSize + (len(z.Reachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Unreachable) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.CompletedMoves) * (5 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.WaitingShards) * (msgp.Uint32Size)) + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 3 + msgp.MapHeaderSize
+	if z.Retirements != nil {
+		for za0005, za0006 := range z.Retirements {
+			_ = za0006
+			s += msgp.StringPrefixSize + len(za0005) + msgp.Int64Size
+		}
+	}
 	return
 }
 

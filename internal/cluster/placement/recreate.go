@@ -32,6 +32,7 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 	if err := observed.checkHoldersKnown(view.Map, shard); err != nil {
 		return err
 	}
+	epoch := s.prepareEpoch(ctx, view.Map, shard)
 	// The first voter creates the group, after the others have dropped what a snapshot or a damaged
 	// log left behind. They then catch up like any empty disk.
 	for index, node := range slices.Backward(voters) {
@@ -46,7 +47,7 @@ func (s *Service) RecreateShard(ctx context.Context, shard model.ShardID) error 
 			return err
 		}
 	}
-	return s.waitForRecovery(ctx, view, shard)
+	return s.waitForRecovery(ctx, view, shard, epoch)
 }
 
 // checkHoldersKnown returns status.Conflict if a holder of shard may be running with data that o lacks.

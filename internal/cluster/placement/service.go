@@ -76,6 +76,7 @@ type Service struct {
 	leader      leaderState
 	statusCache statusCache
 	prepared    preparedMap
+	keyLease    keyLease
 	// lockedShards holds the model.ShardID of each running join, removal or membership step.
 	lockedShards sync.Map
 	// completedMoves maps a model.ShardID to the version of the last move that this node completed.
@@ -90,6 +91,7 @@ type Service struct {
 	leaderSignal                   wait.Signal
 	hasSynced, isReady, isStopping atomic.Bool
 	hasReachedSeed                 atomic.Bool
+	hasCheckedReleases             atomic.Bool
 	isOutOfSpace, isCutOff         atomic.Bool
 	cancel                         context.CancelFunc
 	tasks                          sync.WaitGroup
@@ -123,6 +125,7 @@ func Start(config Config) *Service {
 	s.Directory.recordAnnouncement(s.Identity)
 	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })
 	s.tasks.Go(func() { s.runLoop(ctx, s.leaderSignal, s.runLeaderRound) })
+	s.tasks.Go(func() { s.runKeyLeaseExtension(ctx) })
 	return s
 }
 

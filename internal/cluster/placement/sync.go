@@ -19,12 +19,21 @@ const callTimeout = 3 * time.Second
 // runNodeRound refreshes the cached map and reconciles the local replicas with it.
 func (s *Service) runNodeRound(ctx context.Context) {
 	s.restoreVoters(ctx, s.getMap()) // The calls below can take seconds after a failure.
-	err := s.sendReport(ctx)
+	if s.stopIfDuplicate(ctx) {
+		return
+	}
+	err := s.checkPeerReleases(ctx)
+	if err == nil {
+		err = s.sendReport(ctx)
+	}
 	hasPeerAnswered, isCutOff := false, false
 	if err != nil {
 		slog.Debug("placement report failed", "error", err)
 		hasPeerAnswered = s.discoverMap(ctx)
 		isCutOff = !hasPeerAnswered && s.hearsNoPeer()
+	}
+	if err != nil && s.stopIfDuplicate(ctx) { // An empty node has only now received the map.
+		return
 	}
 	s.recordConnectivity(err == nil || hasPeerAnswered, isCutOff)
 	s.isCutOff.Store(isCutOff)
@@ -44,12 +53,14 @@ func (s *Service) runNodeRound(ctx context.Context) {
 func (s *Service) sendReport(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	sentAt := time.Now()
 	response, err := s.deliverReport(ctx, s.buildReport())
 	if err != nil {
 		s.stopIfRejected(err)
 		return err
 	}
 	s.Receiver.applyUpdate(response.Update)
+	s.renewKeyLease(sentAt)
 	lastReportGauge.SetToCurrentTime()
 	return nil
 }
@@ -59,8 +70,9 @@ func (s *Service) buildReport() *report {
 	freeBytes := s.Shards.GetFreeBytes()
 	s.isOutOfSpace.Store(freeBytes < minReadyFreeBytes)
 	built := &report{
-		CallerInfo: s.getCallerInfo(),
-		IsFaulty:   s.Network.GetFault() != nil || s.Host.IsLogFailing(),
+		CallerInfo:  s.getCallerInfo(),
+		Retirements: view.Retirements,
+		IsFaulty:    s.Network.GetFault() != nil || s.Host.IsLogFailing(),
 	}
 	built.Space = s.space.classify(freeBytes, built.IsFaulty, time.Now(), s.GracePeriod)
 	for id, group := range s.iterateGroups {
@@ -129,19 +141,38 @@ func (s *Service) admitNode(ctx context.Context, caller *callerInfo) error {
 		return err
 	}
 	if known, found := s.Directory.getIdentity(model.NewNodeID(identity.Name)); found && known.Address != identity.Address {
-		// A caller that gives up must not make the other process look absent.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout/3)
-		defer cancel()
-		other, err := describeMethod.Call(ctx, s.Network.Seed(known.Address), &empty{})
-		if err != nil && status.Convert(err).IsNodeFault {
-			return status.Errorf(status.Unavailable, "node name %s may be in use at %s, which still votes: %v", identity.Name, known.Address, err)
-		}
-		if err == nil && other.CallerInfo.Identity.Name == identity.Name && other.CallerInfo.Identity != identity {
-			return status.Errorf(status.NameExists, "node name %s is in use by the running node at %s", identity.Name, known.Address)
+		if err := s.checkNameUnused(ctx, identity, known.Address); err != nil {
+			return err
 		}
 	}
 	s.Directory.recordAnnouncement(identity)
 	return nil
+}
+
+// checkNameUnused fails with status.NameExists if another process with the name of identity answers at address.
+func (s *Service) checkNameUnused(ctx context.Context, identity plan.Identity, address string) error {
+	// A caller that gives up must not make the other process look absent.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout/3)
+	defer cancel()
+	other, err := describeMethod.Call(ctx, s.Network.Seed(address), &empty{})
+	if err != nil && status.Convert(err).IsNodeFault {
+		return status.Errorf(status.Unavailable, "node name %s may be in use at %s, which still votes: %v", identity.Name, address, err)
+	}
+	if err == nil && other.CallerInfo.Identity.Name == identity.Name && other.CallerInfo.Identity != identity {
+		return status.Errorf(status.NameExists, "node name %s is in use by the running node at %s", identity.Name, address)
+	}
+	return nil
+}
+
+// stopIfDuplicate stops this node if another process of this name answers at this node's own address. admitNode does
+// not check that, because the placement leader would have to dial every node that restarts.
+func (s *Service) stopIfDuplicate(ctx context.Context) (isDuplicate bool) {
+	if node := s.getMap().GetNode(s.self); node == nil || node.Identity == s.Identity || node.Address != s.Identity.Address {
+		return false
+	}
+	err := s.checkNameUnused(ctx, s.Identity, s.Identity.Address)
+	s.stopIfRejected(err)
+	return status.GetCode(err) == status.NameExists
 }
 
 func (s *Service) stopIfRejected(err error) {

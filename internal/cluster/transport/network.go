@@ -219,7 +219,7 @@ func (n *Network) verifyPeerVersion(state tls.ConnectionState) error {
 		return nil
 	}
 	if supported, version := state.PeerCertificates[0].SerialNumber.Int64(), n.config.GetClusterVersion(); supported < int64(version) {
-		return fmt.Errorf("the peer supports only cluster version %d, but this node is at version %d; stop and upgrade the peer", supported, version)
+		return fmt.Errorf("the peer supports only cluster version %d, but this node is at version %d; %w", supported, version, ErrOutdatedPeer)
 	}
 	return nil
 }
@@ -289,3 +289,6 @@ func (n *Network) admitConnection(accepted net.Conn) error {
 	}
 	return nil
 }
+
+// ErrOutdatedPeer is in the error of a handshake with a release that does not support this node's cluster version.
+var ErrOutdatedPeer = errors.New("stop and upgrade the peer")

@@ -6,6 +6,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -52,7 +53,11 @@ func deriveKey(secret []byte, purpose string) []byte {
 
 // Authority signs and verifies the tokens of one cluster. It is safe for concurrent use.
 // The zero value needs a call of SetKeys.
-type Authority struct{ keys atomic.Pointer[keySet] }
+type Authority struct {
+	// ConfirmKeys, if it is set, returns once the keys include the rotations that the node may have missed.
+	ConfirmKeys func(context.Context) (hasWaited bool, err error)
+	keys        atomic.Pointer[keySet]
+}
 
 type keySet struct {
 	// The first of signingKeys signs new tokens.
@@ -145,6 +150,18 @@ func (a *Authority) AuthenticateRequest(token string, now time.Time) (Claims, er
 		}
 	}
 	return a.Verify(token, now)
+}
+
+// ConfirmToken follows AuthenticateRequest. It fails if the key of token expired while the node was paused or cut off.
+func (a *Authority) ConfirmToken(ctx context.Context, token string) error {
+	if a.ConfirmKeys == nil {
+		return nil
+	}
+	hasWaited, err := a.ConfirmKeys(ctx)
+	if hasWaited && err == nil {
+		_, err = a.AuthenticateRequest(token, time.Now())
+	}
+	return err
 }
 
 // Verify returns the claims of token. It fails with status.Unauthenticated if the

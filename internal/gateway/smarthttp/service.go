@@ -102,10 +102,11 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 	if request.Authorization == "" {
 		return ErrNoCredentials
 	}
-	target, err := s.authorizeRequest(request)
+	target, err := s.authorizeRequest(ctx, request)
 	if err != nil {
-		// Unless the token has expired since, an earlier copy got the same error.
-		request.mayBeResent = request.mayBeResent && status.GetCode(err) == status.Unauthenticated && !errors.Is(err, auth.ErrInvalidToken)
+		// Unless the token has expired since, or only this node cannot verify it, an earlier copy got the same error.
+		code := status.GetCode(err)
+		request.mayBeResent = request.mayBeResent && (code == status.Unavailable || code == status.Unauthenticated && !errors.Is(err, auth.ErrInvalidToken))
 		s.Admission.PaceRejection(ctx)
 		return err
 	}
@@ -128,9 +129,12 @@ func (s *Service) Serve(ctx context.Context, request *Request, response Response
 		protocol.UploadPackService, protocol.ReceivePackService)
 }
 
-func (s *Service) authorizeRequest(request *Request) (shardapi.Target, error) {
+func (s *Service) authorizeRequest(ctx context.Context, request *Request) (shardapi.Target, error) {
 	token, _ := auth.ParseAuthorization(request.Authorization)
 	claims, err := s.Authority.AuthenticateRequest(token, time.Now())
+	if err == nil {
+		err = s.Authority.ConfirmToken(ctx, token)
+	}
 	if err != nil {
 		return shardapi.Target{}, err
 	}

@@ -1,0 +1,89 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
+)
+
+// A rotation does not await a dead node, so a node that was paused or cut off may hold keys that have expired.
+// It therefore trusts them only under a lease. An exchange of maps begins the lease. Heartbeats of
+// replica peers extend it but never begin it, because they carry no retirements.
+
+const (
+	keyLeaseExtensionInterval = 3 * wait.IdlePeriod
+	// keyConfirmationTimeout equals the time for which a request waits for a failover.
+	keyConfirmationTimeout = 10 * time.Second
+)
+
+// keyLease is safe for concurrent use. The zero value has expired.
+type keyLease struct{ expiry atomic.Pointer[time.Time] }
+
+func (l *keyLease) isValid(now time.Time) bool {
+	expiry := l.expiry.Load()
+	return expiry != nil && now.Before(*expiry)
+}
+
+// renewKeyLease takes a time at which the node had missed no retirement.
+func (s *Service) renewKeyLease(confirmedAt time.Time) {
+	expiry := confirmedAt.Add(2*getIdleInterval(len(s.getMap().liveNodes)) + callTimeout)
+	if !s.keyLease.isValid(expiry) {
+		s.keyLease.expiry.Store(&expiry)
+	}
+}
+
+func (s *Service) runKeyLeaseExtension(ctx context.Context) {
+	for wait.Sleep(ctx, wait.GetAlignedDelay(keyLeaseExtensionInterval)) {
+		if now := time.Now(); s.keyLease.isValid(now) && s.hearsReplicaPeer() {
+			s.renewKeyLease(now)
+		}
+	}
+}
+
+// hearsReplicaPeer does not wait for the Raft host, unlike classifyPeers.
+func (s *Service) hearsReplicaPeer() bool {
+	view := s.getMap()
+	return slices.ContainsFunc(view.localShards, func(shard model.ShardID) bool {
+		return slices.ContainsFunc(view.Shards[shard].Replicas, func(peer model.NodeID) bool {
+			isLive, _ := s.Receiver.peerLiveness.Load(peer)
+			return isLive == true
+		})
+	})
+}
+
+// isSoleVoter is true after a forced recovery from this node alone, which may then have no peer to ask.
+func (s *Service) isSoleVoter() bool {
+	for _, group := range s.iterateGroups {
+		if slices.Equal(group.GetStatus().Voters, []model.NodeID{s.self}) {
+			return true
+		}
+	}
+	return false
+}
+
+// ConfirmKeys returns once the node knows the retirements of its peers. If hasWaited is set, its keys may have changed.
+func (s *Service) ConfirmKeys(ctx context.Context) (hasWaited bool, err error) {
+	if s.keyLease.isValid(time.Now()) {
+		return false, nil
+	}
+	if s.getMap().Version == 0 {
+		return false, status.Errorf(status.Unavailable, "node %s has not joined a cluster yet", s.Identity.Name)
+	}
+	if s.isSoleVoter() {
+		s.renewKeyLease(time.Now())
+	}
+	s.Receiver.nodeSignal.Notify()
+	ctx, cancel := context.WithTimeout(ctx, keyConfirmationTimeout)
+	defer cancel()
+	for !s.keyLease.isValid(time.Now()) {
+		if !wait.Sleep(ctx, minActiveInterval) {
+			return true, status.Errorf(status.Unavailable, "node %s reaches no other node, and may have missed a rotation of the secret; use another node", s.Identity.Name)
+		}
+	}
+	return true, nil
+}
