@@ -42,8 +42,12 @@ func TestClient_refusesInvalidUTF8(t *testing.T) {
 func TestClient_triesEachURLAfterATimeout(t *testing.T) {
 	runScript(t, nil, func(t *testing.T, c *Client, _ *scriptedTransport) {
 		var triedURLs []string
+		c.config.URLs = []string{"http://silent", "http://refusing", "http://third"}
 		require.Error(t, c.retryAttempts(t.Context(), false, func(baseURL string) error {
 			triedURLs = append(triedURLs, baseURL)
+			if baseURL == "http://refusing" {
+				return io.EOF
+			}
 			time.Sleep(2 * DefaultRetryTimeout)
 			return os.ErrDeadlineExceeded
 		}))

@@ -66,7 +66,7 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 // even when the last attempt was refused.
 func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt func(baseURL string) error) error {
 	deadline := time.Now().Add(c.config.RetryTimeout)
-	mayBeApplied, attemptCount := false, 0
+	mayBeApplied, hasTimedOut, attemptCount := false, false, 0
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		index := c.urlIndex.Load()
 		err := attempt(c.getBaseURL(index))
@@ -81,7 +81,8 @@ func (c *Client) retryAttempts(ctx context.Context, isMutation bool, attempt fun
 		c.urlIndex.CompareAndSwap(index, index+1)
 		attemptCount++
 		// A silent node can use up the retry timeout in one attempt.
-		hasUntriedURL := attemptCount < len(c.config.URLs) && os.IsTimeout(err)
+		hasTimedOut = hasTimedOut || os.IsTimeout(err)
+		hasUntriedURL := attemptCount < len(c.config.URLs) && hasTimedOut
 		if delay := retryAfter + backoff/2 + rand.N(backoff/2); time.Until(deadline) > delay || hasUntriedURL {
 			if err = sleepFor(ctx, delay); err == nil {
 				continue

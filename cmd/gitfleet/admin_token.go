@@ -19,7 +19,7 @@ func newAdminTokenCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			keys, err := keyring.ReadFile(secretFile)
 			if err == nil {
-				fmt.Fprintln(command.OutOrStdout(), auth.DeriveAdminToken(keys.GetNewestKey(api.KeyKindAdminToken).Secret))
+				_, err = fmt.Fprintln(command.OutOrStdout(), auth.DeriveAdminToken(keys.GetNewestKey(api.KeyKindAdminToken).Secret))
 			}
 			return err
 		},

@@ -20,13 +20,14 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 JsonObject = dict[str, Any]
+Result = TypeVar("Result")
 
 # The repositories expire even if this program is killed.
 TTL_SECONDS = 4 * 3600
@@ -42,6 +43,11 @@ def get_server_url() -> str:
     return os.environ["GITFLEET_URL"].split(",")[0].strip().rstrip("/")
 
 
+def read_body(response: http.client.HTTPResponse) -> bytes:
+    with response:
+        return response.read()
+
+
 class NotFoundError(RuntimeError):
     """Reports status 404."""
 
@@ -53,29 +59,29 @@ class Client:
         self.url = url
         self.token = token.strip()
 
-    def open_request(self, method: str, path: str, body: JsonObject | None = None) -> http.client.HTTPResponse:
-        """Repeats the request after a transient failure. The idempotency key makes that safe."""
+    def send_request(
+        self, method: str, path: str, body: JsonObject | None, read_response: Callable[[http.client.HTTPResponse], Result]
+    ) -> Result:
+        """Repeats the request and read_response after a transient failure. The idempotency key makes that safe."""
         headers = {"Authorization": f"Bearer {self.token}", "Idempotency-Key": uuid.uuid4().hex}
         data = None if body is None else json.dumps(body).encode()
         request = urllib.request.Request(f"{self.url}/v1/{path}", data, headers, method=method)
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
         while True:
             try:
-                response: http.client.HTTPResponse = urllib.request.urlopen(request, timeout=SOCKET_TIMEOUT_SECONDS)
-                return response
+                return read_response(urllib.request.urlopen(request, timeout=SOCKET_TIMEOUT_SECONDS))
             except urllib.error.HTTPError as error:
                 if error.code not in (429, 502, 503, 504) or time.monotonic() > deadline:
                     error_type = NotFoundError if error.code == 404 else RuntimeError
                     raise error_type(f"{method} {path}: status {error.code}: {error.read().decode()}") from None
-            except OSError:
+            except (OSError, http.client.IncompleteRead):
                 if time.monotonic() > deadline:
                     raise
             time.sleep(random.uniform(0.5, 1.5))
 
     def exchange_json(self, method: str, path: str, body: JsonObject | None = None) -> JsonObject:
-        with self.open_request(method, path, body) as response:
-            result: JsonObject = json.loads(response.read() or "{}")
-            return result
+        result: JsonObject = json.loads(self.send_request(method, path, body, read_body) or "{}")
+        return result
 
     def list_items(self, path: str, field: str, /, **query: str) -> Iterator[JsonObject]:
         """Yields the elements of field from every page."""
@@ -89,7 +95,7 @@ class Client:
     def follow_feed(self, namespace: str, cursor: str = "") -> Iterator[JsonObject]:
         """Yields the events after cursor, and reconnects. Each connection starts with an event without updates."""
         while True:
-            with self.open_request("GET", f"namespaces/{namespace}/events?cursor={cursor}") as response:
+            with self.send_request("GET", f"namespaces/{namespace}/events?cursor={cursor}", None, lambda stream: stream) as response:
                 try:
                     for line in response:
                         if line.startswith(b"data: ") and line.endswith(b"\n"):
@@ -201,8 +207,8 @@ class Batch:
         self.run_agent(sandbox)
         commit: str = self.client.exchange_json("GET", f"repos/{sandbox.repository['name']}/commits/{RESULT_REF}")["id"]
         path = f"repos/{sandbox.repository['name']}/diff?base={sandbox.base_commit}&head={commit}"
-        with self.client.open_request("GET", path) as response:
-            (output_directory / f"{urllib.parse.quote(sandbox.task_id, safe='')}.patch").write_bytes(response.read())
+        patch = self.client.send_request("GET", path, None, read_body)
+        (output_directory / f"{urllib.parse.quote(sandbox.task_id, safe='')}.patch").write_bytes(patch)
         return commit
 
     def iterate_updates(self, results: dict[str, str], cursor: str) -> Iterator[JsonObject]:

@@ -4,9 +4,12 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,7 +97,17 @@ func TestBatchExampleCollectsLastPushAndReportsAgentWithoutResult(t *testing.T) 
 		return err
 	}
 	url := f.Nodes[0].URL
-	for taskID, urls := range map[string]string{"short": url, strings.Repeat("x", api.MaxTokenLabelBytes+1): url, "url-list": url + "/," + url} {
+	var diffCount atomic.Int32
+	proxy := f.newProxy()
+	breakingProxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/diff") && diffCount.Add(1) == 1 {
+			writer.Header().Set("Content-Length", "100")
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer breakingProxy.Close()
+	for taskID, urls := range map[string]string{"short": url, "broken-body": breakingProxy.URL, strings.Repeat("x", api.MaxTokenLabelBytes+1): url, "url-list": url + "/," + url} {
 		t.Run(taskID, func(t *testing.T) {
 			require.NoError(t, runTask(urls, taskID))
 			patch, err := os.ReadFile(filepath.Join(outputDirectory, taskID+".patch"))

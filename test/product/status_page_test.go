@@ -57,7 +57,9 @@ func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	f.Nodes[0].CreateRepository("team/baseline")
 	for index := 10; index < 40; index++ {
 		f.Nodes[0].Call("POST", "/v1/repos", api.CreateRequest{Name: fmt.Sprint("batch/agent", index), Labels: api.Labels{"task": fmt.Sprint(index), "source": fmt.Sprintf("https://git.test/a/%d.git", index)}}, nil)
-		tip = f.createCommit("team/app", newCommitRequest("main", tip, fmt.Sprint("<b>file", index), ""))
+		request := newCommitRequest("main", tip, fmt.Sprint("<b>file", index), "")
+		request.Message += "\nin two lines\n\nBody"
+		tip = f.createCommit("team/app", request)
 		f.Nodes[0].Call("PUT", fmt.Sprint("/v1/repos/team/app/refs/refs/heads/topic", index), api.RefRequest{Target: tip}, nil)
 	}
 
@@ -92,7 +94,7 @@ func TestStatusPage_browsesRepositoriesBehindProxy(t *testing.T) {
 	b.waitForText("#details", fmt.Sprint(f.Nodes[0].GetPlacement("team/app").Shard, ", led by n"))
 	b.waitForText("#refs", "refs/heads/"+markup)
 	b.waitForText("#ancestry", "team/parent\nteam/baseline (deleted)")
-	b.waitForText("#commits", "Change <b>file39")
+	b.waitForText("#commits", "Change <b>file39 in two lines")
 	require.Equal(t, "null", b.evaluateText(`document.querySelector("b")`))
 	b.saveScreenshot("repository")
 

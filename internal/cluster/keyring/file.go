@@ -29,6 +29,12 @@ func ReadFile(path string) (Keyring, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster secret: %w", err)
 	}
+	switch withoutZeros := bytes.ReplaceAll(data, []byte{0}, nil); {
+	case len(data) > 0 && len(withoutZeros) == 0:
+		return nil, fmt.Errorf("the secret file %s has only zero bytes, as after an interrupted write", path)
+	case len(withoutZeros) < len(data) && bytes.Contains(withoutZeros, []byte(versionField)):
+		return nil, fmt.Errorf("the secret file %s is damaged or saved as UTF-16, expected UTF-8", path)
+	}
 	file := secretFile{Version: fileVersion, Keys: New(bytes.TrimSpace(data))}
 	if bytes.Contains(data, []byte(versionField)) {
 		file = secretFile{}

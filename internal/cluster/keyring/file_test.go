@@ -34,3 +34,16 @@ func TestReplaceFile_keepsAnySecretAndRefusesEveryPartialCopy(t *testing.T) {
 		require.Error(t, err, "the first %d bytes", size)
 	}
 }
+
+func TestReadFile_refusesZeroBytesAndUTF16(t *testing.T) {
+	var utf16Content []byte
+	for _, character := range []byte(`{` + versionField + `: 1, "keys": {}}`) {
+		utf16Content = append(utf16Content, character, 0)
+	}
+	for expectedMessage, content := range map[string][]byte{"zero bytes": make([]byte, 65), "UTF-16": utf16Content} {
+		path := filepath.Join(t.TempDir(), "secret")
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		_, err := ReadFile(path)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}

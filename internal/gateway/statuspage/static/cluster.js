@@ -131,7 +131,7 @@ function renderShards(cluster) {
  */
 function describePlacement({ recovery, leaderless_shards: leaderless, under_replicated_shards: underReplicated, placement_leader: leader }) {
   const sentences = [
-    leaderless > 0 && "Only a leader can confirm a replica. A shard elects one when most of its replicas are back.",
+    leaderless > 0 && "Only a leader can confirm a replica. A shard elects one if most of its replicas are reachable, which takes a few seconds.",
     !leader && "No replica moves without a placement leader.",
     underReplicated > 0 && `Under-replicated shards: ${formatNumber(underReplicated)}.`,
     leader && recovery.moving_shards > 0 && `Moving shards: ${formatNumber(recovery.moving_shards)}.`,

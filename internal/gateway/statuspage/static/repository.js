@@ -148,7 +148,7 @@ async function loadCommits(name, selectedRef, cursor, signal) {
   if (page instanceof Error) return [createNote(page.message)];
   const rows = page.commits.map((commit) => [
     createObjectId(commit.id),
-    createElement("span", { class: "subject", title: commit.message }, commit.message.trimStart().split("\n", 1)[0]),
+    createElement("span", { class: "subject", title: commit.message }, commit.message.trim().split(/\n\s*\n/, 1)[0].replaceAll("\n", " ")),
     createElement("span", { class: "author", title: commit.author.name }, commit.author.name),
     formatTime(commit.committer.time),
   ]);
