@@ -9,6 +9,7 @@ import (
 	"path"
 	"strconv"
 
+	"gitfleet/internal/gateway/httpserver"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -18,6 +19,8 @@ const binaryProbeBytes = 8000
 
 // openContent passes the call's query to the content handler at handlerPath in the repository's actor.
 func (s *Server) openContent(c *call, handlerPath string) (*http.Response, error) {
+	stopPolling := httpserver.CancelOnDisconnect(c.writer)
+	defer stopPolling()
 	return s.backend.RequestContent(c.ctx, c.getTarget(), handlerPath+"?"+c.query.Encode(), nil)
 }
 

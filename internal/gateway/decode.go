@@ -47,6 +47,9 @@ func decodeJSON(body []byte, input any) error {
 	if index := findUnpairedSurrogate(body); index >= 0 {
 		return status.Errorf(status.Invalid, "the escape %s at byte %d is half of a surrogate pair: send bytes that are not UTF-8 in a _base64 field", body[index:index+escapeBytes], index)
 	}
+	if count, maxCount := countArrayElements(body), max(MaxJSONBodyBytes/2, len(body)/minFileChangeBytes); count > maxCount {
+		return status.Errorf(status.Invalid, "the request body has %d array elements in %d bytes: each change needs a path and one of content, content_base64 and delete", count, len(body))
+	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(input); err != nil && !errors.Is(err, io.EOF) {
@@ -56,6 +59,36 @@ func decodeJSON(body []byte, input any) error {
 		return status.Errorf(status.Invalid, "the request body has data after its JSON object")
 	}
 	return checkRestrictingFields(body)
+}
+
+// minFileChangeBytes is the size of the shortest valid element of the only array that can be long.
+// A decoded element is larger than 100 bytes, however short its text is.
+const minFileChangeBytes = len(`{"path":"a","content":""},`)
+
+// countArrayElements returns the number of elements in all arrays of body, and counts an empty array as one.
+func countArrayElements(body []byte) (count int) {
+	var openBrackets []byte
+	isInString := false
+	for index := 0; index < len(body); index++ {
+		switch character := body[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case isInString:
+		case character == '[':
+			count++
+			fallthrough
+		case character == '{':
+			openBrackets = append(openBrackets, character)
+		case len(openBrackets) == 0:
+		case character == ']' || character == '}':
+			openBrackets = openBrackets[:len(openBrackets)-1]
+		case character == ',' && openBrackets[len(openBrackets)-1] == '[':
+			count++
+		}
+	}
+	return count
 }
 
 // checkRestrictingFields refuses "" and null in the optional fields whose absence removes a restriction or

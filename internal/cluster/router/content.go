@@ -7,13 +7,18 @@ import (
 	"hash/maphash"
 	"io"
 	"net/http"
+	"time"
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 )
 
-// maxResumeCount bounds the repetitions of a response that fails in the same way every time.
-const maxResumeCount = 2
+const (
+	// maxResumeCount bounds the repetitions of a response that fails in the same way every time.
+	maxResumeCount = 2
+	// contentReadTimeout bounds the time for which a read holds a worker. A tree that repeats a file can describe an archive of any size.
+	contentReadTimeout = time.Hour
+)
 
 // RequestContent implements shardapi.Backend. The response to a request without a body outlives the loss
 // of its worker, its owner or its link, unless the bytes that were read have changed meanwhile.
@@ -36,7 +41,7 @@ func (r *Router) RequestContent(ctx context.Context, target shardapi.Target, req
 		return send(ctx)
 	}
 	resuming := &resumingBody{send: send}
-	resuming.ctx, resuming.cancel = context.WithCancel(ctx)
+	resuming.ctx, resuming.cancel = context.WithTimeout(ctx, contentReadTimeout)
 	response, err := resuming.openResponse()
 	if err != nil {
 		resuming.cancel()

@@ -19,6 +19,7 @@ func (t *Reservation) ReadBody(ctx context.Context, reader io.Reader, sizeHint, 
 	if err == nil && !isComplete && int64(len(body)) <= limit {
 		body, err = t.readLargeBody(ctx, body, io.LimitReader(reader, limit+1-int64(len(body))), min(max(sizeHint, 0), limit))
 	}
+	t.bodySize = int64(len(body))
 	if err == nil && class != nil {
 		err = t.Enter(ctx, class)
 	}

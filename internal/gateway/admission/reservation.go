@@ -32,6 +32,8 @@ type Reservation struct {
 	slot, initialSlot scheduler.Permit
 	bodyBytes         scheduler.Permit
 	transfer          scheduler.Permit
+	// bodySize is the length of the result of ReadBody. The caller may keep that, or its decoded form, until the request ends.
+	bodySize int64
 }
 
 // NewReservation returns an empty reservation for an authenticated request on the repository or namespace
@@ -96,15 +98,15 @@ func (t *Reservation) Leave() {
 }
 
 // BeginTransfer is Leave before a long exchange with the client, during which the caller keeps
-// retainedBytes in memory. If transfers are scarce and another repository has fewer, the
-// connection may be closed. A second call keeps the permit of the first.
+// retainedBytes in memory, besides the result of ReadBody. If transfers are scarce and another
+// repository has fewer, the connection may be closed. A second call keeps the permit of the first.
 func (t *Reservation) BeginTransfer(ctx context.Context, retainedBytes int64) (err error) {
 	if !t.transfer.IsHeld() {
 		t.conn.SetBusy(true)
 		t.releaseSlot()
 		t.request.End()
 		t.transfer, err = t.controller.transfers.Acquire(ctx, scheduler.Request{
-			Key: t.key, Size: 1 + retainedBytes/transferUnitBytes, Preempt: t.conn.Abort,
+			Key: t.key, Size: 1 + (t.bodySize+retainedBytes)/transferUnitBytes, Preempt: t.conn.Abort,
 		})
 	}
 	t.Leave()

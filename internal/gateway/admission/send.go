@@ -27,6 +27,10 @@ func (t *Reservation) SendBytes(ctx context.Context, output io.Writer, data []by
 		if isRefusable {
 			return err
 		}
+	} else if t.bodySize > SmallResponseBytes {
+		if err := t.BeginTransfer(ctx, 0); err != nil && isRefusable {
+			return err
+		}
 	}
 	t.Leave()
 	begin()

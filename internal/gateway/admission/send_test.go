@@ -103,3 +103,28 @@ func TestReservation_SendBytes_refusesOnlyReadsForLackOfABuffer(t *testing.T) {
 	require.NoError(t, reservation.SendBytes(t.Context(), &output, expected, false, func() {}))
 	require.True(t, bytes.Equal(expected, output.Bytes()))
 }
+
+// usageRecorder records the transfer units that are held during a write.
+type usageRecorder struct {
+	controller *Controller
+	heldUnits  int64
+}
+
+func (r *usageRecorder) Write(data []byte) (int, error) {
+	r.heldUnits, _ = r.controller.transfers.GetUsage()
+	return len(data), nil
+}
+
+func TestReservation_SendBytes_chargesRequestBodyWhileClientReads(t *testing.T) {
+	const bodyUnits = 8
+	for _, responseBytes := range []int{1, SmallResponseBytes + 1} {
+		controller := newIdleController(t.TempDir())
+		reservation, output := controller.NewReservation(t.Context(), "a"), usageRecorder{controller: controller}
+		_, err := reservation.ReadBody(t.Context(), bytes.NewReader(make([]byte, bodyUnits*transferUnitBytes)), -1, bodyUnits*transferUnitBytes)
+		require.NoError(t, err)
+		require.NoError(t, reservation.SendBytes(t.Context(), &output, make([]byte, responseBytes), true, func() {}))
+		require.EqualValues(t, 1+bodyUnits, output.heldUnits)
+		reservation.Release()
+		requireIdle(t, controller)
+	}
+}

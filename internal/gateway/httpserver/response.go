@@ -36,6 +36,8 @@ type responseState struct {
 	contentLength, writtenBytes int64
 	hasContentType              bool
 	isHeadSent, isChunked       bool
+	// isPrefixSent is set if pollDisconnect has sent statusLinePrefix.
+	isPrefixSent bool
 	// isLast ends the connection after this response. With isCloseDelimited, only that ends the body.
 	isLast, isCloseDelimited bool
 	// resetsOnClose is set while a close-delimited body is incomplete, because an orderly close
@@ -99,7 +101,10 @@ func WriteHead(writer http.ResponseWriter, statusCode int, contentLength int64, 
 
 func (r *response) addStatusLine(statusCode int) {
 	r.state.statusCode = statusCode
-	r.output = strconv.AppendInt(append(r.output, "HTTP/1.1 "...), int64(statusCode), 10)
+	if !r.state.isPrefixSent {
+		r.output = append(r.output, statusLinePrefix...)
+	}
+	r.output = strconv.AppendInt(r.output, int64(statusCode), 10)
 	r.output = append(append(r.output, ' '), http.StatusText(statusCode)...)
 }
 

@@ -6,7 +6,7 @@
 // parses all but the simplest requests. See journal/http-server.md.
 //
 // A request's context ends when a write fails, the handler returns or Shutdown aborts it. It does
-// not end at EOF, which only means that no further request follows.
+// not end at EOF, which only means that no further request follows, but see CancelOnDisconnect.
 package httpserver
 
 import (

@@ -16,9 +16,12 @@ import (
 // encodingCostFactor is the cost of encoding and sending a byte of a list, relative to streaming one of a pack.
 const encodingCostFactor = 2
 
-// sendRefList sends what write encodes from the refs of list.
-func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.RefList, write func(io.Writer, protocol.Refs) error) error {
-	if err := e.reservation.BeginTransfer(ctx, int64(list.Msgsize())); err != nil {
+// stringHeaderBytes is the memory of a string besides its text.
+const stringHeaderBytes = 16
+
+// sendRefList sends what write encodes from the refs of list. write keeps retainedBytes in memory.
+func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.RefList, retainedBytes int, write func(io.Writer, protocol.Refs) error) error {
+	if err := e.reservation.BeginTransfer(ctx, int64(list.Msgsize()+retainedBytes)); err != nil {
 		return err
 	}
 	output := slotWriter{e.response, limiter.FindSlot(e.response)}
@@ -53,7 +56,8 @@ func (e *exchange) sendDeferredList(ctx context.Context, body []byte) error {
 	if err := request.Parse(body, advertisement.Format, true); err != nil {
 		return err
 	}
-	return e.sendRefList(ctx, Header{ContentType: fetchResultType}, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
+	prefixBytes := len(body) + stringHeaderBytes*cap(request.RefPrefixes)
+	return e.sendRefList(ctx, Header{ContentType: fetchResultType}, &advertisement.Refs, prefixBytes, func(output io.Writer, refs protocol.Refs) error {
 		return protocol.NewRefListing(&request, refs, advertisement.DefaultBranch).WriteChunks(output)
 	})
 }

@@ -39,7 +39,7 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 		defer stream.Close()
 		if header.ContentLength = measureFetchResult(result, stream); header.ContentLength > maxPooledBytes {
 			limiter.FindSlot(e.response).BeginTransfer(e.target.Name)
-			err = e.reservation.BeginTransfer(ctx, int64(len(call.Body)+result.Msgsize()))
+			err = e.reservation.BeginTransfer(ctx, int64(result.Msgsize()))
 		}
 	}
 	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, call, result) }

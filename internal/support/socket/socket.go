@@ -225,10 +225,16 @@ func (s *Conn) HasUnreadBytes() bool {
 }
 
 // IsClosedByPeer reports whether the other end has ended its output or reset the connection.
-func (s *Conn) IsClosedByPeer() bool {
+func (s *Conn) IsClosedByPeer() bool { return s.pollEvents(unix.POLLRDHUP) }
+
+// WasReset reports whether the connection has failed, so that nothing more can be sent.
+func (s *Conn) WasReset() bool { return s.pollEvents(0) }
+
+// pollEvents reports whether one of events, POLLHUP or POLLERR is pending.
+func (s *Conn) pollEvents(events int16) bool {
 	readyCount := 0
 	_ = s.raw.Control(func(descriptor uintptr) { // The next Read fails too if this does.
-		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: events}}, 0)
 	})
 	return readyCount > 0
 }

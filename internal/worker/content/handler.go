@@ -37,6 +37,8 @@ type request struct {
 	writer  http.ResponseWriter
 	// treeIsEmpty caches isEmptyTree for the trees that contain only trees.
 	treeIsEmpty map[object.ID]bool
+	// openedTreeBytes counts against maxOpenedTreeBytes.
+	openedTreeBytes int64
 }
 
 var handlers = map[string]func(*request) error{

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// openTreeBytes covers the stack frame and the path of an open tree. It also bounds the work,
-	// since a few objects can describe exponentially many directories.
+	// openTreeBytes covers the stack frame and the path of an open tree.
 	openTreeBytes = 2 << 10
+	// maxOpenedTreeBytes bounds the work of a request, since a few objects can describe exponentially
+	// many directories. Each opening of a tree counts as its size plus openTreeBytes.
+	maxOpenedTreeBytes = 8 << 30
 	// indexedTreeFactor is the memory of a map of a tree's entries, relative to the tree.
 	indexedTreeFactor = 6
 )
@@ -55,10 +57,15 @@ func (r *request) openChargedTree(id object.ID, factor int64) (object.TreeIterat
 		return r.format.IterateTree(nil), r.account.Charge(openTreeBytes)
 	}
 	location, err := r.store.Locate(id)
-	if err == nil {
-		err = r.account.Charge(openTreeBytes + factor*r.store.GetEntry(location).Size)
-	}
 	if err != nil {
+		return object.TreeIterator{}, err
+	}
+	size := r.store.GetEntry(location).Size
+	if r.openedTreeBytes += openTreeBytes + size; r.openedTreeBytes > maxOpenedTreeBytes {
+		return object.TreeIterator{}, status.Errorf(status.LimitExceeded,
+			"the request reads more than %d bytes of directories, counting %d more bytes for each", int64(maxOpenedTreeBytes), openTreeBytes)
+	}
+	if err := r.account.Charge(openTreeBytes + factor*size); err != nil {
 		return object.TreeIterator{}, err
 	}
 	content, err := r.readMetadata(location)
