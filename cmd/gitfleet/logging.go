@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"github.com/spf13/pflag"
+
+	"gitfleet/internal/support/logqueue"
 )
 
 // logOptions configure the log that a node shares with its workers.
@@ -20,11 +22,11 @@ func (o *logOptions) addFlags(flags *pflag.FlagSet) {
 	flags.Var(o.format, "log-format", "format of the log on standard error")
 }
 
-func (o *logOptions) newLogger(nodeName string) *slog.Logger {
+func (o *logOptions) newLogger(nodeName string, output *logqueue.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: o.level}
-	var handler slog.Handler = slog.NewJSONHandler(os.Stderr, options)
+	var handler slog.Handler = slog.NewJSONHandler(output, options)
 	if o.format.value == "text" {
-		handler = slog.NewTextHandler(os.Stderr, options)
+		handler = slog.NewTextHandler(output, options)
 	}
 	return slog.New(handler).With("node", nodeName)
 }

@@ -13,6 +13,7 @@ import (
 
 	"gitfleet/internal/cluster/multiraft"
 	"gitfleet/internal/node"
+	"gitfleet/internal/support/logqueue"
 )
 
 const defaultSecretFile = "/etc/gitfleet/secret"
@@ -34,7 +35,8 @@ func newNodeCommand() *cobra.Command {
 		PreRunE: applyEnvironment,
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.UseCgroups = options.cgroup.value == "on"
-			slog.SetDefault(options.log.newLogger(options.Name))
+			options.LogOutput = logqueue.NewWriter(os.Stderr)
+			slog.SetDefault(options.log.newLogger(options.Name, options.LogOutput))
 			if err := options.log.exportVariables(options.Name); err != nil {
 				return err
 			}

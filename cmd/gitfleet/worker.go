@@ -2,9 +2,11 @@ package main
 
 import (
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
+	"gitfleet/internal/support/logqueue"
 	"gitfleet/internal/worker"
 )
 
@@ -17,7 +19,7 @@ func newWorkerCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: applyEnvironment,
 		RunE: func(*cobra.Command, []string) error {
-			slog.SetDefault(log.newLogger(nodeName))
+			slog.SetDefault(log.newLogger(nodeName, logqueue.NewWriter(os.Stderr)))
 			return worker.Run()
 		},
 	}

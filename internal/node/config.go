@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"gitfleet/internal/gateway"
+	"gitfleet/internal/support/logqueue"
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
@@ -18,6 +19,8 @@ type Config struct {
 	Name, Zone    string
 	DataDirectory string
 	SecretFile    string
+	// LogOutput is the output of the default logger. Its stall makes the node faulty.
+	LogOutput *logqueue.Writer
 
 	ListenAddress, PeerListenAddress, AdvertiseAddress string
 	MonitorListenAddress                               string

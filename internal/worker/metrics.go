@@ -138,7 +138,7 @@ func (p *process) reportUsage() {
 func (p *process) reportExit() {
 	usage.processes.Delete(p)
 	processCount.Dec()
-	state, wasOOMKilled := p.command.ProcessState, false
+	state, wasOOMKilled := p.exitState, false
 	if p.group != nil {
 		final := p.group.ReadUsage()
 		usage.recordPeak(final.PeakBytes)

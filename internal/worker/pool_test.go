@@ -94,7 +94,7 @@ func TestCall_hidesWorkerDeathsUpToLimit(t *testing.T) {
 			// The caller is the only worker with an actor.
 			for _, p := range pool.supervisor.listProcesses() {
 				if statistics, err := statisticsMethod.Call(ctx, p.conn, &actorapi.Empty{}); err == nil && statistics.ActorCount > 0 {
-					_ = p.command.Process.Kill()
+					_ = p.child.Kill()
 					break // The retry may already have loaded the actor into another worker.
 				}
 			}
@@ -118,7 +118,7 @@ func TestWorker_followsLifetimeOfNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, syscall.Getpgrp(), processGroup)
 
-	require.NoError(t, worker.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, worker.child.Signal(syscall.SIGTERM))
 	require.NoError(t, checkRefs(t.Context(), pool, newForkState()))
 	require.True(t, worker.isConnected())
 
@@ -126,7 +126,9 @@ func TestWorker_followsLifetimeOfNode(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, unsupervised.waitUntilReady())
 	unsupervised.conn.Close()
-	require.NoError(t, unsupervised.command.Wait())
+	exitState, err := unsupervised.child.Wait()
+	require.NoError(t, err)
+	require.True(t, exitState.Success())
 
 	pool.Close()
 	require.Empty(t, pool.supervisor.listProcesses())

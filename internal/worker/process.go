@@ -8,13 +8,14 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/spawn"
 	"gitfleet/internal/worker/cgroup"
 )
 
@@ -23,8 +24,10 @@ const startTimeout = 30 * time.Second
 
 // process is one worker as its node sees it.
 type process struct {
-	command *exec.Cmd
-	conn    *transport.Conn
+	child *os.Process
+	// exitState is set once the process has been reaped.
+	exitState *os.ProcessState
+	conn      *transport.Conn
 	// acceptSocket carries the connections of httpClient to the worker.
 	acceptSocket *net.UnixConn
 	httpClient   *http.Transport
@@ -60,19 +63,12 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 	}
 	defer acceptFile.Close()
 	variables := []string{settingsVariable + "=" + string(encodedSettings), "SQLITE_TMPDIR=" + config.SpillDirectory}
-	command := &exec.Cmd{
-		// This path names the running binary even after an upgrade has replaced the file.
-		Path:       "/proc/self/exe",
-		Args:       []string{os.Args[0], "worker"},
-		Env:        slices.Concat(os.Environ(), getBudget(config.Exclusive).listVariables(), variables),
-		Stderr:     os.Stderr,
-		ExtraFiles: []*os.File{inputFile, acceptFile, outputFile},
-	}
-	if err := command.Start(); err != nil {
+	child, err := startChild(slices.Concat(getBudget(config.Exclusive).listVariables(), variables), inputFile, acceptFile, outputFile)
+	if err != nil {
 		return nil, errors.Join(err, callConn.Close(), acceptSocket.Close())
 	}
 	return &process{
-		command:      command,
+		child:        child,
 		conn:         transport.NewConn(callConn, mux),
 		acceptSocket: acceptSocket,
 		httpClient: &http.Transport{
@@ -82,6 +78,28 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 		},
 		exited: make(chan struct{}),
 	}, nil
+}
+
+// startChild gives the worker the node's environment, overridden by variables, and extraFiles from descriptor 3 on.
+func startChild(variables []string, extraFiles ...*os.File) (*os.Process, error) {
+	nullDevice, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer nullDevice.Close()
+	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		name, _, _ := strings.Cut(entry, "=")
+		return slices.ContainsFunc(variables, func(variable string) bool { return strings.HasPrefix(variable, name+"=") })
+	})
+	command := spawn.Command{
+		// This path names the running binary even after an upgrade has replaced the file.
+		Path:        "/proc/self/exe",
+		Arguments:   []string{os.Args[0], "worker"},
+		Environment: slices.Concat(inherited, variables),
+		Files:       append([]*os.File{nullDevice, nullDevice, os.Stderr}, extraFiles...),
+		ExecTimeout: maxBlockedTime,
+	}
+	return command.Start()
 }
 
 // attachCgroup moves the process into a cgroup of its own, unless hierarchy is nil.
@@ -103,7 +121,7 @@ func (p *process) waitUntilReady() error {
 	return nil
 }
 
-func (p *process) getPID() int { return p.command.Process.Pid }
+func (p *process) getPID() int { return p.child.Pid }
 
 // isConnected reports whether p, which may be nil, can take calls.
 func (p *process) isConnected() bool {
@@ -124,5 +142,5 @@ func (p *process) stop() {
 		p.wasStopped.Store(true)
 	}
 	p.conn.Close()
-	_ = p.command.Process.Kill() // It may have exited.
+	_ = p.child.Kill() // It may have exited.
 }

@@ -14,7 +14,7 @@ import (
 
 func stopAllWorkers(pool *Pool) {
 	for _, p := range pool.supervisor.listProcesses() {
-		_ = p.command.Process.Signal(syscall.SIGSTOP) // It may have exited.
+		_ = p.child.Signal(syscall.SIGSTOP) // It may have exited.
 	}
 }
 

@@ -72,7 +72,7 @@ func (s *supervisor) reapProcess(p *process) {
 	defer close(p.exited)
 	<-p.conn.Done()
 	p.stop()
-	_ = p.command.Wait() // The exit status is in ProcessState.
+	p.exitState, _ = p.child.Wait() // It fails only for a process that has been reaped.
 	_ = p.acceptSocket.Close()
 	p.httpClient.CloseIdleConnections()
 	p.reportExit()

@@ -1,0 +1,111 @@
+// Package logqueue keeps a blocked log output from blocking the goroutines that log.
+package logqueue
+
+import (
+	"bytes"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// writeTimeout bounds the wait of a Write for the output.
+	writeTimeout   = 100 * time.Millisecond
+	maxQueuedBytes = 8 << 20
+)
+
+var droppedLines = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "gitfleet_log_dropped_lines_total", Help: "Log lines that were dropped because the log output was blocked.",
+})
+
+// Writer passes lines to an output in order. Unless the output is blocked, Write returns after its
+// line has been written, so a crash loses none. It is safe for concurrent use.
+type Writer struct {
+	output io.Writer
+
+	mutex sync.Mutex
+	// queue starts with the line that is being written. A goroutine runs while it is not empty.
+	queue       []queuedLine
+	queuedBytes int
+	// stallStart is set from the timeout of a Write until the output takes a line.
+	stallStart time.Time
+}
+
+type queuedLine struct {
+	data    []byte
+	written chan struct{}
+}
+
+// NewWriter returns a Writer that ignores the errors of output.
+func NewWriter(output io.Writer) *Writer { return &Writer{output: output} }
+
+// Write never fails. It drops line if maxQueuedBytes are waiting.
+func (w *Writer) Write(line []byte) (int, error) {
+	if written := w.enqueueLine(line); written != nil {
+		w.waitForOutput(written)
+	}
+	return len(line), nil
+}
+
+// enqueueLine returns nil if the caller must not wait.
+func (w *Writer) enqueueLine(line []byte) (written chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.queuedBytes >= maxQueuedBytes {
+		droppedLines.Inc()
+		return nil
+	}
+	written = make(chan struct{})
+	w.queue, w.queuedBytes = append(w.queue, queuedLine{bytes.Clone(line), written}), w.queuedBytes+len(line)
+	if len(w.queue) == 1 {
+		go w.drainQueue(w.queue[0])
+	}
+	if !w.stallStart.IsZero() {
+		return nil
+	}
+	return written
+}
+
+func (w *Writer) waitForOutput(written chan struct{}) {
+	select {
+	case <-written:
+	case <-time.After(writeTimeout):
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if len(w.queue) > 0 && w.stallStart.IsZero() {
+			w.stallStart = time.Now()
+		}
+	}
+}
+
+func (w *Writer) drainQueue(line queuedLine) {
+	for hasLine := true; hasLine; line, hasLine = w.finishLine() {
+		_, _ = w.output.Write(line.data) // Nothing could report the error.
+	}
+}
+
+// finishLine removes the first line of the queue and returns the next.
+func (w *Writer) finishLine() (next queuedLine, exists bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	close(w.queue[0].written)
+	w.queuedBytes -= len(w.queue[0].data)
+	w.queue[0], w.queue, w.stallStart = queuedLine{}, w.queue[1:], time.Time{}
+	if len(w.queue) == 0 {
+		return queuedLine{}, false
+	}
+	return w.queue[0], true
+}
+
+// GetStall returns for how long the output has been blocked, or 0.
+func (w *Writer) GetStall() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.stallStart.IsZero() {
+		return 0
+	}
+	return time.Since(w.stallStart)
+}
