@@ -42,13 +42,14 @@ func (s Signature) FormatHeader() string {
 
 // ValidateCommitMetadata returns an error unless a commit can have message and author.
 func ValidateCommitMetadata(message string, author Signature) error {
+	_, zoneOffset := author.Time.Zone()
 	switch {
 	case strings.TrimSpace(message) == "" || strings.Contains(message, "\x00"):
 		return errors.New("message is required and must not contain NUL")
 	case strings.TrimSpace(author.Name) == "" || author.Email == "" || strings.ContainsAny(author.Name+author.Email, "<>\n\x00"):
 		return errors.New("author.name and author.email are required and must not contain '<', '>', a newline or NUL")
-	case !author.Time.IsZero() && author.Time.Unix() < 0:
-		return fmt.Errorf("author.time %s is before 1970", author.Time.Format(time.RFC3339))
+	case !author.Time.IsZero() && author.Time.Unix()+int64(min(zoneOffset, 0)) < 0:
+		return fmt.Errorf("author.time %s is before 1970 in UTC or in its zone", author.Time.Format(time.RFC3339))
 	}
 	return nil
 }

@@ -27,8 +27,7 @@ Keeping the pack was wrong for a merge: a squash is how one drops a secret from 
 | **`Ingest` tries the merge and stages the objects that the result needs** | Chosen. `Prepare` repeats the merge with both packs, and publishes only the reduced one |
 
 If `Prepare` needs more than 64 KiB of a pack that was not reduced, it refuses and the gateway sends the pack again as a spool. That covers packs that
-travel in the log, and a rebase that would still have fast-forwarded during its upload. If the branch changes the same directory or file between the two merges,
-the source's version of it stays until a collection. It is a version that the merge would have published a moment earlier, never a commit or a file of the squashed history.
+travel in the log, and a rebase that would still have fast-forwarded during its upload. It also covers a branch that changes the same directory or file between the two merges; see [racing-squash.md](racing-squash.md).
 
 Sharing a parent's layers makes the source's history readable for good, so a squash or a replaying rebase from the parent now copies.
 

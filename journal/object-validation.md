@@ -71,5 +71,4 @@ Git 2.56 refuses to walk more than 2,048 nested directories, so such a push brok
 A tree's bound is the larger of its delta base's bound, if the two share a subtree, and one more than the bound of each new
 subtree. It fits in a field of the index record that only commits used, so the format keeps its version. A tree is read only
 if its bound exceeds the limit or depends on itself, as when a directory is a delta on its own parent. The verdict is therefore
-exact. A tree in an older index is assumed to be 64 levels below the limit, so an upgraded baseline is not walked; only one that
-is really within those 64 levels can still be nested too deep.
+exact. A tree in an older index is measured; see [old-index-depth.md](old-index-depth.md).

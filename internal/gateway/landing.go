@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"strings"
 
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
@@ -43,6 +44,10 @@ func convertLandingResult(branch string, result *model.PushResult) (landing mode
 		failure.error = status.Errorf(status.Conflict, "%s is not at expected_tip", update.Name)
 	case reason == protocol.NonFastForwardReason:
 		failure.error = status.Errorf(status.Conflict, "%s has commits that the source lacks: use the strategy merge, squash or rebase", update.Name)
+	case reason == protocol.UnreducedPackReason || reason == protocol.BatchLimitReason:
+		return landing, status.Errorf(status.Unavailable, "%s was not updated: %s", update.Name, reason)
+	case !landing.IsUnmergeable && strings.Contains(reason, protocol.LimitPrefix):
+		failure.error = status.Errorf(status.LimitExceeded, "%s was not updated: %s", update.Name, reason)
 	case !landing.IsUnmergeable:
 		failure.error = convertPushResult(update, result)
 	default:

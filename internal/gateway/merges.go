@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"gitfleet/api"
 	"gitfleet/internal/gateway/auth"
@@ -104,17 +105,20 @@ func (s *Server) resolveMergeSource(c *call, record *model.Repository, input *ap
 
 // describeMergeCommit sets the message and signature of options.
 func (s *Server) describeMergeCommit(c *call, options *model.LandingOptions, input *api.MergeRequest, source mergeSource, branch string) error {
-	author, origin := input.Author, input.SourceRef
+	author, validatedAuthor, origin := input.Author, input.Author, input.SourceRef
 	if author.Name == "" && author.Email == "" {
 		commit, err := readContent[api.Commit](s, c, source.target, "/commit?ref="+url.QueryEscape(source.commit), nil)
 		if err != nil {
 			return err
 		}
-		author.Name, author.Email = commit.Author.Name, commit.Author.Email
+		// A pushed author may have an empty name or address, or stray delimiters.
+		delimiters := strings.NewReplacer("<", "", ">", "", "\x00", "")
+		author.Name, author.Email = delimiters.Replace(commit.Author.Name), delimiters.Replace(commit.Author.Email)
+		validatedAuthor.Name, validatedAuthor.Email = "default", "default"
 	}
 	if source.target.Name != c.subject {
 		origin += " of " + source.target.Name
 	}
 	options.Message, options.Signature = cmp.Or(input.Message, "Merge "+origin+" into "+branch), author.FormatHeader()
-	return markInvalid(api.ValidateCommitMetadata(options.Message, author))
+	return markInvalid(api.ValidateCommitMetadata(options.Message, validatedAuthor))
 }

@@ -3,6 +3,8 @@ package product
 import (
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +24,8 @@ func TestDiffsAndSearches(t *testing.T) {
 		"headers":    testDiffAppliesWhereThatOfGitDoesNot,
 		"fork-point": testDiffStartsAtForkPoint,
 		"comparison": testComparisonMatchesGit,
+		"renames":    testComparisonPairsEveryKindOfFile,
+		"lines":      testSearchMatchesWholeLines,
 		"files":      testRecursiveTreeAndSearchMatchGit,
 	})
 }
@@ -152,5 +156,63 @@ func testRecursiveTreeAndSearchMatchGit(f *fixture, namespace string) {
 	}
 	for _, invalid := range []string{"", "(", "a\nb", "\xff", strings.Repeat("[a-z]{1000}", 20)} {
 		f.requireError(400, "GET", name+"/search?regex=true&q="+url.QueryEscape(invalid), nil)
+	}
+}
+
+func testComparisonPairsEveryKindOfFile(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	for _, path := range []string{"old/__init__.py", "old/a/__init__.py", "old/empty", "old/first"} {
+		w.CommitFile(path, nil)
+	}
+	w.CommitFile("old/image", []byte("\x00image"))
+	require.NoError(t, os.Mkdir(filepath.Join(w.Directory, "old/vendor"), 0o700))
+	w.RunGit("update-index", "--add", "--cacheinfo", "160000,"+strings.Repeat("1", 40)+",old/vendor")
+	w.RunGit("commit", "--message=Add a submodule")
+	w.RunGit("mv", "old", "new")
+	w.RunGit("mv", "new/first", "new/0")
+	w.RunGit("commit", "--message=Rename")
+	w.RunGit("push")
+
+	var records string
+	for _, file := range decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/compare?base="+w.RunGit("rev-parse", "HEAD~"), nil)).Files {
+		counts := "-\t-"
+		if file.Additions != nil {
+			counts = fmt.Sprintf("%d\t%d", *file.Additions, *file.Deletions)
+		}
+		if file.RenamedTo == "" {
+			records += counts + "\t\x00" + file.RenamedFrom + "\x00" + file.Path + "\x00"
+		}
+	}
+	require.Equal(t, w.RunGit("diff", "--numstat", "-z", "HEAD~", "HEAD"), records)
+}
+
+func testSearchMatchesWholeLines(f *fixture, namespace string) {
+	const windowBytes = 1 << 20
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	w.CommitFile("crlf", []byte("first\r\nsecond\n"))
+	w.CommitFile("long", []byte("short\n"+strings.Repeat("x", windowBytes-3)+"Needle"+strings.Repeat("y", windowBytes)+"\nneedle\n"+strings.Repeat("z", windowBytes+1)))
+	w.RunGit("push")
+	for _, test := range []struct {
+		query    client.SearchQuery
+		expected []string
+	}{
+		{client.SearchQuery{Text: "\r"}, []string{"crlf:1"}},
+		{client.SearchQuery{Text: "(first|second)$", IsRegexp: true}, []string{"crlf:2"}},
+		{client.SearchQuery{Text: "Needle"}, []string{"long:2"}},
+		{client.SearchQuery{Text: "NEEDLE", IgnoresCase: true}, []string{"long:2", "long:3"}},
+		{client.SearchQuery{Text: "^x+Needley+$|^z*$", IsRegexp: true}, []string{"long:2", "long:4"}},
+		{client.SearchQuery{Text: "^dle|^y|Nee$", IsRegexp: true}, nil},
+	} {
+		var actual []string
+		for match, err := range f.admin.SearchText(t.Context(), name, test.query) {
+			require.NoError(t, err)
+			require.NotContains(t, match.Text, "\r")
+			actual = append(actual, fmt.Sprintf("%s:%d", match.Path, match.Line))
+		}
+		require.Equal(t, test.expected, actual, test.query.Text)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/client"
 	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/merge"
 	"gitfleet/internal/git/object"
 	"gitfleet/test/testcluster"
 )
@@ -19,6 +21,8 @@ import (
 func TestMerges(t *testing.T) {
 	startFixture(t).runSubtests(map[string]func(*fixture, string){
 		"strategies":  testMergeStrategies,
+		"authors":     testMergeAndCommitAuthors,
+		"limit":       testMergeAboveTheCommitLimit,
 		"refusals":    testMergeRefusals,
 		"transfer":    testMergeTransfersOnlyMissingObjects,
 		"sharing":     testMergeFromParentSharesLayers,
@@ -493,4 +497,30 @@ func testCommandLineMergesAndReads(f *fixture, namespace string) {
 	f.appendFile(parent, "lines", []byte("ours\n"))
 	f.appendFile(fork, "lines", []byte("theirs\n"))
 	cli.requireFailure("merge conflict in lines", "repo", "merge", parent, "main", "--from", fork)
+}
+
+func testMergeAndCommitAuthors(f *fixture, namespace string) {
+	name := namespace + "/app"
+	base := f.createWithLines(name)
+	w := f.cloneRepository(name)
+	w.CommitFile("new", nil)
+	w.RunGit("commit", "--amend", "--no-edit", "--author=Agent <>")
+	w.RunGit("push", "origin", "HEAD:refs/heads/topic")
+
+	input := newCommitRequest("main", base, "other", "")
+	input.Author.Time = time.Unix(0, 0).In(time.FixedZone("", -3600))
+	f.requireError(400, "POST", name+"/commits", input)
+
+	author := f.readCommit(name, f.createMerge(name, api.MergeRequest{SourceRef: "topic", Strategy: api.StrategySquash}).ID).Author
+	require.Equal(f.t, []string{"Agent", ""}, []string{author.Name, author.Email})
+	f.cloneRepository(name).RunGit("fsck", "--strict")
+}
+
+func testMergeAboveTheCommitLimit(f *fixture, namespace string) {
+	name, history := namespace+"/app", gittest.NewRepository(f.t, object.SHA1)
+	history.AddCommits(merge.MaxReplayedCommits+2, 1, 1)
+	f.getNode(0).CreateRepository(name)
+	history.RunGit("push", f.getNode(0).GetRemote(name), "main:refs/heads/topic", fmt.Sprintf("main~%d:refs/heads/main", merge.MaxReplayedCommits+1))
+	f.appendFile(name, "other", []byte("other"))
+	f.requireError(413, "POST", name+"/merges", api.MergeRequest{SourceRef: "topic", Strategy: api.StrategyRebase})
 }

@@ -12,7 +12,7 @@ import (
 const firstSymbolRune = 0xe000
 
 // MinimizeHunks returns a shortest edit script by Myers' algorithm, which `git diff` uses. hunks is any
-// script for the two texts. It bounds the cost, and is the result if that exceeds maxSteps.
+// script for the two texts. It is the result if the algorithm needs more than maxSteps.
 func MinimizeHunks(account *quota.Account, oldText, newText *Text, hunks []Hunk) ([]Hunk, error) {
 	oldSide, newSide := newSide(oldText), newSide(newText)
 	symbolCount := countSymbols(oldText, newText)
@@ -24,11 +24,14 @@ func MinimizeHunks(account *quota.Account, oldText, newText *Text, hunks []Hunk)
 	}
 	lineCount := len(oldRunes) + len(newRunes)
 	stepCount := lineCount * (lineCount - 2*unchangedCount)
-	if stepCount == 0 || stepCount > maxSteps {
-		return hunks, nil
+	if stepCount > maxSteps {
+		stepCount = countMyersSteps(oldRunes, newRunes)
 	}
 	if err := account.Spend(int64(stepCount / 4)); err != nil {
 		return nil, err
+	}
+	if stepCount == 0 || stepCount > maxSteps {
+		return hunks, nil
 	}
 	// The zero value has no timeout, and so neither a heuristic nor a result that depends on the clock.
 	for _, edit := range new(diffmatchpatch.DiffMatchPatch).DiffMainRunes(oldRunes, newRunes, false) {
@@ -43,6 +46,31 @@ func MinimizeHunks(account *quota.Account, oldText, newText *Text, hunks []Hunk)
 		}
 	}
 	return listHunks(oldSide, newSide), nil
+}
+
+// countMyersSteps returns the number of comparisons with which Myers' algorithm finds the edit distance. It stops above maxSteps.
+func countMyersSteps(oldRunes, newRunes []rune) (stepCount int) {
+	// maxDistance*maxDistance/2 exceeds maxSteps.
+	const maxDistance = 1 << 15
+	// furthest has, for each diagonal, the old position that the edits so far reach.
+	furthest := make([]int32, 2*maxDistance+1)
+	for distance := 0; stepCount <= maxSteps; distance++ {
+		for diagonal := -distance; diagonal <= distance; diagonal += 2 {
+			start := int(furthest[maxDistance+diagonal+1])
+			if diagonal > -distance {
+				start = max(start, int(furthest[maxDistance+diagonal-1])+1)
+			}
+			end := start
+			for end < len(oldRunes) && end-diagonal < len(newRunes) && oldRunes[end] == newRunes[end-diagonal] {
+				end++
+			}
+			furthest[maxDistance+diagonal], stepCount = int32(end), stepCount+1+end-start
+			if end >= len(oldRunes) && end-diagonal >= len(newRunes) {
+				return stepCount
+			}
+		}
+	}
+	return stepCount
 }
 
 // selectSharedLines returns the lines that also occur in other, as runes and by number, and marks the rest as changed.

@@ -18,9 +18,9 @@ const (
 	MaxTreeDepth = 2048
 	// maxHeight also counts the root tree.
 	maxHeight = MaxTreeDepth + 1
-	// unrecordedHeight is assumed for a tree whose index has no height. Such a tree is read only
-	// when it becomes nested more than 64 levels deep.
-	unrecordedHeight = maxHeight - 64
+	// minUntrustedHeight is the height that earlier releases assumed for a tree whose index has none,
+	// so a recorded height from there on may be too low.
+	minUntrustedHeight = maxHeight - 64
 	// maxPassCount bounds the passes over the links. Each one completes at least one level.
 	maxPassCount = 64
 	// maxMeasuredTrees bounds the memory that saves repeated reads of stored trees.
@@ -87,8 +87,22 @@ func (c *depthChecker) addStoredLink(source uint32, target odb.Location) {
 	}
 }
 
+// getRecordedHeight returns a bound for a stored tree. It exceeds maxHeight if the tree has to be measured.
 func (c *depthChecker) getRecordedHeight(tree odb.Location) int {
-	return cmp.Or(c.store.GetEntry(tree).TreeHeight, unrecordedHeight)
+	if height := c.store.GetEntry(tree).TreeHeight; height > 0 && height < minUntrustedHeight {
+		return height
+	}
+	if measured, found := c.store.GetCache().Get(c.getHeightKey(tree), tree.Position); found {
+		return int(binary.LittleEndian.Uint16(measured))
+	}
+	return maxHeight + 1
+}
+
+// getHeightKey returns the key under which the object cache has the measured heights of the pack of tree.
+func (c *depthChecker) getHeightKey(tree odb.Location) pack.Key {
+	key := c.store.ListPacks()[tree.Pack].Index.GetKey()
+	key[0] ^= 0xff
+	return key
 }
 
 // raiseHeight saturates above maxHeight.
@@ -196,6 +210,9 @@ func (c *depthChecker) boundTree(ctx context.Context, id object.ID, limit int) (
 		c.storedHeights = map[object.ID]int{}
 	}
 	c.storedHeights[id] = height
+	if err == nil {
+		c.store.GetCache().Add(c.getHeightKey(location), location.Position, binary.LittleEndian.AppendUint16(nil, uint16(height)))
+	}
 	return height, err
 }
 

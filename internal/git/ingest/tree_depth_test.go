@@ -46,6 +46,28 @@ func TestIndexPack_limitsTreeDepth(t *testing.T) {
 	}
 }
 
+func TestIndexPack_measuresTreesOfOldIndexes(t *testing.T) {
+	// The second height is what earlier releases derived from a missing one.
+	for _, recordedHeight := range []int{0, ingest.MaxTreeDepth - 63} {
+		var stored, deepest, tooDeep gittest.PackBuilder
+		leaf := stored.AddObject(object.TypeTree, encodeTree(object.ModeFile, "file", stored.AddObject(object.TypeBlob, nil)))
+		tree := addParentTrees(&stored, leaf, ingest.MaxTreeDepth-1)
+		store := gittest.PushPack(t, newStore(t, object.SHA1), stored.Encode())
+		index := store.ListPacks()[0].Index
+		for position := range index.Len() {
+			if index.GetType(position) == object.TypeTree {
+				index.SetTreeHeight(position, min(recordedHeight, index.GetEntry(position).TreeHeight))
+			}
+		}
+		addParentTrees(&tooDeep, tree, 2)
+		addParentTrees(&deepest, tree, 1)
+		for range 2 { // The second round finds the heights in the cache.
+			requireRejection(t, store, tooDeep.Encode(), "nested more than 2048 levels")
+			gittest.PushPack(t, store, deepest.Encode())
+		}
+	}
+}
+
 // modelTree is a tree with a file "file" and subtrees named "0", "1" and so on.
 type modelTree struct {
 	content  []byte

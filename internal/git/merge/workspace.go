@@ -12,6 +12,7 @@ import (
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 )
 
@@ -43,7 +44,7 @@ func newRefusal(format string, arguments ...any) error {
 
 // NewLimitRefusal returns a Refusal with IsLimit.
 func NewLimitRefusal(format string, arguments ...any) error {
-	return &Refusal{Reason: "limit exceeded: " + fmt.Sprintf(format, arguments...), IsLimit: true}
+	return &Refusal{Reason: protocol.LimitPrefix + fmt.Sprintf(format, arguments...), IsLimit: true}
 }
 
 // Workspace is a store together with the objects that merges have created. It stores nothing.

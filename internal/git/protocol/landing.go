@@ -15,8 +15,14 @@ import (
 const LandingPrefix = "refs/land/"
 
 // UnreducedPackReason rejects a landing with HidesReplacedCommits that needs too much of its pack to copy it
-// into an effect. The gateway repeats it with a spooled pack, so a client sees it only after several races.
+// into an effect, or no longer needs all of its reduced pack. The gateway repeats it with a spooled pack, so a client sees it only after several races.
 const UnreducedPackReason = "the branch kept changing while the source's objects were copied; try again"
+
+// LimitPrefix starts the reason of a landing that exceeds a limit.
+const LimitPrefix = "limit exceeded: "
+
+// BatchLimitReason rejects a landing because of the size of the others in its batch.
+const BatchLimitReason = "too many large landings arrived at once; try again"
 
 // IsLanding reports whether update is a landing. A deletion is not: it removes a ref that cluster version 2 stored.
 func IsLanding(update model.RefUpdate) bool {

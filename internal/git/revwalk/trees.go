@@ -31,7 +31,13 @@ func (c *counterparts) list() []odb.Location { return c.locations[:c.count] }
 type pendingTree struct {
 	tree  odb.Location
 	bases counterparts
+	// offset is that of the first entry that has yet to be compared.
+	offset int
 }
+
+// Once maxPendingTrees are pending, a tree is suspended after it has added minQueuedTrees of them, and one
+// for each bytesPerQueuedTree of its size. The latter bounds how often it is read again.
+const maxPendingTrees, minQueuedTrees, bytesPerQueuedTree = 8192, 16, 4096
 
 // treeCollector adds the objects under a tree to a set. It skips each entry that a base
 // tree has at the same path, and each tree that is in the set already, so its work is
@@ -128,7 +134,7 @@ func (c *treeCollector) addObject(location odb.Location, objectType object.Type,
 		}
 	}
 	if objectType == object.TypeTree && c.filter.Kind != protocol.OmitTrees {
-		c.pending = append(c.pending, pendingTree{location, *bases})
+		c.pending = append(c.pending, pendingTree{tree: location, bases: *bases})
 	}
 }
 
@@ -161,10 +167,12 @@ func (w *Walker) measureSizeDifference(first, second odb.Location) int64 {
 }
 
 func (c *treeCollector) compareTree(task *pendingTree) error {
-	remaining, err := c.walker.readObject(task.tree)
+	content, err := c.walker.readObject(task.tree)
 	if err != nil {
 		return err
 	}
+	remaining, firstQueued := content[task.offset:], len(c.pending)
+	maxPendingCount := max(maxPendingTrees, firstQueued+max(minQueuedTrees, len(content)/bytesPerQueuedTree))
 	format := c.walker.store.GetFormat()
 	var cursors [maxBaseTrees]treeCursor
 	for index, base := range task.bases.list() {
@@ -174,6 +182,10 @@ func (c *treeCollector) compareTree(task *pendingTree) error {
 	}
 	var baseHashes [maxBaseTrees][]byte
 	for {
+		if len(c.pending) >= maxPendingCount {
+			c.pending = slices.Insert(c.pending, firstQueued, pendingTree{task.tree, task.bases, len(content) - len(remaining)})
+			return nil
+		}
 		commonBytes := format.MeasureCommonEntries(remaining, cursors[0])
 		for index := range task.bases.count {
 			if index == 0 || bytes.HasPrefix(cursors[index], remaining[:commonBytes]) {

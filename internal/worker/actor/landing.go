@@ -146,13 +146,16 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 // addLandedPack packs the commits of workspace and validates them like a pushed pack.
 func (p *push) addLandedPack(ctx context.Context, workspace *merge.Workspace) error {
 	if p.effectBuilder.landedBytes > maxBatchLandedBytes {
-		return merge.NewLimitRefusal("too many large landings arrived at once; try again")
+		return &merge.Refusal{Reason: protocol.BatchLimitReason, IsLimit: true}
 	}
 	data, stored, err := p.buildLandedPack(workspace)
 	if errors.Is(err, merge.ErrPackTooLarge) {
 		return errLandedBytes
 	}
 	if data == nil || err != nil {
+		return err
+	}
+	if err := p.checkReducedPack(workspace); err != nil {
 		return err
 	}
 	if p.mutation.Landing.SharesParent() && p.mutation.Landing.Strategy != model.StrategyMerge {

@@ -6,6 +6,8 @@ import (
 	"runtime"
 
 	"gitfleet/internal/git/merge"
+	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/repack"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -41,4 +43,25 @@ func (h *Host) reduceSourcePack(ctx context.Context, request *actorapi.StageRequ
 		})
 		return err
 	})
+}
+
+// checkReducedPack refuses a landing whose reduced pack would publish an object that the commits of
+// workspace lack, because the branch has changed that file or directory since the pack was reduced.
+func (p *push) checkReducedPack(workspace *merge.Workspace) error {
+	stored := p.effectBuilder.store
+	packIndex := len(stored.ListPacks())
+	if p.reducedStore == nil || len(p.reducedStore.ListPacks()) == packIndex {
+		return nil
+	}
+	needed, err := workspace.SelectNeededObjects(stored)
+	if err != nil {
+		return err
+	}
+	index := p.reducedStore.ListPacks()[packIndex].Index
+	for position := range index.Len() {
+		if !needed.Contains(odb.Location{Pack: packIndex, Position: position}) && !stored.HasUnrestrictedCopy(index.GetHash(position)) {
+			return &merge.Refusal{Reason: protocol.UnreducedPackReason, IsLimit: true}
+		}
+	}
+	return nil
 }

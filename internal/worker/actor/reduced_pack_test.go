@@ -7,6 +7,7 @@ import (
 
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -71,4 +72,18 @@ func TestHost_Prepare_refusesAReducedPackThatNeedsACollectedObject(t *testing.T)
 		require.Equal(t, reasonCollected, r.push(batch...).Results[0].UnpackError, "sharesBatch %v", sharesBatch)
 		require.Equal(t, base, collectRefs(r.openView())[mainBranch])
 	}
+}
+
+func TestHost_Prepare_publishesNoSourceObjectThatARacingPushMadeUnnecessary(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	base, baseData := newCommitOfFiles(object.ID{}, "a")
+	tip, tipData := newCommitOfFiles(base, "a", "c")
+	source, sourceData := newCommitOfFiles(base, "a", "b")
+	r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: mainBranch, New: base}))
+	squash := r.stageReducedSquash(source, sourceData)
+	r.pushAccepted(newMutation(tipData, model.RefUpdate{Name: mainBranch, Old: base, New: tip}))
+	require.Equal(t, []string{protocol.UnreducedPackReason}, r.push(squash).Results[0].Rejections)
+	require.Empty(t, r.push(r.stageReducedSquash(source, sourceData)).Results[0].Rejections)
+	require.True(t, hasObject(r.openView(), addTreeOfFiles(new(gittest.PackBuilder), "a", "b", "c")))
+	require.False(t, hasObject(r.openView(), addTreeOfFiles(new(gittest.PackBuilder), "a", "b")))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"gitfleet/api"
@@ -118,21 +119,40 @@ func (c *comparison) describeChange(change diff.Change) (api.ChangedFile, error)
 		file.Status, file.RenamedTo = "deleted", other.Path
 	}
 	if file.RenamedTo != "" || change.Old.ID == change.New.ID {
-		file.Additions, file.Deletions = new(0), new(0)
-		return file, nil
-	}
-	_, err = c.compareLines(change, func(_ []*diff.Text, hunks []diff.Hunk) {
-		file.Additions, file.Deletions = new(0), new(0)
-		for _, hunk := range hunks {
-			*file.Additions += hunk.NewEnd - hunk.NewStart
-			*file.Deletions += hunk.OldEnd - hunk.OldStart
+		isBinary, err := c.isBinaryFile(change.Old)
+		if !isBinary {
+			file.Additions, file.Deletions = new(0), new(0)
 		}
+		return file, err
+	}
+	_, err = c.readTexts(change, func(oldText, newText *diff.Text) error {
+		additionCount, deletionCount, err := diff.CountChangedLines(c.account, oldText, newText)
+		file.Additions, file.Deletions = &additionCount, &deletionCount
+		return err
 	})
 	return file, err
 }
 
-// compareLines passes the old and new text of change and their hunks to use, unless one of the files is binary or too large.
-func (c *comparison) compareLines(change diff.Change, use func(texts []*diff.Text, hunks []diff.Hunk)) (isText bool, err error) {
+func (c *comparison) isBinaryFile(node diff.Node) (bool, error) {
+	if node.Mode == object.ModeSubmodule {
+		return false, nil
+	}
+	location, err := c.store.Locate(node.ID)
+	if err != nil {
+		return false, err
+	}
+	content, err := c.store.Open(location)
+	if err != nil {
+		return false, err
+	}
+	defer content.Close()
+	start, err := io.ReadAll(io.LimitReader(content, diff.BinaryProbeBytes))
+	c.readBytes += len(start)
+	return diff.IsBinary(start), cmp.Or(err, c.account.Spend(int64(len(start))))
+}
+
+// readTexts passes the old and new text of change to use, unless one of the files is binary or too large.
+func (c *comparison) readTexts(change diff.Change, use func(oldText, newText *diff.Text) error) (isText bool, err error) {
 	var contents [2][]byte
 	for index, node := range [...]diff.Node{change.Old, change.New} {
 		content, isRead, err := c.readSmallFile(node)
@@ -149,11 +169,7 @@ func (c *comparison) compareLines(change diff.Change, use func(texts []*diff.Tex
 	}
 	defer c.account.Uncharge(chargedBytes)
 	texts := diff.SplitTexts(contents[:]...)
-	hunks, err := diff.CompareLines(c.account, texts[0], texts[1])
-	if err == nil {
-		use(texts, hunks)
-	}
-	return true, err
+	return true, use(texts[0], texts[1])
 }
 
 // readSmallFile returns the content of node as a patch shows it, unless that exceeds diff.MaxTextBytes. The caller uncharges it.

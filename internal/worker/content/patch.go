@@ -82,7 +82,13 @@ func (c *comparison) writeFilePatch(output *bufio.Writer, patch diff.FilePatch) 
 	if patch.Old.ID == patch.New.ID {
 		return nil
 	}
-	isText, err := c.compareLines(patch.Change, func(texts []*diff.Text, hunks []diff.Hunk) { patch.WriteHunks(output, texts[0], texts[1], hunks) })
+	isText, err := c.readTexts(patch.Change, func(oldText, newText *diff.Text) error {
+		hunks, err := diff.CompareLines(c.account, oldText, newText)
+		if err == nil {
+			patch.WriteHunks(output, oldText, newText, hunks)
+		}
+		return err
+	})
 	if isText || err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type rename struct {
 	similarity int
 }
 
-// renameCandidate is a deleted or added file that is not empty.
+// renameCandidate is a deleted or added file. The size of a submodule is 0.
 type renameCandidate struct {
 	diff.Change
 	node      diff.Node
@@ -54,17 +54,17 @@ func (c *comparison) detectRenames() error {
 		return err
 	}
 	type groupKey struct {
-		id        object.ID
-		name      string
-		isRegular bool
+		id                     object.ID
+		name                   string
+		isRegular, isSubmodule bool
 	}
-	for _, step := range [...]struct{ needsEqualID, needsEqualName bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+	for _, step := range [...]struct{ needsEqualID, needsEqualName bool }{{true, false}, {false, true}, {false, false}} {
 		groups := map[groupKey]*[2][]*renameCandidate{}
 		var pairedGroups []*[2][]*renameCandidate
 		for side, candidates := range [...][]*renameCandidate{deleted, added} {
 			for _, candidate := range candidates {
-				key := groupKey{isRegular: candidate.node.IsRegular()}
-				if c.isRenamed(candidate) || !key.isRegular && !step.needsEqualID {
+				key := groupKey{isRegular: candidate.node.IsRegular(), isSubmodule: candidate.node.Mode == object.ModeSubmodule}
+				if c.isRenamed(candidate) || (!key.isRegular || candidate.size == 0) && !step.needsEqualID {
 					continue
 				}
 				if step.needsEqualID {
@@ -97,14 +97,17 @@ func (c *comparison) listRenameCandidates() (deleted, added []*renameCandidate, 
 			return errPageFull
 		}
 		node := cmp.Or(change.Old, change.New)
-		if change.Old.Exists() && change.New.Exists() || node.Mode == object.ModeSubmodule {
+		if change.Old.Exists() && change.New.Exists() {
 			return nil
 		}
-		location, err := c.store.Locate(node.ID)
-		if err != nil || c.store.GetEntry(location).Size == 0 {
-			return err
+		candidate := &renameCandidate{Change: change, node: node}
+		if node.Mode != object.ModeSubmodule {
+			location, err := c.store.Locate(node.ID)
+			if err != nil {
+				return err
+			}
+			candidate.size = c.store.GetEntry(location).Size
 		}
-		candidate := &renameCandidate{Change: change, node: node, size: c.store.GetEntry(location).Size}
 		if change.Old.Exists() {
 			deleted = append(deleted, candidate)
 		} else {
@@ -124,11 +127,18 @@ func (c *comparison) addRename(source, target *renameCandidate, similarity int) 
 	c.renames[source.Path], c.renames[target.Path] = rename{target.Change, similarity}, rename{source.Change, similarity}
 }
 
-// pairEqualFiles takes groups of deleted and added files.
+// pairEqualFiles takes groups of deleted and added files. Like Git, it gives each added file the first
+// of maxExaminedCount unpaired sources that has its base name, or else the first of them.
 func (c *comparison) pairEqualFiles(groups []*[2][]*renameCandidate) {
+	const maxExaminedCount = 100
 	for _, group := range groups {
-		for index := range min(len(group[0]), len(group[1])) {
-			c.addRename(group[0][index], group[1][index], 100)
+		sources := group[0]
+		for _, target := range group[1][:min(len(sources), len(group[1]))] {
+			hasSameName := func(source *renameCandidate) bool { return path.Base(source.Path) == path.Base(target.Path) }
+			index := max(slices.IndexFunc(sources[:min(len(sources), maxExaminedCount)], hasSameName), 0)
+			c.addRename(sources[index], target, 100)
+			copy(sources[1:], sources[:index])
+			sources = sources[1:]
 		}
 	}
 }

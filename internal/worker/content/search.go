@@ -1,8 +1,10 @@
 package content
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"path"
@@ -14,6 +16,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/spill"
 	"gitfleet/internal/support/status"
 )
 
@@ -21,7 +24,7 @@ const (
 	maxQueryBytes = 1000
 	// maxExcerptBytes bounds the text of a match.
 	maxExcerptBytes = 500
-	// searchWindowBytes is how much of a file is in memory. A longer line is searched in parts.
+	// searchWindowBytes is how much of a file is in memory. A longer line is searched in a temporary file.
 	searchWindowBytes = 1 << 20
 	// searchedFileBytes is what opening a file counts as. The others are the work of matching a byte, and of converting its case.
 	searchedFileBytes = 512
@@ -170,6 +173,15 @@ func (s *search) searchFile(file diff.Change) error {
 		return err
 	}
 	defer content.Close()
+	// longLine, unless nil, has the start of a line that exceeds the window.
+	var longLine *spill.Buffer
+	releaseLongLine := func() {
+		if longLine != nil {
+			longLine.Release()
+			longLine = nil
+		}
+	}
+	defer releaseLongLine()
 	line, keptBytes := 1, 0
 	for isStart := true; unreadBytes > 0; isStart = false {
 		text := s.window[:min(int64(len(s.window)), int64(keptBytes)+unreadBytes)]
@@ -183,18 +195,37 @@ func (s *search) searchFile(file diff.Change) error {
 		}
 		end := len(text)
 		if unreadBytes > 0 {
-			end = cmp.Or(bytes.LastIndexByte(text, '\n')+1, end)
+			end = bytes.LastIndexByte(text, '\n') + 1
 		}
-		if err := s.searchLines(file.Path, text[:end], line); err != nil {
+		if end == 0 {
+			if longLine == nil {
+				longLine = s.store.NewSpace(0).NewBuffer(0)
+			}
+			longLine.Append(text)
+			keptBytes = 0
+			if err := s.account.Spend(int64(len(text))); err != nil {
+				return err
+			}
+			continue
+		}
+		lines := text[:end]
+		if longLine != nil {
+			longLine.Append(lines)
+			if lines, err = longLine.Map(); err != nil {
+				return err
+			}
+		}
+		if err := s.searchLines(file.Path, lines, line); err != nil {
 			return err
 		}
+		releaseLongLine()
 		line += bytes.Count(text[:end], []byte("\n"))
 		keptBytes = copy(s.window, text[end:])
 	}
 	return nil
 }
 
-// searchLines searches text, which starts in the line with the given number.
+// searchLines searches text, whose first line has the given number.
 func (s *search) searchLines(filePath string, text []byte, number int) error {
 	workBytes := int64(len(text))
 	if s.ignoresCase {
@@ -205,7 +236,7 @@ func (s *search) searchLines(filePath string, text []byte, number int) error {
 	}
 	for line := range bytes.Lines(text) {
 		if number > s.position.Skip && s.containsLiteral(line) {
-			if err := s.searchLine(filePath, bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")), number); err != nil {
+			if err := s.searchLine(filePath, bytes.TrimSuffix(line, []byte("\n")), number); err != nil {
 				return err
 			}
 		}
@@ -215,25 +246,53 @@ func (s *search) searchLines(filePath string, text []byte, number int) error {
 }
 
 func (s *search) containsLiteral(text []byte) bool {
-	if s.ignoresCase && len(s.literal) > 0 {
-		// The long s is a lower-case letter that matches s.
-		return bytes.Contains(bytes.ToLower(text), s.literal) || bytes.Contains(text, []byte("ſ"))
+	if !s.ignoresCase || len(s.literal) == 0 {
+		return bytes.Contains(text, s.literal)
 	}
-	return bytes.Contains(text, s.literal)
+	// The parts overlap by more than the longest text whose lower-case form is the literal.
+	for start := 0; start < len(text); start += searchWindowBytes {
+		if bytes.Contains(bytes.ToLower(text[start:min(start+searchWindowBytes+utf8.UTFMax*maxQueryBytes, len(text))]), s.literal) {
+			return true
+		}
+	}
+	return bytes.Contains(text, []byte("ſ")) // The long s is a lower-case letter that matches s.
+}
+
+// cancelableReader ends early once ctx is done.
+type cancelableReader struct {
+	io.Reader
+	ctx context.Context
+}
+
+func (r cancelableReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(buffer)
+}
+
+// findMatch returns the start and end of the first match in line, or nil.
+func (s *search) findMatch(line []byte) ([]int, error) {
+	if len(line) <= searchWindowBytes {
+		return s.pattern.FindIndex(line), nil
+	}
+	return s.pattern.FindReaderIndex(bufio.NewReader(cancelableReader{bytes.NewReader(line), s.ctx})), s.ctx.Err()
 }
 
 func (s *search) searchLine(filePath string, line []byte, number int) error {
 	if err := cmp.Or(s.ctx.Err(), s.account.Spend(regexpSlowdown*int64(len(line)))); err != nil {
 		return err
 	}
-	if !s.pattern.Match(line) {
-		return nil
+	match, err := s.findMatch(line)
+	if match == nil || err != nil {
+		return err
 	}
 	if len(s.matches) == s.limit {
 		return errPageFull
 	}
+	line = bytes.TrimSuffix(line, []byte("\r"))
 	if len(line) > maxExcerptBytes {
-		start := min(max(s.pattern.FindIndex(line)[0]-maxExcerptBytes/4, 0), len(line)-maxExcerptBytes)
+		start := min(max(match[0]-maxExcerptBytes/4, 0), len(line)-maxExcerptBytes)
 		line = bytes.ToValidUTF8(line[start:start+maxExcerptBytes], nil)
 	}
 	s.matches = append(s.matches, api.SearchMatch{Path: filePath, PathBase64: encodeUnlessUTF8(filePath), Line: number, Text: string(line)})
