@@ -97,8 +97,13 @@ func (s *Server) pushLandingCommit(c *call, record *model.Repository, input api.
 	request.Updates = []model.RefUpdate{{Name: protocol.LandingPrefix + update.Name}}
 	request.Landing = &model.LandingOptions{RequiresBranch: true, OverwritesPaths: input.ExpectedParent == ""}
 	for _, change := range input.Changes {
-		request.Landing.CopiedPaths = append(request.Landing.CopiedPaths, cmp.Or(change.Path, string(change.PathBase64)))
+		path := cmp.Or(change.Path, string(change.PathBase64))
+		request.Landing.CopiedPaths = append(request.Landing.CopiedPaths, path)
+		if change.Mode == "" && !change.Delete {
+			request.Landing.KeptModePaths = append(request.Landing.KeptModePaths, path)
+		}
 	}
+	slices.Sort(request.Landing.KeptModePaths)
 	slices.Sort(request.Landing.CopiedPaths)
 	input.ExpectedParent = cmp.Or(input.ExpectedParent, update.Name)
 	_, result, err := s.buildAndPush(c, record, request, &input)

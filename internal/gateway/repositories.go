@@ -172,7 +172,11 @@ func parseBranch(field, name string) (string, error) {
 	if name == "HEAD" {
 		return "", status.Errorf(status.Invalid, "%s: HEAD is not a branch name", field)
 	}
-	if err := protocol.ValidateRefName(protocol.BranchPrefix + name); err != nil {
+	validateName := protocol.ValidateRefName
+	if field == "default_branch" {
+		validateName = protocol.ValidateNewRefName // Otherwise the branch could never be created.
+	}
+	if err := validateName(protocol.BranchPrefix + name); err != nil {
 		return "", status.Errorf(status.Invalid, "%s %.100q: %v", field, name, err)
 	}
 	return name, nil

@@ -27,6 +27,8 @@ type LandingOptions struct {
 	// One that the branch has changed is a conflict, unless OverwritesPaths is set.
 	CopiedPaths     []string
 	OverwritesPaths bool
+	// KeptModePaths is the sorted subset of CopiedPaths whose mode is that of the file at the tip.
+	KeptModePaths []string `msg:",omitempty"`
 	// ParentRef is set if the push has no pack because the commit is behind this ref of the repository's
 	// parent, whose layers are then shared.
 	ParentRef string

@@ -1603,41 +1603,62 @@ func (z *Landing) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LandingOptions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
-	// string "Strategy"
-	o = append(o, 0x89, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
-	o = msgp.AppendUint8(o, uint8(z.Strategy))
-	// string "ExpectedTip"
-	o = append(o, 0xab, 0x45, 0x78, 0x70, 0x65, 0x63, 0x74, 0x65, 0x64, 0x54, 0x69, 0x70)
-	o, err = z.ExpectedTip.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "ExpectedTip")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
+	_ = zb0001Mask
+	if z.KeptModePaths == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
-	// string "Signature"
-	o = append(o, 0xa9, 0x53, 0x69, 0x67, 0x6e, 0x61, 0x74, 0x75, 0x72, 0x65)
-	o = msgp.AppendString(o, z.Signature)
-	// string "Message"
-	o = append(o, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
-	o = msgp.AppendString(o, z.Message)
-	// string "RequiresBranch"
-	o = append(o, 0xae, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
-	o = msgp.AppendBool(o, z.RequiresBranch)
-	// string "CopiedPaths"
-	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x50, 0x61, 0x74, 0x68, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedPaths)))
-	for za0001 := range z.CopiedPaths {
-		o = msgp.AppendString(o, z.CopiedPaths[za0001])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Strategy"
+		o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x74, 0x65, 0x67, 0x79)
+		o = msgp.AppendUint8(o, uint8(z.Strategy))
+		// string "ExpectedTip"
+		o = append(o, 0xab, 0x45, 0x78, 0x70, 0x65, 0x63, 0x74, 0x65, 0x64, 0x54, 0x69, 0x70)
+		o, err = z.ExpectedTip.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ExpectedTip")
+			return
+		}
+		// string "Signature"
+		o = append(o, 0xa9, 0x53, 0x69, 0x67, 0x6e, 0x61, 0x74, 0x75, 0x72, 0x65)
+		o = msgp.AppendString(o, z.Signature)
+		// string "Message"
+		o = append(o, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+		o = msgp.AppendString(o, z.Message)
+		// string "RequiresBranch"
+		o = append(o, 0xae, 0x52, 0x65, 0x71, 0x75, 0x69, 0x72, 0x65, 0x73, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
+		o = msgp.AppendBool(o, z.RequiresBranch)
+		// string "CopiedPaths"
+		o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x50, 0x61, 0x74, 0x68, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.CopiedPaths)))
+		for za0001 := range z.CopiedPaths {
+			o = msgp.AppendString(o, z.CopiedPaths[za0001])
+		}
+		// string "OverwritesPaths"
+		o = append(o, 0xaf, 0x4f, 0x76, 0x65, 0x72, 0x77, 0x72, 0x69, 0x74, 0x65, 0x73, 0x50, 0x61, 0x74, 0x68, 0x73)
+		o = msgp.AppendBool(o, z.OverwritesPaths)
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "KeptModePaths"
+			o = append(o, 0xad, 0x4b, 0x65, 0x70, 0x74, 0x4d, 0x6f, 0x64, 0x65, 0x50, 0x61, 0x74, 0x68, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.KeptModePaths)))
+			for za0002 := range z.KeptModePaths {
+				o = msgp.AppendString(o, z.KeptModePaths[za0002])
+			}
+		}
+		// string "ParentRef"
+		o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74, 0x52, 0x65, 0x66)
+		o = msgp.AppendString(o, z.ParentRef)
+		// string "HidesReplacedCommits"
+		o = append(o, 0xb4, 0x48, 0x69, 0x64, 0x65, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x73)
+		o = msgp.AppendBool(o, z.HidesReplacedCommits)
 	}
-	// string "OverwritesPaths"
-	o = append(o, 0xaf, 0x4f, 0x76, 0x65, 0x72, 0x77, 0x72, 0x69, 0x74, 0x65, 0x73, 0x50, 0x61, 0x74, 0x68, 0x73)
-	o = msgp.AppendBool(o, z.OverwritesPaths)
-	// string "ParentRef"
-	o = append(o, 0xa9, 0x50, 0x61, 0x72, 0x65, 0x6e, 0x74, 0x52, 0x65, 0x66)
-	o = msgp.AppendString(o, z.ParentRef)
-	// string "HidesReplacedCommits"
-	o = append(o, 0xb4, 0x48, 0x69, 0x64, 0x65, 0x73, 0x52, 0x65, 0x70, 0x6c, 0x61, 0x63, 0x65, 0x64, 0x43, 0x6f, 0x6d, 0x6d, 0x69, 0x74, 0x73)
-	o = msgp.AppendBool(o, z.HidesReplacedCommits)
 	return
 }
 
@@ -1718,6 +1739,25 @@ func (z *LandingOptions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OverwritesPaths")
 				return
 			}
+		case "KeptModePaths":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeptModePaths")
+				return
+			}
+			if cap(z.KeptModePaths) >= int(zb0004) {
+				z.KeptModePaths = (z.KeptModePaths)[:zb0004]
+			} else {
+				z.KeptModePaths = make([]string, zb0004)
+			}
+			for za0002 := range z.KeptModePaths {
+				z.KeptModePaths[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeptModePaths", za0002)
+					return
+				}
+			}
 		case "ParentRef":
 			z.ParentRef, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1748,7 +1788,11 @@ func (z *LandingOptions) Msgsize() (s int) {
 	for za0001 := range z.CopiedPaths {
 		s += msgp.StringPrefixSize + len(z.CopiedPaths[za0001])
 	}
-	s += 16 + msgp.BoolSize + 10 + msgp.StringPrefixSize + len(z.ParentRef) + 21 + msgp.BoolSize
+	s += 16 + msgp.BoolSize + 14 + msgp.ArrayHeaderSize
+	for za0002 := range z.KeptModePaths {
+		s += msgp.StringPrefixSize + len(z.KeptModePaths[za0002])
+	}
+	s += 10 + msgp.StringPrefixSize + len(z.ParentRef) + 21 + msgp.BoolSize
 	return
 }
 

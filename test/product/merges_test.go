@@ -518,7 +518,8 @@ func testMergeAndCommitAuthors(f *fixture, namespace string) {
 
 func testMergeAboveTheCommitLimit(f *fixture, namespace string) {
 	name, history := namespace+"/app", gittest.NewRepository(f.t, object.SHA1)
-	history.AddCommits(merge.MaxReplayedCommits+2, 1, 1)
+	const commit = "commit refs/heads/main\ncommitter A <a@example.com> 1 +0000\ndata 0\n"
+	history.RunGitWithInput([]byte(strings.Repeat(commit, merge.MaxReplayedCommits+2)), "fast-import", "--quiet")
 	f.getNode(0).CreateRepository(name)
 	history.RunGit("push", f.getNode(0).GetRemote(name), "main:refs/heads/topic", fmt.Sprintf("main~%d:refs/heads/main", merge.MaxReplayedCommits+1))
 	f.appendFile(name, "other", []byte("other"))

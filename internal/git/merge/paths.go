@@ -20,8 +20,13 @@ func (m *treeMerge) copyPaths(path string, nodes [3]diff.Node) (diff.Node, error
 	}
 	index, isCopied := slices.BinarySearch(m.CopiedPaths, path)
 	if isCopied {
-		if nodes[base] != nodes[ours] && !m.OverwritesPaths {
+		_, keepsMode := slices.BinarySearch(m.KeptModePaths, path)
+		replacesType := keepsMode && nodes[ours].Exists() && !nodes[ours].IsRegular()
+		if nodes[base] != nodes[ours] && (!m.OverwritesPaths || replacesType) {
 			m.addConflict(path, "changed on both sides")
+		}
+		if keepsMode && nodes[theirs].Exists() {
+			nodes[theirs].Mode = cmp.Or(nodes[ours].Mode, object.ModeFile)
 		}
 		return nodes[theirs], nil
 	}

@@ -52,6 +52,8 @@ type Workspace struct {
 	// CopiedPaths is sorted. Unless it is empty, the result of a merge is our tree with their version of
 	// these files, and a rebase takes only one commit.
 	CopiedPaths []string
+	// KeptModePaths is the sorted subset of CopiedPaths that keep our mode.
+	KeptModePaths []string
 	// OverwritesPaths allows our version of CopiedPaths to differ from that of the base.
 	OverwritesPaths bool
 

@@ -112,6 +112,7 @@ func (p *push) computeLanding(ctx context.Context, update *model.RefUpdate, useO
 	workspace := merge.NewWorkspace(ctx, p.store)
 	defer workspace.Release()
 	workspace.CopiedPaths, workspace.OverwritesPaths = p.mutation.Landing.CopiedPaths, p.mutation.Landing.OverwritesPaths
+	workspace.KeptModePaths = p.mutation.Landing.KeptModePaths
 	update.New, err = p.applyStrategy(ctx, workspace, update.Name, tip, source)
 	if err != nil {
 		return err

@@ -153,3 +153,32 @@ func TestHost_Prepare_requiresTheBranchNameOfAGitLanding(t *testing.T) {
 	require.Contains(t, response.Results[0].Rejections[0], "name the branch instead of HEAD")
 	require.Empty(t, collectRefs(r.openView()))
 }
+
+func TestHost_Prepare_copiedPathWithoutModeKeepsTheModeOfTheTip(t *testing.T) {
+	node := newTestNode(t)
+	newCommit := func(parent object.ID, mode object.Mode, content string) (commit, tree object.ID, data []byte) {
+		var builder gittest.PackBuilder
+		tree = builder.AddObject(object.TypeTree, object.AppendTreeEntry(nil, mode, []byte("script"), builder.AddObject(object.TypeBlob, []byte(content))))
+		commit = builder.AddCommitOfTree(tree, parent)
+		return commit, tree, builder.Encode()
+	}
+	base, _, baseData := newCommit(object.ID{}, object.ModeFile, "base")
+	source, _, sourceData := newCommit(base, object.ModeFile, "source")
+	for _, tipMode := range []object.Mode{object.ModeExecutable, object.ModeSymlink} {
+		r := node.createRepository()
+		tip, _, tipData := newCommit(base, tipMode, "tip")
+		r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: mainBranch, New: base}))
+		r.pushAccepted(newMutation(tipData, model.RefUpdate{Name: mainBranch, Old: base, New: tip}))
+		landing := newLanding(model.StrategyRebase, source, sourceData)
+		landing.Landing.CopiedPaths, landing.Landing.KeptModePaths, landing.Landing.OverwritesPaths = []string{"script"}, []string{"script"}, true
+		outcome := r.push(landing).Results[0].Landings[0]
+		if tipMode == object.ModeSymlink {
+			require.Len(t, outcome.Conflicts, 1)
+			continue
+		}
+		_, expectedTree, _ := newCommit(tip, tipMode, "source")
+		_, landed, err := r.openView().Store.ReadObject(outcome.New)
+		require.NoError(t, err)
+		require.Contains(t, string(landed), "tree "+expectedTree.String())
+	}
+}

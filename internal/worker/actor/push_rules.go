@@ -125,7 +125,7 @@ func (p *push) newWalker(ctx context.Context) *revwalk.Walker {
 }
 
 // checkCreations rejects new refs that exceed a limit or cause a directory/file conflict.
-// As in Git, a deletion frees its name for the same push unless that is atomic.
+// A deletion frees its name for the same push.
 func (p *push) checkCreations(changes []layer.RefChange) {
 	if !slices.ContainsFunc(p.mutation.Updates, func(update model.RefUpdate) bool { return update.Old.IsZero() }) {
 		return
@@ -141,9 +141,6 @@ func (p *push) checkCreations(changes []layer.RefChange) {
 		names.created, names.isAdded = p.listSortedNames(), make(map[string]bool)
 	}
 	totals := names.existing.GetTotals()
-	if p.mutation.Atomic {
-		names.existing = p.effectBuilder.refs
-	}
 	for index, update := range p.iterateRemaining {
 		if !update.Old.IsZero() || update.New.IsZero() {
 			continue
