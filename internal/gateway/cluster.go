@@ -18,7 +18,13 @@ func (s *Server) getCluster(c *call) error {
 }
 
 func (s *Server) drainNode(c *call) error {
-	return c.sendEmpty(http.StatusAccepted, s.config.Cluster.DrainNode(c.ctx, c.request.PathValue("node")))
+	return s.changeCluster(c, http.StatusAccepted, func() error { return s.config.Cluster.DrainNode(c.ctx, c.request.PathValue("node")) })
+}
+
+// changeCluster runs operation once for the call's key, which is private to the node or shard in the path.
+func (s *Server) changeCluster(c *call, statusCode int, operation func() error) (err error) {
+	c.isReplay, err = s.config.Cluster.RunOnce(c.ctx, deriveIdempotency(c.getIdempotency(), c.request.URL.Path), operation)
+	return c.sendEmpty(statusCode, err)
 }
 
 func (s *Server) removeNode(c *call) error {
@@ -30,7 +36,7 @@ func (s *Server) removeNode(c *call) error {
 	if acceptsDataLoss {
 		removeNode = s.config.Cluster.ForceRemoveNode
 	}
-	return c.sendEmpty(http.StatusNoContent, removeNode(c.ctx, c.request.PathValue("node")))
+	return s.changeCluster(c, http.StatusNoContent, func() error { return removeNode(c.ctx, c.request.PathValue("node")) })
 }
 
 func (s *Server) forceRecover(c *call) error { return s.recoverShard(c, s.config.Cluster.ForceRecover) }
@@ -45,5 +51,5 @@ func (s *Server) recoverShard(c *call, operation func(context.Context, model.Sha
 	if err != nil || shard < 0 || shard > shardCount {
 		return status.Errorf(status.Invalid, "shard is %.40q: expected an integer from 0 to %d", text, shardCount)
 	}
-	return c.sendEmpty(http.StatusNoContent, operation(c.ctx, model.ShardID(shard)))
+	return s.changeCluster(c, http.StatusNoContent, func() error { return operation(c.ctx, model.ShardID(shard)) })
 }

@@ -40,6 +40,7 @@ type Cluster interface {
 	IsReady() bool
 	ListRunningNodes() []model.NodeID
 	GetStatus(ctx context.Context) (*api.Cluster, error)
+	RunOnce(ctx context.Context, idempotency *model.Idempotency, operation func() error) (isReplay bool, err error)
 	DrainNode(ctx context.Context, name string) error
 	RemoveNode(ctx context.Context, name string) error
 	ForceRemoveNode(ctx context.Context, name string) error

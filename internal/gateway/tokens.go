@@ -132,7 +132,7 @@ func (s *Server) issueToken(c *call, claims auth.Claims) (string, error) {
 // of a narrower scope.
 func (s *Server) buildClaims(c *call, input *api.TokenRequest) (auth.Claims, error) {
 	lifetime := cmp.Or(time.Duration(input.TTLSeconds)*time.Second, auth.DefaultLifetime)
-	claims := auth.Claims{ExpiresAt: c.claims.LimitExpiry(c.start.UnixMilli(), lifetime)}
+	claims := auth.Claims{ExpiresAt: c.claims.LimitExpiry(c.start.UnixMilli(), lifetime), KeyID: s.authority.GetActiveKeyID()}
 	if (input.Repo == "") == (input.Namespace == "") {
 		return claims, status.Errorf(status.Invalid, "exactly one of the fields repo and namespace is required")
 	}

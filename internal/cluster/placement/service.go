@@ -121,6 +121,8 @@ func Start(config Config) *Service {
 	drainNodeMethod.Handle(mux, s.handleDrainNode)
 	removeNodeMethod.Handle(mux, s.handleRemoveNode)
 	beginEpochMethod.Handle(mux, s.handleBeginEpoch)
+	findRequestMethod.Handle(mux, s.handleFindRequest)
+	recordRequestMethod.Handle(mux, s.handleRecordRequest)
 
 	s.Directory.recordAnnouncement(s.Identity)
 	s.tasks.Go(func() { s.runLoop(ctx, s.Receiver.nodeSignal, s.runNodeRound) })

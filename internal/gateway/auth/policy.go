@@ -57,6 +57,8 @@ type Claims struct {
 	Family model.TokenID `json:",omitzero"`
 	Label  string        `json:",omitempty"`
 	Grants []Grant       `json:",omitempty"`
+	// KeyID selects the signing key, so that a request that is repeated after a rotation gets the same token. It is not part of the token.
+	KeyID uint32 `json:",omitempty"`
 }
 
 // Grant lets a token read one repository outside its scope.

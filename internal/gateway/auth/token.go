@@ -11,8 +11,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"hash"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -73,6 +75,7 @@ type adminToken struct {
 }
 
 type signingKey struct {
+	id        uint32
 	expiresAt int64
 	// The two formats have different keys, so that a payload cannot be presented in the other one.
 	signers, extendedSigners *sync.Pool
@@ -106,6 +109,7 @@ func (a *Authority) SetKeys(usable keyring.UsableKeys) {
 	keys := new(keySet)
 	for _, key := range usable.Secrets {
 		keys.signingKeys = append(keys.signingKeys, signingKey{
+			id:              binary.BigEndian.Uint32(deriveKey(key.Secret, "gitfleet signing key id 1")),
 			expiresAt:       key.ExpiresAt,
 			signers:         newSignerPool(deriveKey(key.Secret, "gitfleet token signature 1")),
 			extendedSigners: newSignerPool(deriveKey(key.Secret, "gitfleet token signature 2")),
@@ -132,9 +136,14 @@ func (k *signingKey) selectFormat(isExtended bool) (prefix string, signers *sync
 	return tokenPrefix, k.signers
 }
 
-// Sign returns the token for repository or namespace claims. Equal claims give equal tokens.
+// GetActiveKeyID returns the Claims.KeyID of a new token.
+func (a *Authority) GetActiveKeyID() uint32 { return a.keys.Load().signingKeys[0].id }
+
+// Sign returns the token for repository or namespace claims. Equal claims give equal tokens, for as long as the key of claims.KeyID is usable.
 func (a *Authority) Sign(claims Claims) string {
-	prefix, signers := a.keys.Load().signingKeys[0].selectFormat(claims.IsExtended())
+	keys := a.keys.Load().signingKeys
+	index := slices.IndexFunc(keys, func(key signingKey) bool { return key.id == claims.KeyID })
+	prefix, signers := keys[max(index, 0)].selectFormat(claims.IsExtended())
 	s := signers.Get().(*signer)
 	defer signers.Put(s)
 	payload := claims.appendPayload(s.decoded[:0])

@@ -114,6 +114,8 @@ type Map struct {
 	ClusterVersion model.ClusterVersion `msg:"cv,omitempty"`
 	// Retirements is a keyring.Retirements, from cluster version 3. No entry is ever removed or postponed.
 	Retirements map[string]int64 `msg:"kr,omitempty"`
+	// Requests, from cluster version 4, is in ascending order of Version.
+	Requests []Request `msg:"rq,omitempty"`
 	// Nodes is in ascending order of ID.
 	Nodes []Node `msg:"n"`
 	// Shards is indexed by shard id and includes the system shard.
@@ -131,6 +133,18 @@ type Update struct {
 	ClusterVersion model.ClusterVersion `msg:"cv,omitempty"`
 	// Retirements are merged into those of the map.
 	Retirements map[string]int64 `msg:"kr,omitempty"`
+	Requests    []Request        `msg:"rq,omitempty"`
+}
+
+// Request is the idempotency record of an administrative request that has succeeded.
+type Request struct {
+	Key         [16]byte `msg:"k"`
+	Fingerprint [16]byte `msg:"f"`
+	// Time and ExpiresAt are in Unix milliseconds. The first record whose Time reaches ExpiresAt removes this one.
+	Time      int64 `msg:"t"`
+	ExpiresAt int64 `msg:"x"`
+	// Version is the map version that added this record.
+	Version uint64 `msg:"v"`
 }
 
 // GetNode returns the record of id, or nil. The caller must not modify it.
@@ -170,7 +184,18 @@ func (m *Map) NewUpdate(nodes []Node, shards []Shard) *Update {
 
 // NewEpoch returns an update that rewrites every record at a version above any that a lost
 // suffix of the system shard's log can have produced, so that it replaces every cached map.
-func (m *Map) NewEpoch() *Update { return m.newUpdateTo(m.Version+1<<32, m.Nodes, m.Shards) }
+func (m *Map) NewEpoch() *Update {
+	return m.newUpdateTo(m.Version+1<<32, m.Nodes, m.Shards).AddRequests(m.Requests...)
+}
+
+// AddRequests makes u store requests, and returns u.
+func (u *Update) AddRequests(requests ...Request) *Update {
+	for _, request := range requests {
+		request.Version = u.Version
+		u.Requests = append(u.Requests, request)
+	}
+	return u
+}
 
 func (m *Map) newUpdateTo(version uint64, nodes []Node, shards []Shard) *Update {
 	update := &Update{
@@ -203,6 +228,11 @@ func (m *Map) GetChanges(baseVersion uint64) *Update {
 			update.Shards = append(update.Shards, m.Shards[i])
 		}
 	}
+	for _, request := range m.Requests {
+		if request.Version > baseVersion {
+			update.Requests = append(update.Requests, request)
+		}
+	}
 	return update
 }
 
@@ -216,6 +246,11 @@ func (m *Map) Apply(update *Update) *Map {
 	next := &Map{
 		ClusterID: update.ClusterID, Version: update.Version, ClusterVersion: max(m.ClusterVersion, update.ClusterVersion),
 		Nodes: slices.Clone(m.Nodes), Shards: m.Shards, Retirements: MergeRetirements(m.Retirements, update.Retirements),
+		Requests: slices.Clone(m.Requests),
+	}
+	for _, added := range update.Requests {
+		isReplaced := func(stored Request) bool { return stored.Key == added.Key || stored.ExpiresAt <= added.Time }
+		next.Requests = append(slices.DeleteFunc(next.Requests, isReplaced), added)
 	}
 	for _, node := range update.Nodes {
 		if index, found := findNode(next.Nodes, node.ID); found {

@@ -128,8 +128,8 @@ func (z Liveness) Msgsize() (s int) {
 func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -138,6 +138,10 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retirements == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Requests == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -164,23 +168,35 @@ func (z *Map) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, za0002)
 			}
 		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "rq"
+			o = append(o, 0xa2, 0x72, 0x71)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
+			for za0003 := range z.Requests {
+				o, err = z.Requests[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Requests", za0003)
+					return
+				}
+			}
+		}
 		// string "n"
 		o = append(o, 0xa1, 0x6e)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
-		for za0003 := range z.Nodes {
-			o, err = z.Nodes[za0003].MarshalMsg(o)
+		for za0004 := range z.Nodes {
+			o, err = z.Nodes[za0004].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Nodes", za0003)
+				err = msgp.WrapError(err, "Nodes", za0004)
 				return
 			}
 		}
 		// string "s"
 		o = append(o, 0xa1, 0x73)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
-		for za0004 := range z.Shards {
-			o, err = z.Shards[za0004].MarshalMsg(o)
+		for za0005 := range z.Shards {
+			o, err = z.Shards[za0005].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Shards", za0004)
+				err = msgp.WrapError(err, "Shards", za0005)
 				return
 			}
 		}
@@ -256,41 +272,60 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Retirements[za0001] = za0002
 			}
-		case "n":
+		case "rq":
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requests")
+				return
+			}
+			if cap(z.Requests) >= int(zb0004) {
+				z.Requests = (z.Requests)[:zb0004]
+			} else {
+				z.Requests = make([]Request, zb0004)
+			}
+			for za0003 := range z.Requests {
+				bts, err = z.Requests[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Requests", za0003)
+					return
+				}
+			}
+		case "n":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nodes")
 				return
 			}
-			if cap(z.Nodes) >= int(zb0004) {
-				z.Nodes = (z.Nodes)[:zb0004]
+			if cap(z.Nodes) >= int(zb0005) {
+				z.Nodes = (z.Nodes)[:zb0005]
 			} else {
-				z.Nodes = make([]Node, zb0004)
+				z.Nodes = make([]Node, zb0005)
 			}
-			for za0003 := range z.Nodes {
-				bts, err = z.Nodes[za0003].UnmarshalMsg(bts)
+			for za0004 := range z.Nodes {
+				bts, err = z.Nodes[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Nodes", za0003)
+					err = msgp.WrapError(err, "Nodes", za0004)
 					return
 				}
 			}
 		case "s":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shards")
 				return
 			}
-			if cap(z.Shards) >= int(zb0005) {
-				z.Shards = (z.Shards)[:zb0005]
+			if cap(z.Shards) >= int(zb0006) {
+				z.Shards = (z.Shards)[:zb0006]
 			} else {
-				z.Shards = make([]Shard, zb0005)
+				z.Shards = make([]Shard, zb0006)
 			}
-			for za0004 := range z.Shards {
-				bts, err = z.Shards[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Shards {
+				bts, err = z.Shards[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shards", za0004)
+					err = msgp.WrapError(err, "Shards", za0005)
 					return
 				}
 			}
@@ -315,13 +350,17 @@ func (z *Map) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(za0001) + msgp.Int64Size
 		}
 	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0003 := range z.Nodes {
-		s += z.Nodes[za0003].Msgsize()
+	s += 3 + msgp.ArrayHeaderSize
+	for za0003 := range z.Requests {
+		s += z.Requests[za0003].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0004 := range z.Shards {
-		s += z.Shards[za0004].Msgsize()
+	for za0004 := range z.Nodes {
+		s += z.Nodes[za0004].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0005 := range z.Shards {
+		s += z.Shards[za0005].Msgsize()
 	}
 	return
 }
@@ -478,6 +517,94 @@ func (z *Node) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Node) Msgsize() (s int) {
 	s = 1 + 2 + msgp.Uint64Size + 2 + z.Identity.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 5
+	// string "k"
+	o = append(o, 0x85, 0xa1, 0x6b)
+	o = msgp.AppendBytes(o, (z.Key)[:])
+	// string "f"
+	o = append(o, 0xa1, 0x66)
+	o = msgp.AppendBytes(o, (z.Fingerprint)[:])
+	// string "t"
+	o = append(o, 0xa1, 0x74)
+	o = msgp.AppendInt64(o, z.Time)
+	// string "x"
+	o = append(o, 0xa1, 0x78)
+	o = msgp.AppendInt64(o, z.ExpiresAt)
+	// string "v"
+	o = append(o, 0xa1, 0x76)
+	o = msgp.AppendUint64(o, z.Version)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "k":
+			bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+		case "f":
+			bts, err = msgp.ReadExactBytes(bts, (z.Fingerprint)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Fingerprint")
+				return
+			}
+		case "t":
+			z.Time, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Time")
+				return
+			}
+		case "x":
+			z.ExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiresAt")
+				return
+			}
+		case "v":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Request) Msgsize() (s int) {
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.Int64Size + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
 	return
 }
 
@@ -686,8 +813,8 @@ func (z Space) Msgsize() (s int) {
 func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -696,6 +823,10 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Retirements == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Requests == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -743,6 +874,18 @@ func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0003, za0004 := range z.Retirements {
 				o = msgp.AppendString(o, za0003)
 				o = msgp.AppendInt64(o, za0004)
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "rq"
+			o = append(o, 0xa2, 0x72, 0x71)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
+			for za0005 := range z.Requests {
+				o, err = z.Requests[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Requests", za0005)
+					return
+				}
 			}
 		}
 	}
@@ -861,6 +1004,25 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.Retirements[za0003] = za0004
 			}
+		case "rq":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requests")
+				return
+			}
+			if cap(z.Requests) >= int(zb0006) {
+				z.Requests = (z.Requests)[:zb0006]
+			} else {
+				z.Requests = make([]Request, zb0006)
+			}
+			for za0005 := range z.Requests {
+				bts, err = z.Requests[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Requests", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -889,6 +1051,10 @@ func (z *Update) Msgsize() (s int) {
 			_ = za0004
 			s += msgp.StringPrefixSize + len(za0003) + msgp.Int64Size
 		}
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0005 := range z.Requests {
+		s += z.Requests[za0005].Msgsize()
 	}
 	return
 }

@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"gitfleet/internal/cluster/placement/plan"
+	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+const requestRetention = 24 * time.Hour
+
+// The placement leader serves these from cluster version 4.
+var (
+	findRequestMethod   = transport.NewMethod[plan.Request, plan.Request](36).WithTimeout(callTimeout)
+	recordRequestMethod = transport.NewMethod[plan.Request, empty](37).WithTimeout(callTimeout)
+)
+
+// RunOnce runs an administrative operation, unless it has succeeded with idempotency, which may be nil.
+// The records are in the map and not in a data shard, because these operations repair data shards. They also
+// repair the system shard, so without its leader the cached map answers, and a success stays unrecorded.
+func (s *Service) RunOnce(ctx context.Context, idempotency *model.Idempotency, operation func() error) (isReplay bool, err error) {
+	if idempotency == nil || s.Directory.GetClusterVersion() < model.ClusterVersion4 {
+		return false, operation()
+	}
+	request := &plan.Request{Key: idempotency.Key, Fingerprint: idempotency.Fingerprint}
+	stored, lookupErr := callLeader(ctx, s, model.SystemShard, findRequestMethod, request)
+	if lookupErr != nil {
+		stored = findRequest(s.getMap().Map, request)
+	}
+	if stored.Key == request.Key {
+		if stored.Fingerprint != request.Fingerprint {
+			return false, status.Errorf(status.Conflict, "the Idempotency-Key was already used with a different request")
+		}
+		return true, nil
+	}
+	if err := operation(); err != nil {
+		return false, err
+	}
+	recordRequest := func(ctx context.Context) error {
+		_, err := callLeader(ctx, s, model.SystemShard, recordRequestMethod, request)
+		return err
+	}
+	// The client that has disconnected is the one that will repeat the request.
+	ctx = context.WithoutCancel(ctx)
+	if err = recordRequest(ctx); err != nil && lookupErr == nil {
+		err = retryDuringElection(ctx, recordRequest)
+	}
+	if err != nil {
+		slog.Warn("the idempotency key of an administrative request was not recorded", "error", err)
+	}
+	return false, nil
+}
+
+// findRequest returns the record with the key of request, or a zero one.
+func findRequest(m *plan.Map, request *plan.Request) *plan.Request {
+	for _, stored := range m.Requests {
+		if stored.Key == request.Key && time.Now().UnixMilli() < stored.ExpiresAt {
+			return &stored
+		}
+	}
+	return new(plan.Request)
+}
+
+func (s *Service) handleFindRequest(_ context.Context, request *plan.Request) (stored *plan.Request, err error) {
+	err = s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
+		stored = findRequest(current, request)
+		return nil, nil
+	})
+	return stored, err
+}
+
+func (s *Service) handleRecordRequest(_ context.Context, request *plan.Request) (*empty, error) {
+	defer s.leaderSignal.Notify()
+	now := time.Now()
+	request.Time, request.ExpiresAt = now.UnixMilli(), now.Add(requestRetention).UnixMilli()
+	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
+		return current.NewUpdate(nil, nil).AddRequests(*request), nil
+	})
+}
