@@ -11,10 +11,11 @@ Independent model-run tests of the REST API and of request histories found these
 | A revoked token got a recorded result | The lookup had no token | It has one |
 | A fork's key was accepted with another name | The record is in the shard of that name | The key is also reserved in the parent's shard |
 | Concurrent reuse of a key got 504 | The conflict was converted | It is passed on |
+| One of three concurrent copies of a write without effect got 504, found by the table-driven test | The owner drops a copy that follows another in its batch, and that one left no record | The gateway sends the push again |
 | A replay was audited as applied | The gateway could not tell | The outcome `replayed` |
 
-Tests: `TestReplay_changesNothingAfterTheStateHasChanged` and `TestDeleteNamespace_reportsItsProgressWhicheverCallFails`.
-They do not cover the delayed copy or the last two rows.
+Tests: `TestKeyedMutations_*`, which must list every mutation of the OpenAPI file, `TestReplay_*`, `TestDeleteNamespace_*` and
+`TestRESTWrites_startAgainIfAConcurrentCopyLeftNoRecord`.
 
 Cost: one more log entry for a keyed fork, collection, namespace deletion or write without effect, and one record for each
 repository of a keyed namespace deletion. A fork that fails may still use up its key for other requests.

@@ -177,7 +177,7 @@ func convertPushResult(update model.RefUpdate, result *model.PushResult) error {
 	case reason == "":
 		return nil
 	case reason == protocol.PossibleCopyReason:
-		return status.Errorf(status.OutcomeUnknown, "another request with this Idempotency-Key was in progress; repeat the request")
+		return errConcurrentCopy
 	case reason == protocol.HasRefsReason:
 		return status.Errorf(status.Invalid, "branch %q does not exist: set expected_parent and create_branch to start it from a commit, or orphan to start an unrelated history",
 			strings.TrimPrefix(update.Name, protocol.BranchPrefix))

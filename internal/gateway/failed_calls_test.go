@@ -259,3 +259,11 @@ func TestRESTWrites_startAgainIfACollectionRemovedAnObjectThatTheyOmitted(t *tes
 		}
 	}
 }
+
+func TestRESTWrites_startAgainIfAConcurrentCopyLeftNoRecord(t *testing.T) {
+	for name, write := range pushingWrites {
+		backend := &faultyBackend{t: t, rejection: &model.PushResult{Rejections: []string{protocol.PossibleCopyReason}}, rejectsOnce: true}
+		require.Less(t, write.send(newTestServer(t, backend), "key").Code, 300, name)
+		require.Equal(t, 1, backend.writeCount, name)
+	}
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -10,7 +11,12 @@ import (
 	"gitfleet/internal/support/status"
 )
 
-const idempotencyRecordVersion = 1
+const (
+	idempotencyRecordVersion = 1
+	maxConcurrentCopies      = 8
+)
+
+var errConcurrentCopy = status.Errorf(status.OutcomeUnknown, "another request with this Idempotency-Key was in progress; repeat the request")
 
 // idempotencyRecord is the stored result of a mutation that carried an Idempotency-Key.
 type idempotencyRecord[T any] struct {
@@ -58,13 +64,15 @@ func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push fu
 	if lookupErr != nil {
 		return result, lookupErr
 	}
-	result, pushErr := push(record)
-	if isMissingObjectRejection(pushErr) {
-		// The pack omits what the repository had, and a collection may have removed some of that since.
+	var pushErr error
+	for attemptCount := 1; ; attemptCount++ {
 		result, pushErr = push(record)
+		// A concurrent request with the same key may have been applied instead of this one.
+		first, found, err = findIdempotencyRecord(s, c, c.subject, c.getIdempotency(), decode)
+		if found || err != nil || attemptCount >= getMaxPushAttempts(pushErr) {
+			break
+		}
 	}
-	// A concurrent request with the same key may have been applied instead of this one.
-	first, found, err = findIdempotencyRecord(s, c, c.subject, c.getIdempotency(), decode)
 	if !found && err == nil && pushErr == nil && c.getIdempotency() != nil {
 		first, err = recordUnchangedPush(s, c, result, decode)
 		found = err == nil
@@ -80,9 +88,15 @@ func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push fu
 	return result, pushErr
 }
 
-func isMissingObjectRejection(err error) bool {
-	code := status.GetCode(err)
-	return (code == status.Invalid || code == status.Conflict) && strings.Contains(err.Error(), pack.ErrMissingObject.Error())
+// getMaxPushAttempts returns how often to send a push that fails with err while its key has no record.
+func getMaxPushAttempts(err error) int {
+	switch code := status.GetCode(err); {
+	case errors.Is(err, errConcurrentCopy):
+		return maxConcurrentCopies // The other copy was rejected or changed nothing. Each batch decides one.
+	case (code == status.Invalid || code == status.Conflict) && strings.Contains(err.Error(), pack.ErrMissingObject.Error()):
+		return 2 // The pack omits what the repository had, and a collection may have removed some of that since.
+	}
+	return 1
 }
 
 // recordOnce returns the result recorded under idempotency, or records that of compute.
