@@ -40,6 +40,8 @@ type Collection struct {
 	Roots []object.ID
 	// IsProtected selects further roots among the copies in the repository's own packs.
 	IsProtected func(odb.Location) bool
+	// Every object of the newest ProtectedLayerCount ancestors, which are unrestricted, is a root too.
+	ProtectedLayerCount int
 	// The result keeps between MinKeptCount and MaxKeptCount ancestors.
 	MinKeptCount, MaxKeptCount int
 	// DependentCounts has the number of repositories that read each ancestor after MinKeptCount, newest first.

@@ -76,9 +76,13 @@ func (c *Collection) findRoots(ctx context.Context, walker *revwalk.Walker) (*ro
 			}
 		}
 	}
-	for packIndex := c.getFirstOwnPack(); packIndex < len(c.Store.ListPacks()); packIndex++ {
+	firstLayer := len(c.Lineage.Ancestors) - c.ProtectedLayerCount
+	if len(c.Lineage.Flattened) == 0 { // The kept ancestors then lose no object.
+		firstLayer = max(firstLayer, c.MinKeptCount)
+	}
+	for packIndex := c.FirstPacks[firstLayer]; packIndex < len(c.Store.ListPacks()); packIndex++ {
 		for location := range iteratePack(c.Store, packIndex) {
-			if !c.IsProtected(location) {
+			if packIndex >= c.getFirstOwnPack() && !c.IsProtected(location) {
 				continue
 			}
 			if err := start.addObject(c.Store, walker, findOldest(c.Store, location)); err != nil {
@@ -87,6 +91,28 @@ func (c *Collection) findRoots(ctx context.Context, walker *revwalk.Walker) (*ro
 		}
 	}
 	return start, nil
+}
+
+// FindKeptAncestor returns the first commit that the plan keeps among commitID and its first-parent ancestors in source, or nil.
+func (p *Plan) FindKeptAncestor(ctx context.Context, source *odb.Store, commitID object.ID) (*object.ID, error) {
+	commit, found := source.Find(commitID)
+	if !found {
+		return nil, nil
+	}
+	var removed revwalk.Set
+	walker := revwalk.NewWalker(source, revwalk.NewContextMonitor(ctx))
+	history := &revwalk.Range{Include: []odb.Location{commit}, Exclude: p.roots.getHistory().Include}
+	if err := walker.WalkCommits(history, func(commit odb.Location) (bool, error) { return removed.Add(commit), nil }); err != nil {
+		return nil, err
+	}
+	for removed.Contains(commit) {
+		parents, err := walker.AppendParents(nil, commit)
+		if err != nil || len(parents) == 0 {
+			return nil, err
+		}
+		commit = parents[0]
+	}
+	return new(source.GetID(commit)), nil
 }
 
 // findNewestCommitBefore returns the reachable commit of the highest generation in the packs before endPack, if there is one.

@@ -29,7 +29,7 @@ type Retention struct {
 	// PinnedSeqs says nothing about those later versions.
 	LastSeq uint64
 	// Collected is model.RepoState.Collected, possibly of a version after LastSeq.
-	Collected model.SeqRange
+	Collected model.CollectedVersions
 }
 
 // GetFirstRecentSeq returns the oldest version that is kept without a pin.

@@ -43,8 +43,21 @@ type SeqRange struct {
 // Contains reports whether seq is in the range.
 func (r SeqRange) Contains(seq uint64) bool { return r.Start <= seq && seq < r.End }
 
-// IsZero reports whether r is the zero value.
-func (r SeqRange) IsZero() bool { return r == SeqRange{} }
+// CollectedVersions holds the sequence numbers from Start up to, but without, End, except those in Gaps.
+type CollectedVersions struct {
+	Start uint64 `msg:"s"`
+	End   uint64 `msg:"e"`
+	// Gaps is in ascending order. It needs cluster version 4.
+	Gaps []SeqRange `msg:"g,omitempty"`
+}
+
+// Contains reports whether seq is one of the versions.
+func (v CollectedVersions) Contains(seq uint64) bool {
+	return v.Start <= seq && seq < v.End && !slices.ContainsFunc(v.Gaps, func(gap SeqRange) bool { return gap.Contains(seq) })
+}
+
+// IsZero reports whether no collection has removed an object.
+func (v CollectedVersions) IsZero() bool { return v.End == 0 }
 
 // RepoState is the committed state that accompanies every call to an actor.
 type RepoState struct {
@@ -59,8 +72,9 @@ type RepoState struct {
 	Epochs        EpochStarts   `msg:"E,omitempty"`
 	// Collected holds the versions that have objects which a garbage collection has removed. Its End is
 	// the Seq of the last such collection, or 0.
-	Collected SeqRange `msg:"P,omitzero"`
+	Collected CollectedVersions `msg:"P,omitzero"`
 	// ForkPoint is the commit at which a fork's default branch started. The first effect sets it, from cluster version 3.
+	// An immediate collection that removes that commit sets it to the newest remaining ancestor.
 	ForkPoint *object.ID `msg:"F,omitempty"`
 	// FirstRewindSeq is the first effect with Change.HasRewind, or 0. Before it, no ref returns to an earlier value.
 	FirstRewindSeq uint64 `msg:"R,omitempty"`
@@ -115,8 +129,11 @@ type Repository struct {
 	Labels      Labels       `msg:"L,omitempty"`
 	// MaxBytes limits SizeBytes plus the size of the repository's own refs. With 0 the limit is the node's default.
 	MaxBytes int64 `msg:"M,omitempty"`
-	// CopiedBytes is the sum of Change.CopiedBytes, which does not count against MaxBytes.
-	CopiedBytes int64 `msg:"B,omitempty"`
+	// CopiedBytes and CopiedRefBytes are the sums of those of each Change. They do not count against MaxBytes.
+	CopiedBytes    int64 `msg:"B,omitempty"`
+	CopiedRefBytes int64 `msg:"R,omitempty"`
+	// LostLayer is an inherited layer that a forced recovery has dropped. It needs cluster version 4.
+	LostLayer *Snapshot `msg:"X,omitempty"`
 	// CreatedBy is the token that created the repository. It is zero for the admin token, and before cluster version 3.
 	CreatedBy TokenID `msg:"I,omitzero"`
 	// ReadRepos has the ids of the read_repos of the first token, so that a repeated request returns the same token.
@@ -168,8 +185,11 @@ type Change struct {
 	Lineage *Lineage `msg:"l,omitempty"`
 	// InheritedBytes raises Repository.InheritedBytes.
 	InheritedBytes int64 `msg:"y,omitempty"`
-	// CopiedBytes is the size of the inherited objects and refs that become the repository's own. It needs cluster version 3.
+	// CopiedBytes is the size of the inherited objects that become the repository's own, minus that of the
+	// copies that the effect removes. It needs cluster version 3.
 	CopiedBytes int64 `msg:"B,omitempty"`
+	// CopiedRefBytes is the size of the inherited refs that become its own. Before cluster version 4, CopiedBytes includes it.
+	CopiedRefBytes int64 `msg:"C,omitempty"`
 	// ForkPoint sets RepoState.ForkPoint if it is not nil.
 	ForkPoint *object.ID `msg:"F,omitempty"`
 	// HasRewind is set, from cluster version 3, if the effect deletes a ref or makes a forced update.

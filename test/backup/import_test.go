@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -104,7 +105,7 @@ func TestImport_survivesLostResponseAndFailsWithoutEffect(t *testing.T) {
 	knownbug.ExpectFailure(t, "a failed import hides a deleted repository", func(t require.TestingT) { require.Equal(t, deleted.ID, restored.ID) })
 }
 
-func TestRestore_knownIssueUncountedRetainingFork(t *testing.T) {
+func TestRestore_countsARestoredForkAndFreesItsCopyOfTheParent(t *testing.T) {
 	t.Parallel()
 	f, tree := startFixture(t, 1), testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/base")
@@ -118,6 +119,15 @@ func TestRestore_knownIssueUncountedRetainingFork(t *testing.T) {
 	tree.RunGit("push", "--force", f.getRemote("team/base"), firstCommit+":main")
 	retainingCount := f.pruneNow("team/base").RetainingForks
 	require.True(t, f.isCommitReadable("agent/task", secretCommit))
-	// The count is right if the pin of the purged fork has outlasted the restore.
-	knownbug.AllowFailure(t, "retaining_forks omits a restored fork", func(t require.TestingT) { require.Equal(t, 1, retainingCount) })
+	require.Equal(t, 1, retainingCount)
+
+	tree.RunGit("push", "--force", f.getRemote("agent/task"), firstCommit+":main")
+	testcluster.WaitUntil(t, func() error {
+		f.pruneNow("agent/task") // It copies nothing until the restore has released the imported ancestor.
+		var usage api.NamespaceUsage
+		if f.Nodes[0].Call(http.MethodGet, "/v1/namespaces/team", nil, &usage); usage.DeletedAncestors.RepoCount > 0 {
+			return fmt.Errorf("%d deleted ancestors remain", usage.DeletedAncestors.RepoCount)
+		}
+		return nil
+	})
 }

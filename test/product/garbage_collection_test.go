@@ -264,7 +264,7 @@ func TestGC_chainThatForksAndDeletesUsesBoundedDisk(t *testing.T) {
 	t.Parallel()
 	// With a restore window, the parent of the newest fork is not finally deleted when that is forked.
 	const stepCount, fileBytes = 60, 200 << 10
-	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 4, NodeFlags: []string{"--restore-window=1s"}})
+	cluster := testcluster.Start(t, testcluster.Options{ShardCount: 4, NodeFlags: []string{"--restore-window=1s", "--unreachable-retention=1s"}})
 	node, source := cluster.Nodes[0], testcluster.NewWorkTree(t)
 	name, base := node.CreateRepository("team/step").Name, source.CommitFile("file", []byte("base"))
 	for step := range stepCount {

@@ -138,3 +138,22 @@ func TestNamespaceUsageAddsUpToFilesOnDisk(t *testing.T) {
 	expected := api.NamespaceUsage{Namespace: "team2", Live: api.Usage{RepoCount: 1}}
 	require.Equal(t, expected, runJSON[api.NamespaceUsage](f.newCommandLine(), "repo", "usage", "team2"))
 }
+
+func TestQuotaIgnoresKeptTagsAndGivesNoCreditForThem(t *testing.T) {
+	t.Parallel()
+	node, source := testcluster.Start(t, testcluster.Options{NodeCount: 1, ShardCount: 1}).Nodes[0], testcluster.NewWorkTree(t)
+	source.CommitFile("file", nil)
+	creations, deletions := []string{"main"}, []string{}
+	for index := range 500 {
+		creations, deletions = append(creations, fmt.Sprint("main:refs/tags/", index)), append(deletions, fmt.Sprint(":refs/tags/", index))
+	}
+	source.RunGit(append([]string{"push", node.GetRemote(node.CreateRepository("team/base").Name)}, creations...)...)
+	node.Call("POST", "/v1/repos/team/base/forks", api.ForkRequest{Name: "team/fork", Ref: "main", KeepTags: true, MaxBytes: 10_000}, nil)
+	source.CommitFile("file", testcluster.GenerateBytes(1, 6000))
+	source.RunGit("push", node.GetRemote("team/fork"), "main")
+
+	source.RunGit(append([]string{"push", node.GetRemote("team/fork")}, deletions...)...)
+	source.CommitFile("file", testcluster.GenerateBytes(2, 6000))
+	_, err := source.TryGit("push", node.GetRemote("team/fork"), "main")
+	require.ErrorContains(t, err, "quota exceeded")
+}

@@ -178,6 +178,10 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 		c.finishReview(command.FinishReview)
 	case command.FinishCollection != nil:
 		c.finishCollection(command)
+	case command.MarkGarbage != nil:
+		c.markGarbage(*command.MarkGarbage, command.Time)
+	case command.MarkLostLayers != nil:
+		c.markLostLayers(command.MarkLostLayers)
 	case command.AddClonedTips != nil:
 		c.addClonedTips(command.AddClonedTips)
 	case command.Collect:

@@ -77,6 +77,10 @@ type Command struct {
 	// FinishCollection states that the objects which were unreachable in this version have been removed.
 	// With Seq 0 it postpones the collection.
 	FinishCollection *model.Snapshot `msg:"hc,omitempty"`
+	// MarkGarbage gives a live repository a model.GarbageMark unless it has one. It needs cluster version 4.
+	MarkGarbage *model.RepoID `msg:"hm,omitempty"`
+	// MarkLostLayers sets the LostLayer of each fork. It needs cluster version 4.
+	MarkLostLayers []LostLayer `msg:"hl,omitempty"`
 	// AddClonedTips needs cluster version 3.
 	AddClonedTips *ClonedTips `msg:"ct,omitempty"`
 	// PutIdempotencyRecord is recorded under Idempotency.
@@ -130,6 +134,12 @@ type Pin struct {
 	UpdateSeqs []uint64 `msg:"u,omitempty"`
 	// IsDirect is that of the PinClaim that made the pin. Such a pin has no other field but Seq.
 	IsDirect bool `msg:"D,omitempty"`
+}
+
+// LostLayer states that a forced recovery has dropped Layer, which Fork inherits.
+type LostLayer struct {
+	Fork  model.RepoID   `msg:"f"`
+	Layer model.Snapshot `msg:"l"`
 }
 
 // FinishFork makes a pending fork live. With Effect, that is its first effect.

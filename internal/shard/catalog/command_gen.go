@@ -214,8 +214,8 @@ func (z *ClonedTips) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(40)
-	var zb0001Mask uint64 /* 40 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
 	if z.Time == 0 {
 		zb0001Len--
@@ -361,21 +361,29 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.AddClonedTips == nil {
+	if z.MarkGarbage == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.PutIdempotencyRecord == nil {
+	if z.MarkLostLayers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Collect == false {
+	if z.AddClonedTips == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.Expire == false {
+	if z.PutIdempotencyRecord == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
+	}
+	if z.Collect == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
+	}
+	if z.Expire == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -894,24 +902,59 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "hm"
+			o = append(o, 0xa2, 0x68, 0x6d)
+			if z.MarkGarbage == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.MarkGarbage.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkGarbage")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "hl"
+			o = append(o, 0xa2, 0x68, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.MarkLostLayers)))
+			for za0010 := range z.MarkLostLayers {
+				// map header, size 2
+				// string "f"
+				o = append(o, 0x82, 0xa1, 0x66)
+				o, err = z.MarkLostLayers[za0010].Fork.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLostLayers", za0010, "Fork")
+					return
+				}
+				// string "l"
+				o = append(o, 0xa1, 0x6c)
+				o, err = z.MarkLostLayers[za0010].Layer.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLostLayers", za0010, "Layer")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "ct"
 			o = append(o, 0xa2, 0x63, 0x74)
 			if z.AddClonedTips == nil {
 				o = msgp.AppendNil(o)
 			} else {
 				// check for omitted fields
-				zb0010Len := uint32(3)
-				var zb0010Mask uint8 /* 3 bits */
-				_ = zb0010Mask
+				zb0011Len := uint32(3)
+				var zb0011Mask uint8 /* 3 bits */
+				_ = zb0011Mask
 				if z.AddClonedTips.CollectedSeq == 0 {
-					zb0010Len--
-					zb0010Mask |= 0x2
+					zb0011Len--
+					zb0011Mask |= 0x2
 				}
-				// variable map header, size zb0010Len
-				o = append(o, 0x80|uint8(zb0010Len))
+				// variable map header, size zb0011Len
+				o = append(o, 0x80|uint8(zb0011Len))
 
 				// skip if no fields are to be emitted
-				if zb0010Len != 0 {
+				if zb0011Len != 0 {
 					// string "r"
 					o = append(o, 0xa1, 0x72)
 					o, err = z.AddClonedTips.Repo.MarshalMsg(o)
@@ -919,7 +962,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 						err = msgp.WrapError(err, "AddClonedTips", "Repo")
 						return
 					}
-					if (zb0010Mask & 0x2) == 0 { // if not omitted
+					if (zb0011Mask & 0x2) == 0 { // if not omitted
 						// string "c"
 						o = append(o, 0xa1, 0x63)
 						o = msgp.AppendUint64(o, z.AddClonedTips.CollectedSeq)
@@ -930,17 +973,17 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "pr"
 			o = append(o, 0xa2, 0x70, 0x72)
 			o = msgp.AppendBytes(o, z.PutIdempotencyRecord)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "cl"
 			o = append(o, 0xa2, 0x63, 0x6c)
 			o = msgp.AppendBool(o, z.Collect)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendBool(o, z.Expire)
@@ -1790,6 +1833,71 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "hm":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.MarkGarbage = nil
+			} else {
+				if z.MarkGarbage == nil {
+					z.MarkGarbage = new(model.RepoID)
+				}
+				bts, err = z.MarkGarbage.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkGarbage")
+					return
+				}
+			}
+		case "hl":
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkLostLayers")
+				return
+			}
+			if cap(z.MarkLostLayers) >= int(zb0020) {
+				z.MarkLostLayers = (z.MarkLostLayers)[:zb0020]
+			} else {
+				z.MarkLostLayers = make([]LostLayer, zb0020)
+			}
+			for za0010 := range z.MarkLostLayers {
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "MarkLostLayers", za0010)
+					return
+				}
+				for zb0021 > 0 {
+					zb0021--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "MarkLostLayers", za0010)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "f":
+						bts, err = z.MarkLostLayers[za0010].Fork.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "MarkLostLayers", za0010, "Fork")
+							return
+						}
+					case "l":
+						bts, err = z.MarkLostLayers[za0010].Layer.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "MarkLostLayers", za0010, "Layer")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "MarkLostLayers", za0010)
+							return
+						}
+					}
+				}
+			}
 		case "ct":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1801,14 +1909,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.AddClonedTips == nil {
 					z.AddClonedTips = new(ClonedTips)
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AddClonedTips")
 					return
 				}
-				for zb0020 > 0 {
-					zb0020--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "AddClonedTips")
@@ -2035,6 +2143,16 @@ func (z *Command) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.FinishCollection.Msgsize()
+	}
+	s += 3
+	if z.MarkGarbage == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MarkGarbage.Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0010 := range z.MarkLostLayers {
+		s += 1 + 2 + z.MarkLostLayers[za0010].Fork.Msgsize() + 2 + z.MarkLostLayers[za0010].Layer.Msgsize()
 	}
 	s += 3
 	if z.AddClonedTips == nil {
@@ -2762,6 +2880,75 @@ func (z *HousekeepingTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HousekeepingTask) Msgsize() (s int) {
 	s = 1 + 2 + z.Repo.Msgsize() + 2 + msgp.Int64Size + 2 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LostLayer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "f"
+	o = append(o, 0x82, 0xa1, 0x66)
+	o, err = z.Fork.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fork")
+		return
+	}
+	// string "l"
+	o = append(o, 0xa1, 0x6c)
+	o, err = z.Layer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Layer")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LostLayer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "f":
+			bts, err = z.Fork.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fork")
+				return
+			}
+		case "l":
+			bts, err = z.Layer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layer")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LostLayer) Msgsize() (s int) {
+	s = 1 + 2 + z.Fork.Msgsize() + 2 + z.Layer.Msgsize()
 	return
 }
 

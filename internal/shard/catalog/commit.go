@@ -32,12 +32,12 @@ func (l LoggedEffects) CountThrough(seq uint64) int {
 	return int(min(seq-l.FirstSeq+1, uint64(len(l.Indexes))))
 }
 
-// CheckWritable returns Forbidden if repository refuses pushes.
+// CheckWritable fails if repository refuses pushes.
 func CheckWritable(repository *model.Repository) error {
 	if repository.ReadOnly {
 		return status.Errorf(status.Forbidden, "repository %s is read-only", repository.Name)
 	}
-	return nil
+	return CheckLineage(repository)
 }
 
 func (c *Catalog) applyCommit(command *Command) error {
@@ -91,7 +91,7 @@ func (c *Catalog) isCommitCurrent(commit *Commit, repository *model.Repository) 
 		state.DefaultBranch == commit.ExpectedDefaultBranch &&
 		state.DenyForcePush == commit.ExpectedDenyForcePush &&
 		(commit.ExpectedMaxBytes == nil || *commit.ExpectedMaxBytes == repository.MaxBytes) &&
-		(len(commit.Pushes) == 0 || !repository.ReadOnly) &&
+		(len(commit.Pushes) == 0 || CheckWritable(repository) == nil) &&
 		(!repository.IsLineageFrozen || !addsLayers(&state.Lineage, commit.Effect.Change.Lineage)) &&
 		!slices.ContainsFunc(commit.Stages, isClosed)
 }
@@ -114,6 +114,7 @@ func (c *Catalog) appendEffect(repository *model.Repository, effect *Effect) {
 	state.EffectID = change.EffectID
 	repository.SizeBytes = change.SizeBytes
 	repository.CopiedBytes += change.CopiedBytes
+	repository.CopiedRefBytes += change.CopiedRefBytes
 	assignIfSet(&state.Lineage, change.Lineage)
 	repository.InheritedBytes = max(repository.InheritedBytes, change.InheritedBytes)
 	state.ForkPoint = cmp.Or(change.ForkPoint, state.ForkPoint)

@@ -10,11 +10,14 @@ import (
 // The catalog records when a repository has garbage to collect, and when a fork may no longer need a
 // deleted ancestor. The leader does that work. See journal/garbage-collection.md.
 
-// MaxReviewedForks is the most pins of a deleted repository at which its forks are asked to review their lineages.
+// MaxReviewedForks is the most forks of a deleted repository at which its forks are asked to review their lineages.
 const MaxReviewedForks = 128
 
 // Above maxAlwaysReviewedForks, the forks are asked again only when their number has halved, so the work stays linear.
 const maxAlwaysReviewedForks = 16
+
+// maxCollectedGaps bounds a repository's record. The forks in an older gap count as retaining.
+const maxCollectedGaps = 64
 
 func makeTaskKey(markTime int64, id model.RepoID) string {
 	return makeRepoKey(appendNumber(housekeepingTable, uint64(markTime)), id)
@@ -36,11 +39,7 @@ func (c *Catalog) ListHousekeepingTasks(after HousekeepingTask, maxMarkTime int6
 func (c *Catalog) trackGarbage(repository *model.Repository, previous *model.Lineage, change *model.Change, now int64) {
 	state, mark := &repository.State, repository.GarbageMark
 	if change.Collection != nil {
-		firstSeq := change.Collection.FirstSeq
-		if c.findPinnedSeq(state.ID, state.Collected.Start) < state.Collected.End {
-			firstSeq = min(firstSeq, state.Collected.Start)
-		}
-		state.Collected = model.SeqRange{Start: firstSeq, End: state.Seq}
+		state.Collected = c.extendCollected(state, change.Collection.FirstSeq)
 		repository.InheritedBytes = change.Collection.InheritedBytes
 		c.unpinned[state.ID] = c.applied
 	}
@@ -62,6 +61,32 @@ func (c *Catalog) trackGarbage(repository *model.Repository, previous *model.Lin
 	}
 }
 
+// extendCollected returns the versions from firstSeq up to state.Seq, and those of state.Collected that are still pinned.
+func (c *Catalog) extendCollected(state *model.RepoState, firstSeq uint64) model.CollectedVersions {
+	previous, next := state.Collected, model.CollectedVersions{Start: firstSeq, End: state.Seq}
+	if c.findPinnedSeq(state.ID, previous.Start) >= previous.End {
+		return next
+	}
+	next.Start = min(firstSeq, previous.Start)
+	if c.version < model.ClusterVersion4 {
+		return next
+	}
+	for _, gap := range append(slices.Clip(previous.Gaps), model.SeqRange{Start: previous.End, End: firstSeq}) {
+		gap.End = min(gap.End, firstSeq)
+		if c.findPinnedSeq(state.ID, gap.Start) >= gap.End {
+			continue
+		}
+		// A new pin is at the newest seq, so the unpinned versions between two gaps stay unpinned.
+		if last := len(next.Gaps) - 1; last >= 0 && c.findPinnedSeq(state.ID, next.Gaps[last].End) >= gap.Start {
+			next.Gaps[last].End = gap.End
+		} else {
+			next.Gaps = append(next.Gaps, gap)
+		}
+	}
+	next.Gaps = next.Gaps[max(len(next.Gaps)-maxCollectedGaps, 0):]
+	return next
+}
+
 // RequiresErasure reports whether the command removes objects whose bytes have to leave the disks at once.
 func (c *Command) RequiresErasure() bool {
 	effect := c.GetEffect()
@@ -74,6 +99,12 @@ func (c *Catalog) addGarbageMark(repository *model.Repository, lastGarbageSeq ui
 	repository.GarbageMark = mark
 	c.putRow(makeTaskKey(mark.Time, repository.State.ID), new(numberRow(c.applied)))
 	c.addPinCount(repository, mark.Seq, 1)
+}
+
+func (c *Catalog) markGarbage(id model.RepoID, now int64) {
+	if current, err := c.GetLiveRepository(id); err == nil && current.GarbageMark == nil {
+		c.addGarbageMark(new(*current), current.State.Seq, now)
+	}
 }
 
 // removeGarbageMark stores repository without its mark, if it has one.
@@ -103,7 +134,7 @@ func (c *Catalog) finishCollection(command *Command) {
 
 // ListRetainingForks returns up to limit of the forks that pin parent and inherit one of the versions collected of
 // ancestor, which is parent or one of its ancestors. A pin that names no layer of ancestor may have a copy of one.
-func (c *Catalog) ListRetainingForks(parent, ancestor model.RepoID, collected model.SeqRange, limit int) (forks []model.RepoID) {
+func (c *Catalog) ListRetainingForks(parent, ancestor model.RepoID, collected model.CollectedVersions, limit int) (forks []model.RepoID) {
 	isOfAncestor := func(layer model.Snapshot) bool { return layer.Repo == ancestor }
 	isCollected := func(layer model.Snapshot) bool { return isOfAncestor(layer) && collected.Contains(layer.Seq) }
 	for suffix, pin := range scanRows[Pin](&c.overlay, makeRepoKey(pinTable, parent), "") {
@@ -128,9 +159,15 @@ func (c *Catalog) requestReview(id model.RepoID) {
 
 // reviewAfterUnpin follows the removal of pin from parent.
 func (c *Catalog) reviewAfterUnpin(parent *model.Repository, pin *Pin) {
-	previousCount := parent.PinCount + 1 + len(pin.UpdateSeqs)
-	if parent.PinCount <= maxAlwaysReviewedForks || bits.Len(uint(parent.PinCount-1)) < bits.Len(uint(previousCount-1)) {
-		c.reviewIfDeleted(parent)
+	if parent.Phase == model.Deleted {
+		count := c.countReviewedForks(parent)
+		previousCount := count + 1
+		if c.version < model.ClusterVersion4 {
+			previousCount += len(pin.UpdateSeqs)
+		}
+		if count <= maxAlwaysReviewedForks || bits.Len(uint(count-1)) < bits.Len(uint(previousCount-1)) {
+			c.reviewIfDeleted(parent)
+		}
 	}
 	// The fork may have been the last reader of a layer that its parent has copied.
 	layers := parent.State.Lineage.ListSnapshots()
@@ -143,9 +180,18 @@ func (c *Catalog) reviewAfterUnpin(parent *model.Repository, pin *Pin) {
 }
 
 func (c *Catalog) reviewIfDeleted(repository *model.Repository) {
-	if repository.Phase == model.Deleted && 0 < repository.PinCount && repository.PinCount <= MaxReviewedForks {
+	if repository.Phase == model.Deleted && 0 < repository.PinCount && c.countReviewedForks(repository) <= MaxReviewedForks {
 		c.requestReview(repository.State.ID)
 	}
+}
+
+// countReviewedForks returns the number of forks that pin repository, or any number above MaxReviewedForks
+// if there are more. Before cluster version 4 it counts their update pins too.
+func (c *Catalog) countReviewedForks(repository *model.Repository) int {
+	if c.version < model.ClusterVersion4 || repository.PinCount == 0 || repository.PinCount > MaxReviewedForks*(1+MaxUpdatePins) {
+		return repository.PinCount
+	}
+	return len(c.ListPinningForks(repository.State.ID, min(repository.PinCount, MaxReviewedForks+1)))
 }
 
 // finishReview keeps a task that was requested again while it ran.

@@ -64,6 +64,9 @@ func (c *Catalog) restoreRepository(command *Command) Outcome {
 	repository.ExpiresAt = ComputeExpiry(command.Time, command.Restore.TTLSeconds)
 	c.indexRepository(&repository)
 	c.putRepository(&repository)
+	if c.version >= model.ClusterVersion4 && !repository.ParentID.IsZero() {
+		c.requestReview(repository.State.ID) // A review during the restore window copies nothing.
+	}
 	return c.recordResult(command, appendValue(nil, &repository))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
@@ -141,7 +142,21 @@ func (l leader) pinImportedLineage(ctx context.Context, id model.RepoID, fork *m
 			fork.ParentID = model.NewRepoID(l.shard.id)
 		}
 	case !slices.ContainsFunc(claims, func(claim catalog.PinClaim) bool { return claim.Key.Parent == fork.ParentID }):
-		_, err = l.sendClaims(ctx, []catalog.PinClaim{{Key: catalog.PinKey{Parent: fork.ParentID, Fork: id}, IsDirect: true}})
+		err = l.pinCurrentVersion(ctx, catalog.PinKey{Parent: fork.ParentID, Fork: id})
+	}
+	return err
+}
+
+// pinCurrentVersion pins the parent of a restored fork that reads copies of its layers. A collection
+// of the parent then counts the fork if it removes an object that the parent has now.
+func (l leader) pinCurrentVersion(ctx context.Context, key catalog.PinKey) error {
+	_, err := router.Call(ctx, l.service.router, pinMethod, &pinCall{Key: key})
+	if code := status.GetCode(err); code != status.NotFound && code != status.Conflict {
+		return err
+	}
+	parent, err := router.Call(ctx, l.service.router, describeAncestorMethod, &pinCall{Key: key})
+	if err == nil {
+		_, err = l.sendClaims(ctx, []catalog.PinClaim{{Key: key, Seq: parent.Seq, IsDirect: true}})
 	}
 	return err
 }

@@ -65,6 +65,9 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 			defer cancel()
 			ancestors, _ := l.describeAncestors(ctx, repository) // One that gives no answer counts as live.
 			request.CollectsAncestors = ancestors.hasDeletedAncestor()
+			if request.CollectsAncestors {
+				request.ExpiredLayerCount = ancestors.countExpiredLayers(repository, l.readExpiryTime())
+			}
 		}
 		return nil
 	})

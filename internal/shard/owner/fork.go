@@ -73,6 +73,7 @@ func (l leader) commitPins(ctx context.Context, pins *catalog.AddPins) ([]pinRes
 	err := l.replica.ViewCatalog(func(c *catalog.Catalog) error {
 		if parent := c.GetRepository(pins.Parent); parent != nil {
 			ancestorCount, extents = len(parent.State.Lineage.Ancestors), c.ListVisibleExtents(pins.Parent, maxPrefetchExtentCount)
+			return catalog.CheckLineage(parent)
 		}
 		return nil
 	})

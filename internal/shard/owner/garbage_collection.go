@@ -60,6 +60,7 @@ func (l leader) runHousekeepingTask(task catalog.HousekeepingTask) error {
 	case task.MarkTime > 0 && repository != nil && repository.Phase == model.Live:
 		if _, err = l.collectGarbage(l.ctx, task.Repo, false); err != nil { // The cause may be permanent.
 			_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: task.Repo}})
+			err = cmp.Or(err, l.markGarbage(task.Repo))
 		}
 	case task.MarkTime > 0 || repository != nil && repository.Phase == model.PendingFork: // A later round runs the task.
 	default:
@@ -71,6 +72,19 @@ func (l leader) runHousekeepingTask(task catalog.HousekeepingTask) error {
 		}
 	}
 	return err
+}
+
+// markGarbage makes sure that a collection of the repository follows the retention of unreachable objects.
+func (l leader) markGarbage(id model.RepoID) (err error) {
+	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+		_, err = l.propose(&catalog.Command{MarkGarbage: &id})
+	}
+	return err
+}
+
+// readExpiryTime returns the latest time from which the retention of unreachable objects has certainly passed.
+func (l leader) readExpiryTime() int64 {
+	return l.readClock().earliest - l.service.config.UnreachableRetention.Milliseconds()
 }
 
 func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall) (*shardapi.CollectResponse, error) {
@@ -131,14 +145,18 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, running *ru
 	running.minOrdinal.Store(nil)
 	<-l.startCompaction(id, minorCompaction) // These only wait for the compactions that are running.
 	<-l.startCompaction(id, majorCompaction)
-	var collectedSeq uint64
+	var collection *actorapi.CollectionRequest
+	var needsMark bool
 	var repository *model.Repository
 	removed, err := l.rewritePacks(id, true, func(current *model.Repository, request *actorapi.StageRequest) (err error) {
 		repository = current
-		if request.Collection, err = l.newCollectionRequest(repository, isImmediate); err != nil {
+		ancestors, describeError := l.describeAncestors(l.ctx, repository) // One that gives no answer counts as shared.
+		if collection, err = l.newCollectionRequest(repository, ancestors, isImmediate); err != nil {
 			return err
 		}
-		collectedSeq = request.Collection.MarkSeq
+		request.Collection, request.ExpiredLayerCount = collection, ancestors.countExpiredLayers(repository, l.readExpiryTime())
+		// Deleted ancestors may have garbage that this collection does not remove.
+		needsMark = describeError != nil || len(collection.DependentCounts) > 0 && !isImmediate && !collection.HasExpiredMark
 		next, err := callActor(l.ctx, l, id, actorapi.GetNextOrdinal, request)
 		if err == nil {
 			running.minOrdinal.Store(&next.Ordinal)
@@ -152,8 +170,11 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, running *ru
 	if err != nil || len(removed.PendingPack) > 0 && current.State.Collected.End <= repository.State.Seq {
 		return nil, err
 	}
-	if collectedSeq > 0 && current.GarbageMark != nil {
-		_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: id, Seq: collectedSeq}})
+	if (collection.MarkSeq > 0 || collection.HasExpiredMark) && current.GarbageMark != nil {
+		_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: id, Seq: collection.MarkSeq}})
+	}
+	if needsMark && err == nil {
+		err = l.markGarbage(id)
 	}
 	if err != nil && len(removed.PendingPack) > 0 {
 		return nil, status.Errorf(status.OutcomeUnknown, "the collection was committed, but its garbage mark may not be cleared: %v", err)
@@ -161,14 +182,13 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, running *ru
 	return removed, err
 }
 
-func (l leader) newCollectionRequest(repository *model.Repository, isImmediate bool) (request *actorapi.CollectionRequest, err error) {
-	ancestors, _ := l.describeAncestors(l.ctx, repository) // One that gives no answer counts as shared.
+func (l leader) newCollectionRequest(repository *model.Repository, ancestors ancestorStates, isImmediate bool) (request *actorapi.CollectionRequest, err error) {
 	request = &actorapi.CollectionRequest{IsImmediate: isImmediate, DependentCounts: ancestors.countDependents(repository)}
 	mark := repository.GarbageMark
 	if isImmediate {
 		request.MarkSeq = repository.State.Seq
-	} else if mark != nil && mark.Time+l.service.config.UnreachableRetention.Milliseconds() <= l.readClock().earliest {
-		request.MarkSeq = mark.Seq
+	} else if mark != nil && mark.Time <= l.readExpiryTime() {
+		request.MarkSeq, request.HasExpiredMark = mark.Seq, true
 	}
 	request.PinnedSeqs, err = l.replica.ListPinnedSeqs(repository.State.ID)
 	return request, err

@@ -2,10 +2,14 @@ package owner
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 
+	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -28,18 +32,79 @@ func (s *Service) ExportRetainedLayer(ctx context.Context, snapshot model.Snapsh
 	return nil, exportError
 }
 
-// classifyLostSnapshot returns the error of a request whose repository could not load an inherited
-// layer. A released repository has no pin, so its request is repeated and finds it deleted.
+// checkLayer implements checkLayerMethod.
+func (l leader) checkLayer(ctx context.Context, call *checkLayerCall) (*actorapi.Empty, error) {
+	snapshot, isOriginal := call.Layer, false
+	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
+		// Only a version that was written after a forced recovery can have another effect id.
+		isOriginal = c.RetainsVersion(snapshot.Repo, snapshot.Seq) && c.GetRepository(snapshot.Repo).State.Epochs.FindEpoch(snapshot.Seq) == 0
+		return nil
+	})
+	if err == nil && !isOriginal {
+		_, err = l.service.ExportRetainedLayer(ctx, snapshot, new(layer.Layer))
+	}
+	return nil, err
+}
+
+// isLayerLost asks the shard of snapshot whether that no longer exists.
+func (l leader) isLayerLost(ctx context.Context, snapshot model.Snapshot) (bool, error) {
+	_, err := router.Call(ctx, l.service.router, checkLayerMethod, &checkLayerCall{Layer: snapshot})
+	if status.GetCode(err) == status.SnapshotLost {
+		return true, nil
+	}
+	return false, err
+}
+
+// markLostLayers makes each of forks refuse writes if the forced recovery of a shard has dropped one of its layers.
+func (l leader) markLostLayers(ctx context.Context, forks []*model.Repository, recovered model.ShardID) error {
+	if l.service.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+		return nil
+	}
+	var lostLayers []catalog.LostLayer
+	isLost := map[model.Snapshot]bool{}
+	for _, fork := range forks {
+		for _, snapshot := range fork.State.Lineage.ListSnapshots() {
+			if _, isChecked := isLost[snapshot]; !isChecked && snapshot.Repo.Shard() == recovered {
+				var err error
+				// The pins of the other forks must be restored even if this layer cannot be read now.
+				if isLost[snapshot], err = l.isLayerLost(ctx, snapshot); err != nil {
+					slog.Warn("cannot check an inherited layer after a forced recovery", "repository_id", fork.State.ID, "error", err)
+				}
+			}
+			if isLost[snapshot] {
+				lostLayers = append(lostLayers, catalog.LostLayer{Fork: fork.State.ID, Layer: snapshot})
+				break
+			}
+		}
+	}
+	if lostLayers == nil {
+		return nil
+	}
+	_, err := l.propose(&catalog.Command{MarkLostLayers: lostLayers})
+	return err
+}
+
+// classifyLostSnapshot returns the error of a request whose repository could not load an inherited layer. The request
+// is repeated unless the current lineage has a lost layer, because the repository may have released the one that it named.
 func (s *shard) classifyLostSnapshot(ctx context.Context, id model.RepoID, cause error) error {
 	l, err := s.getLeader()
 	if err != nil {
 		return err
 	}
-	return l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error {
-		repository := c.GetRepository(id)
-		if catalog.IsReleased(repository) {
-			return status.Errorf(status.Unavailable, "%v", cause)
+	var repository *model.Repository
+	readLayers := func() (layers []model.Snapshot) {
+		_ = l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) error { // Without a confirmation, the request is repeated.
+			if repository = c.GetRepository(id); !catalog.IsReleased(repository) {
+				layers = repository.State.Lineage.ListSnapshots()
+			}
+			return nil
+		})
+		return layers
+	}
+	for _, snapshot := range slices.Backward(readLayers()) {
+		if isLost, _ := l.isLayerLost(ctx, snapshot); isLost && slices.Contains(readLayers(), snapshot) {
+			return catalog.NewLostLayerError(repository.Name, snapshot)
 		}
-		return status.Errorf(status.Conflict, "repository %s inherits data that a forced recovery dropped, and can only be deleted: %v", repository.Name, cause)
-	})
+	}
+	return status.Errorf(status.Unavailable, "%v", cause)
 }

@@ -15,10 +15,22 @@ var (
 	visitRetainingMethod   = transport.NewMethod[retainingCall, retainingResponse](155).WithTimeout(transport.ShortTimeout)
 )
 
+// checkLayerMethod fails with status.SnapshotLost if a layer no longer exists.
+var checkLayerMethod = transport.NewMethod[checkLayerCall, actorapi.Empty](243).WithTimeout(transport.WorkTimeout)
+
+type checkLayerCall struct{ Layer model.Snapshot }
+
+func (c *checkLayerCall) FindShard(int) model.ShardID { return c.Layer.Repo.Shard() }
+
 // ancestorState describes the Parent of a catalog.PinKey to its Fork.
 type ancestorState struct {
 	// Phase is model.Deleted for a repository that has no record.
 	Phase model.Phase
+	Seq   uint64
+	// CreatedAt is 0 if the repository has no record or was restored from a backup.
+	CreatedAt int64
+	// PinnedRepos lists the repositories that this one may pin.
+	PinnedRepos []model.RepoID
 	// PinnedSeqs lists the versions that the fork pins.
 	PinnedSeqs []uint64
 	// Forks is set for a deleted repository, and has one element more than catalog.MaxReviewedForks if it is incomplete.
@@ -28,7 +40,7 @@ type ancestorState struct {
 // retainingCall names Forks of one shard that inherit one of the versions Collected of Ancestor.
 type retainingCall struct {
 	Ancestor  model.RepoID
-	Collected model.SeqRange
+	Collected model.CollectedVersions
 	Forks     []model.RepoID
 }
 

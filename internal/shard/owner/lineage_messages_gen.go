@@ -11,27 +11,43 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ancestorState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 6
 	// string "Phase"
-	o = append(o, 0x83, 0xa5, 0x50, 0x68, 0x61, 0x73, 0x65)
+	o = append(o, 0x86, 0xa5, 0x50, 0x68, 0x61, 0x73, 0x65)
 	o, err = z.Phase.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Phase")
 		return
 	}
+	// string "Seq"
+	o = append(o, 0xa3, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.Seq)
+	// string "CreatedAt"
+	o = append(o, 0xa9, 0x43, 0x72, 0x65, 0x61, 0x74, 0x65, 0x64, 0x41, 0x74)
+	o = msgp.AppendInt64(o, z.CreatedAt)
+	// string "PinnedRepos"
+	o = append(o, 0xab, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x52, 0x65, 0x70, 0x6f, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedRepos)))
+	for za0001 := range z.PinnedRepos {
+		o, err = z.PinnedRepos[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PinnedRepos", za0001)
+			return
+		}
+	}
 	// string "PinnedSeqs"
 	o = append(o, 0xaa, 0x50, 0x69, 0x6e, 0x6e, 0x65, 0x64, 0x53, 0x65, 0x71, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PinnedSeqs)))
-	for za0001 := range z.PinnedSeqs {
-		o = msgp.AppendUint64(o, z.PinnedSeqs[za0001])
+	for za0002 := range z.PinnedSeqs {
+		o = msgp.AppendUint64(o, z.PinnedSeqs[za0002])
 	}
 	// string "Forks"
 	o = append(o, 0xa5, 0x46, 0x6f, 0x72, 0x6b, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Forks)))
-	for za0002 := range z.Forks {
-		o, err = z.Forks[za0002].MarshalMsg(o)
+	for za0003 := range z.Forks {
+		o, err = z.Forks[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Forks", za0002)
+			err = msgp.WrapError(err, "Forks", za0003)
 			return
 		}
 	}
@@ -62,41 +78,72 @@ func (z *ancestorState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Phase")
 				return
 			}
-		case "PinnedSeqs":
+		case "Seq":
+			z.Seq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seq")
+				return
+			}
+		case "CreatedAt":
+			z.CreatedAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CreatedAt")
+				return
+			}
+		case "PinnedRepos":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PinnedRepos")
+				return
+			}
+			if cap(z.PinnedRepos) >= int(zb0002) {
+				z.PinnedRepos = (z.PinnedRepos)[:zb0002]
+			} else {
+				z.PinnedRepos = make([]model.RepoID, zb0002)
+			}
+			for za0001 := range z.PinnedRepos {
+				bts, err = z.PinnedRepos[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "PinnedRepos", za0001)
+					return
+				}
+			}
+		case "PinnedSeqs":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "PinnedSeqs")
 				return
 			}
-			if cap(z.PinnedSeqs) >= int(zb0002) {
-				z.PinnedSeqs = (z.PinnedSeqs)[:zb0002]
+			if cap(z.PinnedSeqs) >= int(zb0003) {
+				z.PinnedSeqs = (z.PinnedSeqs)[:zb0003]
 			} else {
-				z.PinnedSeqs = make([]uint64, zb0002)
+				z.PinnedSeqs = make([]uint64, zb0003)
 			}
-			for za0001 := range z.PinnedSeqs {
-				z.PinnedSeqs[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0002 := range z.PinnedSeqs {
+				z.PinnedSeqs[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "PinnedSeqs", za0001)
+					err = msgp.WrapError(err, "PinnedSeqs", za0002)
 					return
 				}
 			}
 		case "Forks":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Forks")
 				return
 			}
-			if cap(z.Forks) >= int(zb0003) {
-				z.Forks = (z.Forks)[:zb0003]
+			if cap(z.Forks) >= int(zb0004) {
+				z.Forks = (z.Forks)[:zb0004]
 			} else {
-				z.Forks = make([]model.RepoID, zb0003)
+				z.Forks = make([]model.RepoID, zb0004)
 			}
-			for za0002 := range z.Forks {
-				bts, err = z.Forks[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Forks {
+				bts, err = z.Forks[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Forks", za0002)
+					err = msgp.WrapError(err, "Forks", za0003)
 					return
 				}
 			}
@@ -114,10 +161,70 @@ func (z *ancestorState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ancestorState) Msgsize() (s int) {
-	s = 1 + 6 + z.Phase.Msgsize() + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Forks {
-		s += z.Forks[za0002].Msgsize()
+	s = 1 + 6 + z.Phase.Msgsize() + 4 + msgp.Uint64Size + 10 + msgp.Int64Size + 12 + msgp.ArrayHeaderSize
+	for za0001 := range z.PinnedRepos {
+		s += z.PinnedRepos[za0001].Msgsize()
 	}
+	s += 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Forks {
+		s += z.Forks[za0003].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *checkLayerCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "Layer"
+	o = append(o, 0x81, 0xa5, 0x4c, 0x61, 0x79, 0x65, 0x72)
+	o, err = z.Layer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Layer")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *checkLayerCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Layer":
+			bts, err = z.Layer.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layer")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *checkLayerCall) Msgsize() (s int) {
+	s = 1 + 6 + z.Layer.Msgsize()
 	return
 }
 

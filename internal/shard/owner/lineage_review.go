@@ -27,13 +27,29 @@ func (l leader) describeAncestor(ctx context.Context, call *pinCall) (*ancestorS
 	state := &ancestorState{Phase: model.Deleted}
 	return state, l.viewRecoveredCatalog(ctx, func(c *catalog.Catalog) {
 		if ancestor := c.GetRepository(call.Key.Parent); ancestor != nil {
-			state.Phase = ancestor.Phase
+			state.Phase, state.Seq, state.CreatedAt, state.PinnedRepos = ancestor.Phase, ancestor.State.Seq, getForkTime(ancestor), listPinnedRepos(ancestor)
 		}
 		state.PinnedSeqs = c.ListSeqsOfPin(call.Key)
 		if state.Phase == model.Deleted {
 			state.Forks = c.ListPinningForks(call.Key.Parent, catalog.MaxReviewedForks+1)
 		}
 	})
+}
+
+// getForkTime returns the time at which repository inherited its layers, or 0 if a restore has started their retention again.
+func getForkTime(repository *model.Repository) int64 {
+	if repository.Origin != nil {
+		return 0
+	}
+	return repository.CreatedAt
+}
+
+// listPinnedRepos returns the repositories on which fork may have a pin.
+func listPinnedRepos(fork *model.Repository) []model.RepoID {
+	if fork.ParentID.IsZero() {
+		return fork.PinnedAncestors
+	}
+	return append([]model.RepoID{fork.ParentID}, fork.PinnedAncestors...)
 }
 
 // viewRecoveredCatalog is viewConfirmedCatalog for a caller that relies on the list of pins.
@@ -57,8 +73,8 @@ func (l leader) describeAncestors(ctx context.Context, fork *model.Repository) (
 	if fork.ParentID.IsZero() {
 		return nil, nil
 	}
-	isAncestor := map[model.RepoID]bool{fork.ParentID: true}
-	for _, id := range fork.PinnedAncestors {
+	isAncestor := map[model.RepoID]bool{}
+	for _, id := range listPinnedRepos(fork) {
 		isAncestor[id] = true
 	}
 	for _, snapshot := range fork.State.Lineage.Ancestors {
@@ -90,6 +106,22 @@ func (s ancestorStates) hasDeletedAncestor() bool {
 		}
 	}
 	return false
+}
+
+// countExpiredLayers returns the number of oldest layers that fork or one of its ancestors had inherited by expiryTime.
+// A chain whose repositories are all younger than the retention has no expired garbage mark, and relies on this.
+func (s ancestorStates) countExpiredLayers(fork *model.Repository, expiryTime int64) int {
+	isExpired := func(forkTime int64) bool { return forkTime != 0 && forkTime <= expiryTime }
+	layers := fork.State.Lineage.Ancestors
+	if isExpired(getForkTime(fork)) {
+		return len(layers)
+	}
+	for index, snapshot := range slices.Backward(layers) {
+		if state := s[snapshot.Repo]; fork.Origin == nil && state != nil && isExpired(state.CreatedAt) {
+			return index
+		}
+	}
+	return 0
 }
 
 // countDependents returns actorapi.CollectionRequest.DependentCounts for fork.
@@ -124,15 +156,16 @@ func (s ancestorStates) countDependents(fork *model.Repository) (counts []int) {
 func (l leader) reviewLineage(repository *model.Repository) error {
 	id := repository.State.ID
 	ancestors, err := l.describeAncestors(l.ctx, repository)
-	if err == nil && ancestors != nil && ancestors[repository.ParentID].Phase == model.Deleted {
+	if err == nil && ancestors.hasDeletedAncestor() {
 		err = l.releaseAncestors(id, ancestors)
 	}
 	if err != nil {
 		return err
 	}
 	if repository.Phase == model.Live && len(ancestors.countDependents(repository)) > 0 {
-		// A failure has been logged. It may be permanent, and the next collection also absorbs ancestors.
-		_, _ = l.collectGarbage(l.ctx, id, false)
+		if _, err := l.collectGarbage(l.ctx, id, false); err != nil {
+			return l.markGarbage(id) // The failure has been logged. It may be permanent, so the next attempt follows the retention.
+		}
 	}
 	if repository.Phase != model.Deleted {
 		return nil
@@ -146,7 +179,7 @@ func (l leader) reviewLineage(repository *model.Repository) error {
 	return err
 }
 
-// findUnusedPins returns the pinned ancestors of which neither a fork nor its forks read a layer, and the layers that they do read.
+// findUnusedPins returns the pinned, deleted ancestors of which neither a fork nor its forks read a layer, and the layers that they do read.
 func (l leader) findUnusedPins(id model.RepoID, ancestors ancestorStates) (unused []model.RepoID, required []catalog.PinClaim, err error) {
 	isKnown := false
 	err = l.viewRecoveredCatalog(l.ctx, func(c *catalog.Catalog) {
@@ -162,14 +195,14 @@ func (l leader) findUnusedPins(id model.RepoID, ancestors ancestorStates) (unuse
 		return nil, nil, err
 	}
 	for ancestor, state := range ancestors {
-		if len(state.PinnedSeqs) > 0 && !isRequired[ancestor] {
+		if state.Phase == model.Deleted && len(state.PinnedSeqs) > 0 && !isRequired[ancestor] {
 			unused = append(unused, ancestor)
 		}
 	}
 	return unused, required, err
 }
 
-// releaseAncestors removes the pins that a fork with a deleted parent no longer needs.
+// releaseAncestors removes the pins on deleted ancestors that a fork no longer needs.
 func (l leader) releaseAncestors(id model.RepoID, ancestors ancestorStates) error {
 	if unused, _, err := l.findUnusedPins(id, ancestors); len(unused) == 0 {
 		return err
@@ -182,7 +215,11 @@ func (l leader) releaseAncestors(id model.RepoID, ancestors ancestorStates) erro
 	if len(unused) == 0 {
 		return err
 	}
-	if isPinned, err := l.pinLayers(required); !isPinned {
+	sources, err := l.findCopySources(id, unused)
+	if err != nil {
+		return err
+	}
+	if isPinned, err := l.pinLayers(append(required, sources...)); !isPinned {
 		return err
 	}
 	voters := l.group.GetStatus().Voters
@@ -210,7 +247,8 @@ func (l leader) pinLayers(claims []catalog.PinClaim) (isPinned bool, err error) 
 	}
 	for _, claim := range claims {
 		state, err := router.Call(l.ctx, l.service.router, describeAncestorMethod, &pinCall{Key: claim.Key})
-		if err != nil || !slices.Contains(state.PinnedSeqs, claim.Seq) {
+		// Any pin satisfies a claim on the empty version 0.
+		if err != nil || !slices.ContainsFunc(state.PinnedSeqs, func(seq uint64) bool { return seq == claim.Seq || claim.Seq == 0 }) {
 			return false, err
 		}
 	}

@@ -110,10 +110,7 @@ func (l leader) finalizeRepository(repository *model.Repository) error {
 		return err
 	}
 	l.service.config.Workers.Evict(id)
-	for _, pinned := range append([]model.RepoID{repository.ParentID}, repository.PinnedAncestors...) {
-		if pinned.IsZero() {
-			continue
-		}
+	for _, pinned := range listPinnedRepos(repository) {
 		if _, err := router.Call(l.ctx, l.service.router, unpinMethod, &pinCall{Key: catalog.PinKey{Parent: pinned, Fork: id}}); err != nil {
 			return err
 		}

@@ -29,6 +29,9 @@ func (l leader) claimPins(ctx context.Context, call *claimPinsCall) (*claimPinsR
 	if err != nil {
 		return nil, err
 	}
+	if err := l.markLostLayers(ctx, forks, call.Recovered); err != nil {
+		return nil, err
+	}
 	withoutAncestors, err := l.sendClaims(ctx, claims)
 	if err != nil {
 		return nil, err

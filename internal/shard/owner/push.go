@@ -122,7 +122,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if err != nil {
 		return status.Errorf(status.Unavailable, "%v", err) // A later leader may have restored it, so the push needs a confirmed read.
 	}
-	request := &actorapi.PrepareRequest{Repo: repository.GetActorState(), ClusterVersion: l.service.config.Directory.GetClusterVersion()}
+	request := &actorapi.PrepareRequest{Repo: repository.GetActorState(), SizeBytes: repository.SizeBytes, ClusterVersion: l.service.config.Directory.GetClusterVersion()}
 	batch = l.dropCopies(&request.Repo, batch)
 	if len(batch) == 0 {
 		return nil

@@ -143,7 +143,7 @@ func TestCollectionRequest_keepsRecentGarbageAndPinnedVersions(t *testing.T) {
 	}{{c.retention / 2, false, 0}, {2 * c.retention, false, 2}, {c.retention / 2, true, 3}} {
 		repository := *getRecord(t, l, id)
 		repository.GarbageMark = &model.GarbageMark{Seq: 2, LastGarbageSeq: 3, Time: time.Now().Add(-test.markAge).UnixMilli()}
-		request, err := l.newCollectionRequest(&repository, test.isImmediate)
+		request, err := l.newCollectionRequest(&repository, nil, test.isImmediate)
 		require.NoError(t, err)
 		require.Equal(t, test.expectedMarkSeq, request.MarkSeq)
 		require.Equal(t, []uint64{1}, request.PinnedSeqs)
@@ -165,6 +165,7 @@ func TestOwner_reportsAPermanentLossOnlyForAVersionThatIsGone(t *testing.T) {
 	l, target := n.waitForLeader(1), n.createTarget("a/b")
 	_, cause := n.ExportRetainedLayer(t.Context(), model.Snapshot{Repo: target.ID, Seq: 9}, new(layer.Layer))
 	require.Equal(t, status.SnapshotLost, status.GetCode(cause))
-	require.Equal(t, status.Conflict, status.GetCode(l.shard.classifyLostSnapshot(t.Context(), target.ID, cause)))
+	fork := addRecord(t, l, newForkRecord(target.ID, model.Snapshot{Repo: target.ID, Seq: 9}))
+	require.Equal(t, status.Conflict, status.GetCode(l.shard.classifyLostSnapshot(t.Context(), fork, cause)))
 	require.Equal(t, status.Unavailable, status.GetCode(l.shard.classifyLostSnapshot(t.Context(), model.NewRepoID(1), cause)))
 }

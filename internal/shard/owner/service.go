@@ -122,6 +122,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.RevokeToken, leader.revokeToken)
 	handleOnLeader(s, shardapi.IdempotencyRecord, leader.exchangeIdempotencyRecord)
 	handleOnLeader(s, shardapi.CollectGarbage, leader.serveCollectionOnce)
+	handleOnLeader(s, checkLayerMethod, leader.checkLayer)
 	handleOnLeader(s, describeAncestorMethod, leader.describeAncestor)
 	handleOnLeader(s, requestReviewMethod, leader.requestReview)
 	handleOnLeader(s, visitRetainingMethod, leader.visitRetainingForks)

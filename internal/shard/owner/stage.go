@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -52,7 +53,11 @@ func (l leader) openStage(repo model.RepoID) (*stage, error) {
 }
 
 func (s *stage) newRequest(repository *model.Repository) *actorapi.StageRequest {
-	return &actorapi.StageRequest{Repo: repository.GetActorState(), Stage: s.id, ClusterVersion: s.leader.service.config.Directory.GetClusterVersion()}
+	config := &s.leader.service.config
+	return &actorapi.StageRequest{
+		Repo: repository.GetActorState(), Stage: s.id, ClusterVersion: config.Directory.GetClusterVersion(),
+		SizeBytes: repository.SizeBytes, CopiedBytes: repository.CopiedBytes, MaxBytes: cmp.Or(repository.MaxBytes, config.MaxRepositoryBytes),
+	}
 }
 
 // release lets maintenance discard the stage, unless a commit has closed it.

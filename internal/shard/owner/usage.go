@@ -52,12 +52,14 @@ func (l leader) getUsage(ctx context.Context, call *shardapi.UsageCall) (*sharda
 // checkQuota fails if the prepared pushes would grow repository beyond its limit. A compaction by
 // itself is never refused, and neither is a push that only moves or deletes refs.
 func (l leader) checkQuota(repository *model.Repository, batch []*queuedWrite, prepared *actorapi.PrepareResponse) error {
-	addedBytes := prepared.Change.SizeBytes - prepared.Change.CopiedBytes - repository.SizeBytes + prepared.AddedRefBytes
+	refBytes := max(prepared.RefBytes-repository.CopiedRefBytes, 0)
+	nextRefBytes := max(prepared.RefBytes+prepared.AddedRefBytes-repository.CopiedRefBytes-prepared.Change.CopiedRefBytes, 0)
+	addedBytes := prepared.Change.SizeBytes - prepared.Change.CopiedBytes - repository.SizeBytes + nextRefBytes - refBytes
 	if addedBytes <= 0 || len(batch) == 1 && batch[0].call == nil {
 		return nil
 	}
 	withRefs := *repository
-	withRefs.SizeBytes += prepared.RefBytes
+	withRefs.SizeBytes += refBytes
 	return shardapi.CheckQuota(&withRefs, l.service.config.MaxRepositoryBytes, addedBytes)
 }
 

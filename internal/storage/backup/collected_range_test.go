@@ -13,7 +13,7 @@ func TestTranslateRange_includesTheImportStepsAfterACollectedVersion(t *testing.
 		{Source: model.Snapshot{Seq: 10}, Restored: model.Snapshot{Seq: 1}},
 		{Source: model.Snapshot{Seq: 30}, Restored: model.Snapshot{Seq: 4}},
 	}
-	collected := model.SeqRange{Start: 1, End: 20}
-	require.Equal(t, model.SeqRange{Start: 1, End: 4}, translateRange(collected, versions, 6))
-	require.Equal(t, model.SeqRange{Start: 1, End: 3}, translateRange(collected, versions[:1], 3))
+	collected := model.CollectedVersions{Start: 1, End: 20}
+	require.Equal(t, model.CollectedVersions{Start: 1, End: 4}, translateRange(collected, versions, 6))
+	require.Equal(t, model.CollectedVersions{Start: 1, End: 3}, translateRange(collected, versions[:1], 3))
 }

@@ -359,10 +359,13 @@ func (r *restoration) importLayers(ctx context.Context, id model.ImportID, share
 
 // translateRange returns the range before currentSeq with the restored versions whose source is in
 // collected, and with the import steps after them, which can still have their packs.
-func translateRange(collected model.SeqRange, versions []model.VersionMapping, currentSeq uint64) (translated model.SeqRange) {
+func translateRange(collected model.CollectedVersions, versions []model.VersionMapping, currentSeq uint64) (translated model.CollectedVersions) {
 	for _, version := range versions {
 		if collected.Contains(version.Source.Seq) && version.Restored.Seq < currentSeq {
-			translated = model.SeqRange{Start: cmp.Or(translated.Start, version.Restored.Seq), End: currentSeq}
+			if 0 < translated.End && translated.End < version.Restored.Seq {
+				translated.Gaps = append(translated.Gaps, model.SeqRange{Start: translated.End, End: version.Restored.Seq})
+			}
+			translated.Start, translated.End = cmp.Or(translated.Start, version.Restored.Seq), currentSeq
 		} else {
 			translated.End = min(translated.End, version.Restored.Seq)
 		}

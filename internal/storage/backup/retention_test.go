@@ -96,7 +96,7 @@ func TestCreate_continuesAFullBackupWithoutDataThatWasCollectedMeanwhile(t *test
 		interruptFullBackup(t, source, store)
 		if isCollected {
 			source.addRepository("zone/last", source.records["zone/last"].State.ID, newFileLayer(100))
-			source.records["zone/last"].State.Collected = model.SeqRange{Start: 1, End: 100}
+			source.records["zone/last"].State.Collected = model.CollectedVersions{Start: 1, End: 100}
 		}
 		summary := createBackup(t, source, store, true)
 		require.Equal(t, isCollected, summary.AddedBytes == summary.TotalBytes)

@@ -15,7 +15,6 @@ import (
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/quota"
-	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -47,7 +46,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		return nil, err
 	}
 	if !request.IsImmediate {
-		if err := h.protectRecentObjects(ctx, input, &stage.Repo, inherited, request.MarkSeq); err != nil {
+		if err := h.protectRecentObjects(ctx, input, stage, inherited, request); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +59,12 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 		Collection: &collection{OldLineage: inherited.lineage, NewLineage: plan.Lineage, Seq: stage.Repo.Seq, IsImmediate: request.IsImmediate},
 	}
 	if plan.Lineage == nil {
-		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request.PinnedSeqs, store, plan)
+		work.Collection.FirstSeq = h.findFirstSeqWithGarbage(ctx, &stage.Repo, request.PinnedSeqs, committed, plan)
+	}
+	if forkPoint := stage.Repo.ForkPoint; forkPoint != nil && request.IsImmediate {
+		if work.Collection.ForkPoint, err = plan.FindKeptAncestor(ctx, store, *forkPoint); err != nil {
+			return nil, err
+		}
 	}
 	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection); err != nil {
 		return nil, err
@@ -71,9 +75,13 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	if err != nil {
 		return nil, err
 	}
+	var rewrittenBytes int64
 	if work.Pack != nil {
-		work.Collection.CopiedBytes = max(work.Pack.GetSize()-measureCopies(store, &plan.Selection, len(inherited.packs), 0), 0)
+		rewrittenBytes = work.Pack.GetSize()
 	}
+	// Before cluster version 4, stage.CopiedBytes includes refs and may exceed the packs.
+	copiedBytes := min(stage.CopiedBytes, stage.SizeBytes)
+	work.Collection.CopiedBytes = plan.MeasureCopiedBytes(store, len(inherited.packs), copiedBytes, rewrittenBytes) - copiedBytes
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
 	return response, nil
@@ -81,7 +89,7 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 
 // writeReachableObjects returns nil for an empty selection. The result is never a row extent, which Prepare could not read.
 func (h *Host) writeReachableObjects(ctx context.Context, stage *actorapi.StageRequest, store *odb.Store, selection *repack.Selection) (*layer.Pack, error) {
-	size := measureCopies(store, selection, 0, mergeBytesPerObject)
+	size := measureCopies(store, selection)
 	if err := store.GetAccount().Spend(size / copySpeedup); err != nil || size == 0 {
 		return nil, err
 	}
@@ -90,12 +98,10 @@ func (h *Host) writeReachableObjects(ctx context.Context, stage *actorapi.StageR
 	})
 }
 
-// measureCopies returns the size of the selected entries in the packs from firstPack, each with overheadBytes more.
-func measureCopies(store *odb.Store, selection *repack.Selection, firstPack int, overheadBytes int64) (size int64) {
+// measureCopies returns the size of the selected entries as measurePacks counts them.
+func measureCopies(store *odb.Store, selection *repack.Selection) (size int64) {
 	for location := range selection.Copies.All() {
-		if location.Pack >= firstPack {
-			size += store.GetEntry(location).Length + overheadBytes
-		}
+		size += store.GetEntry(location).Length + mergeBytesPerObject
 	}
 	return size
 }
@@ -117,56 +123,28 @@ func (h *Host) openOwnLayer(ctx context.Context, state *model.RepoState, seq uin
 	return own, odb.NewStore(state.Format, h.objects, packs), err
 }
 
-// protectRecentObjects makes input keep what was reachable at markSeq, what was stored later, and what a ref has named since.
-func (h *Host) protectRecentObjects(ctx context.Context, input *housekeeping.Collection, state *model.RepoState, inherited *inheritance, markSeq uint64) error {
-	marked, markedStore, err := h.openOwnLayer(ctx, state, markSeq)
-	if err != nil {
-		return err
-	}
-	input.IsProtected = func(location odb.Location) bool {
-		_, isOld := markedStore.FindHash(input.Store.GetHash(location))
-		return !isOld
-	}
-	input.Roots = append(input.Roots, listTargets(inherited.refs.WithLayer(marked))...)
-	if root := inherited.lineage.Root; root != nil && markSeq == 0 {
-		input.Roots = append(input.Roots, *root)
-	}
-	formerTargets, err := h.listFormerTargets(ctx, state, markSeq)
-	input.Roots = append(input.Roots, formerTargets...)
-	return err
-}
-
-// listFormerTargets returns what refs named before their updates after seq, or nothing if those events have
-// expired. They matter only for garbage that a ref has named again, and then left again.
-func (h *Host) listFormerTargets(ctx context.Context, state *model.RepoState, seq uint64) (ids []object.ID, _ error) {
-	for seq < state.Seq {
-		page, err := h.ReadEvents(ctx, &actorapi.EventsRequest{Repo: *state, AfterSeq: seq})
-		if status.GetCode(err) == status.Invalid {
-			break
-		} else if err != nil {
-			return nil, err
+// findFirstSeqWithGarbage returns the first of pinnedSeqs that has an object of plan.Garbage, or state.Seq.
+func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, pinnedSeqs []uint64, committed *version, plan *housekeeping.Plan) uint64 {
+	store, ownPacks := committed.getStore(ctx), committed.own.Packs
+	// The ordinal of a pack of inherited objects is negative, and below those of all earlier packs.
+	garbageOrdinal := int64(0)
+	for location := range plan.Garbage.All() {
+		if ownIndex := location.Pack - len(committed.inherited.packs); ownIndex >= 0 {
+			garbageOrdinal = min(garbageOrdinal, ownPacks[ownIndex].Ordinal)
 		}
-		for _, event := range page.Events {
-			for _, update := range event.Updates {
-				ids = append(ids, update.Old)
-			}
-		}
-		seq = page.LastSeq
 	}
-	return slices.DeleteFunc(ids, object.ID.IsZero), nil
-}
-
-// findFirstSeqWithGarbage returns the first of pinnedSeqs whose own layer has an object of plan.Garbage, or state.Seq.
-func (h *Host) findFirstSeqWithGarbage(ctx context.Context, state *model.RepoState, pinnedSeqs []uint64, store *odb.Store, plan *housekeeping.Plan) uint64 {
 	index := sort.Search(len(pinnedSeqs), func(index int) bool {
 		if pinnedSeqs[index] >= state.Seq {
 			return true
 		}
-		_, pinned, err := h.openOwnLayer(ctx, state, pinnedSeqs[index])
+		own, pinned, err := h.openOwnLayer(ctx, state, pinnedSeqs[index])
 		if err != nil {
 			return true // The pin may be gone. An early result only counts too many forks.
 		}
 		defer runtime.KeepAlive(pinned)
+		if garbageOrdinal < 0 && (len(own.Packs) == 0 || own.Packs[0].Ordinal > garbageOrdinal) {
+			return true // The version inherits what was copied later.
+		}
 		for location := range plan.Garbage.All() {
 			if _, found := pinned.FindHash(store.GetHash(location)); found {
 				return true
@@ -197,8 +175,9 @@ func (d *effectBuilder) addCollection(ctx context.Context, work *pendingPack) er
 	if work.Pack != nil {
 		collected.addPack(work.Pack, ordinal)
 	}
+	collected.change.CopiedBytes, collected.change.ForkPoint = work.Collection.CopiedBytes, work.Collection.ForkPoint
 	if lineage := work.Collection.NewLineage; lineage != nil {
-		if err := collected.replaceLineage(ctx, *lineage, work.Collection.CopiedBytes); err != nil {
+		if err := collected.replaceLineage(ctx, *lineage); err != nil {
 			return err
 		}
 	}
@@ -230,7 +209,7 @@ func (d *effectBuilder) isComplete(ctx context.Context, finished *collection, pa
 	}
 	var formerTargets []object.ID
 	if !finished.IsImmediate {
-		if formerTargets, err = d.host.listFormerTargets(ctx, d.state, finished.Seq); err != nil {
+		if formerTargets, _, err = d.host.listFormerTargets(ctx, d.state, finished.Seq); err != nil {
 			return false, err
 		}
 	}

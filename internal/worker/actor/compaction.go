@@ -35,7 +35,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return nil, err
 	}
 	defer runtime.KeepAlive(committed)
-	if err := h.checkStore(request.Repo.ID, committed); err != nil {
+	if err := cmp.Or(h.checkSize(request.Repo.ID, committed, request.SizeBytes), h.checkStore(request.Repo.ID, committed)); err != nil {
 		return nil, err
 	}
 	if request.Collection != nil {
@@ -183,12 +183,14 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 		if input.AncestorCount != len(d.inherited.layers) || input.KeyDigest != computeKeyDigest(d.inherited.packs) {
 			return nil
 		}
-		var copiedPackBytes int64
 		if merged != nil {
 			d.addPack(merged, d.getOrdinalBeforePacks())
-			copiedPackBytes = merged.GetSize()
+			d.change.MayLeaveGarbage = true
+			if d.clusterVersion >= model.ClusterVersion3 {
+				d.change.CopiedBytes = merged.GetSize()
+			}
 		}
-		return cmp.Or(d.replaceLineage(ctx, flattenLineage(d.inherited.lineage, input.KeptAncestorCount), copiedPackBytes), d.reloadStore(ctx))
+		return cmp.Or(d.replaceLineage(ctx, flattenLineage(d.inherited.lineage, input.KeptAncestorCount)), d.reloadStore(ctx))
 	}
 	replaced, isCurrent := d.retirePacks(input)
 	if !isCurrent {
@@ -264,7 +266,7 @@ func flattenLineage(lineage model.Lineage, keptCount int) model.Lineage {
 
 // replaceLineage takes a lineage with the oldest of the present ancestors. It moves the refs
 // that the repository would no longer inherit into the own layer.
-func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineage, copiedPackBytes int64) error {
+func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineage) error {
 	layers, firstCopied := d.inherited.layers, d.inherited.lineage.RestrictedCount
 	// The refs of the kept ancestors stay inherited unless all of those become restricted.
 	if keptCount := len(lineage.Ancestors); lineage.RestrictedCount < keptCount {
@@ -283,11 +285,18 @@ func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineag
 			d.effect.CopiedRefs = append(d.effect.CopiedRefs, entry)
 		}
 	}
-	if d.clusterVersion >= model.ClusterVersion3 {
-		d.change.CopiedBytes = max(copiedPackBytes+inherited.measureAddedRefs(d.refs)-d.inherited.measureAddedRefs(d.refs), 0)
-	}
+	addCopiedRefBytes(&d.change, inherited.measureAddedRefs(d.refs)-d.inherited.measureAddedRefs(d.refs), d.clusterVersion)
 	d.inherited, d.change.Lineage = inherited, &lineage
 	return nil
+}
+
+// addCopiedRefBytes exempts size bytes of refs from the repository's quota.
+func addCopiedRefBytes(change *model.Change, size int64, clusterVersion model.ClusterVersion) {
+	if clusterVersion >= model.ClusterVersion4 {
+		change.CopiedRefBytes += size
+	} else if clusterVersion == model.ClusterVersion3 {
+		change.CopiedBytes += max(size, 0)
+	}
 }
 
 // requestCompactions asks the node for the compactions that are due in own.

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -149,11 +150,13 @@ func (n *testNode) newCommit(parents ...object.ID) (object.ID, []byte) {
 
 // testRepository is the committed state of a repository, as its shard would keep it.
 type testRepository struct {
-	node          *testNode
-	state         model.RepoState
-	effects       [][]byte
-	checkpointSeq uint64
-	pinnedSeqs    []uint64
+	node                   *testNode
+	state                  model.RepoState
+	effects                [][]byte
+	checkpointSeq          uint64
+	pinnedSeqs             []uint64
+	sizeBytes, copiedBytes int64
+	garbageMark            *model.GarbageMark
 	// loggedRows holds the row extents of the effects after checkpointSeq, by seq.
 	loggedRows map[uint64][][]byte
 }
@@ -194,8 +197,10 @@ func (r *testRepository) commitEffect(effect []byte, change model.Change) {
 	r.effects = append(r.effects, effect)
 	r.state.Seq, r.state.EffectID = r.state.Seq+1, change.EffectID
 	if change.Collection != nil {
-		r.state.Collected = model.SeqRange{Start: change.Collection.FirstSeq, End: r.state.Seq}
+		r.state.Collected = model.CollectedVersions{Start: change.Collection.FirstSeq, End: r.state.Seq}
 	}
+	r.state.ForkPoint = cmp.Or(change.ForkPoint, r.state.ForkPoint)
+	r.sizeBytes, r.copiedBytes = change.SizeBytes, r.copiedBytes+change.CopiedBytes
 	if change.Lineage != nil {
 		r.state.Lineage = *change.Lineage
 	}
@@ -231,7 +236,10 @@ func (r *testRepository) pushCommit(name string) object.ID {
 
 func (r *testRepository) newStageRequest() *actorapi.StageRequest {
 	r.node.commitCount++
-	return &actorapi.StageRequest{Repo: r.state, Stage: model.Stage{Shard: 1, Index: uint64(r.node.commitCount)}, ClusterVersion: r.node.clusterVersion}
+	return &actorapi.StageRequest{
+		Repo: r.state, Stage: model.Stage{Shard: 1, Index: uint64(r.node.commitCount)}, ClusterVersion: r.node.clusterVersion,
+		SizeBytes: r.sizeBytes, CopiedBytes: r.copiedBytes,
+	}
 }
 
 func (r *testRepository) ingest(data []byte) *actorapi.StageResponse {
@@ -274,6 +282,7 @@ func (r *testRepository) checkpoint() {
 	}
 	callHost(r.node, (*Host).Checkpoint, &actorapi.CheckpointRequest{
 		Repo: r.state.ID, FirstSeq: r.checkpointSeq + 1, Effects: r.effects[r.checkpointSeq:], RowIndexes: rowIndexes, PinnedSeqs: r.pinnedSeqs,
+		GarbageMark: r.garbageMark, ClusterVersion: r.node.clusterVersion,
 	})
 	r.checkpointSeq = r.state.Seq
 	clear(r.loggedRows)

@@ -25,6 +25,23 @@ func (h *Host) checkStore(id model.RepoID, v *version) error {
 	return status.Errorf(status.Inconsistent, "the %d cached packs of seq %d differ from its %d inherited and %d own packs", len(packs), v.own.Seq, inheritedCount, len(v.own.Packs))
 }
 
+// checkSize fails with status.Corrupt, and evicts the actor, if the own packs of v are smaller than the sizeBytes
+// of the catalog, which does not depend on the database. A larger layer has lost nothing.
+func (h *Host) checkSize(id model.RepoID, v *version, sizeBytes int64) error {
+	if size := sumPackSizes(v.own); size < sizeBytes {
+		h.resident.removeActor(id)
+		return status.Errorf(status.Corrupt, "the packs of repository %s at seq %d have %d bytes, expected %d", id, v.own.Seq, size, sizeBytes)
+	}
+	return nil
+}
+
+func sumPackSizes(own *layer.Layer) (size int64) {
+	for _, stored := range own.Packs {
+		size += stored.GetSize()
+	}
+	return size
+}
+
 func isSamePack(opened *odb.Pack, stored *layer.Pack) bool {
 	if reader, isExtent := opened.Data.(*extentReader); isExtent {
 		return !stored.IsInline() && reader.extent.ID == stored.DataExtent.ID

@@ -60,3 +60,13 @@ func TestHost_checkRewrite_refusesAPackThatLacksAnObject(t *testing.T) {
 		plan.Copies.RemoveAll(&blobs)
 	}
 }
+
+func TestHost_refusesALayerThatIsSmallerThanItsRecord(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	r.pushCommit(mainBranch)
+	r.sizeBytes++
+	_, err := tryCallHost(r.node, (*Host).Compact, r.newStageRequest())
+	require.Equal(t, status.Corrupt, status.GetCode(err))
+	_, err = tryCallHost(r.node, (*Host).Prepare, &actorapi.PrepareRequest{Repo: r.state, SizeBytes: r.sizeBytes})
+	require.Equal(t, status.Corrupt, status.GetCode(err))
+}

@@ -3,6 +3,7 @@ package actor
 import (
 	"errors"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/layer"
@@ -49,8 +50,9 @@ type collection struct {
 	// OldLineage is that of the collected version. NewLineage is nil if that stays.
 	OldLineage model.Lineage
 	NewLineage *model.Lineage
-	// CopiedBytes is the part of the new pack that is not from the own packs. It matters only with NewLineage.
+	// CopiedBytes, without refs, and ForkPoint are those of model.Change.
 	CopiedBytes int64
+	ForkPoint   *object.ID
 	// FirstSeq is that of model.CollectionChange.
 	FirstSeq uint64
 	// Seq is that of the collected version.

@@ -3,6 +3,7 @@
 package actor
 
 import (
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/layer"
 
@@ -12,9 +13,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *collection) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "OldLineage"
-	o = append(o, 0x86, 0xaa, 0x4f, 0x6c, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
+	o = append(o, 0x87, 0xaa, 0x4f, 0x6c, 0x64, 0x4c, 0x69, 0x6e, 0x65, 0x61, 0x67, 0x65)
 	o, err = z.OldLineage.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "OldLineage")
@@ -34,6 +35,17 @@ func (z *collection) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CopiedBytes"
 	o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 	o = msgp.AppendInt64(o, z.CopiedBytes)
+	// string "ForkPoint"
+	o = append(o, 0xa9, 0x46, 0x6f, 0x72, 0x6b, 0x50, 0x6f, 0x69, 0x6e, 0x74)
+	if z.ForkPoint == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.ForkPoint.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ForkPoint")
+			return
+		}
+	}
 	// string "FirstSeq"
 	o = append(o, 0xa8, 0x46, 0x69, 0x72, 0x73, 0x74, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.FirstSeq)
@@ -93,6 +105,23 @@ func (z *collection) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CopiedBytes")
 				return
 			}
+		case "ForkPoint":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ForkPoint = nil
+			} else {
+				if z.ForkPoint == nil {
+					z.ForkPoint = new(object.ID)
+				}
+				bts, err = z.ForkPoint.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ForkPoint")
+					return
+				}
+			}
 		case "FirstSeq":
 			z.FirstSeq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -131,7 +160,13 @@ func (z *collection) Msgsize() (s int) {
 	} else {
 		s += z.NewLineage.Msgsize()
 	}
-	s += 12 + msgp.Int64Size + 9 + msgp.Uint64Size + 4 + msgp.Uint64Size + 12 + msgp.BoolSize
+	s += 12 + msgp.Int64Size + 10
+	if z.ForkPoint == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.ForkPoint.Msgsize()
+	}
+	s += 9 + msgp.Uint64Size + 4 + msgp.Uint64Size + 12 + msgp.BoolSize
 	return
 }
 

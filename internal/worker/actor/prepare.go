@@ -72,6 +72,9 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	}
 	defer runtime.KeepAlive(d)
 	defer d.histories.release()
+	if err := h.checkSize(request.Repo.ID, committed, request.SizeBytes); err != nil {
+		return nil, err
+	}
 	pendingPacks, err := d.addCompactions(ctx, request.Mutations)
 	if err != nil {
 		return nil, err
@@ -182,9 +185,7 @@ func (d *effectBuilder) buildVersion(ctx context.Context) (*version, error) {
 	if d.state.Seq == 0 && d.clusterVersion >= model.ClusterVersion3 {
 		d.change.ForkPoint = FindForkPoint(d.state, d.histories.committedRefs)
 	}
-	for _, stored := range own.Packs {
-		d.change.SizeBytes += stored.GetSize()
-	}
+	d.change.SizeBytes = sumPackSizes(own)
 	if len(d.rowMutations) > 0 {
 		return d.host.buildVersion(ctx, d.inherited, own) // d.store would keep their bytes in memory.
 	}

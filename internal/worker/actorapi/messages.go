@@ -92,6 +92,8 @@ type ParentVersion struct {
 type PrepareRequest struct {
 	Repo      model.RepoState
 	Mutations []Mutation
+	// SizeBytes is that of the repository's record.
+	SizeBytes int64
 	// ClusterVersion selects the formats of the effect.
 	ClusterVersion model.ClusterVersion
 }
@@ -138,6 +140,10 @@ type StageRequest struct {
 	Stage model.Stage
 	// ClusterVersion selects the formats of the result.
 	ClusterVersion model.ClusterVersion
+	// SizeBytes and CopiedBytes are those of the repository's record. MaxBytes is its quota, or 0 for none.
+	SizeBytes, CopiedBytes, MaxBytes int64
+	// ExpiredLayerCount is the number of oldest ancestors whose layers were inherited before the retention of unreachable objects began.
+	ExpiredLayerCount int
 	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.
 	IsMajor bool
 	// MinOrdinal, unless it is nil, limits Compact to the own packs from that ordinal, because a collection is reading the others.
@@ -157,6 +163,8 @@ type CollectionRequest struct {
 	// IsImmediate selects all. Otherwise only those are removed that were unreachable at MarkSeq, which is pinned or 0.
 	IsImmediate bool
 	MarkSeq     uint64
+	// HasExpiredMark tells a MarkSeq of 0 that is the Seq of an expired model.GarbageMark from the absence of one.
+	HasExpiredMark bool
 	// DependentCounts has an element for each of the newest ancestors that may be absorbed, newest first:
 	// the number of repositories, with this one, that have to copy from its layer before that is freed.
 	DependentCounts []int
@@ -212,7 +220,9 @@ type CheckpointRequest struct {
 	// in addition to the one that the last effect produces.
 	PinnedSeqs []uint64
 	// Collected is that of the repository's current state.
-	Collected      model.SeqRange
+	Collected model.CollectedVersions
+	// GarbageMark is that of the repository. The database keeps the targets that refs have lost since its Seq.
+	GarbageMark    *model.GarbageMark
 	ClusterVersion model.ClusterVersion
 }
 

@@ -12,9 +12,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Repo"
-	o = append(o, 0x87, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x88, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -50,6 +50,17 @@ func (z *CheckpointRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Collected")
 		return
+	}
+	// string "GarbageMark"
+	o = append(o, 0xab, 0x47, 0x61, 0x72, 0x62, 0x61, 0x67, 0x65, 0x4d, 0x61, 0x72, 0x6b)
+	if z.GarbageMark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.GarbageMark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "GarbageMark")
+			return
+		}
 	}
 	// string "ClusterVersion"
 	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -169,6 +180,23 @@ func (z *CheckpointRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Collected")
 				return
 			}
+		case "GarbageMark":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.GarbageMark = nil
+			} else {
+				if z.GarbageMark == nil {
+					z.GarbageMark = new(model.GarbageMark)
+				}
+				bts, err = z.GarbageMark.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "GarbageMark")
+					return
+				}
+			}
 		case "ClusterVersion":
 			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
 			if err != nil {
@@ -193,20 +221,29 @@ func (z *CheckpointRequest) Msgsize() (s int) {
 	for za0001 := range z.Effects {
 		s += msgp.BytesPrefixSize + len(z.Effects[za0001])
 	}
-	s += 11 + msgp.ArrayHeaderSize + (len(z.RowIndexes) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 10 + z.Collected.Msgsize() + 15 + z.ClusterVersion.Msgsize()
+	s += 11 + msgp.ArrayHeaderSize + (len(z.RowIndexes) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size)) + 10 + z.Collected.Msgsize() + 12
+	if z.GarbageMark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.GarbageMark.Msgsize()
+	}
+	s += 15 + z.ClusterVersion.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CollectionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 5
 	// string "IsImmediate"
-	o = append(o, 0x84, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
+	o = append(o, 0x85, 0xab, 0x49, 0x73, 0x49, 0x6d, 0x6d, 0x65, 0x64, 0x69, 0x61, 0x74, 0x65)
 	o = msgp.AppendBool(o, z.IsImmediate)
 	// string "MarkSeq"
 	o = append(o, 0xa7, 0x4d, 0x61, 0x72, 0x6b, 0x53, 0x65, 0x71)
 	o = msgp.AppendUint64(o, z.MarkSeq)
+	// string "HasExpiredMark"
+	o = append(o, 0xae, 0x48, 0x61, 0x73, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4d, 0x61, 0x72, 0x6b)
+	o = msgp.AppendBool(o, z.HasExpiredMark)
 	// string "DependentCounts"
 	o = append(o, 0xaf, 0x44, 0x65, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x6e, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DependentCounts)))
@@ -250,6 +287,12 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.MarkSeq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "MarkSeq")
+				return
+			}
+		case "HasExpiredMark":
+			z.HasExpiredMark, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasExpiredMark")
 				return
 			}
 		case "DependentCounts":
@@ -304,7 +347,7 @@ func (z *CollectionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CollectionRequest) Msgsize() (s int) {
-	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
+	s = 1 + 12 + msgp.BoolSize + 8 + msgp.Uint64Size + 15 + msgp.BoolSize + 16 + msgp.ArrayHeaderSize + (len(z.DependentCounts) * (msgp.IntSize)) + 11 + msgp.ArrayHeaderSize + (len(z.PinnedSeqs) * (msgp.Uint64Size))
 	return
 }
 
@@ -2419,9 +2462,9 @@ func (z *Payload) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Repo"
-	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o = append(o, 0x84, 0xa4, 0x52, 0x65, 0x70, 0x6f)
 	o, err = z.Repo.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Repo")
@@ -2437,6 +2480,9 @@ func (z *PrepareRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "SizeBytes"
+	o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.SizeBytes)
 	// string "ClusterVersion"
 	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o, err = z.ClusterVersion.MarshalMsg(o)
@@ -2490,6 +2536,12 @@ func (z *PrepareRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SizeBytes":
+			z.SizeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SizeBytes")
+				return
+			}
 		case "ClusterVersion":
 			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
 			if err != nil {
@@ -2514,7 +2566,7 @@ func (z *PrepareRequest) Msgsize() (s int) {
 	for za0001 := range z.Mutations {
 		s += z.Mutations[za0001].Msgsize()
 	}
-	s += 15 + z.ClusterVersion.Msgsize()
+	s += 10 + msgp.Int64Size + 15 + z.ClusterVersion.Msgsize()
 	return
 }
 
@@ -2823,16 +2875,16 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x80
+		zb0001Mask |= 0x800
 	}
 	if z.Merge == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2860,6 +2912,18 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ClusterVersion")
 			return
 		}
+		// string "SizeBytes"
+		o = append(o, 0xa9, 0x53, 0x69, 0x7a, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.SizeBytes)
+		// string "CopiedBytes"
+		o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CopiedBytes)
+		// string "MaxBytes"
+		o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.MaxBytes)
+		// string "ExpiredLayerCount"
+		o = append(o, 0xb1, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
+		o = msgp.AppendInt(o, z.ExpiredLayerCount)
 		// string "IsMajor"
 		o = append(o, 0xa7, 0x49, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72)
 		o = msgp.AppendBool(o, z.IsMajor)
@@ -2884,7 +2948,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "AdmittedObjects"
 			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
@@ -2896,7 +2960,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "Merge"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
 			if z.Merge == nil {
@@ -2947,6 +3011,30 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			bts, err = z.ClusterVersion.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
+		case "SizeBytes":
+			z.SizeBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SizeBytes")
+				return
+			}
+		case "CopiedBytes":
+			z.CopiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedBytes")
+				return
+			}
+		case "MaxBytes":
+			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MaxBytes")
+				return
+			}
+		case "ExpiredLayerCount":
+			z.ExpiredLayerCount, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ExpiredLayerCount")
 				return
 			}
 		case "IsMajor":
@@ -3045,7 +3133,7 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 8 + msgp.BoolSize + 11
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 9 + msgp.Int64Size + 18 + msgp.IntSize + 8 + msgp.BoolSize + 11
 	if z.MinOrdinal == nil {
 		s += msgp.NilSize
 	} else {

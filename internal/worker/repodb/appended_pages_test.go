@@ -167,7 +167,7 @@ func TestCheckpoint_erasesCollectedObjectsOnceUnpinned(t *testing.T) {
 		require.True(t, h.appendEffects(collectionSeq, collectionSeq))
 		prune := func(pinnedSeqs ...uint64) bool {
 			request := h.newRequest(collectionSeq+1, collectionSeq, pinnedSeqs...)
-			request.Collected = model.SeqRange{Start: secretSeq, End: collectionSeq}
+			request.Collected = model.CollectedVersions{Start: secretSeq, End: collectionSeq}
 			isDue, err := NeedsPruning(h.directory, request)
 			require.NoError(t, err)
 			require.NoError(t, Checkpoint(h.directory, request, h.readRows))

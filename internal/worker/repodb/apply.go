@@ -46,6 +46,11 @@ func (db *database) applyEffects(update *tableUpdate) (err error) {
 		if _, err := db.executeStatement(`INSERT INTO events VALUES (?, ?)`, int64(seq), db.encodeRecord(&event)); err != nil {
 			return err
 		}
+		if seq >= update.firstDroppedSeq {
+			if err := db.insertDroppedTargets(&event); err != nil {
+				return err
+			}
+		}
 		pending.addEffect(&effect)
 		if update.kept.Contains(seq) {
 			if err := db.writeVersion(&current, &pending, update.readRows); err != nil {

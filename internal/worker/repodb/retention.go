@@ -97,6 +97,9 @@ func (db *database) pruneVersions(kept housekeeping.Retention) error {
 // pruneEvents deletes the oldest events, and records the bounds that the counts do not imply.
 func (db *database) pruneEvents(update *tableUpdate) error {
 	implied := retentionBounds{housekeeping.GetOldestCursor(update.kept.LastSeq), housekeeping.Retention{LastSeq: update.kept.LastSeq}.GetFirstRecentSeq()}
+	if err := db.pruneDroppedTargets(update.firstDroppedSeq); err != nil {
+		return err
+	}
 	bounds := update.bounds
 	if seq := update.kept.GetFirstRecentSeq(); seq > implied.firstRecentSeq {
 		bounds.firstRecentSeq = max(bounds.firstRecentSeq, seq)
@@ -119,7 +122,7 @@ func (db *database) pruneEvents(update *tableUpdate) error {
 // findEventBeforeBytes returns the seq of the newest event that is followed by size bytes of events, or 0.
 func (db *database) findEventBeforeBytes(size int) (uint64, error) {
 	text, err := db.queryText(fmt.Sprintf(`SELECT CAST(coalesce(max(seq), 0) AS TEXT) FROM
-		(SELECT seq, sum(size) OVER (ORDER BY seq DESC) - size AS later_size FROM (SELECT seq, length(record) AS size FROM events LIMIT -1))
+		(SELECT seq, sum(size) OVER (ORDER BY seq DESC) - size AS later_size FROM (SELECT seq, length(record) AS size FROM events WHERE seq > 0 LIMIT -1))
 		WHERE later_size >= %d`, size))
 	if err != nil {
 		return 0, err

@@ -42,7 +42,7 @@ func (r *reader) verifyTables(repo model.RepoID) error {
 	if err := withMountedDatabase(&r.image, readParameters, repo, r.hasChunks, (*database).verifyStructure); err != nil {
 		return err
 	}
-	return r.verifyRows()
+	return cmp.Or(r.verifyRows(), r.scanDroppedTargets(func(uint64, []byte) error { return nil }))
 }
 
 // verifyStructure checks what only SQLite depends on: the schema, the pointer maps and the free space.

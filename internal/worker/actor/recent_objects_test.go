@@ -1,0 +1,160 @@
+package actor
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+	"gitfleet/internal/worker/repodb"
+)
+
+// pushRandomCommit sets the ref name, by force if necessary, to a new commit with a file of size incompressible bytes.
+func (r *testRepository) pushRandomCommit(name string, size int, parents ...object.ID) object.ID {
+	content := make([]byte, size)
+	r.node.commitCount++
+	_, _ = rand.NewChaCha8([32]byte{byte(r.node.commitCount), byte(r.node.commitCount >> 8)}).Read(content)
+	var builder gittest.PackBuilder
+	id := builder.AddCommit(content, parents...)
+	current, _ := r.openView().Refs.Find(name)
+	require.Zero(r.node.t, r.pushLarge(builder.Encode(), model.RefUpdate{Name: name, Old: current.ID, New: id}).Results[0])
+	return id
+}
+
+// absorbAncestors runs the collection that follows the purge of all ancestors.
+func (r *testRepository) absorbAncestors(expiredLayerCount int) {
+	stage := r.newStageRequest()
+	stage.ExpiredLayerCount = expiredLayerCount
+	stage.Collection = &actorapi.CollectionRequest{DependentCounts: slices.Repeat([]int{1}, len(r.state.Lineage.Ancestors))}
+	r.push(r.stageRequest(stage))
+}
+
+func TestHost_Compact_keepsInheritedGarbageForTheRetention(t *testing.T) {
+	const garbageBytes = 400 << 10
+	root := newTestNode(t).createRepository()
+	older := root.pushRandomCommit(mainBranch, garbageBytes)
+	replacedByChild := root.pushRandomCommit(mainBranch, garbageBytes)
+	child := root.fork()
+	newer := child.pushRandomCommit(mainBranch, garbageBytes)
+	child.pushRandomCommit(mainBranch, 10)
+	for expiredLayerCount, expected := range [][]bool{{true, true, true}, {false, true, true}, {false, false, false}} {
+		fork := child.fork()
+		fork.absorbAncestors(expiredLayerCount)
+		view := fork.openView()
+		require.Equal(t, expected, []bool{hasObject(view, older), hasObject(view, replacedByChild), hasObject(view, newer)}, "%d expired layers", expiredLayerCount)
+	}
+}
+
+func TestHost_Compact_keepsTheRootAndTagsOfARecentRestriction(t *testing.T) {
+	root := newTestNode(t).createRepository()
+	root.pushRandomCommit("refs/heads/hidden", 400<<10)
+	tag := root.pushTaggedCommit()
+	child := root.forkWith(actorapi.ForkPointRequest{Ref: "main", KeepsTags: true})
+	child.deleteRef(releaseTag, tag)
+	child.pushRandomCommit(mainBranch, 10)
+	fork := child.fork()
+	fork.absorbAncestors(0)
+	require.Empty(t, fork.state.Lineage.Ancestors, "hidden objects have no retention")
+	require.True(t, hasObject(fork.openView(), tag))
+}
+
+func TestHost_Compact_keepsOrMovesTheForkPoint(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	parent.deleteRef("refs/heads/topic", parent.pushRandomCommit("refs/heads/topic", 400<<10))
+	base, forkPoint := parent.pushCommit(mainBranch), parent.pushCommit(mainBranch)
+	fork := parent.fork()
+	fork.pushRandomCommit(mainBranch, 10, base)
+	fork.push(fork.stageCollection(actorapi.CollectionRequest{MarkSeq: fork.state.Seq, DependentCounts: []int{1}}))
+	require.Empty(t, fork.state.Lineage.Ancestors)
+	require.True(t, hasObject(fork.openView(), forkPoint))
+	require.Equal(t, &forkPoint, fork.state.ForkPoint)
+
+	fork.push(fork.stageImmediateCollection())
+	require.False(t, hasObject(fork.openView(), forkPoint))
+	require.Equal(t, &base, fork.state.ForkPoint)
+}
+
+func TestHost_Compact_keepsDroppedTargetsWhoseEventsHaveExpired(t *testing.T) {
+	const topicBranch = "refs/heads/topic"
+	r := newTestNode(t).createRepository()
+	pushUpdates := func(updates ...model.RefUpdate) {
+		r.pushAccepted(actorapi.Mutation{Updates: updates, Pusher: new(model.Pusher)})
+	}
+	tip := r.pushCommit(mainBranch)
+	var garbage [3]object.ID
+	for index := range garbage {
+		garbage[index] = r.pushCommit(topicBranch)
+		pushUpdates(model.RefUpdate{Name: topicBranch, Old: garbage[index]})
+	}
+	r.garbageMark, r.pinnedSeqs = &model.GarbageMark{Seq: r.state.Seq}, []uint64{r.state.Seq}
+	pushUpdates(model.RefUpdate{Name: topicBranch, New: garbage[0]})
+	pushUpdates(model.RefUpdate{Name: topicBranch, Old: garbage[0], New: garbage[1]})
+	pushUpdates(model.RefUpdate{Name: topicBranch, Old: garbage[1]})
+	for range 25 {
+		var creations, deletions []model.RefUpdate
+		for index := range 1000 {
+			name := fmt.Sprint("refs/tags/", strings.Repeat("x", 180), index)
+			creations, deletions = append(creations, model.RefUpdate{Name: name, New: tip}), append(deletions, model.RefUpdate{Name: name, Old: tip})
+		}
+		pushUpdates(creations...)
+		pushUpdates(deletions...)
+	}
+	r.checkpoint()
+	_, err := tryCallHost(r.node, (*Host).ReadEvents, &actorapi.EventsRequest{Repo: r.state, AfterSeq: r.garbageMark.Seq + 3})
+	require.ErrorContains(t, err, "has expired")
+	callHost(r.node, (*Host).VerifyDatabase, new(r.state.GetSnapshot()))
+
+	r.push(r.stageCollection(actorapi.CollectionRequest{MarkSeq: r.garbageMark.Seq}))
+	for index, expected := range []bool{true, true, false} {
+		require.Equal(t, expected, hasObject(r.openView(), garbage[index]), "commit %d", index)
+	}
+
+	r.garbageMark = nil
+	r.checkpoint()
+	dropped, _, err := repodb.ReadDroppedTargets(nil, r.node.directory, r.state.ID, 0)
+	require.NoError(t, err)
+	require.Empty(t, dropped)
+}
+
+func TestHost_Compact_countsOnlyTheRemainingCopiesAsCopied(t *testing.T) {
+	const fileBytes = 100 << 10
+	parent := newTestNode(t).createRepository()
+	parent.deleteRef("refs/heads/topic", parent.pushRandomCommit("refs/heads/topic", 4*fileBytes))
+	parent.pushRandomCommit(mainBranch, fileBytes)
+	inherited := parent.pushRandomCommit("refs/heads/inherited", fileBytes)
+	fork := parent.fork()
+	own := fork.pushRandomCommit("refs/heads/own", fileBytes)
+	fork.push(fork.stageCollection(actorapi.CollectionRequest{IsImmediate: true, DependentCounts: []int{1}}))
+	require.InDelta(t, 2*fileBytes, fork.copiedBytes, 2000)
+
+	fork.deleteRef("refs/heads/inherited", inherited)
+	fork.push(fork.stageImmediateCollection())
+	require.InDelta(t, fileBytes, fork.copiedBytes, 1000)
+	fork.deleteRef("refs/heads/own", own)
+	fork.push(fork.stageImmediateCollection())
+	require.InDelta(t, fileBytes, fork.copiedBytes, 1000)
+}
+
+func TestHost_Compact_countsAVersionThatInheritsTheCopiedGarbage(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	for range actorapi.MaxAncestors {
+		r.pushCommit(mainBranch)
+		r = r.fork()
+	}
+	secret := r.pushCommit("refs/heads/secret")
+	r = r.fork()
+	r.pushCommit(mainBranch)
+	pinnedSeq := r.state.Seq
+	require.NotNil(t, r.compact().Change.Lineage)
+	r.deleteRef("refs/heads/secret", secret)
+	r.push(r.stageCollection(actorapi.CollectionRequest{MarkSeq: r.state.Seq, PinnedSeqs: []uint64{pinnedSeq}}))
+	require.False(t, hasObject(r.openView(), secret))
+	require.True(t, r.state.Collected.Contains(pinnedSeq))
+}
