@@ -47,6 +47,8 @@ type dataSet struct {
 	fillerIDs []string
 	// hasRecordedRewinds is set if the scenarios were written at cluster version 3.
 	hasRecordedRewinds bool
+	// hasLostPack is set after writeForcedRecovery.
+	hasLostPack bool
 }
 
 // repository is the expected state of a repository: the refs and objects of its work tree.

@@ -46,6 +46,7 @@ func writeDataSet(t *testing.T, release string) *dataSet {
 	d, scenarios := newDataSet(t, cluster), slices.Concat(scenarios, releaseScenarios[release])
 	if release == testcluster.LatestRelease {
 		writeForcedRecovery(d)
+		d.hasLostPack = true
 	}
 	for _, writeScenario := range scenarios {
 		writeScenario(d, "stored")
@@ -190,6 +191,8 @@ func TestUpgrade_afterCleanStopAndAfterCrash(t *testing.T) {
 				node.RestoreData(crashedDirectories[node.Index])
 			}
 			startUpgradedCluster(d)
+			waitForVersion3OnEveryNode(t, cluster)
+			writeRestoredBackup(d, "upgraded")
 			modifyAndCollect(d)
 		})
 	}

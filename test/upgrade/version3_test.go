@@ -101,11 +101,14 @@ func writeImmediateCollection(d *dataSet, namespace string) {
 	testcluster.WaitUntil(d.t, checkErasure)
 }
 
-// writeRestoredBackup restores a fork that the release has written. It is not among version3Scenarios,
-// because a backup retries the lost pack of writeForcedRecovery for about a minute.
+// writeRestoredBackup restores a fork that the release has written.
 func writeRestoredBackup(d *dataSet, namespace string) {
 	store, source := d.t.TempDir(), d.repositories["stored/below-restricted"]
-	require.NoError(d.t, d.runBackupCommand("create", store))
+	if err := d.runBackupCommand("create", store); d.hasLostPack {
+		require.ErrorContains(d.t, err, "/damaged")
+	} else {
+		require.NoError(d.t, err)
+	}
 	restored := &repository{WorkTree: testcluster.NewEmptyDirectory(d.t), hiddenCommits: slices.Clone(source.hiddenCommits)}
 	restored.Name, restored.Token = namespace+"/restored", d.cluster.AdminToken
 	require.NoError(d.t, os.CopyFS(restored.Directory, os.DirFS(source.Directory)))
