@@ -12,11 +12,12 @@ write, because EOF may be a half-close ([lost-responses.md](lost-responses.md)).
   `compare`, `tree`, `search` and `archive`, which share `openChargedTree`.
 - While a read waits for its first byte, the gateway polls the socket. After EOF it sends `HTTP/1.1 `, with which every response starts.
   A closed socket answers with a reset, which cancels the request. A half-closed one gets the rest later.
+- A search charges matching by the size of its expression, and ends its page within a file once that work is spent.
 - A content read ends after an hour, because a tree that repeats one file describes an archive of any size.
 
 Cancelling at EOF was rejected, since half-closing clients are documented. An interim 1xx response was rejected, since not every client skips one.
 Revoking the token or purging the repository does not cancel a running read; the limits end it.
 
-**Tests.** `TestContent_refusesExponentiallyManyDirectories`, `TestCancelOnDisconnect_*`. The one-hour timeout has no test.
+**Tests.** `TestContent_refusesExponentiallyManyDirectories`, `TestCancelOnDisconnect_*`, `TestSearch_searchLines_endsPageAfterTheWorkOfALargeExpression`. The one-hour timeout has no test.
 
 **Cost.** One goroutine and timer for each content read. A walk of about 4 million directories (an archive: 2 million) is refused.

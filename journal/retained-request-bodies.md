@@ -8,8 +8,10 @@ names. Only the pack response named the body. By reading the code, short listing
 had the same omission.
 
 **Fix.** The reservation remembers the size of the body that it has read, and adds it to every transfer. A small response to a body
-above 64 KiB takes a transfer too. A long listing also charges its parsed prefixes.
+above 64 KiB takes a transfer too. A long listing drops the body and keeps only the prefixes that match a ref.
 
-**Test.** `TestReservation_SendBytes_chargesRequestBodyWhileClientReads`.
+Charging the body and all prefixes of a listing was tried first. The requests of the reproduction then filled the `transfer` queue, and it had not finished after three minutes.
+
+**Test.** `TestReservation_SendBytes_chargesRequestBodyWhileClientReads`, `TestRefListing_Compact_keepsOnlyMatchingPrefixes`.
 
 **Cost.** Such a request takes one more permit, and can get 429 or lose its connection when its repository holds most transfers.

@@ -26,6 +26,9 @@ func (t *Reservation) ReadBody(ctx context.Context, reader io.Reader, sizeHint, 
 	return body, err
 }
 
+// ForgetBody declares that the caller no longer references the result of ReadBody, so a transfer does not charge it.
+func (t *Reservation) ForgetBody() { t.bodySize = 0 }
+
 // readPrefix reads until EOF or up to limit+1 bytes.
 func readPrefix(reader io.Reader, sizeHint, limit int64) (prefix []byte, isComplete bool, err error) {
 	if sizeHint < 0 {

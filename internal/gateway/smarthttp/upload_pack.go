@@ -18,9 +18,13 @@ import (
 const fetchResultType = "application/x-git-upload-pack-result"
 
 func (e *exchange) serveFetch(ctx context.Context) error {
+	isListDeferred := false
 	body, err := e.readFetchRequest(ctx)
 	if err == nil {
-		err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true})
+		isListDeferred, err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true})
+	}
+	if isListDeferred {
+		err = e.sendDeferredList(ctx, body)
 	}
 	if status.GetCode(err) == status.LimitExceeded && !e.response.HasBegun() {
 		// Git displays an ERR packet but not the body of a failed POST.
@@ -30,7 +34,8 @@ func (e *exchange) serveFetch(ctx context.Context) error {
 	return err
 }
 
-func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) error {
+// answerFetch leaves a long list to its caller, because it keeps call.Body in memory until it returns.
+func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (isListDeferred bool, err error) {
 	stopKeepalives := e.startKeepalives(ctx, call)
 	defer stopKeepalives()
 	result, stream, err := e.planFetch(ctx, call)
@@ -45,24 +50,24 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) err
 	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, call, result) }
 	switch sentPrefix := stopKeepalives(); {
 	case sentPrefix != nil:
-		return e.finishSlowFetch(sentPrefix, result, stream, replan, err)
+		return false, e.finishSlowFetch(sentPrefix, result, stream, replan, err)
 	case err != nil:
-		return err
+		return false, err
 	case result.IsListDeferred:
-		return e.sendDeferredList(ctx, call.Body)
+		return true, nil
 	case stream == nil:
 		e.request.Rejection = protocol.ParseFetchError(result.Prefix)
-		return e.sendBytes(ctx, header, result.Prefix)
+		return false, e.sendBytes(ctx, header, result.Prefix)
 	case header.ContentLength > maxPooledBytes:
 		e.response.Begin(header)
-		return writeFetchResult(e.response, result, stream, replan)
+		return false, writeFetchResult(e.response, result, stream, replan)
 	}
 	header.CloseConnection = true // A pack nearly always ends the command, and closing first saves packets.
 	buffer := getBuffer()
 	if err := writeFetchResult(buffer, result, stream, replan); err != nil {
-		return err
+		return false, err
 	}
-	return e.sendBuffer(ctx, header, buffer)
+	return false, e.sendBuffer(ctx, header, buffer)
 }
 
 func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {

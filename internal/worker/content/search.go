@@ -30,6 +30,8 @@ const (
 	searchedFileBytes = 512
 	regexpSlowdown    = 16
 	lowerCaseSlowdown = 3
+	// Each instructionsPerSlowdown instructions of an expression add regexpSlowdown.
+	instructionsPerSlowdown = 16
 )
 
 // search collects one page of the lines that `git grep -I` prints.
@@ -44,7 +46,9 @@ type search struct {
 	position  cursor
 	window    []byte
 	workBytes int
-	matches   []api.SearchMatch
+	// matchCost is the work of matching a byte, and matchWorkBytes its sum over the page.
+	matchCost, matchWorkBytes int64
+	matches                   []api.SearchMatch
 }
 
 func (r *request) sendMatches() (err error) {
@@ -94,6 +98,7 @@ func (s *search) parseQuery() (err error) {
 	if err := cmp.Or(err, s.account.Charge(programBytes)); err != nil {
 		return err
 	}
+	s.matchCost = regexpSlowdown * int64(1+countInstructions(parsed)/instructionsPerSlowdown)
 	literal := findRequiredLiteral(parsed)
 	if s.ignoresCase {
 		// Outside ASCII, letters that match may have different lower-case forms.
@@ -280,7 +285,13 @@ func (s *search) findMatch(line []byte) ([]int, error) {
 }
 
 func (s *search) searchLine(filePath string, line []byte, number int) error {
-	if err := cmp.Or(s.ctx.Err(), s.account.Spend(regexpSlowdown*int64(len(line)))); err != nil {
+	if s.matchWorkBytes >= regexpSlowdown*maxPageReadBytes {
+		s.position.Skip = number - 1
+		return errPageFull
+	}
+	workBytes := s.matchCost * int64(len(line))
+	s.matchWorkBytes += workBytes
+	if err := cmp.Or(s.ctx.Err(), s.account.Spend(workBytes)); err != nil {
 		return err
 	}
 	match, err := s.findMatch(line)

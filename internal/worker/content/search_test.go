@@ -3,6 +3,7 @@ package content
 import (
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -41,4 +42,26 @@ func TestSearch_containsLiteral_acceptsEveryMatchingLine(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSearch_searchLines_endsPageAfterTheWorkOfALargeExpression(t *testing.T) {
+	const lineCount, matchingNumber = 400, 300
+	lines := slices.Repeat([]string{strings.Repeat("b", 1000)}, lineCount)
+	lines[matchingNumber-1] = strings.Repeat("x", 4000)
+	var position cursor
+	var numbers []int
+	pageCount := 0
+	for err := errPageFull; err != nil; pageCount++ {
+		require.ErrorIs(t, err, errPageFull)
+		s, parseErr := newSearch("^"+strings.Repeat("[xy]{1000}", 4), false)
+		require.NoError(t, parseErr)
+		s.ctx, s.limit, s.position = t.Context(), lineCount, position
+		err = s.searchLines("file", []byte(strings.Join(lines, "\n")), 1)
+		position = s.position
+		for _, match := range s.matches {
+			numbers = append(numbers, match.Line)
+		}
+	}
+	require.Greater(t, pageCount, 1)
+	require.Equal(t, []int{matchingNumber}, numbers)
 }
