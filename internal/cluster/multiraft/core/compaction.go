@@ -106,6 +106,7 @@ func (n *Node) truncateLog() {
 		n.copyStates()
 	}
 	n.startDueErasure()
+	n.copyOldTails()
 }
 
 // copyStates repeats the records that must survive the truncation of everything before them.

@@ -1,16 +1,16 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"gitfleet/internal/support/knownbug"
 )
 
 func TestTruncateLog_passesAnEntryThatCannotCommit(t *testing.T) {
 	g, leader, second, third := startThreeVoters(t)
 	g.blockLinks(leader, second, third)
+	g.blockLinks(second, third)
 	leader.proposeValue("uncommitted")
 	leader.node.config.CheckpointBytes = 256
 	entryEnd := leader.disk.endOffset
@@ -18,7 +18,42 @@ func TestTruncateLog_passesAnEntryThatCannotCommit(t *testing.T) {
 		leader.log.writeState() // These records stand for the writes of other shards.
 	}
 	g.runTicks(2 * checkpointTicks)
-	knownbug.ExpectFailure(t, "a shard without a majority stops the truncation of the log", func(t require.TestingT) {
-		require.GreaterOrEqual(t, leader.disk.records[0].location.Offset, entryEnd)
-	})
+	require.GreaterOrEqual(t, leader.disk.records[0].location.Offset, entryEnd)
+
+	leader.restartWithDisk(leader.copyDisk())
+	g.unblockLinks()
+	g.blockLinks(second, third)
+	g.runUntil(func() bool { return slices.Equal(second.values, []string{"uncommitted"}) })
+}
+
+func TestCopyOldTails_losesNoEntryInACrashAtAnyRecord(t *testing.T) {
+	g, leader, second, third := startThreeVoters(t)
+	leader.runCheckpoint().requireSuccess()
+	g.blockLinks(leader, second, third)
+	values := []string{"first", "second", "third"}
+	for _, value := range values {
+		leader.proposeValue(value)
+	}
+	last, original := leader.log.getLast(), leader.copyDisk()
+	leader.isSyncPaused, leader.node.compaction.erasure.checkpointOffset = true, original.endOffset
+	for range 3 {
+		leader.node.truncateLog()
+	}
+	require.GreaterOrEqual(t, leader.listTail()[0].location.Offset, original.endOffset)
+	records := leader.disk.records
+	copyStart := slices.IndexFunc(records, func(record testRecord) bool { return record.location.Offset >= original.endOffset })
+	for count := copyStart; count <= len(records); count++ {
+		leader.restartWithDisk(testDisk{slices.Clone(records[:count]), records[count-1].location.GetEnd(), original.checkpoint})
+		leader.isSyncPaused = false
+		for range 2 { // The second restart replays what the truncation has left.
+			g.runTicks(longTicks, leader)
+			require.Equal(t, last, leader.log.getLast(), "%d records", count)
+			for index, entry := range leader.listTail() {
+				data, err := ReadEntryData(leader, entry.location)
+				require.NoError(t, err)
+				require.Equal(t, values[index], string(data))
+			}
+			leader.restartWithDisk(leader.copyDisk())
+		}
+	}
 }

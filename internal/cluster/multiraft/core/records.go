@@ -13,7 +13,7 @@ import (
 
 // A record of the shared log starts with its kind and shard. Kinds are never renumbered.
 const (
-	// recordEntry is an entryRecord. It replaces the entries from its index on.
+	// recordEntry is an entryRecord. It replaces the entries from its index on, unless it is a copy (see tail_copy.go).
 	recordEntry = iota + 1
 	// recordState holds the term, the vote and the id of the last committed entry.
 	recordState
@@ -77,6 +77,7 @@ func ReadEntryData(log Log, location wal.Location) ([]byte, error) {
 type Replay struct {
 	logs       map[model.ShardID]*replicaLog
 	tombstones map[model.ShardID]report
+	tailCopy   replayedCopy
 }
 
 // NewReplay returns the state of an empty log.
@@ -90,7 +91,7 @@ func (r *Replay) AddRecord(location wal.Location, record []byte) error {
 	kind, shard := d.readRecordPrefix()
 	switch kind {
 	case recordEntry:
-		if entry := d.readEntryRecord(); d.err == nil {
+		if entry := d.readEntryRecord(); d.err == nil && !r.tailCopy.addEntry(r.getLog(shard), &entry, location) {
 			return r.getLog(shard).indexEntry(&entry, location)
 		}
 	case recordState:
