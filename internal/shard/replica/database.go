@@ -165,11 +165,12 @@ func (r *Replica) copyDatabase(ctx context.Context, node model.NodeID, snapshot 
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	defer r.lockDatabase(snapshot.Repo).Unlock()
-	if err := repodb.CheckSchemaVersion(r.config.DataDirectory, snapshot.Repo); err != nil {
-		return 0, err
-	}
-	return size, os.Rename(file.Name(), path)
+	return size, r.changeDatabaseEntry(dataDirectory, snapshot.Repo, func() error {
+		if err := repodb.CheckSchemaVersion(r.config.DataDirectory, snapshot.Repo); err != nil {
+			return err
+		}
+		return os.Rename(file.Name(), path)
+	})
 }
 
 // serveDatabase sends a verified database file that contains the requested snapshot.
@@ -230,6 +231,5 @@ func (r *Replica) lockDatabase(id model.RepoID) *sync.Mutex {
 }
 
 func (r *Replica) removeDatabase(id model.RepoID) error {
-	defer r.lockDatabase(id).Unlock()
-	return repodb.Remove(r.config.DataDirectory, id)
+	return r.changeDatabaseEntry(r.config.DataDirectory, id, func() error { return repodb.Remove(r.config.DataDirectory, id) })
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"gitfleet/internal/shard/catalogdb"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/wait"
-	"gitfleet/internal/worker/repodb"
 )
 
 // Observer is told of the changes that concern a shard's owner. Its methods must not block or call the Replica.
@@ -139,7 +137,7 @@ func (r *Replica) Destroy() error {
 	if err == nil {
 		err = r.rows.Remove()
 	}
-	return errors.Join(err, r.removeIncomingFiles(), os.RemoveAll(repodb.GetShardDirectory(r.config.DataDirectory, r.id)), r.config.Extents.RemoveShard(r.id))
+	return errors.Join(err, r.removeIncomingFiles(), r.removeShardDirectory(), r.config.Extents.RemoveShard(r.id))
 }
 
 // GetCheckpoint implements multiraft.StateMachine.

@@ -10,6 +10,7 @@
 package replica
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -57,7 +58,9 @@ type Store struct {
 
 // Open opens the node's catalogs and removes the unfinished copies of an earlier process.
 func Open(config Config) (*Store, error) {
-	if err := os.RemoveAll(getCopyDirectory(config.DataDirectory)); err != nil {
+	if err := os.RemoveAll(getCopyDirectory(config.DataDirectory)); isUnremovable(err) {
+		slog.Warn("cannot remove a database that was set aside; check the file system", "error", err)
+	} else if err != nil {
 		return nil, err
 	}
 	catalogs, err := catalogdb.Open(config.DataDirectory)

@@ -13,7 +13,6 @@ import (
 	"gitfleet/internal/cluster/transport/transporttest"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/repodb"
 )
 
@@ -25,7 +24,16 @@ func TestReplaceDatabase_succeedsIfTheFileSystemRefusesTheRename(t *testing.T) {
 	require.Eventually(t, func() bool { return r.replaceDatabase(t.Context(), intact, directory) == nil }, time.Minute, time.Millisecond)
 	// Like a damaged inode, a directory with entries can be neither read, unlinked nor replaced.
 	require.NoError(t, os.MkdirAll(filepath.Join(repodb.GetPath(directory, damaged.Repo), "entry"), 0o700))
-	knownbug.ExpectFailure(t, "a database with a damaged inode is not repaired", func(check require.TestingT) {
-		require.NoError(check, r.replaceDatabase(t.Context(), damaged, directory))
-	})
+	require.NoError(t, r.replaceDatabase(t.Context(), damaged, directory))
+	require.FileExists(t, repodb.GetPath(directory, damaged.Repo))
+
+	released := model.NewRepoID(r.id)
+	require.NoError(t, os.MkdirAll(filepath.Join(repodb.GetPath(directory, released), "entry"), 0o700))
+	require.NoError(t, r.removeDatabase(released))
+	paths, err := listPaths(repodb.GetShardDirectory(directory, r.id))
+	require.NoError(t, err)
+	require.Equal(t, map[string]bool{repodb.GetPath(directory, intact.Repo): true, repodb.GetPath(directory, damaged.Repo): true}, paths)
+	leftovers, err := listPaths(getCopyDirectory(directory))
+	require.NoError(t, err)
+	require.Empty(t, leftovers, "a hard link would keep the bytes of a purged repository")
 }

@@ -155,7 +155,7 @@ func isDamage(err error) bool {
 	if errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN) { // The file system's own checks have failed.
 		return true
 	}
-	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "read" {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok && (failure.Op == "read" || failure.Op == "open" && errors.Is(err, unix.EIO)) {
 		return errors.Is(err, unix.EIO)
 	}
 	failure, ok := errors.AsType[sqlite3.Error](err)
