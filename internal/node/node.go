@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"gitfleet/api"
@@ -73,11 +72,7 @@ type node struct {
 // running requests and closes every component.
 func Run(ctx context.Context, config Config) (err error) {
 	n := &node{config: config, failures: make(chan error, 1)}
-	defer func() {
-		for _, closeComponent := range slices.Backward(n.closers) {
-			err = errors.Join(err, closeComponent())
-		}
-	}()
+	defer func() { err = errors.Join(err, n.closeComponents()) }()
 	for _, start := range []func() error{
 		n.applyConfig, n.openDataDirectory, n.openNetwork, n.watchKeys, n.openStorage, n.startWorkers, n.openShards, n.startReplication,
 		n.startGateway, n.startHealthMonitor, n.startMonitor,

@@ -71,7 +71,8 @@ func (l *lease) runAttempt(attempt func(*process) error) (wasPreempted bool, err
 // Call runs method in the worker of repo. It repeats the call in an exclusive worker if
 // that is required, and in a new worker if the first one dies. A full queue gives
 // status.Overloaded. No method changes committed state, so the error is never
-// status.OutcomeUnknown. A Checkpoint runs to its end even if ctx does not.
+// status.OutcomeUnknown. When ctx ends, a Checkpoint returns only after it has finished in a shared
+// worker, or after its exclusive worker has been killed.
 func Call[Request, Response any](ctx context.Context, pool *Pool, repo model.RepoID,
 	method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
@@ -90,12 +91,16 @@ func CallExclusive[Request, Response any](ctx context.Context, pool *Pool, repo 
 func callMethod[Request, Response any](ctx context.Context, pool *Pool, chosen route,
 	method transport.Method[Request, Response], request *Request,
 ) (response *Response, err error) {
-	if method.GetID() == actorapi.Checkpoint.GetID() {
-		// The caller may replace or remove the database as soon as the call returns.
-		ctx = context.WithoutCancel(ctx)
-	}
 	used, err := pool.runAttempts(ctx, chosen, func(worker *process) (err error) {
-		response, err = method.Call(ctx, worker.conn, request)
+		callCtx := ctx
+		if method.GetID() == actorapi.Checkpoint.GetID() {
+			// The caller may replace or remove the database as soon as the call returns.
+			callCtx = context.WithoutCancel(ctx)
+			if worker.isExclusive {
+				defer context.AfterFunc(ctx, worker.stop)()
+			}
+		}
+		response, err = method.Call(callCtx, worker.conn, request)
 		return err
 	})
 	if err == nil {

@@ -28,6 +28,8 @@ type process struct {
 	// exitState is set once the process has been reaped.
 	exitState *os.ProcessState
 	conn      *transport.Conn
+	// isExclusive is set if the process runs one call at a time.
+	isExclusive bool
 	// acceptSocket carries the connections of httpClient to the worker.
 	acceptSocket *net.UnixConn
 	httpClient   *http.Transport
@@ -70,6 +72,7 @@ func spawnProcess(config settings, mux *transport.Mux) (*process, error) {
 	return &process{
 		child:        child,
 		conn:         transport.NewConn(callConn, mux),
+		isExclusive:  config.Exclusive,
 		acceptSocket: acceptSocket,
 		httpClient: &http.Transport{
 			DialContext:         func(context.Context, string, string) (net.Conn, error) { return dialSocket(acceptSocket) },
