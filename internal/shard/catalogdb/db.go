@@ -26,15 +26,19 @@ const (
 
 // DB is a node's catalog database.
 type DB struct {
-	directory string
-	pebble    *pebble.DB
-	shardList shardList
+	directory  string
+	fileSystem *retryingFS
+	pebble     *pebble.DB
+	shardList  shardList
 }
 
 // Open opens the catalog database in dataDirectory. A damaged one is set aside and replaced
 // by an empty one, so that each replica recovers from its peers.
-func Open(dataDirectory string) (*DB, error) {
-	db := &DB{directory: filepath.Join(dataDirectory, directoryName)}
+func Open(dataDirectory string) (*DB, error) { return openWithFileSystem(dataDirectory, vfs.Default) }
+
+func openWithFileSystem(dataDirectory string, fileSystem vfs.FS) (*DB, error) {
+	db := &DB{directory: filepath.Join(dataDirectory, directoryName), fileSystem: &retryingFS{FS: fileSystem}}
+	defer db.fileSystem.isEnabled.Store(true)
 	if err := os.RemoveAll(db.directory + importDirectorySuffix); err != nil {
 		return nil, err
 	}
@@ -60,7 +64,7 @@ func isDamage(err error) bool {
 func (db *DB) openPebble() (err error) {
 	options := &pebble.Options{
 		// The default wraps it in a check for slow disks, whose goroutine outlives a failed Open.
-		FS:                 vfs.Default,
+		FS:                 db.fileSystem,
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		CacheSize:          blockCacheBytes,
 		MemTableSize:       memTableBytes,

@@ -1,0 +1,40 @@
+package catalogdb
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestShard_Write_outlastsFullDisk(t *testing.T) {
+	directory := t.TempDir()
+	var failureCount atomic.Int32
+	db, err := openWithFileSystem(directory, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate) && failureCount.Add(-1) >= 0 {
+			return unix.ENOSPC
+		}
+		return nil
+	})))
+	require.NoError(t, err)
+	const writeCount = 4
+	value := bytes.Repeat([]byte("v"), memTableBytes/3) // The writes also start new log files.
+	for index := range uint64(writeCount) {
+		failureCount.Store(2)
+		writeRows(t, db.GetShard(1), index+1, map[string][]byte{fmt.Sprint(index): value})
+		require.Negative(t, failureCount.Load())
+	}
+	require.NoError(t, db.Close())
+
+	db, err = Open(directory)
+	require.NoError(t, err)
+	defer db.Close()
+	for index := range writeCount {
+		require.True(t, bytes.Equal(value, db.GetShard(1).Get(fmt.Sprint(index))), index)
+	}
+}
