@@ -91,6 +91,11 @@ func (q *writeQueues) submit(id model.RepoID, write *queuedWrite, runBatch func(
 			for ; batch != nil; batch = q.takeBatch(id) {
 				runGuardedBatch(id, batch, runBatch)
 				for _, write := range batch {
+					// The size of a batch's log entry is known only after the actor has decided it.
+					if len(batch) > 1 && status.GetCode(write.err) == status.LimitExceeded {
+						write.err = nil
+						runGuardedBatch(id, []*queuedWrite{write}, runBatch)
+					}
 					close(write.finished)
 				}
 			}

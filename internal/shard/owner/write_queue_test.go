@@ -81,3 +81,28 @@ func TestCountBatchWrites_stopsBeforeLandingOnAReplacedBranch(t *testing.T) {
 		require.Equal(t, expected, countBatchWrites([]*queuedWrite{landing, newWrite(replacement), landing}), branch)
 	}
 }
+
+func TestWriteQueues_repeatsWritesOfAnOversizedBatchAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queues writeQueues
+		var writers sync.WaitGroup
+		unblocked := make(chan struct{})
+		runBatch := func(_ model.RepoID, batch []*queuedWrite) {
+			<-unblocked
+			for _, write := range batch {
+				if len(batch) > 1 || len(write.mutation.Pack) > 0 {
+					write.err = status.Errorf(status.LimitExceeded, "the log entry exceeds the limit")
+				}
+			}
+		}
+		for _, pack := range []string{"", "", "oversized", ""} {
+			writers.Go(func() {
+				_, err := queues.submit(model.RepoID{1}, &queuedWrite{mutation: actorapi.Mutation{Pack: []byte(pack)}}, runBatch)
+				assert.Equal(t, pack != "", err != nil, "%v", err)
+			})
+			synctest.Wait()
+		}
+		close(unblocked)
+		writers.Wait()
+	})
+}
