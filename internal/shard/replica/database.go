@@ -29,6 +29,9 @@ const (
 	minAppliedIndexParameter = "min_applied_index"
 )
 
+// errDatabaseAbsent means that each other replica has a damaged copy or does not know the repository. The latter may still get it from its log.
+var errDatabaseAbsent = status.Errorf(status.Unavailable, "no replica has an intact copy of the database")
+
 // errDatabaseLost means that every other replica has reported its own copy as damaged.
 var errDatabaseLost = status.Errorf(status.Unavailable, "every replica of the database is damaged")
 
@@ -111,7 +114,7 @@ func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot, 
 	}
 	var failures error
 	replicas := r.config.Directory.GetReplicas(r.id)
-	isLost := len(replicas) > 0
+	isLost, isAbsent := len(replicas) > 0, len(replicas) > 0
 	for _, node := range replicas {
 		if node == r.config.Network.Self() {
 			continue
@@ -121,9 +124,13 @@ func (r *Replica) replaceDatabase(ctx context.Context, snapshot model.Snapshot, 
 			return durable.SyncDirectory(directory)
 		}
 		failures, isLost = errors.Join(failures, err), isLost && status.GetCode(err) == status.Corrupt
+		isAbsent = isAbsent && (status.GetCode(err) == status.Corrupt || status.GetCode(err) == status.NotFound)
 	}
 	if isLost {
 		return fmt.Errorf("repository %s at seq %d: %w", snapshot.Repo, snapshot.Seq, errDatabaseLost)
+	}
+	if isAbsent {
+		return fmt.Errorf("repository %s at seq %d: %w", snapshot.Repo, snapshot.Seq, errDatabaseAbsent)
 	}
 	return status.Errorf(status.Unavailable, "no replica supplied an intact database of repository %s: %v", snapshot.Repo, failures)
 }

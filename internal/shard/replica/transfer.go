@@ -190,8 +190,8 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 	case status.NotFound:
 		return nil // The log after the checkpoint releases the repository.
 	case status.Corrupt:
-		if err = r.replaceDatabase(ctx, snapshot, dataDirectory); errors.Is(err, errDatabaseLost) {
-			return nil // Only this repository fails, here as on the other replicas.
+		if err = r.replaceDatabase(ctx, snapshot, dataDirectory); errors.Is(err, errDatabaseLost) || errors.Is(err, errDatabaseAbsent) {
+			return nil // Only this repository fails. The scan after the installation asks the replicas again.
 		}
 	}
 	return err

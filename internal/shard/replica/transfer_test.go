@@ -29,7 +29,7 @@ func TestCopyDatabases_skipsADatabaseOnlyIfTheSourceHasAppliedTheCheckpoint(t *t
 }
 
 func TestCopyDatabases_skipsADamagedDatabaseOnlyIfEveryReplicaReportsDamage(t *testing.T) {
-	for code, expected := range map[status.Code]status.Code{status.Corrupt: "", status.Unavailable: status.Unavailable} {
+	for code, expected := range map[status.Code]status.Code{status.Corrupt: "", status.NotFound: "", status.Unavailable: status.Unavailable} {
 		cluster, directory := &transporttest.Cluster{Replicas: []model.NodeID{1, 2, 3}}, t.TempDir()
 		for node, code := range map[model.NodeID]status.Code{1: status.Corrupt, 2: code} {
 			cluster.StartNetwork(t, node).HandleHTTP("POST "+databasePath, transport.StreamHandler(func(http.ResponseWriter, *http.Request) error {
