@@ -1,5 +1,7 @@
 # Resent pushes
 
+This file describes release 5c1499f. [Resent pushes that were applied twice](resent-push-applied-twice.md) has the present design.
+
 ## Problem
 
 The POST of a push has no request id. libcurl resends it when a reused connection closes before any byte of the

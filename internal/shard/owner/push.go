@@ -108,8 +108,8 @@ func (s *shard) runBatch(id model.RepoID, batch []*queuedWrite) {
 			write.stages = stages
 		}
 	}
-	if err != nil {
-		for _, write := range batch {
+	for _, write := range batch {
+		if err != nil && !write.isAnswered {
 			write.response, write.err = nil, err
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/status"
 )
 
 // beginCommand requests an advertisement as git does, and returns the push of updates that follows it.
@@ -234,4 +236,66 @@ func TestPush_isNotAppliedAfterItsCopyWasRejected(t *testing.T) {
 	other.requireCommand(invertUpdates(request.Updates)...)
 	p.requireCopy(request)
 	require.Empty(t, p.sendPush(p.beginCommand(true, request.Updates...)))
+}
+
+// If the last command had sent these updates, the owner would have received the same requests.
+func TestPush_copyIsNotAppliedWhileAnUntaggedCommandOfItsTokenIsPending(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	request := shardapi.PushRequest{Updates: newTagUpdates("", 1, tip), IsForwarded: true}
+	p.requestAdvertisement()
+	require.Empty(t, p.sendPush(request))
+	p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
+	p.requestAdvertisement()
+	result := p.sendPush(request)
+	knownbug.ExpectFailure(t, "a proxy's copy of a push is applied if clients share a token", func(t require.TestingT) {
+		require.Contains(t, result, protocol.PossibleCopyReason)
+	})
+}
+
+// The owner would have received the same requests from a dry run, a push, and the copy of that push.
+func TestPush_loserOfAnIdenticalUpdateWithTheSameTokenIsRejected(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	loser := p.beginCommand(false, newTagUpdates("", 1, tip)...)
+	p.requireCommand(loser.Updates...)
+	result := p.sendPush(loser)
+	require.NotEmpty(t, result)
+	knownbug.ExpectFailure(t, "the loser of identical updates with one token gets an unknown outcome", func(t require.TestingT) {
+		require.Contains(t, result, protocol.StaleReason)
+	})
+}
+
+func TestPush_copyKeepsItsAnswerIfItsBatchExceedsTheQuota(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	target := n.createTarget("a/b")
+	call := newPushCall(target, object.ID{}, 0)
+	call.Request.Idempotency = &model.Idempotency{Key: [16]byte{1}}
+	require.Empty(t, requireCall(n, shardapi.Push, call).Result)
+	l, id := n.waitForLeader(1), n.getState(target).ID
+	requireCommand(t, l, catalog.Command{Update: &catalog.Update{Repo: id, Settings: model.RepoSettings{MaxBytes: new(int64(1))}}})
+	excessive := newPushCall(target, call.Request.Updates[0].New, 0).Request
+	excessive.Idempotency = &model.Idempotency{Key: [16]byte{2}}
+	batch := newBatch(call.Request, excessive, excessive)
+	l.shard.runBatch(id, batch)
+	require.NoError(t, batch[0].err)
+	require.Contains(t, string(batch[0].response.Result), protocol.PossibleCopyReason)
+	for _, write := range batch[1:] {
+		require.Equal(t, status.LimitExceeded, status.GetCode(write.err))
+	}
+}
+
+func TestPush_partlyRejectedIsReportedAfterTheDeletionOfItsRepository(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	request := p.beginCommand(false, append(newTagUpdates("", 1, tip), model.RefUpdate{Name: "refs/heads/main", New: tip})...)
+	request.Target, request.FollowsAdvertisement = p.target, true
+	l, id, batch := n.waitForLeader(1), n.getState(p.target).ID, newBatch(request)
+	l.shard.runBatch(id, batch)
+	requireCommand(t, l, catalog.Command{Delete: &id})
+	response, err := l.finishPush(t.Context(), batch[0], batch[0].response, batch[0].err)
+	require.NoError(t, err)
+	require.Contains(t, string(response.Result), protocol.StaleReason)
 }

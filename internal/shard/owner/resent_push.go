@@ -62,9 +62,12 @@ func (l leader) dropCopies(state *model.RepoState, batch []*queuedWrite) []*queu
 		isCopy, err := l.isPossibleCopy(state, write, &earlier)
 		switch {
 		case err != nil:
-			write.err = err
+			write.err, write.isAnswered = err, true
 		case isCopy:
 			write.response, write.err = newCopyResponse(write.call)
+			// The copy of an earlier write of batch fails with that write.
+			isCommitted, err := l.isPossibleCopy(state, write, new(batchPrefix))
+			write.isAnswered = isCommitted || err != nil
 		default:
 			remaining = append(remaining, write)
 		}
@@ -259,8 +262,8 @@ func (l leader) checkRejections(ctx context.Context, request *shardapi.PushReque
 			return mayRepeatSwaps(search, origin, request, swaps)
 		})
 	}
-	if err != nil && len(rejected) < len(request.Updates) {
-		return true, nil // An error would claim that the accepted updates were not applied.
+	if err != nil && len(rejected) < len(request.Updates) { // An error would claim that the accepted updates were not applied.
+		return origin.hasPrevious || origin.consumed.id == 0, nil
 	}
 	return isCopy, err
 }

@@ -28,6 +28,8 @@ type queuedWrite struct {
 	stage *stage
 	// origin is set for the push of a Git client once it has reached a batch.
 	origin *pushOrigin
+	// isAnswered is set if response and err do not depend on the other writes of the batch.
+	isAnswered bool
 
 	// mergedRows is the result of a compaction that becomes a row extent.
 	mergedRows []byte

@@ -1,0 +1,20 @@
+# Pushes got a false or unknown outcome
+
+Independent model-run tests of client histories and of the documented exceptions found the first four. The fault harness had tolerated the second.
+
+| Sequence | Cause | Fix | Test in `shard/owner` |
+| --- | --- | --- | --- |
+| The loser of an identical update got an unknown outcome | The search ignored the token | An original must have the same token, and must not have been reverted before the advertisement | `TestPush_randomCommandsAreDecidedOnceAcrossFailovers` |
+| A repeated update failed in a failover | Only the owner's memory had the advertisement | The log carries it, and every replica caches it | The same |
+| A first landing failed in a failover, or beside other landings of its token | The same, and a limit of 8 advertisements. Any update by the token counted as the original | The limit is 1,024. A landing that the record lacks can have an original only from before the record began | `TestPush_newLandingSucceedsAfterARewindOfItsToken` |
+| A resent landing was reported as rejected | Landings were exempt from the search after a rejection | They are searched if the record suggests a copy | `TestPush_copyOfALandingWhosePackFailsIsNotRejected` |
+| An applied write got the quota error of another push (found by a model-run test of durability) | A batch's error replaced the answers of its recognized copies | Those answers are final | `TestPush_copyKeepsItsAnswerIfItsBatchExceedsTheQuota` |
+| A partly rejected push got an unknown outcome (seen once in the fault harness; the cause is inferred) | Its repository was deleted before the search for an original | A failed search matters only if the record suggests a copy | `TestPush_partlyRejectedIsReportedAfterTheDeletionOfItsRepository` |
+
+From cluster version 4, an advertisement waits for a log entry if it came through an HTTP proxy, the repository has had a rewind, or the
+token has pushed to an earlier repository of the name. The entry of such a push grows by its name and about 80 bytes. Other pushes log nothing more.
+The entries change no row, so a replica that restarts after a checkpoint lacks them. If that replica becomes the owner between an
+advertisement and its POST, a repeated update still gets an unknown outcome. So it does before version 4.
+
+One case cannot be decided. Two advertisements and two identical POSTs with one token are either a race, or a dry run, a push and its copy.
+A rejection would be false for the second, so the outcome stays unknown. `TestPush_loserOfAnIdenticalUpdateWithTheSameTokenIsRejected` is an expected failure.
