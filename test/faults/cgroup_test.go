@@ -74,7 +74,7 @@ func readNumber(path string) (int, error) {
 func (h *harness) exhaustWorkerMemory() {
 	node := h.getReplicas(pickElement(h, h.load.ListPermanentNames()))[0]
 	if !usesCgroups(node) {
-		h.logf("  NOT INJECTED: no memory cgroup is writable")
+		h.reportMissingFault("no memory cgroup is writable")
 		return
 	}
 	setLimit := func(path string, limit int) error { return os.WriteFile(path, []byte(strconv.Itoa(limit)), 0) }

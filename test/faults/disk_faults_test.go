@@ -134,7 +134,11 @@ func (h *harness) fillDisk() {
 	lost := h.pickLostNode()
 	full := h.pickNode(lost)
 	h.logf("  fill the disk of %s", full.ID)
-	h.load.SetRestoreWindow(0) // Disk pressure ends restore windows, and reports of it outlast the fault.
+	h.load.SetRestoreWindow(0) // Disk pressure ends restore windows.
+	defer func() {
+		time.Sleep(restoreWindow + time.Second) // The windows that began under pressure have then ended.
+		h.load.SetRestoreWindow(restoreWindow)
+	}()
 	defer h.setFailpoint(full, failpoint.LowDiskSpace)()
 	if h.random.IntN(2) == 0 {
 		h.checkLiveness()
@@ -200,13 +204,14 @@ func (h *harness) traceSyncs(options []string, nodes ...*testcluster.Node) (stop
 		}
 	}
 	if err := command.Start(); err != nil {
-		h.logf("  NOT INJECTED: %v", err)
+		h.reportMissingFault("%v", err)
 		return func() {}
 	}
 	return func() {
 		_ = command.Process.Signal(syscall.SIGKILL) // The kernel detaches the traced processes.
-		if err := command.Wait(); command.ProcessState.Exited() {
-			h.logf("  NOT INJECTED: strace ended early: %v", err)
+		// Its status is 0 if it attached and the processes have exited.
+		if err := command.Wait(); err != nil && command.ProcessState.Exited() {
+			h.reportMissingFault("strace ended early: %v", err)
 		}
 	}
 }

@@ -19,6 +19,7 @@ var (
 	faultCount         = flag.Int("faults", 0, "number of faults, drawn in shuffled rounds (default the short schedule)")
 	faultKinds         = flag.String("kinds", "", "comma-separated kinds that -faults draws from (default all)")
 	actionRate         = flag.Int("rate", 122, "actions started per second")
+	retainedCount      = flag.Int("repositories", 0, "number of further repositories, each with one push, that the final audit checks")
 	nodeCount          = flag.Int("nodes", 5, "number of nodes; faults that wait for three copies need spare ones")
 	nodeGracePeriod    = flag.Duration("grace-period", gracePeriod, "--grace-period of the nodes")
 	correlatedDuration = flag.Duration("correlated-duration", 6*time.Second, "duration of a fault that all nodes share")

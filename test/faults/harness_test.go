@@ -69,7 +69,9 @@ func startHarness(t *testing.T, seed uint64) *harness {
 
 // startLoad starts a new workload, with a history of its own.
 func (h *harness) startLoad(seed uint64) {
-	load, err := workload.New(h.t.Context(), workload.Config{URLs: h.listURLs(), AdminToken: h.cluster.AdminToken, Seed: seed, ActionsPerSecond: *actionRate})
+	load, err := workload.New(h.t.Context(), workload.Config{
+		URLs: h.listURLs(), AdminToken: h.cluster.AdminToken, Seed: seed, ActionsPerSecond: *actionRate, RetainedCount: *retainedCount,
+	})
 	require.NoError(h.t, err)
 	load.SetRestoreWindow(restoreWindow)
 	ctx, cancel := context.WithCancel(h.t.Context())
@@ -123,6 +125,15 @@ func (h *harness) saveArtifacts(directory string) func() {
 func (h *harness) logf(format string, arguments ...any) {
 	h.t.Helper()
 	h.t.Logf("%s %6.1fs %s", time.Now().UTC().Format("15:04:05.000"), time.Since(h.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// reportMissingFault fails the test in CI, which has every prerequisite of a fault.
+func (h *harness) reportMissingFault(format string, arguments ...any) {
+	h.t.Helper()
+	h.logf("  NOT INJECTED: "+format, arguments...)
+	if os.Getenv("CI") != "" {
+		h.t.Fail()
+	}
 }
 
 func (h *harness) listURLs() (urls []string) {

@@ -34,17 +34,11 @@ func (h *harness) requireNoFailures(inject func(), faulty ...*testcluster.Node) 
 	start := h.load.GetElapsedTime()
 	inject()
 	var longest time.Duration
-	operations, repeatedSwapCount := h.load.ListOperations(), 0
-	for _, operation := range operations {
+	for _, operation := range h.load.ListOperations() {
 		if operation.Start < start || slices.ContainsFunc(faulty, func(node *testcluster.Node) bool { return node.URL == operation.URL }) {
 			continue
 		}
 		isUnknownByDesign := operation.Outcome == history.Unknown && operation.IsReportWithheld || operation.IsRepeatedProbe()
-		if !isUnknownByDesign && isRepeatedSwap(operation, operations) {
-			// One client swaps registers, so a failover separates at most one swap from its advertisement.
-			repeatedSwapCount++
-			isUnknownByDesign = repeatedSwapCount == 1
-		}
 		if operation.IsTransient() && !isUnknownByDesign && !unrelatedFailurePattern.MatchString(operation.Error) {
 			h.t.Errorf("a request through a healthy node failed: %s", operation)
 		}
@@ -53,15 +47,6 @@ func (h *harness) requireNoFailures(inject func(), faulty ...*testcluster.Node) 
 		}
 	}
 	h.logf("  the slowest request through a healthy node took %.2f s", longest.Seconds())
-}
-
-// isRepeatedSwap reports whether swap was taken for a copy, and an identical swap may have been applied
-// before it. A new owner must answer that way, because it has no record of the advertisement.
-func isRepeatedSwap(swap *history.Operation, operations []*history.Operation) bool {
-	isUnknownSwap := swap.Kind == history.SwapRegister && swap.Outcome == history.Unknown
-	return isUnknownSwap && swap.IsPossibleCopy() && slices.ContainsFunc(operations, func(other *history.Operation) bool {
-		return other.Register == swap.Register && other.Start < swap.Start && other.MayBeApplied()
-	})
 }
 
 // drawBrokenLink returns the link between an owner and any other node, in one or both directions.
@@ -174,7 +159,7 @@ func (h *harness) freezeDisk() {
 		require.NoError(h.t, err, "%s", output)
 	}
 	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
-		h.logf("  NOT INJECTED: a loop device needs root")
+		h.reportMissingFault("a loop device needs root")
 		return
 	}
 	// replaceDisk restarts the node with its data on whatever mount leaves at its data directory.

@@ -43,6 +43,8 @@ type Options struct {
 	NodeFlags []string
 	// ConfigureNode, if not nil, may change a node's Command before its first start.
 	ConfigureNode func(node *Node)
+	// SkipsBalancing makes Start return while leaderships still move.
+	SkipsBalancing bool
 }
 
 // Cluster is a running cluster. When the test ends its processes are killed, a crash in any
@@ -81,7 +83,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		c.registerNode(process)
 	}
 	c.StartAll()
-	if len(c.Nodes) >= 3 && !slices.ContainsFunc(c.Nodes[0].Command, isCertificateFlag) {
+	if !options.SkipsBalancing && len(c.Nodes) >= 3 && !slices.ContainsFunc(c.Nodes[0].Command, isCertificateFlag) {
 		c.WaitUntilBalanced()
 	}
 	return c

@@ -11,6 +11,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/storage/durable"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/repodb"
 )
@@ -70,6 +71,9 @@ func (r *Replica) writeCheckpoint(ctx context.Context, position multiraft.Positi
 		if !r.shrinkDatabase(ctx, stored) {
 			r.databaseScanSignal.Notify() // The scan repeats an erasure.
 		}
+	}
+	if len(checkpoint.Databases) > 0 {
+		failpoint.WaitIfHeld(failpoint.CatalogWrite)
 	}
 	if err := r.rows.Write(position, checkpoint.ListRows()); err != nil {
 		return err

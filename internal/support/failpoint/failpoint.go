@@ -26,6 +26,9 @@ const (
 // Planning is reached when a clone has been negotiated and needs a derived pack.
 const Planning Name = "planning"
 
+// CatalogWrite is reached when a checkpoint has written databases and has not written the catalog.
+const CatalogWrite Name = "catalog-write"
+
 // LowDiskSpace makes a node see 300 MiB of free space.
 const LowDiskSpace Name = "low-disk-space"
 

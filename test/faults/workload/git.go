@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"regexp"
 	"strconv"
@@ -25,7 +26,9 @@ var (
 	gitStalePattern  = regexp.MustCompile(`\[rejected\].*\((fetch first|stale info)\)`)
 	// gitRefusalPattern matches every other claim that a push was not applied. "unable to access" is a failed GET.
 	gitRefusalPattern = regexp.MustCompile(`unable to access|not found|returned error: (4\d\d|503)|was not applied|\[remote rejected\]`)
-	gitDefectPattern  = regexp.MustCompile(`did not send all necessary objects|unresolved delta|already resolved|fsck error`)
+	// gitUnauthorizedPattern needs the body of the 401: git prints only its second line if the connection breaks after the challenge.
+	gitUnauthorizedPattern = regexp.MustCompile(`(?s)remote: .*Authentication failed`)
+	gitDefectPattern       = regexp.MustCompile(`did not send all necessary objects|unresolved delta|already resolved|fsck error`)
 )
 
 // gitRepository is a bare repository of the installed git.
@@ -49,6 +52,8 @@ func (g gitRepository) runGit(input []byte, arguments ...string) (string, error)
 	if match := gitStatusPattern.FindStringSubmatch(err.Error()); match != nil {
 		statusCode, _ := strconv.Atoi(match[1]) // The pattern matches only digits.
 		err = &gitclient.HTTPError{Status: statusCode, Body: err.Error()}
+	} else if gitUnauthorizedPattern.MatchString(err.Error()) {
+		err = &gitclient.HTTPError{Status: http.StatusUnauthorized, Body: err.Error()}
 	}
 	return "", err
 }

@@ -38,6 +38,8 @@ type Config struct {
 	// Seed also names the namespace, which must be empty.
 	Seed             uint64
 	ActionsPerSecond int
+	// RetainedCount repositories get one push at the start. Faults must repair them, and only the audit reads them.
+	RetainedCount int
 }
 
 // Workload is safe for concurrent use.
@@ -121,6 +123,15 @@ func New(ctx context.Context, config Config) (*Workload, error) {
 			return nil, fmt.Errorf("create a permanent repository: %s", operation)
 		}
 		w.permanent = append(w.permanent, created)
+	}
+	for range config.RetainedCount {
+		created, err := s.createRetainedRepository("retained")
+		if err == nil {
+			err = s.requirePush(created, s.pickEndpoint(), pushOptions{refs: []int{mainRef}, fileBytes: smallFileBytes})
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	if err := s.runGitAction((*session).createLandingTargets); err != nil {
 		return nil, err
@@ -207,7 +218,7 @@ func (s *session) pickEndpoint() *gitclient.Endpoint {
 	return endpoints[s.random.IntN(len(endpoints))]
 }
 
-// recordOperation ends operation. Unless it has an outcome, err determines that.
+// recordOperation ends operation. Unless it has an outcome, err determines that. A refused token always does.
 func (w *Workload) recordOperation(operation history.Operation, err error) *history.Operation {
 	if operation.End = w.getTime(); err != nil {
 		operation.Error = err.Error()
@@ -215,7 +226,7 @@ func (w *Workload) recordOperation(operation history.Operation, err error) *hist
 	if errors.Is(err, gitclient.ErrProtocol) {
 		operation.Defect = "the response is complete but malformed"
 	}
-	if operation.Outcome == "" {
+	if operation.Outcome == "" || gitclient.GetStatus(err) == http.StatusUnauthorized {
 		operation.Outcome = classifyError(err)
 	}
 	w.operations.addItem(&operation)
