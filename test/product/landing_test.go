@@ -79,6 +79,7 @@ func TestLanding(t *testing.T) {
 		"repetition":  testLandingNeverLandsTwice,
 		"empty":       testLandingRecordsAnEmptiedCommit,
 		"copies":      testLandingSkipsReplayedCopies,
+		"reapplied":   testLandingRefusesAReappliedCommit,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
@@ -205,6 +206,31 @@ func testLandingSkipsReplayedCopies(f *fixture, namespace string) {
 	landHead(w)
 	f.createMerge(fork, api.MergeRequest{SourceRepo: name, SourceRef: "main", Strategy: api.StrategyRebase})
 	require.Equal(t, formatNumberedLines()+"other", f.cloneRepository(fork).RunGit("show", "HEAD:lines", "HEAD:amended"))
+}
+
+func testLandingRefusesAReappliedCommit(f *fixture, namespace string) {
+	t, name := f.t, namespace+"/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	// The change of line 3 is in the context of that of line 5, so git does not recognize the replayed commit.
+	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+	w.CommitFile("lines", []byte(formatNumberedLines(5)))
+	landHead(w)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+	w.RunGit("pull", "--rebase")
+	for _, landing := range []string{"fast-forward", "replay"} {
+		w.CommitFile("next", []byte(landing))
+		tip := f.readCommit(name, "main").ID
+		_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+		require.ErrorContains(t, err, "reapplies", landing)
+		require.Equal(t, tip, f.readCommit(name, "main").ID)
+		f.appendFile(name, landing, []byte(landing))
+	}
+
+	w.RunGit("reset", "--hard", "HEAD~2")
+	w.RunGit("commit", "--amend", "--message=Land again")
+	landHead(w)
+	require.Equal(t, formatNumberedLines(3, 5), string(f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/raw?path=lines", nil)))
 }
 
 func testLandingAcceptsParallelWriters(f *fixture, namespace string) {

@@ -34,6 +34,9 @@ func (w *Workspace) Rebase(history *History, tip, source odb.Location, now time.
 	if len(commits) > 1 && w.copiesPaths() {
 		return object.ID{}, newRefusal("the parent of the commit is not on the branch")
 	}
+	if err := w.checkReappliedCommits(commits, parent); err != nil {
+		return object.ID{}, err
+	}
 	newTip := createdCommit{id: w.store.GetID(tip), tree: w.getTreeID(tip)}
 	for _, commit := range slices.Backward(commits) {
 		newTip, err = w.pickCommit(history, newTip, commit, parent, now)

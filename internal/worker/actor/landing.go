@@ -128,6 +128,9 @@ func (p *push) applyStrategy(ctx context.Context, workspace *merge.Workspace, br
 	}
 	if distance := int(p.store.GetCommit(source).Generation) - int(p.store.GetCommit(tip).Generation); distance == 1 || distance > 1 && len(options.CopiedPaths) == 0 {
 		if isFastForward, err := walker.HasAncestor(source, tip); isFastForward || err != nil {
+			if err == nil && options.Strategy == model.StrategyRebase {
+				err = workspace.CheckFastForward(tip, source)
+			}
 			return p.store.GetID(source), err
 		}
 	}
