@@ -36,6 +36,8 @@ const (
 	minFlattenBytes = 64 << 10
 	// maxKeptAncestors is the longest lineage after flattening, whatever the layers' sizes.
 	maxKeptAncestors = 12
+	// maxInheritedRefBytes bounds the ref entries of the layers after the first, which a worker holds even if they are superseded.
+	maxInheritedRefBytes = 16 << 20
 )
 
 // PlanMerge returns the range of packs that a minor or a major compaction has to merge now.
@@ -132,6 +134,20 @@ func extendMergeRange(packs []*layer.Pack, end int, keepsRows bool) MergeRange {
 	return candidate
 }
 
+// HasExcessRefs reports whether a repository with ancestors has to flatten them before its next write. Its forks
+// then inherit at most maxInheritedRefBytes besides the first layer and that repository's own.
+func HasExcessRefs(ancestors []*layer.Layer) bool {
+	return sumLaterRefBytes(ancestors) > maxInheritedRefBytes
+}
+
+// sumLaterRefBytes returns the memory of the ref entries of all ancestors but the first.
+func sumLaterRefBytes(ancestors []*layer.Layer) (size int64) {
+	for _, ancestor := range ancestors[min(1, len(ancestors)):] {
+		size += ancestor.GetRefBytes()
+	}
+	return size
+}
+
 // CountKeptAncestors returns how many of the oldest layers flattening leaves shared.
 // The first one, usually a baseline with many forks, is never copied.
 func CountKeptAncestors(ancestors []*layer.Layer) int {
@@ -142,7 +158,8 @@ func CountKeptAncestors(ancestors []*layer.Layer) int {
 		for _, stored := range older.Packs {
 			size += stored.GetSize()
 		}
-		if keptCount <= maxKeptAncestors && (size >= sealedBytes || size > mergeFactor*max(copiedBytes, minFlattenBytes)) {
+		isShortEnough := keptCount <= maxKeptAncestors && sumLaterRefBytes(ancestors[:keptCount]) <= maxInheritedRefBytes/2
+		if isShortEnough && (size >= sealedBytes || size > mergeFactor*max(copiedBytes, minFlattenBytes)) {
 			break
 		}
 		copiedBytes += size

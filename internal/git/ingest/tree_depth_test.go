@@ -103,7 +103,7 @@ func (g *treeGenerator) addTree(base *modelTree, subtrees ...*modelTree) *modelT
 
 func mergePacks(t *testing.T, store *odb.Store) *odb.Store {
 	var data, index bytes.Buffer
-	require.NoError(t, repack.Merge(t.Context(), store, 0, len(store.ListPacks()), &data, &index))
+	require.NoError(t, repack.Merge(t.Context(), store, 0, len(store.ListPacks()), repack.Unlimited, &data, &index))
 	return newStore(t, object.SHA1).WithPack(gittest.OpenPack(t, index.Bytes(), data.Bytes()))
 }
 

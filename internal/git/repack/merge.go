@@ -12,12 +12,16 @@ import (
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/git/spill"
+	"gitfleet/internal/support/status"
 )
 
 const (
-	// MaxDepth limits the delta chains of a merged pack, including their part in older
-	// packs. Without it, every thin push would lengthen the chain of the root tree.
+	// MaxDepth is the depth at which a merge cuts a delta chain, including its part in older packs, as far as
+	// its Limits allow. Without it, every thin push would lengthen the chain of the root tree.
 	MaxDepth = 50
+	// After maxCutBytes, a merge cuts no further chain.
+	maxCutBytes = 64 << 20
+	depthBits   = 16
 	// memoryBytes is the heap that a merge uses for its tables before it spills them.
 	memoryBytes = 8 << 20
 )
@@ -28,6 +32,17 @@ const (
 	pending
 	written
 )
+
+// Limits bounds the bytes that a merge adds by storing deltas as whole objects.
+type Limits struct {
+	// MaxCutBytes applies to the deltas beyond MaxDepth. The others remain deltas.
+	MaxCutBytes int64
+	// The merge fails if it adds MaxGrowthBytes more than it omits, because deltas have lost their bases.
+	MaxGrowthBytes int64
+}
+
+// Unlimited are the Limits of a repository without a quota.
+var Unlimited = Limits{MaxCutBytes: math.MaxInt64, MaxGrowthBytes: math.MaxInt64}
 
 // placement is the position, offset and depth of an entry of the merged pack.
 type placement struct {
@@ -43,7 +58,7 @@ type merger struct {
 	isSelected          func(odb.Location) bool
 	// starts has, for each source pack, the number of source entries before it.
 	starts []int
-	// table has two words per source entry: the state, and offset << 8 | depth once written.
+	// table has two words per source entry: the state, and offset << depthBits | depth once written.
 	table   []uint64
 	input   pack.Window
 	output  *packWriter
@@ -51,6 +66,13 @@ type merger struct {
 
 	writtenCount uint32
 	isConnected  bool
+
+	limits Limits
+	// cutBases has the bases of which one delta is stored whole because of its depth. Those objects have cutBytes.
+	cutBases revwalk.Set
+	cutBytes int64
+	// growthBytes is what the whole objects have added, minus the omitted entries.
+	growthBytes int64
 }
 
 // Merge writes one pack, with its index, that can replace store.ListPacks()[first:end].
@@ -58,8 +80,8 @@ type merger struct {
 //
 // It omits hidden copies and objects that have an older visible copy. So no pack from
 // end onwards may depend on a hidden object of the range.
-func Merge(ctx context.Context, store *odb.Store, first, end int, packOutput, indexOutput io.Writer) error {
-	m := &merger{store: store, first: first, end: end, baseEnd: first, isConnected: true}
+func Merge(ctx context.Context, store *odb.Store, first, end int, limits Limits, packOutput, indexOutput io.Writer) error {
+	m := &merger{store: store, first: first, end: end, baseEnd: first, isConnected: true, limits: limits}
 	m.isSelected = func(location odb.Location) bool {
 		m.isConnected = m.isConnected && m.getIndex(location.Pack).IsConnected() && store.IsVisible(location)
 		oldest, found := store.FindHash(store.GetHash(location))
@@ -83,8 +105,9 @@ type Selection struct {
 }
 
 // Rewrite is Merge for the selected copies. Its result can replace every pack from selection.FirstPack.
-func Rewrite(ctx context.Context, store *odb.Store, selection *Selection, packOutput, indexOutput io.Writer) error {
+func Rewrite(ctx context.Context, store *odb.Store, selection *Selection, limits Limits, packOutput, indexOutput io.Writer) error {
 	m := &merger{first: selection.FirstPack, end: len(store.ListPacks()), baseEnd: selection.FirstPack, isSelected: selection.Copies.Contains, isConnected: selection.IsConnected}
+	m.limits = limits
 	for oldest := range selection.Copies.All() {
 		m.first = min(m.first, oldest.Pack)
 		break
@@ -155,7 +178,7 @@ func (m *merger) isPending(location odb.Location) bool {
 
 func (m *merger) getPlacement(location odb.Location) placement {
 	row := m.getRow(location)
-	return placement{position: uint32(row[0] - written), offset: int64(row[1] >> 8), depth: int(uint8(row[1]))}
+	return placement{position: uint32(row[0] - written), offset: int64(row[1] >> depthBits), depth: int(uint16(row[1]))}
 }
 
 // selectEntries marks the selected copies as pending and returns their number.
@@ -165,6 +188,8 @@ func (m *merger) selectEntries() (objectCount uint32) {
 		if m.isSelected(location) {
 			state = pending
 			objectCount++
+		} else if location.Pack >= m.baseEnd {
+			m.growthBytes -= m.store.GetEntry(location).Length
 		}
 		m.getRow(location)[0] = state
 	}
@@ -228,8 +253,9 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	source := m.store.GetEntry(location)
 	entry := pack.Entry{Offset: m.output.offset, Type: source.Type, Size: source.Size, TreeHeight: source.TreeHeight}
 	header := pack.EntryHeader{DataSize: source.DataSize}
+	isCut := hasBase && m.chooseCut(base, source.Size)
 	switch {
-	case !hasBase || m.getDepth(base) >= MaxDepth:
+	case !hasBase || isCut:
 		header.Kind, header.DataSize = pack.Kind(source.Type), source.Size
 	case m.isExternal(base):
 		header.Kind, header.BaseID = pack.RefDelta, m.store.GetID(base)
@@ -250,13 +276,31 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 		return err
 	}
 	defer content.Close()
-	return pack.Deflate(m.output, content)
+	if err := pack.Deflate(m.output, content); err != nil {
+		return err
+	}
+	length := m.output.offset - entry.Offset
+	if isCut {
+		m.cutBytes += length
+	}
+	if m.growthBytes += length - source.Length; m.growthBytes > m.limits.MaxGrowthBytes {
+		return status.Errorf(status.LimitExceeded, "quota exceeded: without the bases of their deltas, the remaining objects need over %d bytes more; raise max_bytes", m.limits.MaxGrowthBytes)
+	}
+	return nil
+}
+
+// chooseCut reports whether an object of size bytes is to be stored whole although its delta has base.
+// Of the deltas on one base, only the first is. A chain through one of the others is cut at its next delta.
+func (m *merger) chooseCut(base odb.Location, size int64) bool {
+	depth := m.getDepth(base)
+	isAffordable := m.cutBytes < maxCutBytes && size <= m.limits.MaxCutBytes-m.cutBytes
+	return depth >= MaxDepth && isAffordable && m.cutBases.Add(base) || depth >= pack.MaxDeltaDepth
 }
 
 func (m *merger) recordEntry(location odb.Location, entry *pack.Entry) {
 	index, position, row := m.getIndex(location.Pack), m.writtenCount, m.getRow(location)
 	m.writtenCount++
-	row[0], row[1] = written+uint64(position), uint64(entry.Offset)<<8|uint64(entry.Depth)
+	row[0], row[1] = written+uint64(position), uint64(entry.Offset)<<depthBits|uint64(entry.Depth)
 	m.builder.Add(index.GetHash(location.Position), entry)
 	if entry.Type != object.TypeCommit {
 		return

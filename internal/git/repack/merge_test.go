@@ -3,8 +3,10 @@ package repack_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,12 +16,13 @@ import (
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/pack"
 	"gitfleet/internal/git/repack"
+	"gitfleet/internal/support/status"
 )
 
 func mergePacks(t *testing.T, store *odb.Store, first, end int) *odb.Store {
 	t.Helper()
 	var data, index bytes.Buffer
-	require.NoError(t, repack.Merge(t.Context(), store, first, end, &data, &index))
+	require.NoError(t, repack.Merge(t.Context(), store, first, end, repack.Unlimited, &data, &index))
 	merged := gittest.OpenPack(t, index.Bytes(), data.Bytes())
 	return odb.NewStore(store.GetFormat(), store.GetCache(), slices.Replace(slices.Clone(store.ListPacks()), first, end, merged))
 }
@@ -92,4 +95,47 @@ func TestMerge_omitsHiddenObjectsWithoutCreatingCycles(t *testing.T) {
 	gittest.RequireObjects(t, store, []gittest.Object{base, visible})
 	_, err := store.Locate(hidden)
 	require.ErrorIs(t, err, odb.ErrNotFound)
+}
+
+// newDeltaFanStore returns a chain of depth deltas on a random blob of blobBytes, and leafCount deltas on its end, which is objects[depth].
+func newDeltaFanStore(t *testing.T, blobBytes, depth, leafCount int) (store *odb.Store, objects []gittest.Object) {
+	content := make([]byte, blobBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var builder gittest.PackBuilder
+	builder.AddObject(object.TypeBlob, content)
+	objects = []gittest.Object{gittest.NewBlob(content)}
+	for index := range depth + leafCount {
+		base, suffix := objects[min(index, depth)], strconv.Itoa(index)
+		builder.AddRefDelta(base.ID, gittest.EncodeDelta(len(base.Content), 1, suffix))
+		objects = append(objects, gittest.NewBlob(slices.Concat(base.Content, []byte(suffix))))
+	}
+	return gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), builder.Encode()), objects
+}
+
+func TestMerge_cutsChainsOnlyWithinItsLimits(t *testing.T) {
+	const blobBytes = 20_000
+	store, objects := newDeltaFanStore(t, blobBytes, 6*repack.MaxDepth, 100)
+	inputBytes := int(store.ListPacks()[0].Index.GetPackSize())
+	for limits, expectedCutCount := range map[repack.Limits]int{repack.Unlimited: 5, {}: 0, {MaxCutBytes: 2.5 * blobBytes, MaxGrowthBytes: 5 * blobBytes}: 2} {
+		var data, index bytes.Buffer
+		require.NoError(t, repack.Merge(t.Context(), store, 0, 1, limits, &data, &index))
+		require.InDelta(t, inputBytes+expectedCutCount*blobBytes, data.Len(), blobBytes/2)
+		gittest.RequireObjects(t, gittest.PushPack(t, gittest.NewStore(t, object.SHA1, 0), data.Bytes()), objects)
+	}
+
+	store, _ = newDeltaFanStore(t, blobBytes, repack.MaxDepth, 100)
+	require.Less(t, mergePacks(t, store, 0, 1).ListPacks()[0].Index.GetPackSize(), int64(3*blobBytes), "only one delta of a base is cut")
+}
+
+func TestRewrite_refusesToExpandDeltasBeyondItsLimit(t *testing.T) {
+	const blobBytes = 20_000
+	store, objects := newDeltaFanStore(t, blobBytes, 0, 10)
+	var selection repack.Selection
+	for _, leaf := range objects[1:] {
+		location, _ := store.Find(leaf.ID)
+		selection.Copies.Add(location)
+	}
+	err := repack.Rewrite(t.Context(), store, &selection, repack.Limits{MaxGrowthBytes: 8 * blobBytes}, io.Discard, io.Discard)
+	require.Equal(t, status.LimitExceeded, status.GetCode(err))
+	require.NoError(t, repack.Rewrite(t.Context(), store, &selection, repack.Limits{MaxGrowthBytes: 9.5 * blobBytes}, io.Discard, io.Discard))
 }

@@ -88,7 +88,7 @@ func (s *server) pushInRandomEncoding(random *rand.Rand) {
 func (s *server) compactFrom(first int) {
 	store, merged := s.store, &memoryExtent{server: s}
 	var encodedIndex bytes.Buffer
-	require.NoError(s.t, repack.Merge(s.t.Context(), store, first, len(store.ListPacks()), merged, &encodedIndex))
+	require.NoError(s.t, repack.Merge(s.t.Context(), store, first, len(store.ListPacks()), repack.Unlimited, merged, &encodedIndex))
 	index, err := pack.ParseIndex(encodedIndex.Bytes())
 	require.NoError(s.t, err)
 	_, err = merged.Commit()

@@ -38,7 +38,10 @@ func (l leader) startDueCompactions(id model.RepoID, prepared *actorapi.PrepareR
 // The returned channel reports the end.
 func (l leader) startCompaction(id model.RepoID, kind compactionKind) <-chan singleflight.Result {
 	return l.shard.compactions.DoChan(string(id[:])+string(kind), func() (any, error) {
-		err := l.compactRepository(id, kind)
+		response, err := l.compactRepository(id, kind)
+		for err == nil && response.IsPartial {
+			response, err = l.compactRepository(id, kind)
+		}
 		if errors.Is(err, errCollectionStarting) {
 			return nil, nil
 		}
@@ -50,15 +53,15 @@ func (l leader) startCompaction(id model.RepoID, kind compactionKind) <-chan sin
 	})
 }
 
-func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
+func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actorapi.StageResponse, error) {
 	var minOrdinal *int64
 	if running, found := l.shard.collections.Load(id); found {
 		minOrdinal = running.(*runningCollection).minOrdinal.Load()
 		if minOrdinal == nil {
-			return errCollectionStarting
+			return nil, errCollectionStarting
 		}
 	}
-	_, err := l.rewritePacks(id, kind == majorCompaction, func(repository *model.Repository, request *actorapi.StageRequest) error {
+	return l.rewritePacks(id, kind == majorCompaction, func(repository *model.Repository, request *actorapi.StageRequest) error {
 		request.MinOrdinal = minOrdinal
 		if len(repository.State.Lineage.Ancestors) > actorapi.MaxAncestors && request.ClusterVersion >= model.ClusterVersion3 {
 			ctx, cancel := context.WithTimeout(l.ctx, retryInterval) // A fork may be waiting.
@@ -71,7 +74,6 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) error {
 		}
 		return nil
 	})
-	return err
 }
 
 // rewritePacks runs actorapi.Compact on the repository's current version, with the request that configure

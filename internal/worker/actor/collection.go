@@ -66,7 +66,11 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 			return nil, err
 		}
 	}
-	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection); err != nil {
+	var inheritedBytes int64
+	if plan.Lineage != nil {
+		inheritedBytes = measurePacks(inherited.packs)
+	}
+	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection, inheritedBytes); err != nil {
 		return nil, err
 	}
 	err = h.checkRewrite(ctx, committed, *cmp.Or(plan.Lineage, &inherited.lineage), plan.FirstPack, work.Pack, func(result *odb.Store) (bool, error) {
@@ -88,13 +92,13 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 }
 
 // writeReachableObjects returns nil for an empty selection. The result is never a row extent, which Prepare could not read.
-func (h *Host) writeReachableObjects(ctx context.Context, stage *actorapi.StageRequest, store *odb.Store, selection *repack.Selection) (*layer.Pack, error) {
+func (h *Host) writeReachableObjects(ctx context.Context, stage *actorapi.StageRequest, store *odb.Store, selection *repack.Selection, inheritedBytes int64) (*layer.Pack, error) {
 	size := measureCopies(store, selection)
 	if err := store.GetAccount().Spend(size / copySpeedup); err != nil || size == 0 {
 		return nil, err
 	}
 	return h.writeMergedPack(ctx, stage, model.MaxInlinePackBytes, func(data, index io.Writer) error {
-		return repack.Rewrite(ctx, store, selection, data, index)
+		return repack.Rewrite(ctx, store, selection, computeMergeLimits(stage, inheritedBytes), data, index)
 	})
 }
 

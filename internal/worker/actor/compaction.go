@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 	"runtime"
 	"slices"
 
@@ -24,6 +25,8 @@ const (
 	mergeBytesPerObject = 256
 	// copySpeedup is how much faster a merge copies a byte than a push indexes it.
 	copySpeedup = 2
+	// maxFlattenedRefs bounds the refs that one effect of a flattening copies, and so its memory.
+	maxFlattenedRefs = 20_000
 	// maxRowIndexBytes is the largest index of a merged row extent. It stays in the actor's memory.
 	maxRowIndexBytes = 256 << 10
 )
@@ -44,6 +47,14 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 	input, first, end := planCompaction(committed, request)
 	if input == nil {
 		return &actorapi.StageResponse{}, nil
+	}
+	if input.AncestorCount > 0 {
+		uncopied, err := committed.inherited.listUncopiedRefs(ctx, committed.own, flattenLineage(committed.inherited.lineage, input.KeptAncestorCount), maxFlattenedRefs)
+		if input.IsPartial = len(uncopied) == maxFlattenedRefs; input.IsPartial || err != nil {
+			response := newStageResponse(&pendingPack{Compaction: input, CollectedSeq: request.Repo.Collected.End})
+			response.IsPartial = true
+			return response, err
+		}
 	}
 	if input.AncestorCount > 0 && request.CollectsAncestors {
 		keptCount := input.KeptAncestorCount
@@ -66,8 +77,12 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return nil, err
 	}
 	isFlattening := input.AncestorCount > 0
+	limits := computeMergeLimits(request, 0)
+	if isFlattening {
+		limits = computeMergeLimits(request, measurePacks(packs))
+	}
 	work.Pack, err = h.writeMergedPack(ctx, request, getMaxLoggedMergeBytes(isFlattening, packs), func(data, index io.Writer) error {
-		return repack.Merge(ctx, source, first, end, data, index)
+		return repack.Merge(ctx, source, first, end, limits, data, index)
 	})
 	if err != nil {
 		return nil, err
@@ -96,7 +111,8 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 // planCompaction chooses the range of the store's packs to merge. input is nil if there is nothing to do.
 func planCompaction(committed *version, request *actorapi.StageRequest) (input *compaction, first, end int) {
 	inherited := committed.inherited
-	if ancestorCount := len(inherited.layers); ancestorCount > actorapi.MaxAncestors && !request.IsMajor && request.MinOrdinal == nil {
+	ancestorCount := len(inherited.layers)
+	if (ancestorCount > actorapi.MaxAncestors || housekeeping.HasExcessRefs(inherited.layers)) && !request.IsMajor && request.MinOrdinal == nil {
 		input = &compaction{AncestorCount: ancestorCount, KeptAncestorCount: housekeeping.CountKeptAncestors(inherited.layers), KeyDigest: computeKeyDigest(inherited.packs)}
 		return input, inherited.countPacks(input.KeptAncestorCount), len(inherited.packs)
 	}
@@ -135,6 +151,15 @@ func computeKeyDigest(packs []*odb.Pack) uint64 {
 		_, _ = digest.Write(key[:])
 	}
 	return digest.Sum64()
+}
+
+// computeMergeLimits keeps a rewrite within the quota. inheritedBytes is the size of its inherited input, whose copy may be twice as large.
+func computeMergeLimits(request *actorapi.StageRequest, inheritedBytes int64) repack.Limits {
+	if request.MaxBytes == 0 {
+		return repack.Unlimited
+	}
+	spareBytes := max(request.MaxBytes-max(request.SizeBytes-request.CopiedBytes, 0), 0)
+	return repack.Limits{MaxCutBytes: spareBytes / 2, MaxGrowthBytes: spareBytes + min(inheritedBytes, math.MaxInt64-spareBytes)}
 }
 
 // getMaxLoggedMergeBytes returns the size up to which the result of merging packs travels in the log.
@@ -183,6 +208,12 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 		if input.AncestorCount != len(d.inherited.layers) || input.KeyDigest != computeKeyDigest(d.inherited.packs) {
 			return nil
 		}
+		lineage := flattenLineage(d.inherited.lineage, input.KeptAncestorCount)
+		if input.IsPartial {
+			var err error
+			d.effect.CopiedRefs, err = d.inherited.listUncopiedRefs(ctx, d.base, lineage, maxFlattenedRefs)
+			return err
+		}
 		if merged != nil {
 			d.addPack(merged, d.getOrdinalBeforePacks())
 			d.change.MayLeaveGarbage = true
@@ -190,7 +221,7 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 				d.change.CopiedBytes = merged.GetSize()
 			}
 		}
-		return cmp.Or(d.replaceLineage(ctx, flattenLineage(d.inherited.lineage, input.KeptAncestorCount)), d.reloadStore(ctx))
+		return cmp.Or(d.replaceLineage(ctx, lineage), d.reloadStore(ctx))
 	}
 	replaced, isCurrent := d.retirePacks(input)
 	if !isCurrent {
@@ -216,14 +247,6 @@ func (d *effectBuilder) reloadStore(ctx context.Context) error {
 		d.store, d.refs = compacted.getStore(ctx), compacted.refs
 	}
 	return err
-}
-
-// sumRefBytes returns the memory of the refs of all but the oldest skippedCount layers.
-func (i *inheritance) sumRefBytes(skippedCount int) (size int64) {
-	for _, ancestor := range i.layers[skippedCount:] {
-		size += ancestor.GetDecodedRefBytes()
-	}
-	return size
 }
 
 // retirePacks returns the input of a merge, and retires it unless it is no longer in the repository.
@@ -267,27 +290,38 @@ func flattenLineage(lineage model.Lineage, keptCount int) model.Lineage {
 // replaceLineage takes a lineage with the oldest of the present ancestors. It moves the refs
 // that the repository would no longer inherit into the own layer.
 func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineage) error {
-	layers, firstCopied := d.inherited.layers, d.inherited.lineage.RestrictedCount
-	// The refs of the kept ancestors stay inherited unless all of those become restricted.
-	if keptCount := len(lineage.Ancestors); lineage.RestrictedCount < keptCount {
-		firstCopied = keptCount
-	}
-	if err := quota.FromContext(ctx).Charge(decodedEffectFactor * d.inherited.sumRefBytes(firstCopied)); err != nil {
-		return err
-	}
 	inherited, err := d.host.loadInheritance(ctx, d.inherited.format, lineage)
 	if err != nil {
 		return err
 	}
-	for _, entry := range layer.MergeRefEntries(layers[firstCopied:]...) {
-		// A deletion is worth copying only if it hides a ref that stays inherited.
-		if _, isInherited := inherited.refs.Find(entry.Ref.Name); !d.base.HasRefEntry(entry.Ref.Name) && (isInherited || !entry.HidesInherited) {
-			d.effect.CopiedRefs = append(d.effect.CopiedRefs, entry)
-		}
+	if d.effect.CopiedRefs, err = d.inherited.listUncopiedRefs(ctx, d.base, lineage, math.MaxInt); err != nil {
+		return err
 	}
 	addCopiedRefBytes(&d.change, inherited.measureAddedRefs(d.refs)-d.inherited.measureAddedRefs(d.refs), d.clusterVersion)
 	d.inherited, d.change.Lineage = inherited, &lineage
 	return nil
+}
+
+// listUncopiedRefs returns up to limit of the entries that own has to copy before it inherits only lineage.
+func (i *inheritance) listUncopiedRefs(ctx context.Context, own *layer.Layer, lineage model.Lineage, limit int) (entries []layer.RefEntry, err error) {
+	firstCopied, keptRefs := i.lineage.RestrictedCount, layer.Refs{}
+	// The refs of the kept ancestors stay inherited unless all of those become restricted.
+	if keptCount := len(lineage.Ancestors); lineage.RestrictedCount < keptCount {
+		firstCopied, keptRefs = keptCount, layer.InheritRefs(i.layers[lineage.RestrictedCount:keptCount])
+	}
+	for entry := range layer.IterateRefEntries(i.layers[firstCopied:]...) {
+		// A deletion is worth copying only if it hides a ref that stays inherited.
+		if _, isInherited := keptRefs.Find(entry.Ref.Name); own.HasRefEntry(entry.Ref.Name) || entry.HidesInherited && !isInherited {
+			continue
+		}
+		if err := quota.FromContext(ctx).Charge(decodedEffectFactor * (layer.EntryBytes + int64(len(entry.Ref.Name)))); err != nil {
+			return nil, err
+		}
+		if entries = append(entries, entry); len(entries) == limit {
+			break
+		}
+	}
+	return entries, nil
 }
 
 // addCopiedRefBytes exempts size bytes of refs from the repository's quota.

@@ -159,3 +159,26 @@ func TestHost_ResolveForkPoint_rejectsWhatParentCannotSee(t *testing.T) {
 		require.Equal(t, status.Invalid, status.GetCode(err), err)
 	}
 }
+
+func TestHost_Prepare_waitsForTheFlatteningOfSupersededRefs(t *testing.T) {
+	r, previous := newTestNode(t).createRepository(), object.ID{}
+	for range 4 {
+		tip := r.pushCommit(mainBranch)
+		updates := make([]model.RefUpdate, 30_000)
+		for index := range updates {
+			updates[index] = model.RefUpdate{Name: fmt.Sprintf("refs/heads/%0200d", index), Old: previous, New: tip}
+		}
+		r.pushAccepted(newMutation(nil, updates...))
+		r, previous = r.fork(), tip
+	}
+	expectedRefs := collectRefs(r.openView())
+	response := r.prepare(newMutation(nil, model.RefUpdate{Name: "refs/heads/topic", New: previous}))
+	require.True(t, response.Backlogged && response.NeedsMinorCompaction)
+	require.Nil(t, r.compact().Change.Lineage, "one effect copies at most maxFlattenedRefs refs")
+	require.Equal(t, expectedRefs, collectRefs(r.openView()))
+	r.compact()
+	r.node.restartHosts()
+	require.Len(t, r.state.Lineage.Ancestors, 1)
+	require.Equal(t, expectedRefs, collectRefs(r.openView()))
+	r.pushCommit(mainBranch)
+}

@@ -49,7 +49,7 @@ func TestHost_checkRewrite_refusesAPackThatLacksAnObject(t *testing.T) {
 		}
 	}
 	for _, expected := range []status.Code{"", status.Inconsistent} {
-		rewritten, err := host.writeReachableObjects(ctx, r.newStageRequest(), store, &plan.Selection)
+		rewritten, err := host.writeReachableObjects(ctx, r.newStageRequest(), store, &plan.Selection, 0)
 		require.NoError(t, err)
 		for _, isComplete := range []func(*odb.Store) (bool, error){
 			func(result *odb.Store) (bool, error) { return plan.IsComplete(ctx, store, result) },

@@ -43,6 +43,8 @@ type compaction struct {
 	// Flattening shortens a lineage of AncestorCount layers to KeptAncestorCount.
 	AncestorCount     int
 	KeptAncestorCount int
+	// IsPartial is set if the flattening only copies some of the refs, and keeps the lineage.
+	IsPartial bool
 }
 
 // collection describes what a garbage collection changes besides the own packs.

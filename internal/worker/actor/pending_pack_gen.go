@@ -173,9 +173,9 @@ func (z *collection) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *compaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "FirstOrdinal"
-	o = append(o, 0x85, 0xac, 0x46, 0x69, 0x72, 0x73, 0x74, 0x4f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x6c)
+	o = append(o, 0x86, 0xac, 0x46, 0x69, 0x72, 0x73, 0x74, 0x4f, 0x72, 0x64, 0x69, 0x6e, 0x61, 0x6c)
 	o = msgp.AppendInt64(o, z.FirstOrdinal)
 	// string "PackCount"
 	o = append(o, 0xa9, 0x50, 0x61, 0x63, 0x6b, 0x43, 0x6f, 0x75, 0x6e, 0x74)
@@ -189,6 +189,9 @@ func (z *compaction) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "KeptAncestorCount"
 	o = append(o, 0xb1, 0x4b, 0x65, 0x70, 0x74, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt(o, z.KeptAncestorCount)
+	// string "IsPartial"
+	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.IsPartial)
 	return
 }
 
@@ -240,6 +243,12 @@ func (z *compaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "KeptAncestorCount")
 				return
 			}
+		case "IsPartial":
+			z.IsPartial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPartial")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -254,7 +263,7 @@ func (z *compaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *compaction) Msgsize() (s int) {
-	s = 1 + 13 + msgp.Int64Size + 10 + msgp.IntSize + 10 + msgp.Uint64Size + 14 + msgp.IntSize + 18 + msgp.IntSize
+	s = 1 + 13 + msgp.Int64Size + 10 + msgp.IntSize + 10 + msgp.Uint64Size + 14 + msgp.IntSize + 18 + msgp.IntSize + 10 + msgp.BoolSize
 	return
 }
 

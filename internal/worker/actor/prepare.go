@@ -79,6 +79,9 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if d.isEmpty() && housekeeping.HasExcessRefs(d.inherited.layers) {
+		return &actorapi.PrepareResponse{Backlogged: true, NeedsMinorCompaction: true}, nil
+	}
 	if d.isEmpty() && housekeeping.IsBacklogged(d.base) {
 		response := &actorapi.PrepareResponse{Backlogged: true}
 		requestCompactions(response, d.base)
@@ -151,7 +154,7 @@ func (d *effectBuilder) addCompactions(ctx context.Context, mutations []actorapi
 }
 
 func (d *effectBuilder) isEmpty() bool {
-	return len(d.effect.Changes) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil && d.change.Collection == nil
+	return len(d.effect.Changes) == 0 && len(d.effect.CopiedRefs) == 0 && len(d.effect.AddedPacks) == 0 && d.change.Lineage == nil && d.change.Collection == nil
 }
 
 // newRowPack returns the pack of a mutation as the effect's next row extent. The node adds its bytes to the log entry.

@@ -39,7 +39,7 @@ func (h *Host) reduceSourcePack(ctx context.Context, request *actorapi.StageRequ
 			return err
 		}
 		work.ReducedPack, err = h.writeMergedPack(ctx, request, 0, func(data, index io.Writer) error {
-			return repack.Rewrite(ctx, p.store, &selection, data, index)
+			return repack.Rewrite(ctx, p.store, &selection, computeMergeLimits(request, 0), data, index)
 		})
 		return err
 	})

@@ -183,6 +183,8 @@ type StageResponse struct {
 	// Rows is the merged pack if that is to be a row extent. No other mutation may share its batch,
 	// because the actor cannot read it before it has committed.
 	Rows []byte
+	// IsPartial asks for another Compact after PendingPack has committed.
+	IsPartial bool
 	// RemovedObjectCount and RemovedBytes describe the result of a collection.
 	RemovedObjectCount, RemovedBytes int64
 	// UnpackError is the reason why Ingest rejected the pack.

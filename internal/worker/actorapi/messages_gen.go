@@ -3161,9 +3161,9 @@ func (z *StageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Staged"
-	o = append(o, 0x86, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
+	o = append(o, 0x87, 0xa6, 0x53, 0x74, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendBytes(o, z.PendingPack)
 	// string "Blobs"
 	o = append(o, 0xa5, 0x42, 0x6c, 0x6f, 0x62, 0x73)
@@ -3178,6 +3178,9 @@ func (z *StageResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Rows"
 	o = append(o, 0xa4, 0x52, 0x6f, 0x77, 0x73)
 	o = msgp.AppendBytes(o, z.Rows)
+	// string "IsPartial"
+	o = append(o, 0xa9, 0x49, 0x73, 0x50, 0x61, 0x72, 0x74, 0x69, 0x61, 0x6c)
+	o = msgp.AppendBool(o, z.IsPartial)
 	// string "RemovedObjectCount"
 	o = append(o, 0xb2, 0x52, 0x65, 0x6d, 0x6f, 0x76, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.RemovedObjectCount)
@@ -3239,6 +3242,12 @@ func (z *StageResponse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Rows")
 				return
 			}
+		case "IsPartial":
+			z.IsPartial, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsPartial")
+				return
+			}
 		case "RemovedObjectCount":
 			z.RemovedObjectCount, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -3275,6 +3284,6 @@ func (z *StageResponse) Msgsize() (s int) {
 	for za0001 := range z.Extents {
 		s += z.Extents[za0001].Msgsize()
 	}
-	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError)
+	s += 5 + msgp.BytesPrefixSize + len(z.Rows) + 10 + msgp.BoolSize + 19 + msgp.Int64Size + 13 + msgp.Int64Size + 12 + msgp.StringPrefixSize + len(z.UnpackError)
 	return
 }

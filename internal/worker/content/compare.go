@@ -58,7 +58,11 @@ func (r *request) resolveBase(name string) (odb.Location, error) {
 	if forkPoint == nil {
 		return odb.Location{}, status.Errorf(status.Invalid, "the query parameter base is required, because the repository has no fork point")
 	}
-	return r.resolveTreeish(forkPoint.String())
+	base, err := r.resolveTreeish(forkPoint.String())
+	if status.GetCode(err) == status.NotFound {
+		err = status.Errorf(status.Invalid, "the query parameter base is required, because garbage collection has removed the fork point %s", forkPoint)
+	}
+	return base, err
 }
 
 func (r *request) sendComparison() error {

@@ -2,6 +2,7 @@ package layer
 
 import (
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 	"strings"
@@ -72,6 +73,25 @@ func MergeRefEntries(layers ...*Layer) []RefEntry {
 		merged = mergeRuns(merged, flattenRuns(layer.runs), false)
 	}
 	return merged.listEntries()
+}
+
+// IterateRefEntries yields the result of MergeRefEntries in no particular order, and copies no layer.
+func IterateRefEntries(layers ...*Layer) iter.Seq[RefEntry] {
+	return func(yield func(RefEntry) bool) {
+		var entry RefEntry
+		isOverriding := func(newer *Layer) bool { return newer.HasRefEntry(entry.Ref.Name) }
+		for layerIndex, layer := range layers {
+			for runIndex, run := range layer.runs {
+				for index := range run.getLength() {
+					run.getEncoded(index).decode(&entry)
+					_, isReplaced := findEntry(layer.runs[runIndex+1:], entry.Ref.Name)
+					if entry.IsStored() && !isReplaced && !slices.ContainsFunc(layers[layerIndex+1:], isOverriding) && !yield(entry) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // HasRefEntry reports whether the layer overrides what older layers say about name.
