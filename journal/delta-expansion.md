@@ -1,0 +1,7 @@
+# A compaction expanded a repository 500 times
+
+An independent model-run stress test found it: 1,000 deltas on the end of a chain of depth 50 were each stored whole, 250 MB under a quota of 1 MiB.
+
+A merge now cuts one delta for each base, stops cutting after 64 MiB, and uses at most half of the remaining quota. Other chains stay deeper, and are slower to read.
+A collection could expand deltas in the same way by removing their base. It now fails if that exceeds the quota.
+The tests are `TestMerge_cutsChainsOnlyWithinItsLimits` and `TestRewrite_refusesToExpandDeltasBeyondItsLimit`.

@@ -1,0 +1,14 @@
+# A purge of the parent ended the retention in its fork
+
+An independent model-run review of the collection's roots found it, and a model-run test of backups found the same loss in a fork that was
+restored without its parent. A commit that had just become unreachable vanished within seconds.
+
+Only a repository's own packs were protected. The review that absorbs a deleted ancestor treated all inherited garbage as expired.
+
+Without an expired mark, every visible object of an inherited layer is now a root, and the review sets a mark so that a later collection
+decides. That alone would never free a chain whose repositories each live less than a day. So the layers that an ancestor had
+inherited a day ago serve as the marked version. A restored repository has no such time, and waits for its own mark.
+
+Cost: an ancestor with recent garbage stays a day or two longer. `TestGC_chainThatForksAndDeletesUsesBoundedDisk` relied on the bug, and now sets a retention
+of one second. Not covered: an old object that a young ancestor named and left again, since the fork cannot read that ancestor's events.
+The tests are `TestHost_Compact_keepsInheritedGarbageForTheRetention` and `TestHost_Compact_keepsTheRootAndTagsOfARecentRestriction`.

@@ -1,0 +1,8 @@
+# The quota miscounted copied data
+
+An independent model-run test of forks found two cases. The credit for copied objects stayed after a collection had removed them, so a fork stored 16 times
+its quota. The tags of `keep_tags` got no credit, so a first push was refused.
+
+A credit for each pack fails because merges mix packs. But rewrites keep the order of objects, so the copies are the first bytes of the own packs, and a collection
+computes what remains of them. From cluster version 4 copied refs have their own credit, which only offsets refs. Credit that an earlier release left stays.
+The tests are `TestHost_Compact_countsOnlyTheRemainingCopiesAsCopied` and `TestQuotaIgnoresKeptTagsAndGivesNoCreditForThem`.
