@@ -17,7 +17,7 @@ func (e *exchange) advertiseFetch(ctx context.Context) error {
 	}
 	header := Header{ContentType: "application/x-git-upload-pack-advertisement"}
 	if advertisement.Refs.Omitted && protocolVersion != 2 {
-		return e.sendRefList(ctx, header, &advertisement.Refs, 0, func(output io.Writer, refs protocol.Refs) error {
+		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 			head, _ := refs.Find(protocol.BranchPrefix + advertisement.DefaultBranch)
 			return protocol.WriteUploadPackAdvertisement(output, advertisement.Format, head, refs.Iterate(""))
 		})
@@ -44,7 +44,7 @@ func (e *exchange) advertisePush(ctx context.Context) error {
 		HasMarker: isGit && advertisement.AllowsMarker, Tag: advertisement.Tag, NumbersHaves: strings.HasPrefix(e.request.UserAgent, "git/dulwich/"),
 	}
 	if advertisement.Refs.Omitted {
-		return e.sendRefList(ctx, header, &advertisement.Refs, 0, func(output io.Writer, refs protocol.Refs) error {
+		return e.sendRefList(ctx, header, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
 			return protocol.WriteReceivePackAdvertisement(output, advertisement.Format, refs.Iterate(""), advertisement.Refs.Haves, options)
 		})
 	}

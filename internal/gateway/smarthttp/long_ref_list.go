@@ -16,9 +16,9 @@ import (
 // encodingCostFactor is the cost of encoding and sending a byte of a list, relative to streaming one of a pack.
 const encodingCostFactor = 2
 
-// sendRefList sends what write encodes from the refs of list. write keeps retainedBytes in memory.
-func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.RefList, retainedBytes int, write func(io.Writer, protocol.Refs) error) error {
-	if err := e.reservation.BeginTransfer(ctx, int64(list.Msgsize()+retainedBytes)); err != nil {
+// sendRefList sends what write encodes from the refs of list.
+func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.RefList, write func(io.Writer, protocol.Refs) error) error {
+	if err := e.reservation.BeginTransfer(ctx, int64(list.Msgsize())); err != nil {
 		return err
 	}
 	output := slotWriter{e.response, limiter.FindSlot(e.response)}
@@ -26,14 +26,10 @@ func (e *exchange) sendRefList(ctx context.Context, header Header, list *model.R
 	defer output.slot.Release()
 	header.ContentLength = -1
 	e.response.Begin(header)
-	return write(output, getRefs(list))
-}
-
-func getRefs(list *model.RefList) protocol.Refs {
 	if list.Omitted {
-		return layer.ImportRuns(list.Runs)
+		return write(output, layer.ImportRuns(list.Runs))
 	}
-	return protocol.SortedRefs(list.Refs)
+	return write(output, protocol.SortedRefs(list.Refs))
 }
 
 type slotWriter struct {
@@ -57,9 +53,7 @@ func (e *exchange) sendDeferredList(ctx context.Context, body []byte) error {
 	if err := request.Parse(body, advertisement.Format, true); err != nil {
 		return err
 	}
-	listing, prefixBytes := protocol.NewRefListing(&request, getRefs(&advertisement.Refs), advertisement.DefaultBranch).Compact()
-	e.reservation.ForgetBody()
-	return e.sendRefList(ctx, Header{ContentType: fetchResultType}, &advertisement.Refs, prefixBytes, func(output io.Writer, _ protocol.Refs) error {
-		return listing.WriteChunks(output)
+	return e.sendRefList(ctx, Header{ContentType: fetchResultType}, &advertisement.Refs, func(output io.Writer, refs protocol.Refs) error {
+		return protocol.NewRefListing(&request, refs, advertisement.DefaultBranch).WriteChunks(output)
 	})
 }

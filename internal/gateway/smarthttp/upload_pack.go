@@ -18,13 +18,17 @@ import (
 const fetchResultType = "application/x-git-upload-pack-result"
 
 func (e *exchange) serveFetch(ctx context.Context) error {
-	isListDeferred := false
+	var unsent *actorapi.FetchResponse
 	body, err := e.readFetchRequest(ctx)
 	if err == nil {
-		isListDeferred, err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true})
+		unsent, err = e.answerFetch(ctx, shardapi.FetchCall{Target: e.target, ProtocolV2: e.request.getProtocolVersion() == 2, Body: body, DefersLongList: true})
 	}
-	if isListDeferred {
+	if unsent != nil && unsent.IsListDeferred {
 		err = e.sendDeferredList(ctx, body)
+	} else if unsent != nil {
+		e.reservation.ForgetBody()
+		e.request.Rejection = protocol.ParseFetchError(unsent.Prefix)
+		err = e.sendBytes(ctx, Header{ContentType: fetchResultType}, unsent.Prefix)
 	}
 	if status.GetCode(err) == status.LimitExceeded && !e.response.HasBegun() {
 		// Git displays an ERR packet but not the body of a failed POST.
@@ -34,8 +38,8 @@ func (e *exchange) serveFetch(ctx context.Context) error {
 	return err
 }
 
-// answerFetch leaves a long list to its caller, because it keeps call.Body in memory until it returns.
-func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (isListDeferred bool, err error) {
+// answerFetch leaves a response without a pack to its caller, because it keeps call.Body in memory until it returns.
+func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (unsent *actorapi.FetchResponse, err error) {
 	stopKeepalives := e.startKeepalives(ctx, call)
 	defer stopKeepalives()
 	result, stream, err := e.planFetch(ctx, call)
@@ -50,24 +54,21 @@ func (e *exchange) answerFetch(ctx context.Context, call shardapi.FetchCall) (is
 	replan := func() (*packstream.Stream, error) { return e.replanFetch(ctx, call, result) }
 	switch sentPrefix := stopKeepalives(); {
 	case sentPrefix != nil:
-		return false, e.finishSlowFetch(sentPrefix, result, stream, replan, err)
+		return nil, e.finishSlowFetch(sentPrefix, result, stream, replan, err)
 	case err != nil:
-		return false, err
-	case result.IsListDeferred:
-		return true, nil
+		return nil, err
 	case stream == nil:
-		e.request.Rejection = protocol.ParseFetchError(result.Prefix)
-		return false, e.sendBytes(ctx, header, result.Prefix)
+		return result, nil
 	case header.ContentLength > maxPooledBytes:
 		e.response.Begin(header)
-		return false, writeFetchResult(e.response, result, stream, replan)
+		return nil, writeFetchResult(e.response, result, stream, replan)
 	}
 	header.CloseConnection = true // A pack nearly always ends the command, and closing first saves packets.
 	buffer := getBuffer()
 	if err := writeFetchResult(buffer, result, stream, replan); err != nil {
-		return false, err
+		return nil, err
 	}
-	return false, e.sendBuffer(ctx, header, buffer)
+	return nil, e.sendBuffer(ctx, header, buffer)
 }
 
 func (e *exchange) readFetchRequest(ctx context.Context) ([]byte, error) {

@@ -23,24 +23,6 @@ func NewRefListing(request *UploadRequest, refs Refs, defaultBranch string) RefL
 	return RefListing{request, refs, defaultBranch, removeCoveredPrefixes(request.RefPrefixes)}
 }
 
-// Compact returns an equal listing that references only the prefixes that match, and the memory of those.
-func (l RefListing) Compact() (compacted RefListing, prefixBytes int) {
-	const stringHeaderBytes = 16
-	compacted = RefListing{refs: l.refs, defaultBranch: l.defaultBranch}
-	compacted.request = &UploadRequest{Format: l.request.Format, Symrefs: l.request.Symrefs, Peel: l.request.Peel, Unborn: l.request.Unborn}
-	for _, prefix := range l.prefixes {
-		hasMatch := strings.HasPrefix("HEAD", prefix)
-		for range l.refs.Iterate(prefix) {
-			hasMatch = true
-			break
-		}
-		if hasMatch {
-			compacted.prefixes, prefixBytes = append(compacted.prefixes, prefix), prefixBytes+len(prefix)
-		}
-	}
-	return compacted, prefixBytes + stringHeaderBytes*cap(compacted.prefixes)
-}
-
 // HasMoreRefsThan reports whether the listing exceeds maxCount refs, without HEAD.
 func (l RefListing) HasMoreRefsThan(maxCount int) bool {
 	count := 0
