@@ -54,7 +54,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", repositoryPath + "/commits/{ref...}", auth.Read, s.getCommit, content, contentMetrics, ""},
 		{"GET", repositoryPath + "/tree", auth.Read, s.getTree, content, contentMetrics, "recursive ref path cursor limit"},
 		{"GET", repositoryPath + "/raw", auth.Read, s.getRawFile, content, contentMetrics, "ref path"},
-		{"GET", repositoryPath + "/compare", auth.Read, s.relayJSON("/compare"), content, contentMetrics, "base head cursor limit"},
+		{"GET", repositoryPath + "/compare", auth.Read, s.compareRevisions, content, contentMetrics, "base head cursor limit"},
 		{"GET", repositoryPath + "/diff", auth.Read, s.getDiff, content, contentMetrics, "base head"},
 		{"GET", repositoryPath + "/search", auth.Read, s.searchText, content, contentMetrics, "q regex ignore_case ref path cursor limit"},
 		{"GET", repositoryPath + "/archive", auth.Read, s.getArchive, content, contentMetrics, "ref path"},

@@ -63,3 +63,10 @@ func TestService_StopIfDuplicate_findsProcessAtItsAdvertisedAddress(t *testing.T
 	duplicate.runNodeRound(t.Context())
 	require.ErrorContains(t, rejection, "node name n0 is in use by the running node")
 }
+
+func TestSummarizeCluster_failedNodeDoesNotHideTheRiseOfTheVersion(t *testing.T) {
+	m := createMap(3)
+	m.ClusterVersion, m.Nodes[0].Liveness = model.ClusterVersion4, plan.Down
+	described := &description{CallerInfo: callerInfo{ClusterID: m.ClusterID, ClusterVersion: 3, SupportedVersion: 4}}
+	require.Equal(t, 4, summarizeCluster(m, nil, newObservation(m, []nodeAnswer{{Node: m.Nodes[0].ID, Description: described}})).ClusterVersion)
+}

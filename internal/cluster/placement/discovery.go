@@ -90,8 +90,9 @@ func (s *Service) handleDiscover(ctx context.Context, caller *callerInfo) (*disc
 	}
 	view := s.getMap()
 	switch {
-	case view.Version == 0 && caller.MapVersion > 0:
-		// If every seed has lost its disk, only their callers have the map. A rejection of this node must not stop the caller.
+	case view.Version == 0 && caller.MapVersion > 0 && s.hasSynced.Load():
+		// This node's seeds had no map. If every seed has lost its disk, only their callers have one.
+		// A rejection of this node must not stop the caller.
 		if err := s.fetchMap(ctx, s.Network.Seed(caller.Identity.Address)); err != nil {
 			return nil, status.Errorf(status.Unavailable, "node %s has no map and cannot fetch that of its caller: %v", s.Identity.Name, err)
 		}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -9,6 +10,7 @@ import (
 func TestService_DiscoverMap_givesTheMapToAnEmptySeed(t *testing.T) {
 	t.Parallel()
 	member, seed := startSystemShard(t)[0], startService(t, "seed")
+	require.Eventually(t, seed.hasSynced.Load, time.Minute, time.Millisecond)
 	require.NoError(t, member.fetchMap(t.Context(), member.Network.Seed(seed.Identity.Address)))
 	require.Equal(t, member.getMap().ClusterID, seed.getMap().ClusterID)
 }

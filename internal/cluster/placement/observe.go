@@ -101,7 +101,7 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 		observed.responded[answer.Node] = true
 		observed.supportedVersions[answer.Node] = described.CallerInfo.SupportedVersion
 		observed.keys[answer.Node] = described.CallerInfo.Keys
-		observed.omitUnappliedChanges(described)
+		observed.omitUnappliedChanges(m.GetNode(answer.Node), described)
 		for _, replica := range described.Replicas {
 			observed.replicas[replica.Shard] = append(observed.replicas[replica.Shard], replica)
 		}
@@ -120,8 +120,11 @@ func newObservation(m *plan.Map, answers []nodeAnswer) *observation {
 }
 
 // omitUnappliedChanges takes back the changes of the map that the described node has not received.
-func (o *observation) omitUnappliedChanges(described *description) {
-	o.clusterVersion = min(o.clusterVersion, described.CallerInfo.ClusterVersion)
+func (o *observation) omitUnappliedChanges(node *plan.Node, described *description) {
+	// A failed node may be unable to store the version, and must not make a rollback look possible.
+	if node.Liveness == plan.Live && !node.Removed {
+		o.clusterVersion = min(o.clusterVersion, described.CallerInfo.ClusterVersion)
+	}
 	if described.CallerInfo.SupportedVersion < model.ClusterVersion4 {
 		return
 	}

@@ -34,7 +34,12 @@ func (r *Receiver) RecordLiveness(node model.NodeID, isLive bool) {
 }
 
 func (r *Receiver) applyUpdate(update *plan.Update) {
-	if r.directory.applyUpdate(update) {
+	hadMap := r.directory.GetClusterID() != ""
+	affectsSelf := r.directory.applyUpdate(update)
+	if !hadMap && r.directory.GetClusterID() != "" {
+		r.network.CloseForeignConnections()
+	}
+	if affectsSelf {
 		r.nodeSignal.Notify()
 	}
 }

@@ -75,7 +75,7 @@ func (n *Network) secureAccepted(conn net.Conn) (*socket.SecureConn, error) {
 			return nil, errAbandonedHandshake
 		}
 		servedHandshakes.Inc()
-		return nil, n.verifyClusterID(hello)
+		return nil, n.verifyClusterID(hello, conn)
 	}
 	return performHandshake(n.lifetime, socket.Secure(wrapped, config, tls.Server))
 }

@@ -65,6 +65,7 @@ type Network struct {
 	handshakeSlots             chan struct{}
 	dialProblems               chan model.NodeID
 	dialedCount, acceptedCount atomic.Uint64
+	unverified                 unverifiedConnections
 
 	mutex sync.Mutex
 	conns map[*Conn]struct{} // nil after Close

@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
@@ -58,4 +59,15 @@ func TestCheckpoint_refusesToRewindAfterPruning(t *testing.T) {
 		require.Equal(t, status.Corrupt, status.GetCode(h.checkpoint(test.keptSeq+1, test.storedSeq-1)), name)
 		require.True(t, bytes.Equal(stored, h.readFile()), "%s: the refused checkpoint changed the file", name)
 	}
+}
+
+func TestCheckpoint_detectsDroppedHistoryOfPrunedVersion(t *testing.T) {
+	const storedSeq = housekeeping.RecentVersionCount + 4
+	h := newHistory(t, 1, storedSeq, 20, 3)
+	require.NoError(t, h.checkpoint(1, storedSeq))
+	h.replaceEffects(1)
+	err := h.checkpoint(2, 2)
+	knownbug.ExpectFailure(t, "a database far ahead in a dropped history counts as a copy", func(t require.TestingT) {
+		require.Equal(t, status.Corrupt, status.GetCode(err))
+	})
 }

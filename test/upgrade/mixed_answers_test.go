@@ -1,0 +1,93 @@
+package upgrade
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
+	"gitfleet/test/testcluster"
+)
+
+func TestUpgrade_gatewayCompletesTheAnswersOfAReleasedOwner(t *testing.T) {
+	t.Parallel()
+	runForRollingReleases(t, func(t *testing.T, release string, version model.ClusterVersion) {
+		cluster := startClusterOfRelease(t, release)
+		cluster.WaitUntilBalanced()
+		d := newDataSet(t, cluster)
+		target := d.createRepository("team/compared", "sha1")
+		target.CommitFile("removed", []byte("a\nb\nc\n"))
+		base := target.CommitFile("text", []byte("1\n2\n"))
+		require.NoError(t, os.Remove(filepath.Join(target.Directory, "removed")))
+		target.RunGit("update-index", "--add", "--cacheinfo", "160000,"+base+",module")
+		target.RunGit("rm", "--cached", "removed")
+		target.CommitFile("binary", []byte{0})
+		target.CommitFile("text", []byte("1\n3\n4\n"))
+		d.pushRefs(target)
+		upgraded := cluster.Nodes[(cluster.GetOwner(target.Name).Index+1)%len(cluster.Nodes)]
+		installCurrentBinary(upgraded, testcluster.GetExecutable(t))
+		upgraded.Restart()
+		cluster.WaitUntilBalanced()
+		require.NotEqual(t, upgraded.ID, cluster.GetOwner(target.Name).ID)
+
+		var comparison api.Comparison
+		upgraded.Call(http.MethodGet, "/v1/repos/"+target.Name+"/compare?head=main&base="+base, nil, &comparison)
+		var lines []string
+		for _, file := range comparison.Files {
+			if file.Additions == nil {
+				lines = append(lines, "-\t-\t"+file.Path)
+			} else {
+				lines = append(lines, fmt.Sprintf("%d\t%d\t%s", *file.Additions, *file.Deletions, file.Path))
+			}
+		}
+		require.Equal(t, target.RunGit("diff", "--numstat", base, "main"), strings.Join(lines, "\n"))
+
+		// Only the nodes of a release that supports cluster version 3 serve the request counters.
+		expectedNodeCount := map[model.ClusterVersion]int{model.ClusterVersion2: 1, model.ClusterVersion3: len(cluster.Nodes)}[version]
+		testcluster.WaitUntil(t, func() error {
+			var traffic api.Traffic
+			upgraded.Call(http.MethodGet, "/v1/cluster/traffic", nil, &traffic)
+			if len(traffic.Nodes) != expectedNodeCount {
+				return fmt.Errorf("the traffic has %d nodes, expected %d", len(traffic.Nodes), expectedNodeCount)
+			}
+			return nil
+		})
+	})
+}
+
+func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
+	t.Parallel()
+	runForRollingReleases(t, func(t *testing.T, release string, version model.ClusterVersion) {
+		const forkCount, pushBytes = 18, 20_000
+		d := newDataSet(t, startClusterOfRelease(t, release))
+		chain := []*repository{d.createRepository("team/chain-0", "sha1")}
+		for level := range forkCount {
+			d.pushCommit(chain[level], pushBytes)
+			chain = append(chain, d.forkRepository(chain[level], api.ForkRequest{Name: fmt.Sprint("team/chain-", level+1)}))
+		}
+		d.cluster.KillAll()
+		for _, node := range d.cluster.Nodes {
+			installCurrentBinary(node, testcluster.GetExecutable(t))
+		}
+		d.cluster.StartAll()
+		waitForSupportedVersion(d.cluster)
+
+		flattened := chain[forkCount-1]
+		d.node.Call(http.MethodPatch, "/v1/repos/"+flattened.Name, map[string]int{"max_bytes": 3 * pushBytes}, nil)
+		flattened.CommitFile("small", nil)
+		_, err := flattened.TryGit("push", d.node.GetRemote(flattened.Name), "main")
+		if version >= model.ClusterVersion3 {
+			require.NoError(t, err)
+			return
+		}
+		knownbug.ExpectFailure(t, "copies that 679e562 made count against the quota", func(t require.TestingT) { require.NoError(t, err) })
+		require.ErrorContains(t, err, "quota exceeded")
+	})
+}
