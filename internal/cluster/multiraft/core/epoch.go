@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,6 +24,23 @@ func (r *Replica) Recreate(voters []model.NodeID) {
 	r.writeBootstrapEntry(r.log.term, voters)
 	r.loadState(Position{})
 	r.startRecovery()
+}
+
+// admitEpoch reports whether Raft may see a message of term. A later epoch of a non-voter can mean that a forced recovery has
+// dropped all of this replica's voters, which would then elect a leader above that epoch. So the replica first asks for reports.
+func (r *Replica) admitEpoch(from model.NodeID, term uint64) bool {
+	if model.GetRecoveryEpoch(term) <= model.GetRecoveryEpoch(r.log.term) || slices.Contains(r.dispatched.Voters, from) {
+		return true
+	}
+	r.processReady()
+	previous := r.recovery
+	r.startRecovery()
+	if previous != nil {
+		r.recovery.isForced, r.recovery.exempted = previous.isForced, previous.exempted
+	}
+	r.recovery.contacts, r.recovery.laterEpochPeer = []model.NodeID{from}, from
+	r.requestReports(false)
+	return false
 }
 
 // discardDroppedHistory reports whether request proves that a forced recovery has dropped entries

@@ -109,3 +109,36 @@ func TestForceRecover_promotesTheLearnerIfEveryVoterIsEmpty(t *testing.T) {
 		})
 	}
 }
+
+func TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"after a partition": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			g, first, second, survivor := startThreeVoters(t)
+			g.blockLinks(survivor, first, second)
+			g.runUntil(func() bool { return len(second.dispatched.Voters) == minVoterCount })
+			for range 20 {
+				first.proposeValue("dropped").requireSuccess()
+			}
+			survivor.ForceRecover()
+			g.electLeader(survivor, survivor)
+			survivor.proposeValue("kept").requireSuccess()
+			if isRestarted {
+				first.restartWithDisk(first.copyDisk())
+				second.restartWithDisk(second.copyDisk())
+				g.runTicks(1, first, second)
+			}
+
+			g.unblockLinks()
+			g.runTicks(2 * longTicks)
+			require.Nil(t, first.leadership)
+			require.Nil(t, second.leadership)
+			for _, returned := range []*testNode{first, second} {
+				survivor.changeRole(AddLearner, returned).requireSuccess()
+			}
+			g.runTicks(2 * longTicks)
+			for _, n := range g.nodes {
+				require.Equal(t, []string{"kept"}, n.values)
+			}
+		})
+	}
+}

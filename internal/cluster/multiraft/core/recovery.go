@@ -27,6 +27,8 @@ type recovery struct {
 	reports map[model.NodeID]report
 	// contacts have sent traffic for the group and may know its membership.
 	contacts []model.NodeID
+	// laterEpochPeer is 0, or the node whose message began this recovery. Its report is awaited for peerTimeoutTicks.
+	laterEpochPeer model.NodeID
 	// isAdmitted is set once the reports suffice. From then on floor is valid.
 	isAdmitted bool
 	floor      entryID
@@ -155,6 +157,7 @@ func (r *Replica) evaluateReports() {
 	hasLostCommit := r.recovery.isForced && r.isCommitMissingFromVoters(newest, floor)
 	switch {
 	case len(required) == 0:
+	case r.recovery.laterEpochPeer != 0 && !r.hasReported(r.recovery.laterEpochPeer) && r.node.now-r.recovery.startTick < peerTimeoutTicks:
 	case len(missing) == 0 && !hasLostCommit:
 		r.admitReplica(floor)
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
