@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
 )
@@ -12,8 +13,9 @@ import (
 // selectClonedTips keeps the commits of wants that listRefs does not advertise anyway.
 func selectClonedTips(view *View, wants []object.ID) []object.ID {
 	state := view.State
+	head, _ := view.Refs.Find(protocol.BranchPrefix + state.DefaultBranch)
 	return slices.DeleteFunc(wants, func(id object.ID) bool {
-		if state.Seq == 0 || state.Lineage.Root != nil && id == *state.Lineage.Root {
+		if state.Seq == 0 && id == head.ID || state.Lineage.Root != nil && id == *state.Lineage.Root {
 			return true
 		}
 		location, found := view.Store.Find(id)

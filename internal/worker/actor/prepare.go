@@ -119,7 +119,7 @@ func (h *Host) Prepare(ctx context.Context, request *actorapi.PrepareRequest) (*
 		requestCompactions(response, result.own)
 	}
 	if result.refs.Len() <= actorapi.MaxCachedRefs {
-		response.Refs = result.listRefs(request.Repo.Collected.End > 0 || d.change.Collection != nil)
+		response.Refs = result.listRefs(request.Repo.DefaultBranch, request.Repo.Collected.End > 0 || d.change.Collection != nil)
 	}
 	return response, nil
 }

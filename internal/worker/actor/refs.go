@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/worker/actorapi"
@@ -30,21 +31,21 @@ func (h *Host) ListRefs(ctx context.Context, request *actorapi.ListRefsRequest) 
 		runs := committed.refs.ExportRuns(func(hash model.RefRunHash) bool {
 			return request.NeedsRunData && !slices.Contains(request.KnownRuns, hash)
 		})
-		list := &model.RefList{Omitted: true, Runs: runs, Haves: committed.listHaves(request.Repo.Collected.End > 0)}
+		list := &model.RefList{Omitted: true, Runs: runs, Haves: committed.listHaves(request.Repo.DefaultBranch, request.Repo.Collected.End > 0)}
 		return list, quota.FromContext(ctx).Charge(int64(list.Msgsize()))
 	}
 	if err := quota.FromContext(ctx).Charge(int64(totals.RefCount*listedRefBytes + 2*totals.RefNameBytes)); err != nil {
 		return nil, err
 	}
-	return committed.listRefs(request.Repo.Collected.End > 0), nil
+	return committed.listRefs(request.Repo.DefaultBranch, request.Repo.Collected.End > 0), nil
 }
 
-func (v *version) listRefs(hasCollected bool) *model.RefList {
-	return &model.RefList{Refs: slices.AppendSeq(make([]model.Ref, 0, v.refs.Len()), v.refs.Iterate("")), Haves: v.listHaves(hasCollected)}
+func (v *version) listRefs(defaultBranch string, hasCollected bool) *model.RefList {
+	return &model.RefList{Refs: slices.AppendSeq(make([]model.Ref, 0, v.refs.Len()), v.refs.Iterate("")), Haves: v.listHaves(defaultBranch, hasCollected)}
 }
 
 // listHaves takes whether a collection has ever removed objects of the repository.
-func (v *version) listHaves(hasCollected bool) []object.ID {
+func (v *version) listHaves(defaultBranch string, hasCollected bool) []object.ID {
 	// A client omits from a push only what is behind an advertised id that it knows.
 	// These older ids spare it a full upload after another writer moved the branch.
 	haves := make([]object.ID, 0, 1+len(v.own.FormerTips))
@@ -53,6 +54,7 @@ func (v *version) listHaves(hasCollected bool) []object.ID {
 			haves = append(haves, id)
 		}
 	}
+	addHave(v.refs.FindOverridden(protocol.BranchPrefix + defaultBranch))
 	for forkPoint := range v.refs.IterateOverridden(4 * maxForkPointHaves) {
 		if addHave(forkPoint.ID); len(haves) == maxForkPointHaves {
 			break

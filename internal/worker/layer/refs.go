@@ -207,6 +207,15 @@ func IterateDirectories(name string, count int, getName func(index int) string) 
 	}
 }
 
+// FindOverridden returns the inherited id of the ref name if the repository has changed or deleted it, and else the zero id.
+func (r Refs) FindOverridden(name string) object.ID {
+	if _, isOwn := findEntry(r.own, name); !isOwn {
+		return object.ID{}
+	}
+	entry, _ := findEntry(r.inherited, name)
+	return entry.Ref.ID
+}
+
 // IterateOverridden yields inherited refs that the repository has changed or deleted.
 // It examines at most limit entries of each run.
 func (r Refs) IterateOverridden(limit int) iter.Seq[model.Ref] {
