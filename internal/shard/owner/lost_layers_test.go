@@ -7,6 +7,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -22,6 +23,11 @@ func TestLostLayers_affectOnlyTheForksThatInheritThem(t *testing.T) {
 	cause := status.Errorf(status.SnapshotLost, "a layer no longer exists")
 	require.Equal(t, status.Unavailable, status.GetCode(forks.shard.classifyLostSnapshot(t.Context(), healthy, cause)))
 	require.Equal(t, status.Conflict, status.GetCode(forks.shard.classifyLostSnapshot(t.Context(), damaged, cause)))
+
+	unmarked := queryCatalog(t, forks, func(c *catalog.Catalog) *model.Repository { return c.GetRepository(damaged) })
+	knownbug.ExpectFailure(t, "a fork of a dropped version accepts pushes until its shard learns of the recovery", func(t require.TestingT) {
+		require.Error(t, catalog.CheckWritable(unmarked))
+	})
 
 	_, err := forks.claimPins(t.Context(), &claimPinsCall{Shard: forks.shard.id, Recovered: ancestors.shard.id})
 	require.NoError(t, err)
