@@ -10,6 +10,8 @@ Independent model-run tests of client histories and of the documented exceptions
 | A resent landing was reported as rejected | Landings were exempt from the search after a rejection | They are searched if the record suggests a copy | `TestPush_copyOfALandingWhosePackFailsIsNotRejected` |
 | An applied write got the quota error of another push (found by a model-run test of durability) | A batch's error replaced the answers of its recognized copies | Those answers are final | `TestPush_copyKeepsItsAnswerIfItsBatchExceedsTheQuota` |
 | A partly rejected push got an unknown outcome (seen once in the fault harness; the cause is inferred) | Its repository was deleted before the search for an original | A failed search matters only if the record suggests a copy | `TestPush_partlyRejectedIsReportedAfterTheDeletionOfItsRepository` |
+| The fourth fix gave a repeated conflict an unknown outcome (found by a model-run test of that fix) | A rejected push counted as a possible original | The record counts only arrivals that may have been applied | `TestPush_repeatedFailureOfALandingIsRejectedAgain` |
+| That fix also let a third copy of a landing pass after a rewind (found by the same test) | The second copy, which changed nothing, replaced the original in the record | A repeated landing keeps the first sequence number | `TestPush_thirdCopyOfALandingIsNotAppliedAfterARewind` |
 
 From cluster version 4, an advertisement waits for a log entry if it came through an HTTP proxy, the repository has had a rewind, or the
 token has pushed to an earlier repository of the name. The entry of such a push grows by its name and about 80 bytes. Other pushes log nothing more.

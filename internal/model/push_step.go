@@ -38,4 +38,6 @@ type PushStep struct {
 	Tag         AdvertisementTag `msg:"g,omitempty"`
 	TagSeq      uint64           `msg:"q,omitempty"`
 	UpdatesHash uint64           `msg:"u,omitempty"`
+	// The newest application of the updates follows AppliedAfterSeq. That precedes Seq for a repeated landing, which may change nothing.
+	AppliedAfterSeq uint64 `msg:"f,omitempty"`
 }

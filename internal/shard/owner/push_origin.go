@@ -19,7 +19,7 @@ type pushOrigin struct {
 	advertisedSeq uint64
 	// isCopy is set if the record alone forbids the push.
 	isCopy bool
-	// hasPrevious is set if the repository has received the same updates with the same token.
+	// hasPrevious is set if an earlier push of the same updates with the same token may have been applied.
 	hasPrevious bool
 	// If there is a sign of an original, a search must cover the effects after requiredSeq. Otherwise it is step.Seq.
 	requiredSeq uint64
@@ -47,7 +47,7 @@ func hashUpdates(updates []model.RefUpdate) uint64 {
 // beginPush records that request is about to be decided on state.
 func (l leader) beginPush(state *model.RepoState, request *shardapi.PushRequest) *pushOrigin {
 	origin := &pushOrigin{step: l.newPushStep(state, &request.Target), requiredSeq: state.Seq}
-	origin.step.UpdatesHash = hashUpdates(request.Updates)
+	origin.step.UpdatesHash, origin.step.AppliedAfterSeq = hashUpdates(request.Updates), state.Seq
 	l.service.resends.pushers.updateRecord(&origin.step, func(record *pusherRecord) {
 		record.enterTerm(l.term, state.Seq)
 		origin.isLogged = l.needsLogEntry(state, record, request.IsForwarded)
@@ -55,7 +55,9 @@ func (l leader) beginPush(state *model.RepoState, request *shardapi.PushRequest)
 		if !origin.isCopy && !origin.hasPrevious {
 			record.putPush(&origin.step)
 		}
-		record.pushes[record.findPush(origin.step.UpdatesHash)].advertisedSeq = origin.advertisedSeq
+		push := &record.pushes[record.findPush(origin.step.UpdatesHash)]
+		push.advertisedSeq = origin.advertisedSeq
+		push.candidateCount++
 	})
 	return origin
 }
@@ -69,7 +71,12 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 	var previous receivedPush
 	if index := record.findPush(o.step.UpdatesHash); index >= 0 {
 		previous = record.pushes[index]
-		o.hasPrevious = previous.repository == record.repository
+	}
+	isRepeated := previous.repository == record.repository
+	o.hasPrevious = isRepeated && previous.candidateCount != 0
+	if isRepeated { // A proxy's copy can overtake the original, and the client has then been told of the rejection.
+		o.isCopy = request.IsForwarded && previous.isRejected && (lacksAdvertisement || o.consumed.seq < previous.seq)
+	} else {
 		o.isCopy = previous.repository.repo != o.step.Repo && previous.hasAdvertisement && lacksAdvertisement
 	}
 	switch {
@@ -79,15 +86,16 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 	case hasUnused || !o.hasPrevious || request.Tag == model.NoTag: // Git sends one push for each advertisement.
 		o.advertisedSeq = record.findNewestSeq(request.Tag)
 	}
-	if o.hasPrevious && !request.HasMarker {
+	if isRepeated && !request.HasMarker {
 		o.advertisedSeq = max(o.advertisedSeq, previous.advertisedSeq)
 	}
 	o.landedAfterSeq, o.landedUntilSeq = o.advertisedSeq, record.completeSeq
 	switch {
 	case o.hasPrevious:
 		o.requiredSeq, o.landedAfterSeq, o.landedUntilSeq = previous.seq, previous.seq, ^uint64(0)
-		// A proxy's copy can overtake the original, and the client has then been told of the rejection.
-		o.isCopy = request.IsForwarded && previous.isRejected && (lacksAdvertisement || o.consumed.seq < previous.seq)
+		if slices.ContainsFunc(request.Updates, protocol.IsLanding) {
+			o.step.AppliedAfterSeq = previous.seq
+		}
 	case request.HasMarker || request.IsForwarded && lacksAdvertisement:
 		o.requiredSeq = 0
 	}
@@ -99,18 +107,23 @@ func (c *pusherCache) recordOutcome(origin *pushOrigin, rejectedCount, updateCou
 		return
 	}
 	c.updateRecord(&origin.step, func(record *pusherRecord) {
-		index := record.findPush(origin.step.UpdatesHash)
-		if index < 0 || rejectedCount < updateCount {
-			record.putPush(&origin.step)
-			index = len(record.pushes) - 1
+		if rejectedCount < updateCount {
+			record.putAppliedPush(&origin.step).isRejected = rejectedCount > 0
+		} else if index := record.findPush(origin.step.UpdatesHash); index >= 0 {
+			record.pushes[index].isRejected = true
+			record.pushes[index].candidateCount--
 		}
-		record.pushes[index].isRejected = rejectedCount > 0
 	})
 }
 
-// restoreAdvertisement undoes the consumption by a copy, or by a call that the gateway may repeat.
-func (c *pusherCache) restoreAdvertisement(origin *pushOrigin) {
-	if origin.consumed.id != 0 {
-		c.updateRecord(&origin.step, func(record *pusherRecord) { record.addAdvertisement(origin.consumed) })
-	}
+// cancelPush undoes beginPush for a copy, or for a call that the gateway may repeat.
+func (c *pusherCache) cancelPush(origin *pushOrigin, mayBeApplied bool) {
+	c.updateRecord(&origin.step, func(record *pusherRecord) {
+		if origin.consumed.id != 0 {
+			record.addAdvertisement(origin.consumed)
+		}
+		if index := record.findPush(origin.step.UpdatesHash); index >= 0 && !mayBeApplied {
+			record.pushes[index].candidateCount--
+		}
+	})
 }

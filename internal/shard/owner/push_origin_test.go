@@ -299,3 +299,30 @@ func TestPush_partlyRejectedIsReportedAfterTheDeletionOfItsRepository(t *testing
 	require.NoError(t, err)
 	require.Contains(t, string(response.Result), protocol.StaleReason)
 }
+
+func TestPush_repeatedFailureOfALandingIsRejectedAgain(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p := gitPusher{n, n.createTarget("a/b")}
+	tip := n.pushCommit(p.target, object.ID{})
+	unrelated := p.newLanding(object.ID{})
+	for _, isForwarded := range []bool{true, false, true} {
+		request := p.beginCommand(isForwarded, unrelated.Updates...)
+		request.Pack = unrelated.Pack
+		require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
+		require.Equal(t, tip, n.readTip(p.target))
+		tip = n.pushCommit(p.target, tip)
+	}
+}
+
+func TestPush_thirdCopyOfALandingIsNotAppliedAfterARewind(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	request := p.newLanding(tip)
+	for range 2 {
+		require.NotContains(t, p.sendPush(request), protocol.PossibleCopyReason)
+	}
+	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: request.Updates[0].New, New: tip})
+	p.requireCopy(request)
+}

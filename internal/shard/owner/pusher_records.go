@@ -37,6 +37,8 @@ type receivedPush struct {
 	hasAdvertisement, isRejected bool
 	// advertisedSeq is the highest pushOrigin.advertisedSeq of its arrivals. A gateway repeats a failed call.
 	advertisedSeq uint64
+	// candidateCount counts its arrivals that have been applied, or may be.
+	candidateCount int32
 }
 
 // pusherRecord describes the Git commands of one token on one name. Its lists are oldest first.
@@ -55,7 +57,7 @@ type pusherRecord struct {
 	unused []pushAdvertisement
 }
 
-func (r *pusherRecord) estimateBytes() int64 { return int64(320 + 24*cap(r.unused) + 56*cap(r.pushes)) }
+func (r *pusherRecord) estimateBytes() int64 { return int64(320 + 24*cap(r.unused) + 64*cap(r.pushes)) }
 
 func (r *pusherRecord) enterRepository(step *model.PushStep) {
 	if repository := (epochRepository{step.Epoch, step.Repo}); repository != r.repository {
@@ -111,23 +113,32 @@ func (r *pusherRecord) findPush(updatesHash uint64) int {
 	return slices.IndexFunc(r.pushes, func(push receivedPush) bool { return push.updatesHash == updatesHash })
 }
 
-// putPush replaces the push with the updates of step.
-func (r *pusherRecord) putPush(step *model.PushStep) {
+// putPush replaces the push with the updates of step, but keeps its candidateCount and advertisement.
+func (r *pusherRecord) putPush(step *model.PushStep) *receivedPush {
+	push := receivedPush{repository: r.repository, updatesHash: step.UpdatesHash, seq: step.AppliedAfterSeq, hasAdvertisement: step.AdvertisementID != 0}
 	if index := r.findPush(step.UpdatesHash); index >= 0 {
+		replaced := &r.pushes[index]
+		push.candidateCount = replaced.candidateCount
+		push.hasAdvertisement = push.hasAdvertisement || replaced.hasAdvertisement && replaced.repository == r.repository
 		r.pushes = slices.Delete(r.pushes, index, index+1)
 	} else if len(r.pushes) == maxPusherEntries {
 		r.completeSeq, r.pushes = max(r.completeSeq, step.Seq), r.pushes[1:]
 	}
-	r.pushes = append(r.pushes, receivedPush{
-		repository: r.repository, updatesHash: step.UpdatesHash, seq: step.Seq, hasAdvertisement: step.AdvertisementID != 0,
-	})
+	r.pushes = append(r.pushes, push)
+	return &r.pushes[len(r.pushes)-1]
+}
+
+func (r *pusherRecord) putAppliedPush(step *model.PushStep) *receivedPush {
+	push := r.putPush(step)
+	push.candidateCount = max(push.candidateCount, 1)
+	return push
 }
 
 // applyStep adds an advertisement, or a push that has been applied.
 func (r *pusherRecord) applyStep(step *model.PushStep) {
 	if step.UpdatesHash != 0 {
 		r.unused = slices.DeleteFunc(r.unused, func(unused pushAdvertisement) bool { return unused.id == step.AdvertisementID })
-		r.putPush(step)
+		r.putAppliedPush(step)
 		return
 	}
 	r.addAdvertisement(pushAdvertisement{step.AdvertisementID, step.Seq, step.Tag})

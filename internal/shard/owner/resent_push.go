@@ -223,7 +223,8 @@ func (l leader) finishPush(ctx context.Context, write *queuedWrite, response *sh
 		l.service.resends.pushers.recordOutcome(origin, len(rejected), len(request.Updates))
 		return response, pushErr
 	}
-	l.service.resends.pushers.restoreAdvertisement(origin)
+	mayBeApplied := status.GetCode(pushErr) == status.OutcomeUnknown || pushErr == nil && len(rejected) < len(request.Updates)
+	l.service.resends.pushers.cancelPush(origin, mayBeApplied)
 	if err != nil {
 		return nil, err
 	}
