@@ -49,6 +49,8 @@ type Error struct {
 	CurrentTip string `json:"current_tip,omitempty"`
 	// Paths lists up to 100 conflicting paths of a merge_conflict.
 	Paths []string `json:"paths,omitempty"`
+	// PathsBase64 has the exact form of each of Paths if any is not UTF-8.
+	PathsBase64 [][]byte `json:"paths_base64,omitempty"`
 }
 
 const nameRule = "1 to 100 letters, digits, '.', '_' or '-', starting with a letter or digit"

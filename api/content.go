@@ -106,6 +106,9 @@ type ChangedFile struct {
 	// A rename is a deleted file with RenamedTo and an added one with RenamedFrom, which has the line counts.
 	RenamedFrom string `json:"renamed_from,omitempty"`
 	RenamedTo   string `json:"renamed_to,omitempty"`
+	// RenamedFromBase64 and RenamedToBase64 are the exact paths if those are not UTF-8.
+	RenamedFromBase64 string `json:"renamed_from_base64,omitempty"`
+	RenamedToBase64   string `json:"renamed_to_base64,omitempty"`
 }
 
 // Comparison is one page of the files that differ between the commits Base and Head, in path order.

@@ -30,13 +30,15 @@ func FormatEventCursor(repositoryID string, seq uint64) string {
 
 // RefUpdate is a change of one ref. Old is empty for a creation and New for a deletion.
 type RefUpdate struct {
-	Ref string     `json:"ref"`
-	Old NullString `json:"old"`
-	New NullString `json:"new"`
+	Ref string `json:"ref"`
+	// RefBase64 is the exact name if that is not UTF-8.
+	RefBase64 string     `json:"ref_base64,omitempty"`
+	Old       NullString `json:"old"`
+	New       NullString `json:"new"`
 	// Forced is set if a tag was moved, or New does not descend from Old.
 	Forced bool `json:"forced"`
-	// TokenID and TokenLabel are those of the pusher. TokenID is empty for the first refs of a fork,
-	// and for a push before cluster version 3.
+	// TokenID and TokenLabel are those of the pusher. TokenID is empty for a push before cluster version 3,
+	// and for the first refs of a restricted fork that an earlier release created.
 	TokenID    string `json:"token_id,omitempty"`
 	TokenLabel string `json:"token_label,omitempty"`
 }

@@ -601,6 +601,7 @@ components:
         retryable: { type: boolean }
         current_tip: { $ref: "#/components/schemas/ObjectID" }
         paths: { type: array, items: { type: string }, description: "Up to 100 paths of a merge_conflict." }
+        paths_base64: { type: array, items: { type: string, format: byte }, description: "The exact form of each of paths, present only if one is not UTF-8." }
     Repository:
       type: object
       additionalProperties: false
@@ -833,6 +834,8 @@ components:
         deletions: { type: integer }
         renamed_from: { type: string, description: "The old path of an added file, against which its lines are counted." }
         renamed_to: { type: string, description: "The new path of a deleted file." }
+        renamed_from_base64: { type: string, format: byte, description: "The exact path, present only if it is not UTF-8." }
+        renamed_to_base64: { type: string, format: byte, description: "The exact path, present only if it is not UTF-8." }
     Comparison:
       type: object
       additionalProperties: false
@@ -915,6 +918,7 @@ components:
       required: [ref, old, new]
       properties:
         ref: { type: string }
+        ref_base64: { type: string, format: byte, description: "The exact name, present only if it is not UTF-8." }
         old: { type: string, nullable: true }
         new: { type: string, nullable: true }
         forced: { type: boolean, description: "A tag was moved, or new does not descend from old." }

@@ -161,6 +161,20 @@ func TestClient_retriesTruncatedJSON(t *testing.T) {
 	})
 }
 
+func TestClient_retriesTruncatedErrorBody(t *testing.T) {
+	longPaths := `"` + strings.Repeat("a", 100*4096) + `"`
+	replies := []reply{
+		{http.StatusConflict, ""},
+		{http.StatusConflict, `{"error": {"code": "merge_con`},
+		{http.StatusConflict, `{"error": {"code": "merge_conflict", "paths": [` + longPaths + `]}}`},
+	}
+	runScript(t, replies, func(t *testing.T, c *Client, transport *scriptedTransport) {
+		_, err := c.GetRepository(t.Context(), "a/b")
+		require.Equal(t, CodeMergeConflict, GetCode(err))
+		require.Len(t, transport.requests, len(replies))
+	})
+}
+
 func TestClient_rejectsStreamOfUnexpectedType(t *testing.T) {
 	runScript(t, []reply{{http.StatusOK, "{}"}}, func(t *testing.T, c *Client, _ *scriptedTransport) {
 		_, err := c.OpenFile(t.Context(), "a/b", "", "README")

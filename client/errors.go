@@ -26,16 +26,18 @@ const (
 	CodeOutcomeUnknown = "outcome_unknown"
 )
 
-const maxErrorBytes = 64 << 10
+// maxErrorBytes has room for the escaped paths of a merge conflict.
+const maxErrorBytes = 8 << 20
 
 // Error is a failure that the server reported, or an unknown outcome.
 type Error struct {
 	Code, Message string
 	// Retryable is set if nothing was applied and the call may succeed later.
 	Retryable bool
-	// CurrentTip and Paths are those of api.Error.
-	CurrentTip string
-	Paths      []string
+	// CurrentTip, Paths and PathsBase64 are those of api.Error.
+	CurrentTip  string
+	Paths       []string
+	PathsBase64 [][]byte
 	// StatusCode is 0 if no HTTP status carried the error.
 	StatusCode int
 	RequestID  string
@@ -61,7 +63,7 @@ func GetCode(err error) string {
 }
 
 func newError(body api.Error) *Error {
-	return &Error{Code: body.Code, Message: body.Message, Retryable: body.Retryable, CurrentTip: body.CurrentTip, Paths: body.Paths}
+	return &Error{Code: body.Code, Message: body.Message, Retryable: body.Retryable, CurrentTip: body.CurrentTip, Paths: body.Paths, PathsBase64: body.PathsBase64}
 }
 
 // checkResponse returns nil if response is a node's success, with one of r.mediaTypes or, if that
@@ -87,9 +89,16 @@ func checkResponse(response *http.Response, r *request) error {
 	return &Error{StatusCode: response.StatusCode, Message: response.Request.URL.Host + " answered " + response.Status + " " + detail}
 }
 
-func readError(response *http.Response) *Error {
+// readError returns an *Error, unless a node's error body is incomplete. That is a lost response.
+func readError(response *http.Response) error {
 	var body api.ErrorResponse
-	if json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body) != nil || body.Error.Code == "" {
+	err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body)
+	_, isSyntaxError := errors.AsType[*json.SyntaxError](err)
+	isFromNode := response.Header.Get(api.RequestIDHeader) != "" && strings.HasPrefix(response.Header.Get("Content-Type"), jsonType)
+	if err != nil && !isSyntaxError && isFromNode {
+		return fmt.Errorf("read the body of the response %s from %s: %w", response.Status, response.Request.URL.Host, err)
+	}
+	if err != nil || body.Error.Code == "" {
 		body.Error = api.Error{Message: response.Request.URL.Host + " answered " + response.Status + " without a gitfleet error body"}
 	}
 	failure := newError(body.Error)

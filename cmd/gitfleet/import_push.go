@@ -27,7 +27,7 @@ const maxErrorBodyBytes = 1 << 10
 // pushRefs sends the token only to the configured URL: not to git, not to the remote in a response, and not
 // to the target of a redirect.
 func (s *session) pushRefs(source *importSource, token string, options importOptions) error {
-	if len(source.refs) == 0 {
+	if len(source.refs) == 0 && !options.prunes {
 		return nil
 	}
 	relay := pushRelay{session: s, token: token, transport: http.DefaultTransport.(*http.Transport).Clone()}

@@ -44,6 +44,11 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	if defersPruning && !isEmpty && existing.DenyForcePush {
 		return nil, fmt.Errorf("--prune would delete its default branch %q, which deny_force_push forbids", existing.DefaultBranch)
 	}
+	if defersPruning && source.defaultBranch == existing.DefaultBranch {
+		if err := s.checkDefaultBranchIsUnborn(existing); err != nil {
+			return nil, err
+		}
+	}
 	changesSettings := update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil
 	if changesSettings {
 		if err := s.checkUpdate(existing.Name, options); err != nil {
@@ -67,6 +72,18 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		}
 	}
 	return refreshed, nil
+}
+
+// checkDefaultBranchIsUnborn fails if pruning for a source without branches would delete the default branch.
+func (s *session) checkDefaultBranchIsUnborn(repository *api.Repository) error {
+	name := branchPrefix + repository.DefaultBranch
+	for ref, err := range s.client.ListRefs(s.ctx, repository.Name, name) {
+		if err == nil && ref.Name == name {
+			err = fmt.Errorf("the source has no branch, and --prune cannot delete the default branch %q", repository.DefaultBranch)
+		}
+		return err
+	}
+	return nil
 }
 
 // checkUpdate fails if the server would refuse the settings of options, which change after the push.

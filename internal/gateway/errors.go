@@ -3,6 +3,8 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"strings"
+	"unicode/utf8"
 
 	"gitfleet/api"
 	"gitfleet/internal/support/status"
@@ -68,6 +70,11 @@ func newErrorResponse(err error) api.ErrorResponse {
 	body := api.Error{Code: string(code), Message: err.Error(), Retryable: isRetryable(code)}
 	if details, found := errors.AsType[*refError](err); found {
 		body.CurrentTip, body.Paths = details.currentTip, details.paths
+		if !utf8.ValidString(strings.Join(details.paths, "/")) {
+			for _, path := range details.paths {
+				body.PathsBase64 = append(body.PathsBase64, []byte(path))
+			}
+		}
 	}
 	return api.ErrorResponse{Error: body}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
@@ -31,9 +33,17 @@ func (s *Server) streamEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	epochs := record.State.Epochs
+	if origin := record.Origin; origin != nil && origin.Restored.Repo == target.ID {
+		seq = max(seq, origin.Restored.Seq) // The steps of a restore have no events, and need not be retained.
+	}
+	epochs, streamID, isFirstPage := record.State.Epochs, rand.Uint64(), true
 	return s.relayEvents(c, epochs.FormatEventCursor(target.ID, seq), func(ctx context.Context, output *bytes.Buffer) error {
-		response, err := s.backend.ReadEvents(ctx, target, seq)
+		call := shardapi.EventsCall{Target: target, AfterSeq: seq, StreamID: streamID, SkipsWait: isFirstPage}
+		isFirstPage = false
+		if call.SkipsWait && seq == record.State.Seq && s.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+			return nil // The owner may wait in spite of SkipsWait.
+		}
+		response, err := s.backend.ReadEvents(ctx, call)
 		if err != nil {
 			return err
 		}
@@ -54,9 +64,14 @@ func (c *call) getEventCursor() string {
 }
 
 // relayEvents streams what each call of readEvents writes. It returns when the client leaves, the server
-// stops, or a failure event has been written.
+// stops, or a failure event has been written. The first call must not wait for an event: it precedes the
+// response, so that its error is the HTTP status.
 func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(context.Context, *bytes.Buffer) error) error {
 	if err := c.reservation.BeginTransfer(c.ctx, 0); err != nil {
+		return err
+	}
+	firstPage := new(bytes.Buffer)
+	if err := readEvents(c.ctx, firstPage); err != nil {
 		return err
 	}
 	c.writer.Header().Set("X-Accel-Buffering", "no")
@@ -69,7 +84,14 @@ func (s *Server) relayEvents(c *call, firstCursor string, readEvents func(contex
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
 	// Write errors are sticky, so Flush reports them.
-	for pageBytes := 0; http.NewResponseController(c.writer).Flush() == nil; {
+	pageBytes := firstPage.Len()
+	if pageBytes > 0 {
+		if err := c.reservation.SendBytes(ctx, c.writer, firstPage.Bytes(), true, func() {}); err != nil {
+			writeEvent(c.writer, api.EventFailure, newErrorResponse(err))
+			return nil
+		}
+	}
+	for http.NewResponseController(c.writer).Flush() == nil {
 		// The wait follows a page, and lets the next one grow. A stream that has begun is not refused.
 		if pageBytes > 0 {
 			_ = limiter.Get().AdmitRequest(ctx, c.getFeedKey(), limiter.RequestCost+limiter.EstimateMessageCost(pageBytes))
@@ -110,7 +132,8 @@ func describeEvent(cursor string, event *model.RefEvent) api.RefEvent {
 	described := api.RefEvent{Cursor: cursor, Time: time.UnixMilli(event.Time).UTC()}
 	for _, update := range event.Updates {
 		described.Updates = append(described.Updates, api.RefUpdate{
-			Ref: update.Name, Old: api.NullString(update.Old.String()), New: api.NullString(update.New.String()),
+			Ref: update.Name, RefBase64: api.EncodeUnlessUTF8(update.Name),
+			Old: api.NullString(update.Old.String()), New: api.NullString(update.New.String()),
 		})
 	}
 	remaining := described.Updates

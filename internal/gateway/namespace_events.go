@@ -20,23 +20,35 @@ func (s *Server) streamNamespaceEvents(c *call) error {
 		return err
 	}
 	request.Token = c.claims.ID
-	first, err := s.backend.ReadFeed(c.ctx, request)
+	page, err := s.backend.ReadFeed(c.ctx, request)
 	if err != nil {
 		return err
 	}
-	request.Start, request.Cursor = 0, first.Next
-	return s.relayEvents(c, formatFeedCursor(c.subject, request.Cursor), func(ctx context.Context, output *bytes.Buffer) error {
-		return s.readFeedPage(ctx, c, request, output)
+	firstCursor := formatFeedCursor(c.subject, page.Next)
+	if count := len(page.Positions); count > 0 {
+		page.Next.Position = page.Positions[count-1]
+	}
+	isFirstPage := true
+	return s.relayEvents(c, firstCursor, func(ctx context.Context, output *bytes.Buffer) (err error) {
+		if isFirstPage {
+			isFirstPage = false
+			return nil // The cursor has been checked, and a large event could wait for its repository.
+		}
+		if len(page.Events) == 0 {
+			request.Start, request.Cursor = 0, page.Next
+			if page, err = s.backend.ReadFeed(ctx, request); err != nil {
+				return err
+			}
+		}
+		return s.writeFeedPage(ctx, c, page, output)
 	})
 }
 
-// readFeedPage writes the next events to output and advances request.Cursor.
-func (s *Server) readFeedPage(ctx context.Context, c *call, request *shardapi.FeedCall, output *bytes.Buffer) error {
-	page, err := s.backend.ReadFeed(ctx, request)
-	if err != nil {
-		return err
-	}
-	for index, stored := range page.Events {
+// writeFeedPage moves events from the start of page to output.
+func (s *Server) writeFeedPage(ctx context.Context, c *call, page *shardapi.FeedPage, output *bytes.Buffer) error {
+	for len(page.Events) > 0 {
+		stored, cursor := page.Events[0], model.FeedCursor{Epoch: page.Next.Epoch, Position: page.Positions[0]}
+		page.Events, page.Positions = page.Events[1:], page.Positions[1:]
 		var event model.RefEvent
 		if _, err := event.UnmarshalMsg(stored.Data); err != nil {
 			return err
@@ -47,15 +59,13 @@ func (s *Server) readFeedPage(ctx context.Context, c *call, request *shardapi.Fe
 				return err
 			}
 		}
-		request.Cursor.Position = page.Positions[index]
-		described := describeEvent(formatFeedCursor(c.subject, request.Cursor), &event)
+		described := describeEvent(formatFeedCursor(c.subject, cursor), &event)
 		described.Repo, described.RepoID, described.Truncated = stored.Name, stored.Repo.String(), len(event.Updates) == 0
 		writeRefEvent(output, api.EventRefUpdate, described)
 		if isLarge {
 			return nil // This bounds output.
 		}
 	}
-	request.Cursor = page.Next
 	return nil
 }
 
@@ -63,7 +73,7 @@ func (s *Server) readFeedPage(ctx context.Context, c *call, request *shardapi.Fe
 func (s *Server) completeLargeEvent(ctx context.Context, c *call, stored *model.FeedEvent, event *model.RefEvent) error {
 	target := c.claims.NewTarget(stored.Name)
 	target.ID = stored.Repo
-	response, err := s.backend.ReadEvents(ctx, target, event.Seq-1)
+	response, err := s.backend.ReadEvents(ctx, shardapi.EventsCall{Target: target, AfterSeq: event.Seq - 1, SkipsWait: true})
 	if code := status.GetCode(err); code == status.NotFound || code == status.Invalid {
 		return nil
 	}

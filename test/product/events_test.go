@@ -1,6 +1,8 @@
 package product
 
 import (
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -11,6 +13,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/client"
+	"gitfleet/test/testcluster"
 )
 
 func TestRefFeedHasNoGapWhenEachNodeIsKilled(t *testing.T) {
@@ -74,4 +77,40 @@ func TestRefFeedResumesFromLastEventIDAndEndsOnRevocation(t *testing.T) {
 	f.Nodes[0].DeleteRepository("team/app")
 	f.createWithReadme("team/app")
 	f.requireStatus(409, f.AdminToken, "GET", "/v1/repos/team/app/events?cursor="+cursor, nil)
+}
+
+func TestRefFeedHasNoEventForInheritedRefs(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	_, base := f.createWithReadme("team/base")
+	for index, request := range []api.ForkRequest{{Ref: "main"}, {Commit: base}} {
+		request.Name = fmt.Sprint("team/fork-", index)
+		f.forkWithToken(f.AdminToken, "team/base", request)
+		tip := f.createCommit(request.Name, newCommitRequest("main", base, "a", "a"))
+		event := pullEvents(t, f.admin.WatchRefs(t.Context(), request.Name, api.FirstEventCursor))()
+		require.Equal(t, []api.RefUpdate{{Ref: "refs/heads/main", Old: api.NullString(base), New: api.NullString(tip), TokenID: api.AdminTokenID}}, event.Updates)
+	}
+}
+
+func TestResponsesHaveExactNamesThatAreNotUTF8(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	repository, tree := f.Nodes[0].CreateRepository("team/app"), testcluster.NewWorkTree(t)
+	tree.CommitFile("a\xe4", []byte("base\n"))
+	tree.RunGit("checkout", "-b", "renamed")
+	tree.RunGit("mv", "a\xe4", "b\xe4")
+	tree.RunGit("commit", "--message=Rename")
+	for _, branch := range []string{"left", "right"} {
+		tree.RunGit("checkout", "-b", branch, "main")
+		tree.CommitFile("a\xe4", []byte(branch+"\n"))
+	}
+	tree.RunGit("push", repository.GetAuthenticatedRemote(), "main:b\xe4r")
+	tree.RunGit("push", repository.GetAuthenticatedRemote(), "--all")
+	encode := func(name string) string { return base64.StdEncoding.EncodeToString([]byte(name)) }
+
+	event := pullEvents(t, f.admin.WatchRefs(t.Context(), "team/app", api.FirstEventCursor))()
+	require.Equal(t, encode("refs/heads/b\xe4r"), event.Updates[0].RefBase64)
+	files := decodeJSON[api.Comparison](t, f.getContent("/compare?base=main&head=renamed")).Files
+	require.Equal(t, []string{encode("b\xe4"), encode("a\xe4")}, []string{files[0].RenamedToBase64, files[1].RenamedFromBase64})
+	_, err := f.admin.CreateMerge(t.Context(), "team/app", api.MergeRequest{Branch: "left", SourceRef: "right", Strategy: api.StrategyMerge})
+	failure, _ := errors.AsType[*client.Error](err)
+	require.Equal(t, [][]byte{[]byte("a\xe4")}, failure.PathsBase64)
 }

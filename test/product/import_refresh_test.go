@@ -47,3 +47,21 @@ func TestImportRefreshesExistingRepository(t *testing.T) {
 	cli.runCommand("repo", "update", "team/app", "--read-only")
 	cli.requireFailure("--read-only=false", "repo", "import", source.Directory, "team/app")
 }
+
+func TestImportPrunesOrRefusesForSourceWithoutRefs(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	cli, source, emptySource := f.newCommandLine(), testcluster.NewWorkTree(t), testcluster.NewWorkTree(t)
+	source.CommitFile("a", nil)
+	source.RunGit("tag", "v1")
+	withBranch := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/branch")
+	cli.requireFailure("cannot delete the default branch", "repo", "import", emptySource.Directory, withBranch.Name, "--force", "--prune")
+	require.Equal(t, source.RunGit("ls-remote", "."), source.RunGit("ls-remote", withBranch.GetAuthenticatedRemote()))
+
+	withTag := f.Nodes[0].CreateRepository("team/tag")
+	remote := withTag.GetAuthenticatedRemote()
+	source.RunGit("push", remote, "v1")
+	for range 2 {
+		cli.runCommand("repo", "import", emptySource.Directory, "team/tag", "--force", "--prune")
+		require.Empty(t, source.RunGit("ls-remote", remote))
+	}
+}

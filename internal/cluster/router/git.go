@@ -88,6 +88,6 @@ func uploadPack(ctx context.Context, leader transport.Endpoint, request *shardap
 }
 
 // ReadEvents implements shardapi.Backend.
-func (r *Router) ReadEvents(ctx context.Context, target shardapi.Target, afterSeq uint64) (*actorapi.EventsResponse, error) {
-	return Call(ctx, r, shardapi.ReadEvents, &shardapi.EventsCall{Target: target, AfterSeq: afterSeq})
+func (r *Router) ReadEvents(ctx context.Context, call shardapi.EventsCall) (*actorapi.EventsResponse, error) {
+	return Call(ctx, r, shardapi.ReadEvents, &call)
 }

@@ -39,6 +39,7 @@ type Catalog struct {
 	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.
 	hasRevocations bool
 	recovery       Recovery
+	lastExpiry     Outcome
 	observer       Observer
 }
 
@@ -187,7 +188,7 @@ func (c *Catalog) applyOnce(command *Command) Outcome {
 	case command.Collect:
 		c.continueCollection()
 	case command.Expire:
-		return Outcome{Expired: c.expireRows(command)}
+		return c.applyExpire(command)
 	}
 	return Outcome{}
 }

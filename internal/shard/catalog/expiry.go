@@ -47,6 +47,17 @@ func (c *Catalog) listExpired(now int64) (expired []string) {
 	return expired
 }
 
+func (c *Catalog) applyExpire(command *Command) Outcome {
+	outcome := Outcome{Expired: c.expireRows(command), Index: c.applied}
+	if command.Version >= model.ClusterVersion4 {
+		c.lastExpiry = outcome
+	}
+	return outcome
+}
+
+// GetLastExpiry returns the outcome of the last Expire of cluster version 4 that was applied since New.
+func (c *Catalog) GetLastExpiry() Outcome { return c.lastExpiry }
+
 // expireRows returns the repositories that were live.
 func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 	for _, suffix := range c.listExpired(command.Time) {

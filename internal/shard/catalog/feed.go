@@ -42,7 +42,7 @@ type feedRow struct {
 	ExpiresAt int64             `msg:"x"`
 }
 
-// feedSummary describes a feed that has rows.
+// feedSummary describes a feed that has rows or, from cluster version 4, has had some.
 type feedSummary struct {
 	// Floor is at least the position of each event that was removed from the feed.
 	Floor     uint64 `msg:"f"`
@@ -90,10 +90,20 @@ func (c *Catalog) appendToFeeds(command *Command) {
 }
 
 // advanceOrigin reports whether event is new. Every leader of a shard sends its events in log order,
-// from one that is not after the first missing one, so the last origin identifies all repetitions.
+// from one that is not after the first missing one, so the last origin of an epoch identifies all its repetitions.
+// The row of a shard has its highest epoch. A recreated shard can have any lower one but 0, so from cluster
+// version 4 each of those has a row too.
 func (c *Catalog) advanceOrigin(event *OutboxEvent) bool {
 	key, origin := appendNumber(feedOriginTable, uint64(event.Event.Repo.Shard())), event.Origin
 	last := getRow[Origin](&c.overlay, key)
+	if c.version >= model.ClusterVersion4 && last != nil && last.Epoch != 0 && origin.Epoch != 0 {
+		if origin.Epoch > last.Epoch {
+			c.putRow(appendNumber(key, uint64(last.Epoch)), last)
+		} else if origin.Epoch < last.Epoch {
+			key = appendNumber(key, uint64(origin.Epoch))
+			last = getRow[Origin](&c.overlay, key)
+		}
+	}
 	if last != nil && cmp.Or(cmp.Compare(origin.Epoch, last.Epoch), cmp.Compare(origin.Index, last.Index)) <= 0 {
 		return false
 	}
@@ -123,7 +133,8 @@ func (c *Catalog) removeFeedRow(key string) {
 	c.cancelExpiry(row.ExpiresAt, key)
 	summary.Floor = max(summary.Floor, parseNumber(lastPosition))
 	summary.SizeBytes -= row.SizeBytes
-	if summary.SizeBytes > 0 {
+	// The common Floor also rises with other feeds, which would invalidate the last cursor of this one.
+	if summary.SizeBytes > 0 || c.version >= model.ClusterVersion4 {
 		c.putRow(feedSummaryTable+namespace, &summary)
 		return
 	}

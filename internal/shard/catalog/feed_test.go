@@ -97,3 +97,30 @@ func TestFeed_refusesCursorBeforeRemovedEvent(t *testing.T) {
 	remaining := slices.Sorted(maps.Keys(writeCheckpoint(c, c.BeginCheckpoint())))
 	require.Equal(t, []string{feedPositionsKey, attemptLogKey, appendNumber(feedOriginTable, 1)}, remaining)
 }
+
+func TestFeed_storesEachEventOfARecreatedShardOnce(t *testing.T) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	var sent []*OutboxEvent
+	var expected []string
+	// The shard is recovered twice, recreated in a lower epoch, and recovered twice again.
+	for _, epoch := range []model.RecoveryEpoch{0, 40, 50, 20, 30, 60} {
+		for index := range uint64(2) {
+			expected = append(expected, fmt.Sprintf("a/%d-%d", epoch, index))
+			sent = append(sent, newOutboxEvent(1, Origin{Epoch: epoch, Index: 1 + index}, expected[len(expected)-1]))
+			applyNext(t, c, Command{Version: model.ClusterVersion4, AppendEvents: sent})
+		}
+	}
+	require.Equal(t, expected, listFeedNames(c, "a", 0))
+}
+
+func TestFeed_keepsTheLastCursorOfAnIdleNamespace(t *testing.T) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	for index, name := range []string{"idle/a", "busy/a"} {
+		applyNext(t, c, Command{AppendEvents: []*OutboxEvent{newOutboxEvent(1, Origin{Index: 1 + uint64(index)}, name)}})
+	}
+	applyNext(t, c, Command{Version: model.ClusterVersion4, Time: (feedRetention + feedExpiryStep).Milliseconds(), Expire: true})
+	require.Empty(t, listFeedNames(c, "idle", 0))
+	require.NoError(t, c.CheckFeedCursor("idle", model.FeedCursor{Position: 1}))
+	require.NoError(t, c.CheckFeedCursor("unused", model.FeedCursor{}))
+	require.ErrorContains(t, c.CheckFeedCursor("idle", model.FeedCursor{}), "expired")
+}

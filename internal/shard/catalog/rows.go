@@ -20,7 +20,7 @@ const (
 	outboxTable            = "e" // log index -> OutboxEvent
 	feedTable              = "f" // namespace, "/", position -> feedRow
 	feedSummaryTable       = "g" // namespace -> feedSummary
-	feedOriginTable        = "h" // shard -> Origin of its last event in this shard's feeds
+	feedOriginTable        = "h" // shard, and the epoch unless it is the highest -> Origin of its last event in this shard's feeds
 	idempotencyRecordTable = "i" // idempotency key -> idempotencyRecordRow
 	clonedTipTable         = "j" // repository id -> ClonedTips
 	importTable            = "I" // key and nonce of an import -> importRow

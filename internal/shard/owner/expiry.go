@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -26,16 +27,25 @@ func (s *shard) runExpiry() {
 }
 
 // expireRows commits one batch of due expiries and returns the time until the next.
+//
+// An Expire also confirms that the one before it has been audited. So another follows each that deleted
+// a repository, and a new leader audits the last one, whose proposer may have stopped before it could.
 func (l leader) expireRows() (time.Duration, error) {
+	last, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetLastExpiry)
+	if err != nil {
+		return maintenanceInterval, err
+	}
+	l.auditExpiry(last, "replayed")
+	needsConfirmation := len(last.Expired) > 0
 	next, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)
-	if err != nil || next == 0 {
+	if err != nil || next == 0 && !needsConfirmation {
 		return maintenanceInterval, err
 	}
 	now := l.readClock().earliest
 	if now == 0 {
 		return retryInterval, nil
 	}
-	if now < next {
+	if now < next && !needsConfirmation {
 		return time.Duration(min(next-now, maintenanceInterval.Milliseconds())) * time.Millisecond, nil
 	}
 	count, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
@@ -43,8 +53,21 @@ func (l leader) expireRows() (time.Duration, error) {
 		return 0, err
 	}
 	outcome, err := l.propose(&catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()})
-	for _, repository := range outcome.Expired {
-		slog.Info("audit", "method", "EXPIRE", "path", "/v1/repos/"+repository.Name, "outcome", "applied")
-	}
+	l.auditExpiry(outcome, "applied")
 	return 0, err
+}
+
+// auditExpiry logs the repositories that expiry deleted, unless this node has just done so.
+func (l leader) auditExpiry(expiry catalog.Outcome, auditOutcome string) {
+	if len(expiry.Expired) == 0 {
+		return
+	}
+	requestID := fmt.Sprintf("%s-%d", expiry.Expired[0].State.ID, expiry.Index)
+	if requestID == l.shard.auditedExpiry {
+		return
+	}
+	l.shard.auditedExpiry = requestID
+	for _, repository := range expiry.Expired {
+		slog.Info("audit", "method", "EXPIRE", "path", "/v1/repos/"+repository.Name, "outcome", auditOutcome, "request_id", requestID)
+	}
 }

@@ -109,10 +109,10 @@ func (c *routedCluster) requireRestorable(target shardapi.Target, base object.ID
 
 func getError[R any](_ R, err error) error { return err }
 
-func prepareFork(c *routedCluster, ref string, refUpdateCount int) writeCase {
+func prepareFork(c *routedCluster, ref string) writeCase {
 	parent, _ := c.createWithCommit()
 	request := &shardapi.CreateRequest{Target: c.newTarget(2), Parent: &parent, Ref: ref}
-	write := c.newWriteCase(request.Target, repositoryView{exists: true, content: "base", refUpdateCount: refUpdateCount}, func() error {
+	write := c.newWriteCase(request.Target, repositoryView{exists: true, content: "base"}, func() error {
 		return getError(c.router.Create(c.t.Context(), request))
 	})
 	write.checkApplied = func() { c.requireForkSurvivesPurge(request.Target, parent) }
@@ -150,8 +150,8 @@ var writeCases = map[string]func(*routedCluster) writeCase{
 			return getError(c.router.Update(c.t.Context(), target, model.RepoSettings{ReadOnly: new(true)}, nil))
 		})
 	},
-	"fork":          func(c *routedCluster) writeCase { return prepareFork(c, "", 0) },
-	"fork of a ref": func(c *routedCluster) writeCase { return prepareFork(c, "main", 1) },
+	"fork":          func(c *routedCluster) writeCase { return prepareFork(c, "") },
+	"fork of a ref": func(c *routedCluster) writeCase { return prepareFork(c, "main") },
 	"push": func(c *routedCluster) writeCase {
 		return preparePush(c, func(request *shardapi.PushRequest) { request.FollowsAdvertisement = true })
 	},

@@ -20,11 +20,13 @@ import (
 )
 
 // captureWarnings returns a function that reads what has been logged at warn level or above.
-func captureWarnings(t *testing.T) func() string {
+func captureWarnings(t *testing.T) func() string { return captureLog(t, slog.LevelWarn) }
+
+func captureLog(t *testing.T, level slog.Level) func() string {
 	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)
 	previous := slog.Default()
-	slog.SetDefault(slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelWarn})))
+	slog.SetDefault(slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: level})))
 	t.Cleanup(func() {
 		slog.SetDefault(previous)
 		log.SetOutput(os.Stderr) // SetDefault has redirected it.

@@ -138,21 +138,28 @@ func (l leader) readFeedPage(ctx context.Context, call *shardapi.FeedCall) (*sha
 			return err
 		}
 		_, page.Next = c.GetFeedBounds(call.Namespace)
-		byteCount := 0
-		for position, event := range c.ListFeed(call.Namespace, call.Cursor.Position) {
-			page.Events = append(page.Events, event)
-			page.Positions = append(page.Positions, position)
-			byteCount += event.Msgsize()
-			if byteCount >= feedBatchBytes {
-				page.Next.Position = position
-				break
-			}
+		if isFull := fillFeedPage(page, c, call.Namespace, call.Cursor.Position); isFull {
+			page.Next.Position = page.Positions[len(page.Positions)-1]
 		}
 		return nil
 	})
 }
 
-// startFeed returns the first cursor of a stream. For StartNow it skips only events that were committed
+func fillFeedPage(page *shardapi.FeedPage, c *catalog.Catalog, namespace string, afterPosition uint64) (isFull bool) {
+	byteCount := 0
+	for position, event := range c.ListFeed(namespace, afterPosition) {
+		page.Events = append(page.Events, event)
+		page.Positions = append(page.Positions, position)
+		byteCount += event.Msgsize()
+		if byteCount >= feedBatchBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// startFeed returns the first cursor of a stream as Next. For StartAtOldest it adds the events after that cursor,
+// which a full feed may remove before the next call. For StartNow it skips only events that were committed
 // before it returns, so a wrong clock cannot hide a push that follows the start of the stream.
 func (l leader) startFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
 	page, startTime := &shardapi.FeedPage{Next: call.Cursor}, time.Now().UnixMilli()
@@ -161,6 +168,7 @@ func (l leader) startFeed(ctx context.Context, call *shardapi.FeedCall) (*sharda
 		switch oldest, newest := c.GetFeedBounds(call.Namespace); call.Start {
 		case shardapi.StartAtOldest:
 			page.Next = oldest
+			fillFeedPage(page, c, call.Namespace, oldest.Position)
 		case shardapi.StartNow:
 			page.Next = newest
 		}

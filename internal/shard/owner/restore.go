@@ -33,6 +33,9 @@ func (s *Service) getRestoreWindow() int64 {
 }
 
 func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {
+	if call.Purges || l.service.getRestoreWindow() == 0 {
+		l.drainEventStreams(ctx, call)
+	}
 	var restorableID model.RepoID
 	wasLive := false
 	response, err := l.changeRepository(ctx, call, func(c *catalog.Catalog) (*catalog.Command, error) {

@@ -118,7 +118,7 @@ func (c *routedCluster) listEvents(target shardapi.Target) (merged model.RefEven
 	if c.findRepository(target).State.Seq == 0 {
 		return merged // ReadEvents would wait for an event.
 	}
-	response, err := c.router.ReadEvents(c.t.Context(), target, 0)
+	response, err := c.router.ReadEvents(c.t.Context(), shardapi.EventsCall{Target: target})
 	require.NoError(c.t, err)
 	for _, event := range response.Events {
 		merged.Updates = append(merged.Updates, event.Updates...)

@@ -28,10 +28,13 @@ type shard struct {
 	writes      writeQueues
 	pins        pinBatcher
 	outbox      atomic.Pointer[outbox]
-	updatePins  pinBatcher
-	unpinSlots  *semaphore.Weighted
-	compactions singleflight.Group
-	collections sync.Map // model.RepoID -> *runningCollection
+	streams     eventStreams
+	// auditedExpiry is the last Expire that this node has logged. Only runExpiry uses it.
+	auditedExpiry string
+	updatePins    pinBatcher
+	unpinSlots    *semaphore.Weighted
+	compactions   singleflight.Group
+	collections   sync.Map // model.RepoID -> *runningCollection
 	// activeForks and activeStages hold what requests on this node are still working on.
 	// Maintenance aborts any other pending fork or open stage.
 	activeForks  sync.Map // model.RepoID -> nil

@@ -33,8 +33,9 @@ type Backend interface {
 	// Fetch answers a git-upload-pack request. It sets call.TermReport itself.
 	Fetch(ctx context.Context, call FetchCall) (*actorapi.FetchResponse, error)
 	Push(ctx context.Context, request *PushRequest) (*model.PushResult, error)
-	// ReadEvents returns the ref events after afterSeq, waiting a few seconds for the first.
-	ReadEvents(ctx context.Context, target Target, afterSeq uint64) (*actorapi.EventsResponse, error)
+	// ReadEvents returns the ref events after call.AfterSeq, waiting a few seconds for the first. With Target.ID it
+	// also returns the remaining events of a repository that is in its restore window, and then NotFound.
+	ReadEvents(ctx context.Context, call EventsCall) (*actorapi.EventsResponse, error)
 	// ReadFeed reads the ref events of a namespace.
 	ReadFeed(ctx context.Context, call *FeedCall) (*FeedPage, error)
 	// RequestContent sends an HTTP request to the content handler of the repository's actor and

@@ -110,6 +110,10 @@ type ContentCall struct {
 type EventsCall struct {
 	Target   Target
 	AfterSeq uint64
+	// StreamID is random, and the same in all calls for one open feed. It is 0 for any other read.
+	StreamID uint64 `msg:",omitempty"`
+	// SkipsWait returns an empty response instead of waiting for an event. An owner ignores it before cluster version 4.
+	SkipsWait bool `msg:",omitempty"`
 }
 
 // ListCall holds the arguments of Backend.List for shards that have the same leader.

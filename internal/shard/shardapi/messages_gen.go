@@ -1419,17 +1419,44 @@ func (z *DerivedTokensCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EventsCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Target"
-	o = append(o, 0x82, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
-	o, err = z.Target.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Target")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.StreamID == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "AfterSeq"
-	o = append(o, 0xa8, 0x41, 0x66, 0x74, 0x65, 0x72, 0x53, 0x65, 0x71)
-	o = msgp.AppendUint64(o, z.AfterSeq)
+	if z.SkipsWait == false {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Target"
+		o = append(o, 0xa6, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74)
+		o, err = z.Target.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Target")
+			return
+		}
+		// string "AfterSeq"
+		o = append(o, 0xa8, 0x41, 0x66, 0x74, 0x65, 0x72, 0x53, 0x65, 0x71)
+		o = msgp.AppendUint64(o, z.AfterSeq)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "StreamID"
+			o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x65, 0x61, 0x6d, 0x49, 0x44)
+			o = msgp.AppendUint64(o, z.StreamID)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "SkipsWait"
+			o = append(o, 0xa9, 0x53, 0x6b, 0x69, 0x70, 0x73, 0x57, 0x61, 0x69, 0x74)
+			o = msgp.AppendBool(o, z.SkipsWait)
+		}
+	}
 	return
 }
 
@@ -1463,6 +1490,18 @@ func (z *EventsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "AfterSeq")
 				return
 			}
+		case "StreamID":
+			z.StreamID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "StreamID")
+				return
+			}
+		case "SkipsWait":
+			z.SkipsWait, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SkipsWait")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1477,7 +1516,7 @@ func (z *EventsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EventsCall) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 9 + msgp.Uint64Size
+	s = 1 + 7 + z.Target.Msgsize() + 9 + msgp.Uint64Size + 9 + msgp.Uint64Size + 10 + msgp.BoolSize
 	return
 }
 

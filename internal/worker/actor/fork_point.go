@@ -52,6 +52,7 @@ func (h *Host) ResolveForkPoint(ctx context.Context, request *actorapi.ForkPoint
 	}
 	d := h.newEffectBuilder(&request.Repo, &version{own: parent.own})
 	d.addRefChanges(append(changes, tags.changes...))
+	d.effect.CopiedRefs, d.effect.Changes = d.effect.AppendRefEntries(nil), nil // Inherited refs have no event.
 	if tags.listPack != nil {
 		d.addPack(tags.listPack, d.nextOrdinal)
 		d.change.SizeBytes = tags.listPack.GetSize()

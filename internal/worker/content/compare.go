@@ -110,7 +110,7 @@ func (c *comparison) findMergeBase() (string, error) {
 
 func (c *comparison) describeChange(change diff.Change) (api.ChangedFile, error) {
 	file := api.ChangedFile{
-		Path: change.Path, PathBase64: encodeUnlessUTF8(change.Path), Status: "modified",
+		Path: change.Path, PathBase64: api.EncodeUnlessUTF8(change.Path), Status: "modified",
 		OldMode: formatMode(change.Old), OldID: change.Old.ID.String(), NewMode: formatMode(change.New), NewID: change.New.ID.String(),
 	}
 	other, err := c.findRename(change)
@@ -122,6 +122,7 @@ func (c *comparison) describeChange(change diff.Change) (api.ChangedFile, error)
 	} else if !change.New.Exists() {
 		file.Status, file.RenamedTo = "deleted", other.Path
 	}
+	file.RenamedFromBase64, file.RenamedToBase64 = api.EncodeUnlessUTF8(file.RenamedFrom), api.EncodeUnlessUTF8(file.RenamedTo)
 	if file.RenamedTo != "" || change.Old.ID == change.New.ID {
 		isBinary, err := c.isBinaryFile(change.Old)
 		if !isBinary {

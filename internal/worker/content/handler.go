@@ -7,12 +7,10 @@ package content
 
 import (
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
-	"unicode/utf8"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
@@ -116,11 +114,3 @@ func (r *request) decodeBody(input any) error {
 
 // sendJSON writes body as one line.
 func (r *request) sendJSON(body any) error { return json.NewEncoder(r).Encode(body) }
-
-// encodeUnlessUTF8 returns name in base64 if a JSON string cannot represent it, and "" otherwise.
-func encodeUnlessUTF8(name string) string {
-	if utf8.ValidString(name) {
-		return ""
-	}
-	return base64.StdEncoding.EncodeToString([]byte(name))
-}

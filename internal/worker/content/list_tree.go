@@ -54,7 +54,7 @@ func (r *request) addEntry(page *api.Tree, name string, child diff.Node) error {
 	if len(page.Entries) == r.limit {
 		return errPageFull
 	}
-	entry := api.TreeEntry{Name: name, NameBase64: encodeUnlessUTF8(name), Type: child.Mode.GetType().String(), Mode: formatMode(child), ID: child.ID.String()}
+	entry := api.TreeEntry{Name: name, NameBase64: api.EncodeUnlessUTF8(name), Type: child.Mode.GetType().String(), Mode: formatMode(child), ID: child.ID.String()}
 	if location, found := r.store.Find(child.ID); found && child.Mode.GetType() == object.TypeBlob {
 		entry.Size = new(r.store.GetEntry(location).Size)
 	}

@@ -28,7 +28,7 @@ func (r *request) sendRefs() error {
 		if err := r.chargeItem(len(ref.Name)); err != nil {
 			return err
 		}
-		page.Refs = append(page.Refs, api.Ref{Name: ref.Name, NameBase64: encodeUnlessUTF8(ref.Name), ID: ref.ID.String(), Peeled: ref.Peeled.String()})
+		page.Refs = append(page.Refs, api.Ref{Name: ref.Name, NameBase64: api.EncodeUnlessUTF8(ref.Name), ID: ref.ID.String(), Peeled: ref.Peeled.String()})
 	}
 	return r.sendJSON(page)
 }

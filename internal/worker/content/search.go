@@ -306,7 +306,7 @@ func (s *search) searchLine(filePath string, line []byte, number int) error {
 		start := min(max(match[0]-maxExcerptBytes/4, 0), len(line)-maxExcerptBytes)
 		line = bytes.ToValidUTF8(line[start:start+maxExcerptBytes], nil)
 	}
-	s.matches = append(s.matches, api.SearchMatch{Path: filePath, PathBase64: encodeUnlessUTF8(filePath), Line: number, Text: string(line)})
+	s.matches = append(s.matches, api.SearchMatch{Path: filePath, PathBase64: api.EncodeUnlessUTF8(filePath), Line: number, Text: string(line)})
 	s.position.Skip = number
 	return s.chargeItem(len(filePath) + len(line))
 }
