@@ -107,7 +107,7 @@ func (s *Server) resolveMergeSource(c *call, record *model.Repository, input *ap
 func (s *Server) describeMergeCommit(c *call, options *model.LandingOptions, input *api.MergeRequest, source mergeSource, branch string) error {
 	author, validatedAuthor, origin := input.Author, input.Author, input.SourceRef
 	if author.Name == "" && author.Email == "" {
-		commit, err := readContent[api.Commit](s, c, source.target, "/commit?ref="+url.QueryEscape(source.commit), nil)
+		commit, err := readContent[api.Commit](s, c, source.target, "/commit?author_only&ref="+url.QueryEscape(source.commit), nil)
 		if err != nil {
 			return err
 		}

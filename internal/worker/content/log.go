@@ -5,6 +5,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/support/status"
 )
 
 const (
@@ -23,7 +24,14 @@ func (r *request) sendCommit() error {
 	if err != nil {
 		return err
 	}
-	return r.sendJSON(commit)
+	if r.query.Has("author_only") { // The gateway holds this response in memory.
+		if len(commit.Author.Name)+len(commit.Author.Email) > maxEncodedPartBytes {
+			return status.Errorf(status.LimitExceeded, "the author of commit %s exceeds %d bytes: set author", commit.ID, maxEncodedPartBytes)
+		}
+		commit = api.Commit{Author: commit.Author}
+	}
+	commits := []api.Commit{commit}
+	return writeCommitsJSON(r, &commits[0], commits)
 }
 
 // sendLog lists commits in the order of `git log`.
@@ -52,7 +60,7 @@ func (r *request) sendLog() error {
 		}
 		page.NextCursor = position.encode()
 	}
-	return r.sendJSON(page)
+	return writeCommitsJSON(r, page, page.Commits)
 }
 
 // startWalk returns the walk whose next commit is the first of the requested page.
