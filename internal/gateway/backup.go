@@ -35,6 +35,10 @@ var backupHandlers = map[string]func(*backupCall) ([]byte, error){
 	backupapi.ListOperation: (*backupCall).listRecords,
 	backupapi.ReadOperation: (*backupCall).readExtent,
 	backupapi.StepOperation: (*backupCall).importStep,
+
+	backupapi.ListRevocationsOperation:    (*backupCall).listRevocations,
+	backupapi.RestoreRevocationsOperation: (*backupCall).restoreRevocations,
+
 	backupapi.ExportOperation: func(c *backupCall) ([]byte, error) {
 		return forwardToOwner(c, backupapi.Export, func(*backupapi.ExportCall) error { return nil })
 	},

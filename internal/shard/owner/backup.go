@@ -24,6 +24,8 @@ func (s *Service) handleBackupCalls() {
 	handleOnLeader(s, backupapi.Step, leader.commitImportStep)
 	handleOnLeader(s, backupapi.Finish, leader.finishImport)
 	handleOnLeader(s, backupapi.Release, leader.releaseImport)
+	handleOnLeader(s, backupapi.ListRevocations, leader.exportRevocations)
+	handleOnLeader(s, backupapi.RestoreRevocations, leader.importRevocations)
 }
 
 // waitForBackupShare charges a call with message as elastic work.

@@ -14,6 +14,8 @@ import (
 
 const derivedTokenPageSize = 1024
 
+var errRestoringRevocations = status.Errorf(status.Unavailable, "the revocations of namespace tokens are being restored after a forced recovery")
+
 // checkTargetToken fails if the token of target was revoked, by itself or with its family.
 func checkTargetToken(c *catalog.Catalog, target *shardapi.Target) error {
 	if err := checkToken(c, target.TokenID); err != nil {
@@ -45,7 +47,7 @@ func checkToken(c *catalog.Catalog, token model.TokenID) error {
 	case c.IsRevoked(token):
 		return catalog.NewRevokedError(token)
 	case token.Shard() == model.SystemShard && c.GetRecovery().Phase == catalog.RestoringRevocations:
-		return status.Errorf(status.Unavailable, "the revocations of namespace tokens are being restored after a forced recovery")
+		return errRestoringRevocations
 	}
 	return nil
 }

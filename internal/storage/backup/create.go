@@ -90,6 +90,9 @@ func Create(ctx context.Context, cluster Cluster, store objectstore.Store, optio
 		manifest: manifest{StartedAt: start.UnixMilli()}, layers: scratch.getTable("l"), baseLayers: scratch.getTable("b"),
 		reusableBundles: map[bundleID]int64{}, basePages: map[backupapi.Hash]block{}, readSlots: semaphore.NewWeighted(maxConcurrentReads * backupapi.MaxReadBytes),
 	}
+	if c.manifest.RevokedTokens, err = listRevocations(ctx, cluster); err != nil {
+		return nil, err
+	}
 	c.records = newRecordCache(c.writer)
 	checkpoints, checkpointErr := listIDs(ctx, store, checkpointDirectory)
 	ids, err := listIDs(ctx, store, manifestDirectory)

@@ -117,6 +117,8 @@ type manifest struct {
 	Bundles      []bundleUsage `msg:"b"`
 	// IsFull marks the checkpoint of a backup with CreateOptions.IsFull.
 	IsFull bool `msg:"F,omitempty"`
+	// RevokedTokens lists the namespace tokens and token families that were revoked at the start.
+	RevokedTokens []model.TokenID `msg:"v,omitempty"`
 }
 
 // makeLayerKey sorts the versions of a repository by their sequence numbers.

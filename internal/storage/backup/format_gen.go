@@ -3,6 +3,8 @@
 package backup
 
 import (
+	"gitfleet/internal/model"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -352,12 +354,16 @@ func (z *layerEntry) Msgsize() (s int) {
 func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.IsFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.RevokedTokens == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -428,6 +434,18 @@ func (z *manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			o = msgp.AppendBool(o, z.IsFull)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.RevokedTokens)))
+			for za0005 := range z.RevokedTokens {
+				o, err = z.RevokedTokens[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedTokens", za0005)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -616,6 +634,25 @@ func (z *manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "IsFull")
 				return
 			}
+		case "v":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RevokedTokens")
+				return
+			}
+			if cap(z.RevokedTokens) >= int(zb0009) {
+				z.RevokedTokens = (z.RevokedTokens)[:zb0009]
+			} else {
+				z.RevokedTokens = make([]model.TokenID, zb0009)
+			}
+			for za0005 := range z.RevokedTokens {
+				bts, err = z.RevokedTokens[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RevokedTokens", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -646,7 +683,10 @@ func (z *manifest) Msgsize() (s int) {
 	for za0004 := range z.Bundles {
 		s += z.Bundles[za0004].Msgsize()
 	}
-	s += 2 + msgp.BoolSize
+	s += 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
+	for za0005 := range z.RevokedTokens {
+		s += z.RevokedTokens[za0005].Msgsize()
+	}
 	return
 }
 

@@ -55,6 +55,8 @@ func (c *modelCluster) CallBackupOperation(ctx context.Context, operation string
 			}
 		}
 		return encodeValue(page), err
+	case backupapi.ListRevocationsOperation:
+		return encodeValue(new(backupapi.Revocations)), nil
 	case backupapi.ExportOperation:
 		call, _ := decodeValue[backupapi.ExportCall](message, nil)
 		return c.exportLayer(call)

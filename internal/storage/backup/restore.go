@@ -113,6 +113,9 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 	if err := r.buildPlan(ctx, m); err != nil {
 		return nil, err
 	}
+	if err := r.restoreRevocations(ctx, m.RevokedTokens); err != nil {
+		return nil, err
+	}
 	err = visitConcurrently(ctx, r.plan.records, func(ctx context.Context, id model.RepoID) error {
 		_, err := r.importOnce(ctx, id, "")
 		return err

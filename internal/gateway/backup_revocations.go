@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"gitfleet/internal/cluster/router"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/support/status"
+)
+
+func (c *backupCall) checkRevocations(request *backupapi.Revocations) error {
+	if c.server.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+		return status.Errorf(status.Invalid, "copying revocations requires cluster version 4; finish upgrading every node")
+	}
+	if len(request.Tokens) > backupapi.MaxRevocations || slices.ContainsFunc(request.Tokens, func(id model.TokenID) bool { return id.IsZero() || id.Shard() != model.SystemShard }) {
+		return status.Errorf(status.Invalid, "Tokens is not a list of at most %d ids of namespace tokens", backupapi.MaxRevocations)
+	}
+	return nil
+}
+
+func (c *backupCall) listRevocations() ([]byte, error) {
+	return forwardToOwner(c, backupapi.ListRevocations, func(request *backupapi.Revocations) error {
+		request.Shard = 1
+		return c.checkRevocations(request)
+	})
+}
+
+func (c *backupCall) restoreRevocations() ([]byte, error) {
+	var request backupapi.Revocations
+	if err := c.decodeMessage(&request); err != nil {
+		return nil, err
+	}
+	if err := c.checkRevocations(&request); err != nil {
+		return nil, err
+	}
+	c.input = map[string]int{"token_count": len(request.Tokens)}
+	err := c.server.config.Router.CallEachShard(c.ctx, func(ctx context.Context, shard model.ShardID) error {
+		_, err := router.Call(ctx, c.server.config.Router, backupapi.RestoreRevocations, &backupapi.Revocations{Shard: uint32(shard), Tokens: request.Tokens})
+		return err
+	})
+	if err != nil {
+		return nil, status.Errorf(status.OutcomeUnknown, "the tokens may be revoked in some shards only; repeat the request: %v", err)
+	}
+	return nil, nil
+}

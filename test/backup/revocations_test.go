@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/api"
+	"gitfleet/internal/storage/backup"
+)
+
+func TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 2)
+	names := []string{"team/a", "team/b", "team/c", "team/d"}
+	for _, name := range names {
+		f.Nodes[0].CreateRepository(name)
+	}
+	var valid, revoked api.Token
+	for _, token := range []*api.Token{&valid, &revoked} {
+		f.Nodes[0].Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessRead}, token)
+	}
+	f.Nodes[0].Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil)
+	f.createBackup(f.admin)
+
+	f.KillAll()
+	for _, node := range f.Nodes {
+		node.RemoveData()
+	}
+	f.StartAll()
+	f.restoreBackup(f.admin, backup.RestoreOptions{})
+	for _, name := range names {
+		require.Equal(t, http.StatusOK, f.Nodes[1].WithToken(valid.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+		require.Equal(t, http.StatusUnauthorized, f.Nodes[1].WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
+	}
+}
