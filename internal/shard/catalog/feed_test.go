@@ -113,6 +113,27 @@ func TestFeed_storesEachEventOfARecreatedShardOnce(t *testing.T) {
 	require.Equal(t, expected, listFeedNames(c, "a", 0))
 }
 
+func TestFeed_keepsCursorsUntilAForcedRecovery(t *testing.T) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	var cursors []model.FeedCursor
+	for index := range uint64(2) {
+		applyNext(t, c, Command{AppendEvents: []*OutboxEvent{newOutboxEvent(1, Origin{Index: 1 + index}, "a/b")}})
+		_, cursor := c.GetFeedBounds("a")
+		cursors = append(cursors, cursor)
+		applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: cursor.Epoch + model.MaxEpochIncrement}})
+	}
+	c = New(writeCheckpoint(c, c.BeginCheckpoint()), c.GetAppliedIndex(), nullObserver{})
+	for _, cursor := range cursors {
+		require.NoError(t, c.CheckFeedCursor("a", cursor))
+		cursor.Position++
+		require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)), "its event was dropped")
+	}
+	applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: c.GetRecovery().Epoch + model.ForcedEpochIncrement + 1}})
+	for _, cursor := range cursors {
+		require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)))
+	}
+}
+
 func TestFeed_keepsTheLastCursorOfAnIdleNamespace(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	for index, name := range []string{"idle/a", "busy/a"} {

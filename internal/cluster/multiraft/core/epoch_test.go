@@ -142,3 +142,12 @@ func TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory(t *test
 		})
 	}
 }
+
+func TestBeginEpoch_marksAForcedRecovery(t *testing.T) {
+	g, first, second, survivor := startThreeVoters(t)
+	g.blockLinks(survivor, first, second)
+	g.runTicks(longTicks, survivor)
+	survivor.ForceRecover()
+	g.runTicks(longTicks, survivor)
+	require.True(t, model.GetRecoveryEpoch(survivor.log.term).FollowsForcedRecovery(0))
+}

@@ -56,6 +56,7 @@ func TestExemptVoter_givesTheVoteOfTheLastPeerToALearnerInANewEpoch(t *testing.T
 	require.Equal(t, []model.NodeID{survivor.id, learner.id}, learner.GetStatus().Voters)
 	require.Equal(t, []string{"acknowledged"}, learner.values)
 	require.NotZero(t, model.GetRecoveryEpoch(survivor.log.term))
+	require.False(t, model.GetRecoveryEpoch(survivor.log.term).FollowsForcedRecovery(0))
 }
 
 func TestExemptVoter_isIgnoredWhileTheVoterIsHeard(t *testing.T) {
