@@ -440,7 +440,7 @@ paths:
         - name: operation
           in: path
           required: true
-          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import] }
+          schema: { type: string, enum: [list-records, export-layer, read-extent, begin-import, import-step, finish-import, release-import, list-revocations, restore-revocations] }
       requestBody:
         content: { application/vnd.gitfleet.backup.v1: { schema: { type: string, format: binary } } }
       responses:

@@ -3949,8 +3949,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -4028,21 +4028,25 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.IsSelfProtected == false {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.SelfProtections == 0 {
+	if z.IsSelfProtected == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.SelfProtections == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Origin == nil {
+	if z.DeletedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4191,21 +4195,26 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "TK"
+			o = append(o, 0xa2, 0x54, 0x4b)
+			o = msgp.AppendUint32(o, z.TokenKeyID)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendBool(o, z.IsSelfProtected)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "SP"
 			o = append(o, 0xa2, 0x53, 0x50)
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -4478,6 +4487,12 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "TK":
+			z.TokenKeyID, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenKeyID")
+				return
+			}
 		case "P":
 			z.IsSelfProtected, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4547,7 +4562,7 @@ func (z *Repository) Msgsize() (s int) {
 	} else {
 		s += z.LostLayer.Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2
+	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {

@@ -138,6 +138,8 @@ type Repository struct {
 	CreatedBy TokenID `msg:"I,omitzero"`
 	// ReadRepos has the ids of the read_repos of the first token, so that a repeated request returns the same token.
 	ReadRepos []RepoID `msg:"G,omitempty"`
+	// TokenKeyID, from cluster version 4, names the key that signed that token, if the request had an idempotency key.
+	TokenKeyID uint32 `msg:"TK,omitempty"`
 	// IsSelfProtected is set while ReadOnly and DenyForcePush are as a repository token chose them.
 	IsSelfProtected bool `msg:"P,omitempty"`
 	// SelfProtections, from cluster version 4, has those that a repository token chose and no update has named. The first update sets it.

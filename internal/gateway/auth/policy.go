@@ -192,6 +192,7 @@ func (c *Claims) DeriveInitialClaims(repository *model.Repository) Claims {
 		Subject:   repository.Name,
 		Repo:      repository.State.ID,
 		ExpiresAt: c.LimitExpiry(repository.CreatedAt, DefaultLifetime),
+		KeyID:     repository.TokenKeyID,
 	}
 	// CreatedBy is set from cluster version 3, when every node reads a token with a family.
 	if !repository.CreatedBy.IsZero() {

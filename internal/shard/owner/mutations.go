@@ -40,6 +40,9 @@ func (l leader) createRepository(ctx context.Context, call *shardapi.CreateCall)
 	if l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		repository.CreatedBy = request.Target.TokenID
 	}
+	if request.Idempotency != nil && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4 {
+		repository.TokenKeyID = request.TokenKeyID
+	}
 	if request.Limits != nil {
 		l.service.limitFork(repository, request.Limits)
 	}

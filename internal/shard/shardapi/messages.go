@@ -52,6 +52,7 @@ type CreateRequest struct {
 	KeepsTags     bool           `msg:",omitempty"`
 	Labels        model.Labels   `msg:",omitempty"`
 	ReadRepos     []model.RepoID `msg:",omitempty"`
+	TokenKeyID    uint32         `msg:",omitempty"`
 	MaxBytes      int64          `msg:",omitempty"`
 	// Limits is set for a fork that a repository token makes.
 	Limits *ForkLimits `msg:",omitempty"`

@@ -990,8 +990,8 @@ func (z *CreateCall) Msgsize() (s int) {
 func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.KeepsTags == false {
 		zb0001Len--
@@ -1001,16 +1001,20 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.MaxBytes == 0 {
+	if z.TokenKeyID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Limits == nil {
+	if z.MaxBytes == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Limits == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -1093,11 +1097,16 @@ func (z *CreateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "TokenKeyID"
+			o = append(o, 0xaa, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x4b, 0x65, 0x79, 0x49, 0x44)
+			o = msgp.AppendUint32(o, z.TokenKeyID)
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "MaxBytes"
 			o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
 			o = msgp.AppendInt64(o, z.MaxBytes)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Limits"
 			o = append(o, 0xa6, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x73)
 			if z.Limits == nil {
@@ -1250,6 +1259,12 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "TokenKeyID":
+			z.TokenKeyID, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenKeyID")
+				return
+			}
 		case "MaxBytes":
 			z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -1322,7 +1337,7 @@ func (z *CreateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *CreateRequest) Msgsize() (s int) {
-	s = 1 + 7 + z.Target.Msgsize() + 12
+	s = 3 + 7 + z.Target.Msgsize() + 12
 	if z.Idempotency == nil {
 		s += msgp.NilSize
 	} else {
@@ -1338,7 +1353,7 @@ func (z *CreateRequest) Msgsize() (s int) {
 	for za0001 := range z.ReadRepos {
 		s += z.ReadRepos[za0001].Msgsize()
 	}
-	s += 9 + msgp.Int64Size + 7
+	s += 11 + msgp.Uint32Size + 9 + msgp.Int64Size + 7
 	if z.Limits == nil {
 		s += msgp.NilSize
 	} else {
