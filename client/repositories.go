@@ -42,6 +42,11 @@ func (c *Client) PurgeRepository(ctx context.Context, name string) error {
 	return c.sendWithKey(ctx, &request{method: http.MethodDelete, path: buildRepositoryPath(name), query: buildQuery("purge", "true")}, nil, nil)
 }
 
+// DeleteUnwrittenRepository deletes without a restore window. It fails with CodeConflict for a fork or a repository that was written to.
+func (c *Client) DeleteUnwrittenRepository(ctx context.Context, name string) error {
+	return c.sendWithKey(ctx, &request{method: http.MethodDelete, path: buildRepositoryPath(name), query: buildQuery("if_unwritten", "true")}, nil, nil)
+}
+
 // RestoreRepository restores the repository that was last deleted or expired under name.
 func (c *Client) RestoreRepository(ctx context.Context, name string, input api.RestoreRequest) (*api.Repository, error) {
 	return mutateJSON[api.Repository](ctx, c, http.MethodPost, buildRepositoryPath(name)+"/restore", input)

@@ -8,8 +8,8 @@ detached HEAD. A refresh reported failure after changing refs. With `push.negoti
 **Cause:** The cleanup was unconditional. The existing default branch was passed as if it were the flag. Errors after the push looked like
 its rejection. Git's negotiation waited for a second advertisement.
 
-**Fix:** The cleanup keeps a repository with a ref. A push between that check and the deletion is still deleted, with a restore window;
-closing that gap needs a conditional deletion in the server. Only the flag maps a detached HEAD. A later error says what was changed. The
+**Fix:** The cleanup keeps a repository with a ref. [The server decides that](failed-import-cleanup.md) when the deletion commits.
+Only the flag maps a detached HEAD. A later error says what was changed. The
 push disables negotiation.
 
 **Test:** `test/backup/import_test.go`.

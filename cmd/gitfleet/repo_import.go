@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -104,10 +103,9 @@ func (s *session) importDirectory(directory string, options importOptions) (*api
 		return imported, nil
 	}
 	// The name has been public since its creation, so a ref may be another client's acknowledged push.
-	for _, listErr := range owner.ListRefs(uninterrupted, created.Name, "") {
-		return nil, fmt.Errorf("%w\nrepository %s was kept, because it may have refs: run the command again, or delete it", errors.Join(err, listErr), created.Name)
-	}
-	if deleteErr := owner.DeleteRepository(uninterrupted, created.Name); deleteErr != nil {
+	if deleteErr := owner.DeleteUnwrittenRepository(uninterrupted, created.Name); client.GetCode(deleteErr) == client.CodeConflict {
+		return nil, fmt.Errorf("%w\nrepository %s was kept, because it has refs: run the command again, or delete it", err, created.Name)
+	} else if deleteErr != nil {
 		return nil, fmt.Errorf("%w\nthe incomplete repository may remain, so run `gitfleet repo delete %s`: %w", err, created.Name, deleteErr)
 	}
 	return nil, err

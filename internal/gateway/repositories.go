@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
 
@@ -61,9 +62,17 @@ func (s *Server) updateRepository(c *call) error {
 }
 
 func (s *Server) deleteRepository(c *call) error {
-	purges, err := c.parseFlag("purge")
-	if err != nil {
+	purges, purgeErr := c.parseFlag("purge")
+	requiresUnwritten, err := c.parseFlag("if_unwritten")
+	if err := cmp.Or(purgeErr, err); err != nil {
 		return err
+	}
+	if requiresUnwritten {
+		if purges {
+			return status.Errorf(status.Invalid, "purge and if_unwritten exclude each other: if_unwritten already deletes without a restore window")
+		}
+		change := shardapi.ChangeCall{Target: c.getTarget(), Idempotency: c.getIdempotency(), RequiresUnwritten: true}
+		return c.sendEmpty(http.StatusNoContent, s.backend.DeleteWithOptions(c.trackReplay(), change))
 	}
 	if !purges {
 		return c.sendEmpty(http.StatusNoContent, s.backend.Delete(c.trackReplay(), c.getTarget(), c.getIdempotency()))

@@ -35,7 +35,7 @@ func (s *Server) listRoutes() []route {
 		{"GET", "/v1/repos", auth.List, s.listRepositories, content, catalogMetrics, "namespace prefix label allow_incomplete cursor limit"},
 		{"GET", repositoryPath, auth.Read, s.getRepository, initial, catalogMetrics, ""},
 		{"PATCH", repositoryPath, auth.Manage, s.updateRepository, initial, catalogMetrics, ""},
-		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, "purge"},
+		{"DELETE", repositoryPath, auth.Write, s.deleteRepository, initial, catalogMetrics, "purge if_unwritten"},
 		{"POST", repositoryPath + "/restore", auth.Manage, s.restoreRepository, initial, catalogMetrics, ""},
 		{"POST", repositoryPath + "/gc", auth.Manage, s.collectGarbage, content, adminMetrics, ""},
 		{"POST", repositoryPath + "/forks", auth.Fork, s.forkRepository, initial, forkMetrics, ""},

@@ -16,7 +16,6 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/storage/backup"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -102,7 +101,7 @@ func TestImport_survivesLostResponseAndFailsWithoutEffect(t *testing.T) {
 	require.Error(t, err)
 	restored, err := f.admin.RestoreRepository(t.Context(), "team/app", api.RestoreRequest{})
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "a failed import hides a deleted repository", func(t require.TestingT) { require.Equal(t, deleted.ID, restored.ID) })
+	require.Equal(t, deleted.ID, restored.ID)
 }
 
 func TestRestore_countsARestoredForkAndFreesItsCopyOfTheParent(t *testing.T) {

@@ -26,6 +26,8 @@ type Command struct {
 	ByRepositoryToken bool `msg:"k,omitempty"`
 	// SkipsProtected, from cluster version 4, refuses the Delete of a repository that a namespace deletion skips.
 	SkipsProtected bool `msg:"sp,omitempty"`
+	// RequiresUnwritten, from cluster version 4, refuses the Delete of a fork or of a repository that was written.
+	RequiresUnwritten bool `msg:"uw,omitempty"`
 	// Tokens, from cluster version 4, lists the tokens and token families of the requests. If one is revoked, the command fails.
 	Tokens []model.TokenID `msg:"tk,omitempty"`
 	// RestoreWindow is how long the repositories that Delete or Expire removes stay restorable, in milliseconds.

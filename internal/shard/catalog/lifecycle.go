@@ -120,11 +120,24 @@ func (c *Catalog) deleteRepository(command *Command) Outcome {
 		return Outcome{Err: status.Errorf(status.Forbidden,
 			"repository %q has read_only or deny_force_push set: deleting it requires a namespace write token or the admin token", repository.Name)}
 	}
+	if command.RequiresUnwritten {
+		if err := CheckUnwritten(repository); err != nil {
+			return Outcome{Err: err}
+		}
+	}
 	if command.SkipsProtected && repository.SurvivesNamespaceDeletion() {
 		return Outcome{Err: NewProtectedError(repository.Name)}
 	}
 	c.deleteWithWindow(*repository, command)
 	return c.recordResult(command, nil)
+}
+
+// CheckUnwritten fails unless repository has never had a ref.
+func CheckUnwritten(repository *model.Repository) error {
+	if repository.State.Seq > 0 || !repository.ParentID.IsZero() {
+		return status.Errorf(status.Conflict, "repository %q is a fork or has been written to, so if_unwritten keeps it", repository.Name)
+	}
+	return nil
 }
 
 // NewProtectedError returns the error of a Delete with SkipsProtected.

@@ -51,10 +51,16 @@ func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall)
 		if call.SkipsProtected && repository.SurvivesNamespaceDeletion() {
 			return nil, catalog.NewProtectedError(repository.Name)
 		}
+		if call.RequiresUnwritten {
+			if err := catalog.CheckUnwritten(repository); err != nil {
+				return nil, err
+			}
+		}
 		wasLive = true
 		command := &catalog.Command{Delete: &repository.State.ID, ByRepositoryToken: !call.Target.TokenRepo.IsZero()}
 		command.SkipsProtected = call.SkipsProtected && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4
-		if !call.Purges {
+		command.RequiresUnwritten = call.RequiresUnwritten && l.service.config.Directory.GetClusterVersion() >= model.ClusterVersion4
+		if !call.Purges && !command.RequiresUnwritten {
 			command.RestoreWindow = l.service.getRestoreWindow()
 		}
 		if command.RestoreWindow > 0 {

@@ -23,6 +23,8 @@ type ChangeCall struct {
 	Purges bool `msg:",omitempty"`
 	// SkipsProtected is that of catalog.Command.
 	SkipsProtected bool `msg:",omitempty"`
+	// RequiresUnwritten is that of catalog.Command. From cluster version 4, such a deletion has no restore window.
+	RequiresUnwritten bool `msg:",omitempty"`
 }
 
 // PushCall is one attempt of a PushRequest. Upload is set if the pack was spooled.
