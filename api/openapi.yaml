@@ -583,9 +583,9 @@ components:
     NamePart: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$" }
     ObjectID: { type: string, pattern: "^[0-9a-f]{40}([0-9a-f]{24})?$" }
     MaxBytes: { type: integer, format: int64, minimum: 0, description: "The limit on size_bytes plus 64 bytes and the name of each ref that is not inherited. In a request, 0 selects the cluster's default." }
-    Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256 } }
+    Labels: { type: object, maxProperties: 16, additionalProperties: { type: string, maxLength: 256, description: "At most 256 bytes of UTF-8." } }
     ReadRepos: { type: array, maxItems: 32, items: { type: string }, description: "Further repositories that the token may read. A namespace write token may also fork them." }
-    TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log." }
+    TokenLabel: { type: string, maxLength: 100, description: "Names the token's holder in ref events and in the audit log. At most 100 bytes of UTF-8." }
     ErrorResponse:
       type: object
       additionalProperties: false
@@ -863,7 +863,7 @@ components:
       required: [message, author, changes]
       properties:
         branch: { type: string, description: "By default, the default branch." }
-        expected_parent: { type: string, description: "A full commit id. Without it, the branch must not exist, and the repository must have no ref unless orphan is set." }
+        expected_parent: { type: string, description: "A full commit id. Without it and without land, the branch must not exist, and the repository must have no ref unless orphan is set." }
         create_branch: { type: boolean, description: "Start a new branch from expected_parent." }
         land: { type: boolean, description: "Apply the changes to the current tip, unless one of their paths has changed since expected_parent." }
         orphan: { type: boolean, description: "Start a new branch with a commit that has no parent." }
