@@ -5,8 +5,10 @@ repository that had just been protected. Another entry could commit between the 
 
 From cluster version 4 the catalog checks these when it applies an entry: the token of a push, creation, fork, update, deletion,
 restore or idempotency record; the quota and unused key of a push; and the protection in a namespace deletion.
-The token of a running collection is still checked only at its start. Test: `TestApply_checksConditionsThatChangedAfterTheProposal`.
+The token of a running collection is still checked only at its start. Tests: `TestApply_checksConditionsThatChangedAfterTheProposal` and
+`TestRevocation_stopsAPushThatWasAlreadyAdmitted`.
 The cost is up to two token ids in an entry for each request, and one repetition of a batch that has become stale.
 
-Two related fixes have no Go test. A purge that lost a race with a deletion got 404; it now ends the restore window.
-Setting and clearing `read_only` turned a repository token's `deny_force_push` into a real protection; the two are now tracked separately.
+A purge that lost a race with a deletion got 404; it now ends the restore window (`TestPurge_endsTheRestoreWindowOfAConcurrentDeletion`).
+Setting and clearing `read_only` turned a repository token's `deny_force_push` into a real protection; the two are now tracked separately
+(`TestNamespaceDeletion_ignoresOnlyTheProtectionsOfRepositoryTokens`).
