@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,8 +27,13 @@ func (s *Server) compareRevisions(c *call) error {
 	if s.config.Directory.GetClusterVersion() >= model.ClusterVersion3 {
 		return s.relayJSON("/compare")(c)
 	}
-	page, err := readContent[api.Comparison](s, c, c.getTarget(), "/compare?"+c.query.Encode(), nil)
+	output, err := s.exchangeContent(c, c.getTarget(), "/compare?"+c.query.Encode(), nil)
 	if err != nil {
+		return err
+	}
+	var page api.Comparison
+	var fields map[string]any // It keeps an omitted merge_base apart from null, which means that there is none.
+	if err := cmp.Or(json.Unmarshal(output, &page), json.Unmarshal(output, &fields)); err != nil {
 		return err
 	}
 	totalBytes := 0
@@ -42,7 +48,8 @@ func (s *Server) compareRevisions(c *call) error {
 			}
 		}
 	}
-	return c.sendJSON(http.StatusOK, page)
+	fields["files"] = page.Files
+	return c.sendJSON(http.StatusOK, fields)
 }
 
 func (s *Server) countLines(c *call, page *api.Comparison, file *api.ChangedFile) (readBytes int, err error) {

@@ -43,6 +43,8 @@ type dataSet struct {
 	// checks must pass through any node of any release.
 	checks   []func(*testcluster.Node)
 	lastSeed uint64
+	// laterRestores restore each backup again, once the cluster is upgraded.
+	laterRestores []func()
 	// fillerIDs lists the repositories that waitWithCheckpoints has created and deleted.
 	fillerIDs []string
 	// hasRecordedRewinds is set if the scenarios were written at cluster version 3.
@@ -154,7 +156,7 @@ func (d *dataSet) recordResponse(expectedStatus int, sent request) {
 	expected := sendRequest(d.node)
 	// If this checkout has written the response, it may have keys that the release omits.
 	isMixed := slices.ContainsFunc(d.cluster.Nodes, func(node *testcluster.Node) bool {
-		return node.Command[0] != testcluster.GetReleasedExecutable(d.t, testcluster.LatestRelease)
+		return node.Command[0] == testcluster.GetExecutable(d.t)
 	})
 	d.checks = append(d.checks, func(node *testcluster.Node) {
 		requireJSONSubset(d.t, expected, sendRequest(node), isMixed, sent.method+" "+sent.path+" through "+node.ID+": ")

@@ -107,6 +107,9 @@ func emptyNode(cluster *testcluster.Cluster, node *testcluster.Node) {
 // modifyAndCollect checks that the upgraded data accepts pushes, forks and compaction, can be
 // copied to an empty node, and leaves no file once it is deleted.
 func modifyAndCollect(d *dataSet) {
+	for _, restore := range d.laterRestores {
+		restore()
+	}
 	for index, stored := range d.listRepositories() {
 		fork := d.forkRepository(stored, api.ForkRequest{Name: stored.Name + "-new"})
 		fork.hiddenCommits = append(fork.hiddenCommits, d.pushCommit(stored, []int{smallPushBytes, rowPushBytes, smallPushBytes, largePushBytes}[index%4]))

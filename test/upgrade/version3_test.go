@@ -109,11 +109,21 @@ func writeRestoredBackup(d *dataSet, namespace string) {
 	} else {
 		require.NoError(d.t, err)
 	}
-	restored := &repository{WorkTree: testcluster.NewEmptyDirectory(d.t), hiddenCommits: slices.Clone(source.hiddenCommits)}
-	restored.Name, restored.Token = namespace+"/restored", d.cluster.AdminToken
-	require.NoError(d.t, os.CopyFS(restored.Directory, os.DirFS(source.Directory)))
-	require.NoError(d.t, d.runBackupCommand("restore", store, source.Name, "--as", restored.Name))
-	d.repositories[restored.Name] = restored
+	restoreAs := func(name string, expected *repository) *repository {
+		restored := &repository{WorkTree: testcluster.NewEmptyDirectory(d.t), hiddenCommits: slices.Clone(expected.hiddenCommits)}
+		restored.Name, restored.Token = name, d.cluster.AdminToken
+		require.NoError(d.t, os.CopyFS(restored.Directory, os.DirFS(expected.Directory)))
+		require.NoError(d.t, d.runBackupCommand("restore", store, source.Name, "--as", name))
+		d.repositories[name] = restored
+		return restored
+	}
+	first := restoreAs(namespace+"/restored", source)
+	d.laterRestores = append(d.laterRestores, func() {
+		if !d.hasLostPack {
+			require.NoError(d.t, d.runBackupCommand("verify", store))
+		}
+		restoreAs(namespace+"/restored-after-upgrade", first)
+	})
 }
 
 // killAfterCheckpoint kills a cluster of one shard once every replica's catalog has all earlier entries. A
