@@ -9,6 +9,9 @@ Without an expired mark, every visible object of an inherited layer is now a roo
 decides. That alone would never free a chain whose repositories each live less than a day. So the layers that an ancestor had
 inherited a day ago serve as the marked version. A restored repository has no such time, and waits for its own mark.
 
+The first version made every inherited tree a root. A tree is selected with all its entries, so a fork copied its baseline, which
+`TestBackup_restoresSettingsAncestryAndVisibilityIntoAnotherShardCount` noticed. Now only the trees and blobs that no commit of their pack reaches are roots.
+
 Cost: an ancestor with recent garbage stays a day or two longer. `TestGC_chainThatForksAndDeletesUsesBoundedDisk` relied on the bug, and now sets a retention
 of one second. Not covered: an old object that a young ancestor named and left again, since the fork cannot read that ancestor's events.
 The tests are `TestHost_Compact_keepsInheritedGarbageForTheRetention` and `TestHost_Compact_keepsTheRootAndTagsOfARecentRestriction`.

@@ -28,6 +28,34 @@ func (r *roots) addObject(store *odb.Store, walker *revwalk.Walker, oldest odb.L
 	return nil
 }
 
+// addPack adds roots that reach the objects of a pack. It omits the trees and blobs of the pack's commits: a tree
+// among the roots is selected with all its entries, even if its commit stays inherited.
+func (r *roots) addPack(store *odb.Store, walker *revwalk.Walker, packIndex int) error {
+	var commits []odb.Location
+	for location := range iteratePack(store, packIndex) {
+		if store.GetType(location) == object.TypeCommit {
+			commits = append(commits, findOldest(store, location))
+			r.commits.Add(commits[len(commits)-1])
+		}
+	}
+	var reached revwalk.Set
+	isConnected := store.ListPacks()[packIndex].Index.IsConnected()
+	if !isConnected {
+		if err := walker.SelectDifferences(&reached, commits); err != nil {
+			return err
+		}
+	}
+	for location := range iteratePack(store, packIndex) {
+		objectType, oldest := store.GetType(location), findOldest(store, location)
+		if objectType == object.TypeTag || objectType != object.TypeCommit && !isConnected && !reached.Contains(oldest) {
+			if err := r.addObject(store, walker, oldest); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (r *roots) getHistory() *revwalk.Range {
 	return &revwalk.Range{Include: slices.Collect(r.commits.All())}
 }
@@ -80,9 +108,14 @@ func (c *Collection) findRoots(ctx context.Context, walker *revwalk.Walker) (*ro
 	if len(c.Lineage.Flattened) == 0 { // The kept ancestors then lose no object.
 		firstLayer = max(firstLayer, c.MinKeptCount)
 	}
-	for packIndex := c.FirstPacks[firstLayer]; packIndex < len(c.Store.ListPacks()); packIndex++ {
+	for packIndex := c.FirstPacks[firstLayer]; packIndex < c.getFirstOwnPack(); packIndex++ {
+		if err := start.addPack(c.Store, walker, packIndex); err != nil {
+			return nil, err
+		}
+	}
+	for packIndex := c.getFirstOwnPack(); packIndex < len(c.Store.ListPacks()); packIndex++ {
 		for location := range iteratePack(c.Store, packIndex) {
-			if packIndex >= c.getFirstOwnPack() && !c.IsProtected(location) {
+			if !c.IsProtected(location) {
 				continue
 			}
 			if err := start.addObject(c.Store, walker, findOldest(c.Store, location)); err != nil {
