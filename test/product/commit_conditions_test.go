@@ -14,32 +14,43 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
-	"gitfleet/internal/model"
 	"gitfleet/internal/support/failpoint"
 	"gitfleet/test/testcluster"
 )
 
-func TestRevocation_stopsAPushThatWasAlreadyAdmitted(t *testing.T) {
-	holdPath := filepath.Join(t.TempDir(), string(failpoint.Synced))
+func TestPreparedPush_isStoppedByARevocationOrALowerQuota(t *testing.T) {
+	holdPath := filepath.Join(t.TempDir(), string(failpoint.Prepared))
 	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(node *testcluster.Node) {
 		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(holdPath))
 	}})
-	repository, workTree := f.Nodes[0].CreateRepository("team/app"), testcluster.NewWorkTree(t)
-	workTree.CommitFile("large", testcluster.GenerateBytes(1, 2*model.MaxRowPackBytes))
-	require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
-	pushErrors := make(chan error, 1)
-	go func() {
-		_, err := workTree.TryGit("push", repository.GetAuthenticatedRemote(), "main")
-		pushErrors <- err
-	}()
-	testcluster.WaitUntil(t, func() error {
-		_, err := os.Stat(holdPath + failpoint.ReachedSuffix)
-		return err
-	})
-	f.requireStatus(204, repository.Token, "DELETE", "/v1/tokens/self", nil)
-	require.NoError(t, os.Remove(holdPath))
-	require.Regexp(t, "HTTP 401|was revoked", fmt.Sprint(<-pushErrors)) // After a keepalive, the reason is in the report.
-	require.Empty(t, workTree.RunGit("ls-remote", f.Nodes[0].GetRemote("team/app")))
+	for expectedStatus, changeCondition := range map[int]func(api.Repository){
+		http.StatusUnauthorized: func(repository api.Repository) {
+			f.requireStatus(204, repository.Token, "DELETE", "/v1/tokens/self", nil)
+		},
+		http.StatusRequestEntityTooLarge: func(repository api.Repository) {
+			f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/"+repository.Name, api.UpdateRequest{MaxBytes: new(int64(1))})
+		},
+	} {
+		repository := f.Nodes[0].CreateRepository(fmt.Sprint("team/app", expectedStatus))
+		path := "/v1/repos/" + repository.Name
+		require.NoError(t, os.RemoveAll(holdPath+failpoint.ReachedSuffix))
+		require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
+		var commit sync.WaitGroup
+		commit.Go(func() {
+			response, err := f.Nodes[0].WithToken(repository.Token).TrySend(http.MethodPost, path+"/commits", newCommitRequest("main", "", "a", "a"), http.Header{api.IdempotencyKeyHeader: {"key"}})
+			if assert.NoError(t, err) {
+				assert.Equal(t, expectedStatus, response.StatusCode, "%s", response.Body)
+			}
+		})
+		testcluster.WaitUntil(t, func() error {
+			_, err := os.Stat(holdPath + failpoint.ReachedSuffix)
+			return err
+		})
+		changeCondition(repository)
+		require.NoError(t, os.Remove(holdPath))
+		commit.Wait()
+		require.Empty(t, decodeJSON[api.RefList](t, f.requireStatus(200, f.AdminToken, "GET", path+"/refs", nil)).Refs)
+	}
 }
 
 func TestPurge_endsTheRestoreWindowOfAConcurrentDeletion(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/failpoint"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/support/timeline"
@@ -147,6 +148,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 		return err
 	}
 	l.addPushConditions(command, repository, batch)
+	failpoint.WaitIfHeld(failpoint.Prepared)
 	var index uint64
 	if len(prepared.Effect) == 0 {
 		index, err = l.confirmRejections(command.Commit)

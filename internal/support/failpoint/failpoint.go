@@ -23,6 +23,9 @@ const (
 	Published Name = "published"
 )
 
+// Prepared is reached when a batch of pushes has passed the owner's checks and has not been proposed.
+const Prepared Name = "prepared"
+
 // Planning is reached when a clone has been negotiated and needs a derived pack.
 const Planning Name = "planning"
 
