@@ -267,3 +267,11 @@ func TestRESTWrites_startAgainIfAConcurrentCopyLeftNoRecord(t *testing.T) {
 		require.Equal(t, 1, backend.writeCount, name)
 	}
 }
+
+func TestRESTWrites_reportASuccessThatPrecededTheRevocationOfTheirToken(t *testing.T) {
+	backend, write := &faultyBackend{t: t}, pushingWrites["commit"]
+	server := newTestServer(t, backend)
+	expected := write.send(server, "key")
+	*backend = faultyBackend{t: t, fault: backendFault{callNumber: backend.callCount, code: status.Unauthenticated}}
+	require.Equal(t, expected.Body.String(), write.send(server, "key").Body.String())
+}

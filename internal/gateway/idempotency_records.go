@@ -80,6 +80,8 @@ func pushOnce[T any](s *Server, c *call, decode func([]byte) (T, error), push fu
 	switch code := status.GetCode(err); {
 	case found:
 		return first, nil
+	case code == status.Unauthenticated && pushErr == nil: // The token was revoked after the push.
+		return result, nil
 	case code == status.GetCode(pushErr) && (code == status.Conflict || code == status.Unauthenticated):
 		return result, err
 	case err != nil:
