@@ -30,8 +30,10 @@ type ConnectionProbe struct {
 	network *transport.Network
 	// requests is notified by a peer that had a problem dialing this node.
 	requests wait.Signal
-	// stallStart is nil unless the last round found the fault.
-	stallStart atomic.Pointer[time.Time]
+	// rounds measures the current series of rounds.
+	rounds Probe
+	// faultCounts is nil unless the last round found the fault. It holds the counts at the start of that round.
+	faultCounts atomic.Pointer[transport.HandshakeCounts]
 }
 
 // StartConnectionProbe returns a probe that runs, and serves those of other nodes, until ctx ends.
@@ -48,12 +50,17 @@ func StartConnectionProbe(ctx context.Context, network *transport.Network) *Conn
 	return p
 }
 
-// GetStall returns the duration of the present fault, or 0.
+// GetStall returns the duration of the present fault, or 0. A handshake in each direction refutes the
+// last round, whose dials may have waited behind those of a repair.
 func (p *ConnectionProbe) GetStall() time.Duration {
-	if start := p.stallStart.Load(); start != nil {
-		return time.Since(*start)
+	counts := p.faultCounts.Load()
+	if counts == nil {
+		return 0
 	}
-	return 0
+	if hasDialed, hasAccepted := p.compareHandshakeCounts(*counts); hasDialed && hasAccepted {
+		return 0
+	}
+	return p.rounds.GetStall()
 }
 
 func (p *ConnectionProbe) runLoop(ctx context.Context) {
@@ -68,7 +75,7 @@ func (p *ConnectionProbe) runLoop(ctx context.Context) {
 	// A node that is only slow because of many handshakes completes some in a tick, and adds none.
 	for wait.Sleep(ctx, tickInterval) {
 		if hasDialed, hasAccepted := p.compareHandshakeCounts(counts); !hasDialed || !hasAccepted {
-			p.measureStall(ctx)
+			p.rounds.runOperation(ctx, func() { p.repeatRounds(ctx) })
 			pause.Wait(ctx)
 		}
 		p.waitForDialProblem(ctx)
@@ -91,12 +98,16 @@ func (p *ConnectionProbe) waitForDialProblem(ctx context.Context) {
 	}
 }
 
-// measureStall returns after the first round that does not find the fault.
-func (p *ConnectionProbe) measureStall(ctx context.Context) {
-	defer p.stallStart.Store(nil)
-	start, backoff := time.Now(), wait.Backoff{Initial: tickInterval, Max: probeInterval}
-	for p.findFault(ctx) {
-		p.stallStart.Store(&start)
+// repeatRounds returns after the first round that does not find the fault.
+func (p *ConnectionProbe) repeatRounds(ctx context.Context) {
+	defer p.faultCounts.Store(nil)
+	backoff := wait.Backoff{Initial: tickInterval, Max: probeInterval}
+	for ctx.Err() == nil {
+		counts := p.network.GetHandshakeCounts()
+		if !p.findFault(ctx) {
+			return
+		}
+		p.faultCounts.Store(&counts)
 		backoff.Wait(ctx)
 	}
 }
@@ -127,5 +138,6 @@ func (p *ConnectionProbe) findFault(ctx context.Context) bool {
 	dials.Wait()
 	hasDialed, hasAccepted := p.compareHandshakeCounts(counts)
 	isReachable := hasAccepted || inboundCount.Load() > 0
-	return (!hasDialed || !isReachable) && int(betweenPeersCount.Load()) > len(peers)/2
+	isOverloaded := p.network.GetHandshakeCounts().Delayed > counts.Delayed // That explains the timeouts.
+	return (!hasDialed || !isReachable) && !isOverloaded && int(betweenPeersCount.Load()) > len(peers)/2
 }

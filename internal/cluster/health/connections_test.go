@@ -84,3 +84,21 @@ func TestConnectionProbe_runsAfterFailedDialOfPeer(t *testing.T) {
 	isBlocked.Store(nil)
 	require.Eventually(t, func() bool { return blocked.GetStall() == 0 }, time.Minute, 10*time.Millisecond)
 }
+
+func TestConnectionProbe_GetStall_endsWithAHandshakeInEachDirection(t *testing.T) {
+	t.Parallel()
+	probes, isBlocked := startProbes(t)
+	dialer, blocked := probes[0], probes[2]
+	isBlocked.Store(new(firewall(func(_, to model.NodeID) bool { return to == blocked.network.Self() })))
+	require.Eventually(t, func() bool {
+		_, err := dialer.network.DoHTTP(blocked.network.Self(), httptest.NewRequest(http.MethodGet, "/", nil))
+		return err != nil && blocked.GetStall() > minFaultStall
+	}, time.Minute, 100*time.Millisecond)
+
+	isBlocked.Store(nil)
+	counts := blocked.network.GetHandshakeCounts()
+	require.NoError(t, dialer.network.ProbeDial(t.Context(), blocked.network.Self()))
+	require.NoError(t, blocked.network.ProbeDial(t.Context(), dialer.network.Self()))
+	require.Eventually(t, func() bool { return blocked.network.GetHandshakeCounts().Accepted > counts.Accepted }, time.Minute, time.Millisecond)
+	require.Zero(t, blocked.GetStall())
+}

@@ -22,20 +22,26 @@ const (
 	handshakeTimeout = 5 * time.Second
 	// runnableHandshakesPerCore bounds the handshakes that compete with other goroutines.
 	runnableHandshakesPerCore = 2
+	maxQueueDelay             = 300 * time.Millisecond
 )
 
 var errAbandonedHandshake = errors.New("the dialer closed the connection while its handshake was queued")
 
 // HandshakeCounts are the numbers of direct connections that a node has established with other members.
-type HandshakeCounts struct{ Dialed, Accepted uint64 }
+type HandshakeCounts struct {
+	Dialed, Accepted uint64
+	// Delayed counts the handshakes, complete or not, that waited more than maxQueueDelay for this node's processors.
+	Delayed uint64
+}
 
 // GetHandshakeCounts returns the counts since NewNetwork.
 func (n *Network) GetHandshakeCounts() HandshakeCounts {
-	return HandshakeCounts{Dialed: n.dialedCount.Load(), Accepted: n.acceptedCount.Load()}
+	return HandshakeCounts{Dialed: n.dialedCount.Load(), Accepted: n.acceptedCount.Load(), Delayed: n.delayedCount.Load()}
 }
 
 // waitInHandshakeQueue returns after the earlier handshakes have started and the runnable goroutines have run.
 func (n *Network) waitInHandshakeQueue(ctx context.Context) error {
+	defer time.AfterFunc(maxQueueDelay, func() { n.delayedCount.Add(1) }).Stop()
 	select {
 	case n.handshakeSlots <- struct{}{}:
 	case <-ctx.Done():

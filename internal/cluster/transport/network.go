@@ -60,12 +60,12 @@ type Network struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 
-	credentials                atomic.Pointer[credentials]
-	hasSecretMismatch          atomic.Bool
-	handshakeSlots             chan struct{}
-	dialProblems               chan model.NodeID
-	dialedCount, acceptedCount atomic.Uint64
-	unverified                 unverifiedConnections
+	credentials                              atomic.Pointer[credentials]
+	hasSecretMismatch                        atomic.Bool
+	handshakeSlots                           chan struct{}
+	dialProblems                             chan model.NodeID
+	dialedCount, acceptedCount, delayedCount atomic.Uint64
+	unverified                               unverifiedConnections
 
 	mutex sync.Mutex
 	conns map[*Conn]struct{} // nil after Close
