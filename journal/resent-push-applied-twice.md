@@ -10,6 +10,7 @@ with another client, and saw its copy delete or recreate an acknowledged branch.
 | A shared token runs another command, with or without a forwarding header | Any later advertisement of the token counted as the copy's | The tag described below | `TestPush_copyDoesNotUseALaterAdvertisementOfItsToken` |
 | The name is deleted and created again | Git resent on its kept connection, and the search covered one repository | Every advertisement ends its connection. The record belongs to the name, so it also stops a proxy's copy | `TestPush_copyDoesNotReachTheNextRepositoryOfItsName` |
 | A proxy's copy is rejected, and the delayed original applied (found by reading) | Rejections left no trace | The record has them, in one term | `TestPush_isNotAppliedAfterItsCopyWasRejected` |
+| 4,096 updates and an idle command in between (found by a model-run test of these fixes) | The tag changed only for an update in the cached history | It also changes if that history lacks the token's pushes | `TestPush_tagChangesIfTheCachedHistoryLacksTheLastPush` |
 
 ## The tag
 
@@ -33,5 +34,5 @@ inversions, the requests are identical. Refusing would make it impossible to tak
 
 ## Cost
 
-Each push needs a second connection, which an earlier measurement put at 5 to 7% of the server CPU with TLS. A forwarded push that has lost its
+Each push needs a second connection, which an earlier measurement put at 5 to 7% of the server CPU with TLS. From cluster version 4, a forwarded push that has lost its
 record gets an unknown outcome if the repository has had a rewind and has dropped events. [The log entries](unknown-push-outcomes.md) cost more. Nothing was measured again.

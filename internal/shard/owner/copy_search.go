@@ -83,15 +83,15 @@ func (s *copySearch) hasRewind(branch string, afterSeq uint64) (isRewound bool, 
 }
 
 // hasUndoneUpdate reports whether an update by the token after afterSeq may have been undone:
-// a later update of its ref is a rewind, or it is one itself and has a successor.
+// a later update of its ref is a rewind, it is one itself and has a successor, or the cached history is too short to tell.
 func (s *copySearch) hasUndoneUpdate(afterSeq uint64) (isUndone bool, err error) {
 	tokenHash, isRewindByName := hashToken(s.token), map[uint64]bool{}
-	err = s.scanUpdates(afterSeq, func(past *pastUpdate) {
+	isCached, err := s.history.scanCachedUpdates(afterSeq, afterSeq, s.seq, s.readEvents, func(past *pastUpdate) {
 		isRewind, isUpdated := isRewindByName[past.nameHash]
 		isUndone = isUndone || isUpdated && (isRewind || past.isRewind)
 		if past.mayHaveToken(tokenHash) {
 			isRewindByName[past.nameHash] = past.isRewind
 		}
 	})
-	return isUndone, err
+	return isUndone || !isCached, err
 }

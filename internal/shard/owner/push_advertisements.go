@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
@@ -40,7 +41,7 @@ func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, ca
 	} else if err != nil {
 		return err
 	}
-	state, isLogged := new(repository.GetActorState()), false
+	state, isLogged, hasPush := new(repository.GetActorState()), false, false
 	step := l.newPushStep(state, &call.Target)
 	step.AdvertisementID = rand.Uint64() | 1
 	l.service.resends.pushers.updateRecord(&step, func(record *pusherRecord) {
@@ -48,16 +49,20 @@ func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, ca
 		isLogged = l.needsLogEntry(state, record, call.Client.IsForwarded)
 		if call.Client.EchoesTag && state.Format == object.SHA1 {
 			step.Tag, step.TagSeq = record.tag, record.tagSeq
+			hasPush = len(record.pushes) > 0 && record.lastPushSeq >= record.tagSeq
 		}
 	})
-	if err := l.advanceTag(ctx, state, &step); err != nil {
-		return err
+	if hasPush {
+		if err := l.advanceTag(ctx, state, &step); err != nil {
+			return err
+		}
 	}
 	response.Advertisement.Tag = step.Tag
 	if !isLogged {
 		l.service.resends.pushers.applyStep(&step)
 		return nil
 	}
+	transport.EndInline(ctx)
 	_, err = l.propose(&catalog.Command{PushSteps: []model.PushStep{step}})
 	if status.GetCode(err) == status.OutcomeUnknown {
 		return status.Errorf(status.Unavailable, "log the push advertisement: %v", err)
@@ -67,13 +72,14 @@ func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, ca
 
 // advanceTag inverts the tag of step if a push with that tag may have been undone, so that its copy matches no later advertisement.
 func (l leader) advanceTag(ctx context.Context, state *model.RepoState, step *model.PushStep) error {
-	if step.Tag == model.NoTag || state.FirstRewindSeq == 0 || step.TagSeq >= state.Seq {
+	if state.FirstRewindSeq == 0 || step.TagSeq >= state.Seq {
 		return nil
 	}
+	transport.EndInline(ctx) // Another call may be loading the history.
 	isUndone, err := l.runCopySearch(ctx, state, step.Token, func(search *copySearch) (bool, error) {
 		return search.hasUndoneUpdate(step.TagSeq)
 	})
-	if isUndone {
+	if isUndone && err == nil {
 		step.Tag, step.TagSeq = step.Tag.Invert(), state.Seq
 	}
 	return err

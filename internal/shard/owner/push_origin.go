@@ -96,7 +96,7 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 		if slices.ContainsFunc(request.Updates, protocol.IsLanding) {
 			o.step.AppliedAfterSeq = previous.seq
 		}
-	case request.HasMarker || request.IsForwarded && lacksAdvertisement:
+	case request.HasMarker || request.IsForwarded && lacksAdvertisement && o.isLogged: // Without the log, every failover loses the advertisement.
 		o.requiredSeq = 0
 	}
 }

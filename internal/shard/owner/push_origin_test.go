@@ -326,3 +326,61 @@ func TestPush_thirdCopyOfALandingIsNotAppliedAfterARewind(t *testing.T) {
 	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: request.Updates[0].New, New: tip})
 	p.requireCopy(request)
 }
+
+// The acknowledgment of its log entry can arrive on the connection of the call.
+func TestAdvertise_doesNotBlockItsConnectionDuringAProposal(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1})
+	isProposing, resume := make(chan struct{}), make(chan struct{})
+	defer close(resume)
+	c.stepHook = func(kind stepKind, entry []byte) (runsStep bool, fault error) {
+		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.PushSteps) > 0 {
+			close(isProposing)
+			<-resume
+		}
+		return true, nil
+	}
+	owner, gateway := c.startNode(1), c.startNode(2)
+	owner.waitForLeader(1)
+	target, peer := owner.createTarget("a/b"), gateway.network.Peer(1)
+	owner.pushCommit(target, object.ID{})
+	go func() {
+		_, _ = shardapi.Advertise.Call(t.Context(), peer, &shardapi.AdvertiseCall{Target: target, ForPush: true, Client: shardapi.PushClient{IsForwarded: true}})
+	}()
+	<-isProposing
+	_, err := shardapi.Get.Call(t.Context(), peer, &target)
+	require.NoError(t, err)
+}
+
+func TestPush_tagChangesIfTheCachedHistoryLacksTheLastPush(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	request, other := p.beginCommand(true, newTagUpdates("", 1, tip)...), p.withNewToken()
+	require.Empty(t, p.sendPush(request))
+	other.requireCommand(invertUpdates(request.Updates)...)
+	for _, prefix := range []string{"first", "second"} {
+		other.requireCommand(newTagUpdates(prefix, maxHistoryLength, tip)...)
+		p.beginCommand(true)
+		p.requireCopy(request)
+	}
+}
+
+func TestPush_copyOfALargeAtomicPushIsRecognizedWithoutItsRecord(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p, tip := createRewoundRepository(n, "a/b")
+	request := shardapi.PushRequest{Updates: newTagUpdates("", maxHistoryLength+1, tip), Atomic: true}
+	require.Empty(t, p.sendPush(request))
+	p.withNewToken().requireCommand(invertUpdates(request.Updates[:1])...)
+	n.resends.pushers.records.Purge()
+	p.requireCopy(request)
+}
+
+// Before cluster version 4, every failover loses the advertisement.
+func TestPushOrigin_readRecord_requiresAllEventsOnlyIfItsAdvertisementWasLogged(t *testing.T) {
+	for isLogged, expectedSeq := range map[bool]uint64{false: 9, true: 0} {
+		origin := &pushOrigin{isLogged: isLogged, requiredSeq: 9}
+		origin.readRecord(&pusherRecord{repository: epochRepository{repo: model.NewRepoID(1)}}, &shardapi.PushRequest{IsForwarded: true})
+		require.Equal(t, expectedSeq, origin.requiredSeq)
+	}
+}

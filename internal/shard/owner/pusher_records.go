@@ -51,6 +51,8 @@ type pusherRecord struct {
 	// tag has been that of new advertisements since tagSeq.
 	tag    model.AdvertisementTag
 	tagSeq uint64
+	// lastPushSeq is the highest Seq of a push.
+	lastPushSeq uint64
 	// newestSeqs has the sequence number of the newest advertisement with each tag.
 	newestSeqs [model.FormatOmitted + 1]uint64
 	// unused lists the advertisements that no push has consumed.
@@ -124,7 +126,7 @@ func (r *pusherRecord) putPush(step *model.PushStep) *receivedPush {
 	} else if len(r.pushes) == maxPusherEntries {
 		r.completeSeq, r.pushes = max(r.completeSeq, step.Seq), r.pushes[1:]
 	}
-	r.pushes = append(r.pushes, push)
+	r.pushes, r.lastPushSeq = append(r.pushes, push), max(r.lastPushSeq, step.Seq)
 	return &r.pushes[len(r.pushes)-1]
 }
 
