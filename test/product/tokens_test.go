@@ -39,7 +39,7 @@ func listEndpoints(namespace, spareTokenID string) []endpoint {
 	return []endpoint{
 		{"GET", "/" + name + ".git/info/refs?service=git-upload-pack", nil, readers, 200},
 		{"GET", "/" + name + ".git/info/refs?service=git-receive-pack", nil, pushers, 200},
-		{"POST", "/" + name + ".git/git-upload-pack", "0000", readers, 200},
+		{"POST", "/" + name + ".git/git-upload-pack", "0014command=ls-refs\n0000", readers, 200},
 		{"POST", "/" + name + ".git/git-receive-pack", fmt.Sprintf("0062%040d %040d refs/heads/a0000", 1, 0), pushers, 200},
 		{"POST", "/v1/repos", api.CreateRequest{Name: namespace + "/new"}, managers, 201},
 		{"GET", "/v1/repos?namespace=" + namespace, nil, listers, 200},
