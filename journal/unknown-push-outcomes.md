@@ -22,3 +22,7 @@ advertisement and its POST, a repeated update still gets an unknown outcome. So 
 
 One case cannot be decided. Two advertisements and two identical POSTs with one token are either a race, or a dry run, a push and its copy.
 A rejection would be false for the second, so the outcome stays unknown. `TestPush_loserOfAnIdenticalUpdateWithTheSameTokenIsRejected` is an expected failure.
+
+A landing whose branch is rewound between its advertisement and its POST can still get an unknown outcome: if its token has landed that commit
+before, or has updated the branch before its record began. The second case needs the source commit in the ref events, which was not built.
+`TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile` is an expected failure.

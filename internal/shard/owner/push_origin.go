@@ -57,7 +57,7 @@ func (l leader) beginPush(state *model.RepoState, request *shardapi.PushRequest)
 		}
 		push := &record.pushes[record.findPush(origin.step.UpdatesHash)]
 		push.advertisedSeq = origin.advertisedSeq
-		push.candidateCount++
+		push.undecidedCount++
 	})
 	return origin
 }
@@ -73,11 +73,11 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 		previous = record.pushes[index]
 	}
 	isRepeated := previous.repository == record.repository
-	o.hasPrevious = isRepeated && previous.candidateCount != 0
+	o.hasPrevious = isRepeated && (previous.isApplied || previous.undecidedCount != 0)
 	if isRepeated { // A proxy's copy can overtake the original, and the client has then been told of the rejection.
 		o.isCopy = request.IsForwarded && previous.isRejected && (lacksAdvertisement || o.consumed.seq < previous.seq)
 	} else {
-		o.isCopy = previous.repository.repo != o.step.Repo && previous.hasAdvertisement && lacksAdvertisement
+		o.isCopy = previous.repository.repo != o.step.Repo && lacksAdvertisement && (previous.hasAdvertisement || previous.isApplied && request.IsForwarded)
 	}
 	switch {
 	case request.HasMarker: // No rewind preceded its advertisement, so advertisedSeq stays 0.
@@ -103,15 +103,13 @@ func (o *pushOrigin) readRecord(record *pusherRecord, request *shardapi.PushRequ
 
 // recordOutcome records the definite outcome of a push, in which rejectedCount of its updateCount updates failed.
 func (c *pusherCache) recordOutcome(origin *pushOrigin, rejectedCount, updateCount int) {
-	if rejectedCount == 0 && !origin.hasPrevious {
-		return
-	}
 	c.updateRecord(&origin.step, func(record *pusherRecord) {
 		if rejectedCount < updateCount {
-			record.putAppliedPush(&origin.step).isRejected = rejectedCount > 0
-		} else if index := record.findPush(origin.step.UpdatesHash); index >= 0 {
-			record.pushes[index].isRejected = true
-			record.pushes[index].candidateCount--
+			record.putPush(&origin.step).isApplied = true
+		}
+		if index := record.findPush(origin.step.UpdatesHash); index >= 0 {
+			record.pushes[index].isRejected = rejectedCount > 0
+			record.pushes[index].undecidedCount--
 		}
 	})
 }
@@ -123,7 +121,7 @@ func (c *pusherCache) cancelPush(origin *pushOrigin, mayBeApplied bool) {
 			record.addAdvertisement(origin.consumed)
 		}
 		if index := record.findPush(origin.step.UpdatesHash); index >= 0 && !mayBeApplied {
-			record.pushes[index].candidateCount--
+			record.pushes[index].undecidedCount--
 		}
 	})
 }

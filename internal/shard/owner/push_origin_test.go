@@ -1,9 +1,11 @@
 package owner
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -327,29 +329,45 @@ func TestPush_thirdCopyOfALandingIsNotAppliedAfterARewind(t *testing.T) {
 	p.requireCopy(request)
 }
 
+// inlineContext records the call of transport.EndInline.
+type inlineContext struct {
+	context.Context
+	hasEnded atomic.Bool
+}
+
+func (c *inlineContext) Done() <-chan struct{} {
+	c.hasEnded.Store(true)
+	return c.Context.Done()
+}
+
 // The acknowledgment of its log entry can arrive on the connection of the call.
 func TestAdvertise_doesNotBlockItsConnectionDuringAProposal(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, []model.NodeID{1})
-	isProposing, resume := make(chan struct{}), make(chan struct{})
-	defer close(resume)
-	c.stepHook = func(kind stepKind, entry []byte) (runsStep bool, fault error) {
+	c, ctx := newTestCluster(t, []model.NodeID{1}), &inlineContext{Context: t.Context()}
+	var hadEnded atomic.Bool
+	c.stepHook = func(_ stepKind, entry []byte) (runsStep bool, fault error) {
 		if command, err := catalog.DecodeCommand(entry); err == nil && len(command.PushSteps) > 0 {
-			close(isProposing)
-			<-resume
+			hadEnded.Store(ctx.hasEnded.Load())
 		}
 		return true, nil
 	}
-	owner, gateway := c.startNode(1), c.startNode(2)
-	owner.waitForLeader(1)
-	target, peer := owner.createTarget("a/b"), gateway.network.Peer(1)
-	owner.pushCommit(target, object.ID{})
-	go func() {
-		_, _ = shardapi.Advertise.Call(t.Context(), peer, &shardapi.AdvertiseCall{Target: target, ForPush: true, Client: shardapi.PushClient{IsForwarded: true}})
-	}()
-	<-isProposing
-	_, err := shardapi.Get.Call(t.Context(), peer, &target)
-	require.NoError(t, err)
+	n := c.startNode(1)
+	l := n.waitForLeader(1)
+	call := &shardapi.AdvertiseCall{Target: n.createTarget("a/b"), ForPush: true, Client: shardapi.PushClient{IsForwarded: true}}
+	require.NoError(t, l.recordPushAdvertisement(ctx, n.getState(call.Target).ID, call, new(shardapi.AdvertiseResponse)))
+	require.True(t, hadEnded.Load())
+}
+
+// A deposed owner ends its failed call after the log has delivered the next owner's attempt.
+func TestPusherCache_cancelPush_keepsAnAppliedPush(t *testing.T) {
+	cache, updates := newPusherCache(1<<20), []model.RefUpdate{{Name: "refs/land/main"}}
+	failed := &pushOrigin{step: model.PushStep{Repo: model.NewRepoID(1), UpdatesHash: hashUpdates(updates)}}
+	cache.updateRecord(&failed.step, func(record *pusherRecord) { record.putPush(&failed.step).undecidedCount++ })
+	cache.applyStep(&failed.step)
+	cache.cancelPush(failed, false)
+	resent := &pushOrigin{step: failed.step}
+	cache.updateRecord(&failed.step, func(record *pusherRecord) { resent.readRecord(record, &shardapi.PushRequest{Updates: updates}) })
+	require.True(t, resent.hasPrevious)
 }
 
 func TestPush_tagChangesIfTheCachedHistoryLacksTheLastPush(t *testing.T) {
@@ -383,4 +401,19 @@ func TestPushOrigin_readRecord_requiresAllEventsOnlyIfItsAdvertisementWasLogged(
 		origin.readRecord(&pusherRecord{repository: epochRepository{repo: model.NewRepoID(1)}}, &shardapi.PushRequest{IsForwarded: true})
 		require.Equal(t, expectedSeq, origin.requiredSeq)
 	}
+}
+
+// An event does not name the source commit of a landing, and the record lacks the token's earlier update of main.
+func TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p := gitPusher{n, n.createTarget("a/b")}
+	base := n.pushCommit(p.target, object.ID{})
+	tip := n.pushCommit(p.target, base)
+	request := p.newLanding(base)
+	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: tip, New: base})
+	result := p.sendPush(request)
+	knownbug.ExpectFailure(t, "a landing gets an unknown outcome if its branch is rewound meanwhile", func(t require.TestingT) {
+		require.NotContains(t, result, protocol.PossibleCopyReason)
+	})
 }

@@ -37,8 +37,9 @@ type receivedPush struct {
 	hasAdvertisement, isRejected bool
 	// advertisedSeq is the highest pushOrigin.advertisedSeq of its arrivals. A gateway repeats a failed call.
 	advertisedSeq uint64
-	// candidateCount counts its arrivals that have been applied, or may be.
-	candidateCount int32
+	// undecidedCount counts its arrivals that are running or have an unknown outcome.
+	undecidedCount int32
+	isApplied      bool
 }
 
 // pusherRecord describes the Git commands of one token on one name. Its lists are oldest first.
@@ -115,13 +116,15 @@ func (r *pusherRecord) findPush(updatesHash uint64) int {
 	return slices.IndexFunc(r.pushes, func(push receivedPush) bool { return push.updatesHash == updatesHash })
 }
 
-// putPush replaces the push with the updates of step, but keeps its candidateCount and advertisement.
+// putPush replaces the push with the updates of step, but keeps what is known of its earlier arrivals.
 func (r *pusherRecord) putPush(step *model.PushStep) *receivedPush {
 	push := receivedPush{repository: r.repository, updatesHash: step.UpdatesHash, seq: step.AppliedAfterSeq, hasAdvertisement: step.AdvertisementID != 0}
 	if index := r.findPush(step.UpdatesHash); index >= 0 {
 		replaced := &r.pushes[index]
-		push.candidateCount = replaced.candidateCount
-		push.hasAdvertisement = push.hasAdvertisement || replaced.hasAdvertisement && replaced.repository == r.repository
+		push.undecidedCount = replaced.undecidedCount
+		if replaced.repository == r.repository {
+			push.isApplied, push.hasAdvertisement = replaced.isApplied, push.hasAdvertisement || replaced.hasAdvertisement
+		}
 		r.pushes = slices.Delete(r.pushes, index, index+1)
 	} else if len(r.pushes) == maxPusherEntries {
 		r.completeSeq, r.pushes = max(r.completeSeq, step.Seq), r.pushes[1:]
@@ -130,17 +133,11 @@ func (r *pusherRecord) putPush(step *model.PushStep) *receivedPush {
 	return &r.pushes[len(r.pushes)-1]
 }
 
-func (r *pusherRecord) putAppliedPush(step *model.PushStep) *receivedPush {
-	push := r.putPush(step)
-	push.candidateCount = max(push.candidateCount, 1)
-	return push
-}
-
 // applyStep adds an advertisement, or a push that has been applied.
 func (r *pusherRecord) applyStep(step *model.PushStep) {
 	if step.UpdatesHash != 0 {
 		r.unused = slices.DeleteFunc(r.unused, func(unused pushAdvertisement) bool { return unused.id == step.AdvertisementID })
-		r.putAppliedPush(step)
+		r.putPush(step).isApplied = true
 		return
 	}
 	r.addAdvertisement(pushAdvertisement{step.AdvertisementID, step.Seq, step.Tag})
