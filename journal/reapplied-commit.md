@@ -11,8 +11,10 @@ The documents admitted it, and a script reproduced it. A replayed commit has oth
 
 The copy must be an ancestor of the commit: the model test showed that a merge can bring an unrelated copy into a fast-forward.
 
+An independent model-run test showed that the change still landed if the trial merge was refused, as for a `merge=union` file. The added and removed lines are then compared instead.
+
 The search covers the newest 10,000 commits below the base, or 64 if every commit time equals its author time. An older copy is not found.
 
 Cost: each landing reads up to 64 commits, and one with rewritten commits up to 10,000. Not measured. A deliberate cherry-pick needs another message.
 
-Test: `TestLanding/reapplied`.
+Test: `TestLanding/reapplied` and `TestLanding/attributes`.

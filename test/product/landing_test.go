@@ -80,6 +80,7 @@ func TestLanding(t *testing.T) {
 		"empty":       testLandingRecordsAnEmptiedCommit,
 		"copies":      testLandingSkipsReplayedCopies,
 		"reapplied":   testLandingRefusesAReappliedCommit,
+		"attributes":  testLandingRefusesAReappliedCommitThatItCannotMerge,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
@@ -231,6 +232,20 @@ func testLandingRefusesAReappliedCommit(f *fixture, namespace string) {
 	w.RunGit("commit", "--amend", "--message=Land again")
 	landHead(w)
 	require.Equal(t, formatNumberedLines(3, 5), string(f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+name+"/raw?path=lines", nil)))
+}
+
+func testLandingRefusesAReappliedCommitThatItCannotMerge(f *fixture, namespace string) {
+	name := namespace + "/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+	w.CommitFile("lines", []byte(formatNumberedLines(5)))
+	landHead(w)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(3, 8)))
+	f.appendFile(name, ".gitattributes", []byte("lines merge=union\n"))
+	w.RunGit("pull", "--rebase")
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	require.ErrorContains(f.t, err, "reapplies")
 }
 
 func testLandingAcceptsParallelWriters(f *fixture, namespace string) {

@@ -1,10 +1,14 @@
 package merge
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"hash/maphash"
 	"math"
 
+	"gitfleet/internal/git/diff"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
 	"gitfleet/internal/git/revwalk"
 )
@@ -121,12 +125,48 @@ func (w *Workspace) checkDifferentChanges(commit, landed odb.Location) error {
 	trial := NewWorkspace(w.ctx, w.store)
 	defer trial.Release()
 	tree, err := trial.MergeTrees(w.getTreeID(parents[0]), w.getTreeID(landedParents[0]), w.getTreeID(commit))
+	isSameChange := tree == w.getTreeID(landed)
+	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		// Git may merge what this package does not, such as a file with a merge attribute.
+		change, commitErr := w.hashChangedLines(parents[0], commit)
+		landedChange, landedErr := w.hashChangedLines(landedParents[0], landed)
+		isSameChange, err = change != 0 && change == landedChange, cmp.Or(commitErr, landedErr)
+	}
 	if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
 		return nil
 	}
-	if err != nil || tree != w.getTreeID(landed) {
+	if err != nil || !isSameChange {
 		return err
 	}
 	return newRefusal("commit %.12s reapplies %.12s, which has landed and was undone; drop it, or change its message to land it again",
 		w.store.GetID(commit), w.store.GetID(landed))
+}
+
+// hashChangedLines returns the sum of the hashes of the lines that commit adds to parent, minus that of the
+// lines that it removes. Paths and context do not count. A submodule or a large file is one line.
+func (w *Workspace) hashChangedLines(parent, commit odb.Location) (sum uint64, err error) {
+	reader := NewWorkspace(w.ctx, w.store)
+	defer reader.Release()
+	hashLines := func(node diff.Node) (sum uint64, err error) {
+		var content []byte
+		isRead := false
+		if node.Mode != object.ModeSubmodule {
+			content, isRead, err = reader.readSmallObject(node.ID)
+		}
+		if !isRead {
+			content = node.ID.Bytes()
+		}
+		for line := range bytes.Lines(content) {
+			sum += maphash.Bytes(commitSeed, line)
+		}
+		return sum, err
+	}
+	comparison := diff.TreeComparison{OpenTree: reader.openTree, Visit: func(change diff.Change) error {
+		removed, oldErr := hashLines(change.Old)
+		added, newErr := hashLines(change.New)
+		sum += added - removed
+		return cmp.Or(oldErr, newErr)
+	}}
+	err = comparison.CompareTrees("", w.getTreeID(parent), w.getTreeID(commit))
+	return sum, err
 }
