@@ -16,8 +16,12 @@ import (
 // serveAuditedRoute logs every change that was or may have been applied, except the changes of refs,
 // which the feeds record. Unlike the log of failures, it has no rate limit.
 func (s *Server) serveAuditedRoute(c *call, route *route) error {
+	isAudited := route.method != http.MethodGet && route.permission != auth.Push
+	if isAudited && s.config.IsLogBacklogged != nil && s.config.IsLogBacklogged() {
+		return status.Errorf(status.Unavailable, "the log output of this node is blocked, so it cannot record the change in the audit log")
+	}
 	err := s.serveRoute(c, route)
-	if route.method == http.MethodGet || route.permission == auth.Push || route.metrics == backupMetrics && c.input == nil {
+	if !isAudited || route.metrics == backupMetrics && c.input == nil {
 		return err
 	}
 	outcome := "applied"

@@ -66,6 +66,8 @@ type Config struct {
 	WorkerProfiles http.HandlerFunc
 	// PublicURL is the base of every `remote`. If it is empty, the request's host is used.
 	PublicURL string
+	// IsLogBacklogged reports whether an audit record could be dropped. It may be nil.
+	IsLogBacklogged func() bool
 	// TrustedProxies lists the senders whose X-Forwarded-For names the client in the audit log.
 	TrustedProxies []netip.Prefix
 	// MaxRepositoryBytes limits the repositories that have no max_bytes.

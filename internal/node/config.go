@@ -19,7 +19,7 @@ type Config struct {
 	Name, Zone    string
 	DataDirectory string
 	SecretFile    string
-	// LogOutput is the output of the default logger. Its stall makes the node faulty.
+	// LogOutput is the output of the default logger.
 	LogOutput *logqueue.Writer
 
 	ListenAddress, PeerListenAddress, AdvertiseAddress string

@@ -19,7 +19,7 @@ func (n *node) startHealthMonitor() error {
 		Network: n.network, Directory: n.directory, ListPeers: n.directory.ListPeers, OnChange: n.applyHealth,
 		Resources: []health.Resource{
 			{Name: "disk", GetStall: disk.GetStall}, {Name: "workers", GetStall: n.workers.GetStall},
-			{Name: "connections", GetStall: connections.GetStall}, {Name: "log", GetStall: n.config.LogOutput.GetStall},
+			{Name: "connections", GetStall: connections.GetStall},
 		},
 	})
 	go monitor.Run(ctx)

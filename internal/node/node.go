@@ -243,6 +243,7 @@ func (n *node) startGateway() (err error) {
 		Network: n.network, Directory: n.directory, Cluster: n.placement, SlowRequestThreshold: n.config.SlowRequestThreshold, PublicURL: n.config.PublicURL,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, WorkerProfiles: n.workers.ServeProfile,
 		TrustedProxies: n.config.TrustedProxies, IdleTimeout: n.config.IdleTimeout, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
+		IsLogBacklogged: n.config.LogOutput.IsBacklogged,
 	})
 	if err != nil {
 		return err

@@ -1,8 +1,7 @@
 package operations
 
 import (
-	"fmt"
-	"io"
+	"bufio"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +17,7 @@ import (
 	"gitfleet/test/testcluster"
 )
 
-func TestBlockedLogOutput_makesNodeFaultyUntilItIsRead(t *testing.T) {
+func TestBlockedLogOutput_neitherStopsNodeNorLosesAuditRecords(t *testing.T) {
 	t.Parallel()
 	path := filepath.Join(t.TempDir(), "log")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
@@ -29,18 +29,20 @@ func TestBlockedLogOutput_makesNodeFaultyUntilItIsRead(t *testing.T) {
 			node.Command = slices.Insert(node.Command, 0, "sh", "-c", `exec "$@" 2>"$0"`, path)
 		}
 	}})
-	go func() { _, _ = pipe.Write(make([]byte, 2<<20)) }() // It blocks at the capacity of the pipe.
+	// Each audit record has the label, so these records exceed the 64 KiB of the pipe.
+	const recordCount = 200
+	blocked, label := c.Nodes[faultyIndex], strings.Repeat("x", 100)
+	for range recordCount {
+		blocked.Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "log", Access: "read", Label: label}, nil)
+	}
+	blocked.Call(http.MethodGet, "/readyz", nil, nil)
 
-	blocked, count := c.Nodes[faultyIndex], 0
-	testcluster.WaitUntil(t, func() error {
-		count++
-		_, _ = blocked.TrySend(http.MethodPost, "/v1/repos", api.CreateRequest{Name: fmt.Sprint("log/", count)}, nil) // This logs a line.
-		if err := blocked.TryCall(http.MethodGet, "/readyz", nil, nil); !strings.Contains(fmt.Sprint(err), "no progress on its log") {
-			return fmt.Errorf("/readyz returned %w", err)
+	require.NoError(t, pipe.SetReadDeadline(time.Now().Add(testcluster.Timeout)))
+	lines := bufio.NewScanner(pipe)
+	for count := 0; count < recordCount; {
+		require.True(t, lines.Scan(), "the log has %d audit records", count)
+		if strings.Contains(lines.Text(), "msg=audit") && strings.Contains(lines.Text(), label) {
+			count++
 		}
-		return nil
-	})
-	go func() { _, _ = io.Copy(io.Discard, pipe) }()
-	blocked.WaitUntilReady()
-	blocked.CreateRepository("log/last")
+	}
 }

@@ -30,8 +30,8 @@ type Writer struct {
 	// queue starts with the line that is being written. A goroutine runs while it is not empty.
 	queue       []queuedLine
 	queuedBytes int
-	// stallStart is set from the timeout of a Write until the output takes a line.
-	stallStart time.Time
+	// isBlocked is set from the timeout of a Write until the output takes a line.
+	isBlocked bool
 }
 
 type queuedLine struct {
@@ -63,7 +63,7 @@ func (w *Writer) enqueueLine(line []byte) (written chan struct{}) {
 	if len(w.queue) == 1 {
 		go w.drainQueue(w.queue[0])
 	}
-	if !w.stallStart.IsZero() {
+	if w.isBlocked {
 		return nil
 	}
 	return written
@@ -75,9 +75,7 @@ func (w *Writer) waitForOutput(written chan struct{}) {
 	case <-time.After(writeTimeout):
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if len(w.queue) > 0 && w.stallStart.IsZero() {
-			w.stallStart = time.Now()
-		}
+		w.isBlocked = len(w.queue) > 0
 	}
 }
 
@@ -93,19 +91,16 @@ func (w *Writer) finishLine() (next queuedLine, exists bool) {
 	defer w.mutex.Unlock()
 	close(w.queue[0].written)
 	w.queuedBytes -= len(w.queue[0].data)
-	w.queue[0], w.queue, w.stallStart = queuedLine{}, w.queue[1:], time.Time{}
+	w.queue[0], w.queue, w.isBlocked = queuedLine{}, w.queue[1:], false
 	if len(w.queue) == 0 {
 		return queuedLine{}, false
 	}
 	return w.queue[0], true
 }
 
-// GetStall returns for how long the output has been blocked, or 0.
-func (w *Writer) GetStall() time.Duration {
+// IsBacklogged reports whether half of the queue is in use. The other half is for the lines of running requests.
+func (w *Writer) IsBacklogged() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.stallStart.IsZero() {
-		return 0
-	}
-	return time.Since(w.stallStart)
+	return w.queuedBytes >= maxQueuedBytes/2
 }

@@ -32,8 +32,7 @@ func TestWriter_queuesBoundedPrefixWhileOutputIsBlocked(t *testing.T) {
 			_, _ = writer.Write(lines[index*lineBytes:])
 		}
 		require.Equal(t, writeTimeout, time.Since(start))
-		<-time.After(time.Minute)
-		require.Equal(t, time.Minute, writer.GetStall())
+		require.True(t, writer.IsBacklogged())
 
 		go func() {
 			synctest.Wait()
@@ -42,6 +41,6 @@ func TestWriter_queuesBoundedPrefixWhileOutputIsBlocked(t *testing.T) {
 		received, err := io.ReadAll(reader)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(lines[:maxQueuedBytes], received))
-		require.Zero(t, writer.GetStall())
+		require.False(t, writer.IsBacklogged())
 	})
 }
