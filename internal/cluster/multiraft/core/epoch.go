@@ -29,10 +29,15 @@ func (r *Replica) Recreate(voters []model.NodeID) {
 	r.startRecovery()
 }
 
-// admitEpoch reports whether Raft may see a message of term. A later epoch of a non-voter can mean that a forced recovery has
-// dropped all of this replica's voters, which would then elect a leader above that epoch. So the replica first asks for reports.
-func (r *Replica) admitEpoch(from model.NodeID, term uint64) bool {
-	if model.GetRecoveryEpoch(term) <= model.GetRecoveryEpoch(r.log.term) || slices.Contains(r.dispatched.Voters, from) {
+// admitEpoch reports whether Raft may see a message of term. A later epoch can mean that a forced recovery has dropped a majority
+// of this replica's voters, which would then elect a leader above that epoch. So the replica first asks for reports.
+// The voters that elect the first leader of an epoch are exempt, because they would otherwise await the lost ones again.
+func (r *Replica) admitEpoch(from model.NodeID, term uint64, isVoteRequest bool) bool {
+	epoch := model.GetRecoveryEpoch(r.log.term)
+	if model.GetRecoveryEpoch(term) <= epoch {
+		return true
+	}
+	if isFirstElection := isVoteRequest || epoch > model.GetRecoveryEpoch(r.log.getLast().term); isFirstElection && slices.Contains(r.dispatched.Voters, from) {
 		return true
 	}
 	r.processReady()
@@ -63,4 +68,8 @@ func (r *Replica) discardDroppedHistory(request *raftpb.Message) bool {
 		r.snapshot.minimumIndex = 0 // The new history may be shorter.
 	}
 	return isDropped
+}
+
+func isVoteRequest(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 }

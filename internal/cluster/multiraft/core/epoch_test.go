@@ -111,18 +111,21 @@ func TestForceRecover_promotesTheLearnerIfEveryVoterIsEmpty(t *testing.T) {
 }
 
 func TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory(t *testing.T) {
-	for name, isRestarted := range map[string]bool{"after a partition": false, "after a restart": true} {
+	for name, test := range map[string]struct{ isPaused, isRestarted bool }{
+		"after a partition": {}, "after a restart": {isRestarted: true}, "after a pause": {isPaused: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			g, first, second, survivor := startThreeVoters(t)
 			g.blockLinks(survivor, first, second)
-			g.runUntil(func() bool { return len(second.dispatched.Voters) == minVoterCount })
+			g.runUntil(func() bool { return test.isPaused || len(second.dispatched.Voters) == minVoterCount })
+			g.runTicks(longTicks, survivor)
 			for range 20 {
 				first.proposeValue("dropped").requireSuccess()
 			}
 			survivor.ForceRecover()
 			g.electLeader(survivor, survivor)
 			survivor.proposeValue("kept").requireSuccess()
-			if isRestarted {
+			if test.isRestarted {
 				first.restartWithDisk(first.copyDisk())
 				second.restartWithDisk(second.copyDisk())
 				g.runTicks(1, first, second)
