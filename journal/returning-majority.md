@@ -11,7 +11,7 @@ two nodes, which never demoted the survivor, and lost 19 of 24 pushes that follo
 vote requests, and messages to a replica that has entered an epoch and has no entry of it yet.
 
 Cost: one round of reports in such a replica. Remaining: while the two cannot reach the survivor, they serve the dropped history,
-and what they acknowledge is lost. Nothing that they can observe differs from the loss of the survivor. By reading, two that had demoted the survivor
-can also still outvote it if both restart between learning its term and copying its history.
+and what they acknowledge is lost. Nothing that they can observe differs from the loss of the survivor.
+Two that had demoted the survivor and restart between learning its term and copying its history await its report for about a second. If it is silent for longer, they can still outvote it.
 
 Test: `TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory`.

@@ -73,3 +73,12 @@ func (r *Replica) discardDroppedHistory(request *raftpb.Message) bool {
 func isVoteRequest(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 }
+
+// isAwaitingLaterEpoch reports whether a non-voter that may hold a recovered history still has time to report.
+// A term above the epoch of every reported commit shows that such a history may exist.
+func (r *Replica) isAwaitingLaterEpoch(newest report) bool {
+	isMissing := func(node model.NodeID) bool { return node != 0 && !r.hasReported(node) }
+	hasUnexplainedEpoch := model.GetRecoveryEpoch(r.getHighestReportedTerm()) > model.GetRecoveryEpoch(newest.committed.term)
+	return r.node.now-r.recovery.startTick < peerTimeoutTicks && (isMissing(r.recovery.laterEpochPeer) ||
+		hasUnexplainedEpoch && slices.ContainsFunc(r.log.getMembership(r.log.getLast().index).learners, isMissing))
+}

@@ -133,6 +133,14 @@ func TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory(t *test
 
 			g.unblockLinks()
 			g.runTicks(2 * longTicks)
+			if test.isRestarted { // They now have the survivor's term, and still the dropped log.
+				g.blockLinks(survivor, first, second)
+				first.restartWithDisk(first.copyDisk())
+				second.restartWithDisk(second.copyDisk())
+				g.runTicks(1, first, second)
+				g.unblockLinks()
+				g.runTicks(2 * longTicks)
+			}
 			require.Nil(t, first.leadership)
 			require.Nil(t, second.leadership)
 			for _, returned := range []*testNode{first, second} {

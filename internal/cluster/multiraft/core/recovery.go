@@ -157,7 +157,7 @@ func (r *Replica) evaluateReports() {
 	hasLostCommit := r.recovery.isForced && r.isCommitMissingFromVoters(newest, floor)
 	switch {
 	case len(required) == 0:
-	case r.recovery.laterEpochPeer != 0 && !r.hasReported(r.recovery.laterEpochPeer) && r.node.now-r.recovery.startTick < peerTimeoutTicks:
+	case r.isAwaitingLaterEpoch(newest):
 	case len(missing) == 0 && !hasLostCommit:
 		r.admitReplica(floor)
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
