@@ -5,3 +5,6 @@ An independent model-run stress test found it: 1,000 deltas on the end of a chai
 A merge now cuts one delta for each base, stops cutting after 64 MiB, and uses at most half of the remaining quota. Other chains stay deeper, and are slower to read.
 A collection could expand deltas in the same way by removing their base. It now fails if that exceeds the quota.
 The tests are `TestMerge_cutsChainsOnlyWithinItsLimits` and `TestRewrite_refusesToExpandDeltasBeyondItsLimit`.
+
+A model-run test of this fix found that a small quota then refused the flattening of inherited deltas with hidden bases, and so every push that waited for it.
+A copy of inherited data may now grow by 1 GiB more, outside the quota. The test is `TestHost_Compact_expandsInheritedDeltasBeyondTheQuota`.

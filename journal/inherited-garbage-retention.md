@@ -15,3 +15,6 @@ The first version made every inherited tree a root. A tree is selected with all 
 Cost: an ancestor with recent garbage stays a day or two longer. `TestGC_chainThatForksAndDeletesUsesBoundedDisk` relied on the bug, and now sets a retention
 of one second. Not covered: an old object that a young ancestor named and left again, since the fork cannot read that ancestor's events.
 The tests are `TestHost_Compact_keepsInheritedGarbageForTheRetention` and `TestHost_Compact_keepsTheRootAndTagsOfARecentRestriction`.
+
+A model-run test of this fix found that it dropped a commit which a recent ancestor had merged from its parent: such a merge puts new layers before the
+expired ones. The root of the restriction now stays until the fork's own mark expires. The test is `TestHost_Compact_keepsWhatARecentAncestorMergedFromItsParent`.

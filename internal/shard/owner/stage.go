@@ -56,7 +56,8 @@ func (s *stage) newRequest(repository *model.Repository) *actorapi.StageRequest 
 	config := &s.leader.service.config
 	return &actorapi.StageRequest{
 		Repo: repository.GetActorState(), Stage: s.id, ClusterVersion: config.Directory.GetClusterVersion(),
-		SizeBytes: repository.SizeBytes, CopiedBytes: repository.CopiedBytes, MaxBytes: cmp.Or(repository.MaxBytes, config.MaxRepositoryBytes),
+		SizeBytes: repository.SizeBytes, CopiedBytes: repository.CopiedBytes, CopiedRefBytes: repository.CopiedRefBytes,
+		MaxBytes: cmp.Or(repository.MaxBytes, config.MaxRepositoryBytes),
 	}
 }
 

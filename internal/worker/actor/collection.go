@@ -83,8 +83,9 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 	if work.Pack != nil {
 		rewrittenBytes = work.Pack.GetSize()
 	}
-	// Before cluster version 4, stage.CopiedBytes includes refs and may exceed the packs.
-	copiedBytes := min(stage.CopiedBytes, stage.SizeBytes)
+	// Before cluster version 4, stage.CopiedBytes included copied refs. So the part that may offset refs stays.
+	refBytes := max(inherited.measureAddedRefs(committed.refs)-stage.CopiedRefBytes, 0)
+	copiedBytes := min(max(stage.CopiedBytes-refBytes, 0), stage.SizeBytes)
 	work.Collection.CopiedBytes = plan.MeasureCopiedBytes(store, len(inherited.packs), copiedBytes, rewrittenBytes) - copiedBytes
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes

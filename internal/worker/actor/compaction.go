@@ -25,6 +25,8 @@ const (
 	mergeBytesPerObject = 256
 	// copySpeedup is how much faster a merge copies a byte than a push indexes it.
 	copySpeedup = 2
+	// maxInheritedGrowthBytes is for the inherited deltas whose bases are hidden, which a copy stores whole.
+	maxInheritedGrowthBytes = 1 << 30
 	// maxFlattenedRefs bounds the refs that one effect of a flattening copies, and so its memory.
 	maxFlattenedRefs = 20_000
 	// maxRowIndexBytes is the largest index of a merged row extent. It stays in the actor's memory.
@@ -153,10 +155,14 @@ func computeKeyDigest(packs []*odb.Pack) uint64 {
 	return digest.Sum64()
 }
 
-// computeMergeLimits keeps a rewrite within the quota. inheritedBytes is the size of its inherited input, whose copy may be twice as large.
+// computeMergeLimits keeps a rewrite within the quota. inheritedBytes is the size of its inherited input, whose copy does not count
+// against the quota, and may be twice as large plus maxInheritedGrowthBytes.
 func computeMergeLimits(request *actorapi.StageRequest, inheritedBytes int64) repack.Limits {
 	if request.MaxBytes == 0 {
 		return repack.Unlimited
+	}
+	if inheritedBytes > 0 {
+		inheritedBytes += maxInheritedGrowthBytes
 	}
 	spareBytes := max(request.MaxBytes-max(request.SizeBytes-request.CopiedBytes, 0), 0)
 	return repack.Limits{MaxCutBytes: spareBytes / 2, MaxGrowthBytes: spareBytes + min(inheritedBytes, math.MaxInt64-spareBytes)}

@@ -41,10 +41,15 @@ func (h *Host) protectRecentObjects(ctx context.Context, input *housekeeping.Col
 		return nil
 	case request.HasExpiredMark:
 		return protectRecentLayers(input, inherited, len(inherited.layers))
-	case hasAllEvents:
-		return protectRecentLayers(input, inherited, stage.ExpiredLayerCount)
 	}
-	return protectRecentLayers(input, inherited, 0)
+	// A recent ancestor may have replaced the restricted layers, which precede the expired ones, by a merge from its parent.
+	if root := inherited.lineage.Root; root != nil {
+		input.Roots = append(input.Roots, *root)
+	}
+	if !hasAllEvents {
+		return protectRecentLayers(input, inherited, 0)
+	}
+	return protectRecentLayers(input, inherited, stage.ExpiredLayerCount)
 }
 
 // protectRecentLayers treats the oldest expiredCount ancestors as the marked version: input keeps

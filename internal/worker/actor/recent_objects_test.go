@@ -158,3 +158,56 @@ func TestHost_Compact_countsAVersionThatInheritsTheCopiedGarbage(t *testing.T) {
 	require.False(t, hasObject(r.openView(), secret))
 	require.True(t, r.state.Collected.Contains(pinnedSeq))
 }
+
+func TestHost_Compact_keepsWhatARecentAncestorMergedFromItsParent(t *testing.T) {
+	root := newTestNode(t).createRepository()
+	base := root.pushCommit(mainBranch)
+	child := root.fork()
+	merged := root.pushRandomCommit(mainBranch, 400<<10, base)
+	landing := newLanding(model.StrategyFastForward, merged, nil)
+	landing.Landing.ParentRef, landing.Parent = mainBranch, &actorapi.ParentVersion{Lineage: root.fork().state.Lineage}
+	require.NotNil(t, child.push(landing).Change.Lineage)
+	child.pushRandomCommit(mainBranch, 10, base)
+	fork := child.fork()
+	fork.absorbAncestors(len(child.state.Lineage.Ancestors))
+	require.True(t, hasObject(fork.openView(), merged))
+}
+
+func TestHost_Compact_keepsTheCreditOfRefsThatClusterVersion3Copied(t *testing.T) {
+	node := newTestNode(t)
+	node.clusterVersion = model.ClusterVersion3
+	parent := node.createRepository()
+	tip, updates := parent.pushCommit(mainBranch), make([]model.RefUpdate, 1000)
+	for index := range updates {
+		updates[index] = model.RefUpdate{Name: fmt.Sprint("refs/tags/", index), New: tip}
+	}
+	parent.pushAccepted(newMutation(nil, updates...))
+	parent.deleteRef("refs/heads/topic", parent.pushCommit("refs/heads/topic"))
+	fork := parent.fork()
+	fork.push(fork.stageImmediateCollection())
+	expected := fork.copiedBytes
+	require.Greater(t, expected, int64(64_000))
+	fork.deleteRef("refs/heads/own", fork.pushRandomCommit("refs/heads/own", 50_000))
+	fork.push(fork.stageImmediateCollection())
+	require.InDelta(t, expected, fork.copiedBytes, 500)
+}
+
+func TestHost_Compact_expandsInheritedDeltasBeyondTheQuota(t *testing.T) {
+	content := make([]byte, 100<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var builder gittest.PackBuilder
+	hidden, tip := builder.AddCommit(content), object.ID{}
+	for index := range 10 {
+		suffix := fmt.Sprint(index)
+		builder.AddRefDelta(gittest.ComputeID(object.TypeBlob, content), gittest.EncodeDelta(len(content), 1, suffix))
+		blob := gittest.ComputeID(object.TypeBlob, slices.Concat(content, []byte(suffix)))
+		tip = builder.AddCommitOfTree(builder.AddObject(object.TypeTree, append([]byte("100644 file\x00"), blob.Bytes()...)), tip)
+	}
+	parent := newTestNode(t).createRepository()
+	parent.pushLarge(builder.Encode(), model.RefUpdate{Name: "refs/heads/hidden", New: hidden}, model.RefUpdate{Name: mainBranch, New: tip})
+	fork := parent.forkAt("main", "")
+	stage := fork.newStageRequest()
+	stage.MaxBytes, stage.Collection = 10_000, &actorapi.CollectionRequest{IsImmediate: true, DependentCounts: []int{1}}
+	fork.push(fork.stageRequest(stage))
+	require.Empty(t, fork.state.Lineage.Ancestors)
+}

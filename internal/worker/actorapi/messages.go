@@ -140,8 +140,8 @@ type StageRequest struct {
 	Stage model.Stage
 	// ClusterVersion selects the formats of the result.
 	ClusterVersion model.ClusterVersion
-	// SizeBytes and CopiedBytes are those of the repository's record. MaxBytes is its quota, or 0 for none.
-	SizeBytes, CopiedBytes, MaxBytes int64
+	// SizeBytes, CopiedBytes and CopiedRefBytes are those of the repository's record. MaxBytes is its quota, or 0 for none.
+	SizeBytes, CopiedBytes, CopiedRefBytes, MaxBytes int64
 	// ExpiredLayerCount is the number of oldest ancestors whose layers were inherited before the retention of unreachable objects began.
 	ExpiredLayerCount int
 	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.

@@ -2875,16 +2875,16 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.AdmittedObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x800
+		zb0001Mask |= 0x1000
 	}
 	if z.Merge == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2918,6 +2918,9 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "CopiedBytes"
 		o = append(o, 0xab, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.CopiedBytes)
+		// string "CopiedRefBytes"
+		o = append(o, 0xae, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64, 0x52, 0x65, 0x66, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.CopiedRefBytes)
 		// string "MaxBytes"
 		o = append(o, 0xa8, 0x4d, 0x61, 0x78, 0x42, 0x79, 0x74, 0x65, 0x73)
 		o = msgp.AppendInt64(o, z.MaxBytes)
@@ -2948,7 +2951,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "AdmittedObjects"
 			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
@@ -2960,7 +2963,7 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "Merge"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
 			if z.Merge == nil {
@@ -3023,6 +3026,12 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.CopiedBytes, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "CopiedBytes")
+				return
+			}
+		case "CopiedRefBytes":
+			z.CopiedRefBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CopiedRefBytes")
 				return
 			}
 		case "MaxBytes":
@@ -3133,7 +3142,7 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 9 + msgp.Int64Size + 18 + msgp.IntSize + 8 + msgp.BoolSize + 11
+	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 15 + msgp.Int64Size + 9 + msgp.Int64Size + 18 + msgp.IntSize + 8 + msgp.BoolSize + 11
 	if z.MinOrdinal == nil {
 		s += msgp.NilSize
 	} else {
