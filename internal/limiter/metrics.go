@@ -21,9 +21,8 @@ var (
 		Name: "gitfleet_elastic_queued", Help: "Heavy requests and background tasks that are waiting.",
 	}, []string{"resource"})
 
-	operationRefusals  = scheduler.GetRefusalCounter("initial")
-	connectionRefusals = scheduler.GetRefusalCounter("connection")
-	ownerRefusals      = scheduler.GetRefusalCounter("owner")
+	operationRefusals = scheduler.GetRefusalCounter("initial")
+	ownerRefusals     = scheduler.GetRefusalCounter("owner")
 )
 
 type bucketMetrics struct {

@@ -31,10 +31,8 @@ type operationBacklog struct {
 	checkedCount, admittedCount, backloggedCount int
 	// immediateCount counts, without the mutex, the operations that found no backlog at all.
 	immediateCount atomic.Int64
-	// handshakeCount counts the admitted connections that have not started an operation, and arrivingCounts,
-	// by namespace, the admitted operations whose clients are answering the challenge. Each window
-	// starts at 0, since some never do.
-	handshakeCount int
+	// arrivingCounts counts, by namespace, the admitted operations whose clients are answering the
+	// challenge. Each window starts at 0, since some never do.
 	arrivingCounts [64]int
 }
 
@@ -48,7 +46,7 @@ func (b *operationBacklog) endWindow(now, elapsed time.Duration) {
 	b.admittedCount += immediateCount
 	b.recordLength(now, elapsed > horizon || 2*b.backloggedCount <= b.checkedCount)
 	b.shortLength = int(time.Duration(b.admittedCount) * window / 2 / elapsed)
-	b.checkedCount, b.admittedCount, b.backloggedCount, b.handshakeCount = 0, 0, 0, 0
+	b.checkedCount, b.admittedCount, b.backloggedCount = 0, 0, 0
 	clear(b.arrivingCounts[:])
 }
 
@@ -81,7 +79,6 @@ func (l *Limiter) AdmitOperation(key scheduler.Key) bool {
 	}
 	b.admittedCount++
 	if b.isStanding.Load() {
-		b.handshakeCount = max(b.handshakeCount-1, 0)
 		*b.getArrivingCount(key)++
 	}
 	return true
@@ -99,24 +96,3 @@ func (l *Limiter) RecordArrival(key scheduler.Key) {
 
 // IsOverloaded reports whether AdmitOperation refuses at a short backlog.
 func (l *Limiter) IsOverloaded() bool { return l.operations.isStanding.Load() }
-
-// AdmitHandshake reports whether to start TLS on a new connection of an overloaded node. A handshake
-// costs a third of an operation, so it admits only a few more than AdmitOperation will.
-func (l *Limiter) AdmitHandshake() bool {
-	_, backlog := l.Slots.GetUsage()
-	now := l.lockAndAdvance()
-	defer l.mutex.Unlock()
-	b := &l.operations
-	for _, count := range b.arrivingCounts {
-		backlog += count
-	}
-	// The backlog may be that of one repository, so it never excludes all connections.
-	shortLength := l.getShortLength()
-	if b.isStanding.Load() && float64(min(backlog, shortLength)+b.handshakeCount) >= float64(shortLength)*(1+gain) {
-		b.refusedAt = now
-		connectionRefusals.Inc()
-		return false
-	}
-	b.handshakeCount++
-	return true
-}

@@ -85,7 +85,7 @@ func TestController_CheckCapacity_refusesBusyKeysFirst(t *testing.T) {
 		endFlood()
 		for range 2 {
 			time.Sleep(60 * time.Millisecond)
-			controller.AdmitHandshake()
+			_ = controller.CheckCapacity("idle") // It advances the window.
 		}
 		for _, key := range []string{"hot1", "hot2", "hot3"} {
 			overloadController(t.Context(), controller, key)

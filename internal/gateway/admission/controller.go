@@ -105,6 +105,3 @@ func (c *Controller) PaceRejection(ctx context.Context) {
 
 // IsOverloaded reports whether new operations are refused at a short backlog.
 func (c *Controller) IsOverloaded() bool { return c.limiter.IsOverloaded() }
-
-// AdmitHandshake reports whether to start TLS on a new connection.
-func (c *Controller) AdmitHandshake() bool { return c.limiter.AdmitHandshake() }

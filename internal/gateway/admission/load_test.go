@@ -21,7 +21,7 @@ type simulatedNode struct {
 	serviceTime time.Duration
 	// getBackendLatency is the time that a request then waits without the processor.
 	getBackendLatency func(index int) time.Duration
-	// usesTLS makes each operation ask AdmitHandshake first, and spend another serviceTime on its handshake.
+	// usesTLS makes each operation first spend half of serviceTime, a third of its total, on a handshake.
 	usesTLS bool
 
 	mutex     sync.Mutex
@@ -29,8 +29,8 @@ type simulatedNode struct {
 }
 
 type loadResult struct {
-	latencies               []time.Duration
-	refusedCount, shedCount int
+	latencies    []time.Duration
+	refusedCount int
 }
 
 func newSimulatedNode() *simulatedNode {
@@ -70,11 +70,10 @@ func (n *simulatedNode) offerLoad(t *testing.T, namespace string, interval, warm
 		time.Sleep(interval)
 		operations.Go(func() {
 			name, start := fmt.Sprint(namespace, "/", index), time.Now()
-			isShed := n.usesTLS && n.IsOverloaded() && !n.AdmitHandshake()
-			if n.usesTLS && !isShed {
-				time.Sleep(n.useProcessor(n.serviceTime))
+			if n.usesTLS {
+				time.Sleep(n.useProcessor(n.serviceTime / 2))
 			}
-			isAdmitted := !isShed && n.CheckCapacity(name) == nil
+			isAdmitted := n.CheckCapacity(name) == nil
 			if isAdmitted {
 				time.Sleep(challengeRoundTrip)
 				isAdmitted = n.serveRequest(t, name, n.getBackendLatency(index))
@@ -85,8 +84,6 @@ func (n *simulatedNode) offerLoad(t *testing.T, namespace string, interval, warm
 			case time.Duration(index)*interval < warmup:
 			case isAdmitted:
 				result.latencies = append(result.latencies, time.Since(start))
-			case isShed:
-				result.shedCount++
 			default:
 				result.refusedCount++
 			}
@@ -101,14 +98,16 @@ func TestController_overloadKeepsGoodputAndLatency(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			node := newSimulatedNode()
 			node.usesTLS = usesTLS
+			interval, minCount := time.Millisecond/3, 3600
 			if usesTLS {
-				node.serviceTime /= 2
+				// At twice the peak, the handshakes take two thirds of the processor, which leaves time for 2,000 operations.
+				node.serviceTime, interval, minCount = 2*node.serviceTime/3, time.Millisecond/2, 1600
 			}
-			result := node.offerLoad(t, "a", time.Millisecond/3, 5*time.Second, 4*time.Second)
-			require.Greater(t, len(result.latencies), 3600, "%d refused, %d reset", result.refusedCount, result.shedCount)
+			result := node.offerLoad(t, "a", interval, 5*time.Second, 4*time.Second)
+			require.Greater(t, len(result.latencies), minCount, "%d refused", result.refusedCount)
 			require.Less(t, slices.Max(result.latencies), 150*time.Millisecond)
 			result = node.offerLoad(t, "a", 2*time.Millisecond, 2*time.Second, time.Second)
-			require.Zero(t, result.refusedCount+result.shedCount)
+			require.Zero(t, result.refusedCount)
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,12 +12,10 @@ import (
 	"gitfleet/internal/support/connlimit"
 )
 
-// pathFilter refuses the path /refused, and handshakes while refusesHandshakes is set.
-type pathFilter struct{ refusesHandshakes atomic.Bool }
+// pathFilter refuses the path /refused.
+type pathFilter struct{}
 
 func (*pathFilter) IsOverloaded() bool { return true }
-
-func (s *pathFilter) AdmitHandshake() bool { return !s.refusesHandshakes.Load() }
 
 func (*pathFilter) FilterRequest(start []byte) ([]byte, bool) {
 	if bytes.Contains(start, []byte("/refused")) {
@@ -40,12 +37,9 @@ func TestServer_filtersOnlyTheFirstRequest(t *testing.T) {
 	require.Equal(t, "200 false", client.readResponse())
 }
 
-func TestServer_filtersBeforeTheHandshake(t *testing.T) {
-	connectionFilter := new(pathFilter)
-	server := startServer(t, "https", Config{ConnectionFilter: connectionFilter})
-	require.Equal(t, "200 a <nil>", server.connectClient(formatRequest("/", "a")).readResponse())
-	connectionFilter.refusesHandshakes.Store(true)
-	require.NotRegexp(t, `^\d`, server.connectClient(formatRequest("/", "a")).readResponse())
+func TestServer_answersTLSConnectionsDuringOverload(t *testing.T) {
+	server := startServer(t, "https", Config{ConnectionFilter: new(pathFilter)})
+	require.Equal(t, "200 a <nil>", server.connectClient(formatRequest("/refused", "a")).readResponse())
 }
 
 func TestServer_idleConnectionsYieldToNewOnesAndBusyOnesDoNot(t *testing.T) {
