@@ -66,6 +66,7 @@ type CreateRequest struct {
 
 // ForkRequest creates a fork. With Ref or Commit, the fork has one ref and only the
 // objects that are reachable from it. KeepTags then adds the parent's tags of commits in that history.
+// An empty Ref or Commit is omitted, so a caller that restricts a fork must check that its value is set.
 type ForkRequest struct {
 	Name          string `json:"name"`
 	TTLSeconds    int64  `json:"ttl_seconds,omitempty"`

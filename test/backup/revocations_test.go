@@ -8,6 +8,7 @@ import (
 
 	"gitfleet/api"
 	"gitfleet/internal/storage/backup"
+	"gitfleet/internal/support/knownbug"
 )
 
 func TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret(t *testing.T) {
@@ -17,12 +18,13 @@ func TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret(t *testi
 	for _, name := range names {
 		f.Nodes[0].CreateRepository(name)
 	}
-	var valid, revoked api.Token
-	for _, token := range []*api.Token{&valid, &revoked} {
+	var valid, revoked, revokedLater api.Token
+	for _, token := range []*api.Token{&valid, &revoked, &revokedLater} {
 		f.Nodes[0].Call(http.MethodPost, "/v1/tokens", api.TokenRequest{Namespace: "team", Access: api.AccessRead}, token)
 	}
 	f.Nodes[0].Call(http.MethodDelete, "/v1/tokens/"+revoked.ID, nil, nil)
 	f.createBackup(f.admin)
+	f.Nodes[0].Call(http.MethodDelete, "/v1/tokens/"+revokedLater.ID, nil, nil)
 
 	f.KillAll()
 	for _, node := range f.Nodes {
@@ -34,4 +36,8 @@ func TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret(t *testi
 		require.Equal(t, http.StatusOK, f.Nodes[1].WithToken(valid.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
 		require.Equal(t, http.StatusUnauthorized, f.Nodes[1].WithToken(revoked.Token).Send(http.MethodGet, "/v1/repos/"+name, nil).StatusCode)
 	}
+	statusCode := f.Nodes[1].WithToken(revokedLater.Token).Send(http.MethodGet, "/v1/repos/"+names[0], nil).StatusCode
+	knownbug.ExpectFailure(t, "a restore with the old secret accepts a token that was revoked after the backup", func(t require.TestingT) {
+		require.Equal(t, http.StatusUnauthorized, statusCode)
+	})
 }

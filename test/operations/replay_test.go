@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -15,6 +16,15 @@ func sendWithKey(t *testing.T, node *testcluster.Node, method, path string) (sta
 	response, err := node.TrySend(method, path, nil, http.Header{api.IdempotencyKeyHeader: {"key"}})
 	require.NoError(t, err)
 	return response.StatusCode
+}
+
+func recoverShardWithKey(t *testing.T, node *testcluster.Node, shard uint32) {
+	testcluster.WaitUntil(t, func() error {
+		if statusCode := sendWithKey(t, node, http.MethodPost, getRecoveryPath(shard)); statusCode != http.StatusNoContent {
+			return fmt.Errorf("the recovery of shard %d got status %d", shard, statusCode)
+		}
+		return nil
+	})
 }
 
 func TestDrainAndRemove_areNotRepeatedAfterTheNodeHasReturned(t *testing.T) {
@@ -46,13 +56,22 @@ func TestForceRecover_isNotRepeatedWithItsKey(t *testing.T) {
 	c.Nodes[1].Kill()
 	c.Nodes[2].Kill()
 	for shard := range uint32(2) {
-		testcluster.WaitUntil(t, func() error {
-			if statusCode := sendWithKey(t, c.Nodes[0], http.MethodPost, getRecoveryPath(shard)); statusCode != http.StatusNoContent {
-				return fmt.Errorf("the recovery of shard %d got status %d", shard, statusCode)
-			}
-			return nil
-		})
+		recoverShardWithKey(t, c.Nodes[0], shard)
 		require.Equal(t, http.StatusNoContent, sendWithKey(t, c.Nodes[0], http.MethodPost, getRecoveryPath(shard)))
 		require.Equal(t, http.StatusConflict, c.Nodes[0].Send(http.MethodPost, getRecoveryPath(shard), nil).StatusCode)
 	}
+}
+
+func TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ShardCount: 1})
+	c.WaitUntilHealthy()
+	c.Nodes[1].Kill()
+	c.Nodes[2].Kill()
+	recoverShardWithKey(t, c.Nodes[0], 1)
+	recoverShardWithKey(t, c.Nodes[0], 0)
+	statusCode := sendWithKey(t, c.Nodes[0], http.MethodPost, getRecoveryPath(1))
+	knownbug.ExpectFailure(t, "the key of a cluster operation is not recorded while shard 0 has no leader", func(t require.TestingT) {
+		require.Equal(t, http.StatusNoContent, statusCode)
+	})
 }

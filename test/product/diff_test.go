@@ -193,6 +193,7 @@ func testSearchMatchesWholeLines(f *fixture, namespace string) {
 	t, name := f.t, namespace+"/app"
 	f.createWithLines(name)
 	w := f.cloneRepository(name)
+	w.CommitFile("latin1", []byte("caf\xe9.\ncaf\xe8.\ncafé.\ncaf\ufffd.\ncaf\xe9!\n"))
 	w.CommitFile("crlf", []byte("first\r\nsecond\n"))
 	w.CommitFile("long", []byte("short\n"+strings.Repeat("x", windowBytes-3)+"Needle"+strings.Repeat("y", windowBytes)+"\nneedle\n"+strings.Repeat("z", windowBytes+1)))
 	w.RunGit("push")
@@ -202,6 +203,7 @@ func testSearchMatchesWholeLines(f *fixture, namespace string) {
 	}{
 		{client.SearchQuery{Text: "\r"}, []string{"crlf:1"}},
 		{client.SearchQuery{Text: "(first|second)$", IsRegexp: true}, []string{"crlf:2"}},
+		{client.SearchQuery{Text: "f\xe9."}, []string{"latin1:1"}},
 		{client.SearchQuery{Text: "Needle"}, []string{"long:2"}},
 		{client.SearchQuery{Text: "NEEDLE", IgnoresCase: true}, []string{"long:2", "long:3"}},
 		{client.SearchQuery{Text: "^x+Needley+$|^z*$", IsRegexp: true}, []string{"long:2", "long:4"}},

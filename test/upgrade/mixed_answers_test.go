@@ -91,3 +91,25 @@ func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
 		require.ErrorContains(t, err, "quota exceeded")
 	})
 }
+
+func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
+	t.Parallel()
+	runForRollingReleases(t, func(t *testing.T, release string, _ model.ClusterVersion) {
+		d := newDataSet(t, startClusterOfRelease(t, release))
+		target, overlongRef := d.createRepository("team/app", "sha1"), "refs/heads/"+strings.Repeat("x", 256)
+		commit := target.CommitFile("a", nil)
+		target.RunGit("push", d.node.GetRemote(target.Name), "main", "main:"+overlongRef)
+		d.cluster.KillAll()
+		for _, node := range d.cluster.Nodes {
+			installCurrentBinary(node, testcluster.GetExecutable(t))
+		}
+		d.cluster.StartAll()
+		waitForSupportedVersion(d.cluster)
+
+		fetchArguments := []string{"fetch", d.node.GetRemote(target.Name), "refs/heads/*:refs/remotes/origin/*"}
+		_, err := target.TryGit(fetchArguments...)
+		knownbug.ExpectFailure(t, "an existing ref with a component above 250 bytes breaks git pull", func(t require.TestingT) { require.NoError(t, err) })
+		d.node.Call(http.MethodDelete, "/v1/repos/"+target.Name+"/"+overlongRef+"?expected_id="+commit, nil, nil)
+		target.RunGit(fetchArguments...)
+	})
+}

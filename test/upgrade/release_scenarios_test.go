@@ -55,10 +55,15 @@ func writeKeptTags(d *dataSet, namespace string) {
 
 func writeLabels(d *dataSet, namespace string) {
 	name := namespace + "/labeled"
-	d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: name, Labels: map[string]string{"run": "1"}})
+	expected := d.forkRepository(d.repositories["stored/small"], api.ForkRequest{Name: name, Labels: map[string]string{"run": "1"}}).Repository
+	expected.Token, expected.TokenExpiresAt = "", nil
 	d.checks = append(d.checks, func(node *testcluster.Node) {
 		var repository api.Repository
 		node.Call(http.MethodGet, "/v1/repos/"+name, nil, &repository)
 		require.EqualValues(d.t, map[string]string{"run": "1"}, repository.Labels)
+		// These depend on the node, or on later pushes.
+		repository.Remote, repository.LastPushAt = expected.Remote, expected.LastPushAt
+		repository.SizeBytes, repository.InheritedBytes = expected.SizeBytes, expected.InheritedBytes
+		require.Equal(d.t, expected, repository)
 	})
 }

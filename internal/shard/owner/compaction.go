@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/diskspace"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
@@ -61,7 +62,7 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 			return nil, errCollectionStarting
 		}
 	}
-	return l.rewritePacks(id, kind == majorCompaction, func(repository *model.Repository, request *actorapi.StageRequest) error {
+	return l.rewritePacks(id, kind == majorCompaction, nil, func(repository *model.Repository, request *actorapi.StageRequest) error {
 		request.MinOrdinal = minOrdinal
 		if len(repository.State.Lineage.Ancestors) > actorapi.MaxAncestors && request.ClusterVersion >= model.ClusterVersion3 {
 			ctx, cancel := context.WithTimeout(l.ctx, retryInterval) // A fork may be waiting.
@@ -78,7 +79,8 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 
 // rewritePacks runs actorapi.Compact on the repository's current version, with the request that configure
 // completes, and submits the result. The actor ignores a result whose input has been replaced.
-func (l leader) rewritePacks(id model.RepoID, isMajor bool, configure func(*model.Repository, *actorapi.StageRequest) error) (*actorapi.StageResponse, error) {
+// Unless requester is nil, the result is committed only if its token has not been revoked.
+func (l leader) rewritePacks(id model.RepoID, isMajor bool, requester *shardapi.Target, configure func(*model.Repository, *actorapi.StageRequest) error) (*actorapi.StageResponse, error) {
 	waiting, err := l.replica.GetLiveRepository(id)
 	if err != nil {
 		return nil, err
@@ -111,6 +113,6 @@ func (l leader) rewritePacks(id model.RepoID, isMajor bool, configure func(*mode
 	if err != nil || len(response.PendingPack) == 0 {
 		return response, err
 	}
-	_, err = l.shard.writes.submit(id, &queuedWrite{stage: s, mergedRows: response.Rows, mutation: actorapi.Mutation{PendingPack: response.PendingPack}}, l.shard.runBatch)
+	_, err = l.shard.writes.submit(id, &queuedWrite{stage: s, requester: requester, mergedRows: response.Rows, mutation: actorapi.Mutation{PendingPack: response.PendingPack}}, l.shard.runBatch)
 	return response, err
 }

@@ -58,7 +58,7 @@ func (l leader) runHousekeepingTask(task catalog.HousekeepingTask) error {
 	switch {
 	case err != nil:
 	case task.MarkTime > 0 && repository != nil && repository.Phase == model.Live:
-		if _, err = l.collectGarbage(l.ctx, task.Repo, false); err != nil { // The cause may be permanent.
+		if _, err = l.collectGarbage(l.ctx, task.Repo, false, nil); err != nil { // The cause may be permanent.
 			_, err = l.propose(&catalog.Command{FinishCollection: &model.Snapshot{Repo: task.Repo}})
 			err = cmp.Or(err, l.markGarbage(task.Repo))
 		}
@@ -92,7 +92,7 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 	if err != nil {
 		return nil, err
 	}
-	removed, err := l.collectGarbage(ctx, repository.State.ID, call.IsImmediate)
+	removed, err := l.collectGarbage(ctx, repository.State.ID, call.IsImmediate, &call.Target)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,8 @@ func (l leader) serveCollection(ctx context.Context, call *shardapi.CollectCall)
 
 // collectGarbage removes the unreachable objects of a repository: with isImmediate all of them, and
 // otherwise those whose retention has ended. ctx only bounds the wait for another collection.
-func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate bool) (removed *actorapi.StageResponse, err error) {
+// requester is nil for housekeeping.
+func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate bool, requester *shardapi.Target) (removed *actorapi.StageResponse, err error) {
 	running := &runningCollection{finished: make(chan struct{})}
 	for {
 		other, isBusy := l.shard.collections.LoadOrStore(id, running)
@@ -128,7 +129,7 @@ func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate
 	defer close(running.finished)
 	defer l.shard.collections.Delete(id)
 	for attempt := 0; removed == nil && err == nil && attempt < maxCollectionAttempts; attempt++ {
-		removed, err = l.attemptCollection(id, isImmediate, running)
+		removed, err = l.attemptCollection(id, isImmediate, requester, running)
 	}
 	if removed == nil && err == nil {
 		err = status.Errorf(status.Unavailable, "pushes made unreachable objects reachable again during %d collections", maxCollectionAttempts)
@@ -141,14 +142,14 @@ func (l leader) collectGarbage(ctx context.Context, id model.RepoID, isImmediate
 }
 
 // attemptCollection returns nil if the result was outdated when it was to be committed.
-func (l leader) attemptCollection(id model.RepoID, isImmediate bool, running *runningCollection) (*actorapi.StageResponse, error) {
+func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *shardapi.Target, running *runningCollection) (*actorapi.StageResponse, error) {
 	running.minOrdinal.Store(nil)
 	<-l.startCompaction(id, minorCompaction) // These only wait for the compactions that are running.
 	<-l.startCompaction(id, majorCompaction)
 	var collection *actorapi.CollectionRequest
 	var needsMark bool
 	var repository *model.Repository
-	removed, err := l.rewritePacks(id, true, func(current *model.Repository, request *actorapi.StageRequest) (err error) {
+	removed, err := l.rewritePacks(id, true, requester, func(current *model.Repository, request *actorapi.StageRequest) (err error) {
 		repository = current
 		ancestors, describeError := l.describeAncestors(l.ctx, repository) // One that gives no answer counts as shared.
 		if collection, err = l.newCollectionRequest(repository, ancestors, isImmediate); err != nil {

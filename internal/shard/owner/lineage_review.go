@@ -163,7 +163,7 @@ func (l leader) reviewLineage(repository *model.Repository) error {
 		return err
 	}
 	if repository.Phase == model.Live && len(ancestors.countDependents(repository)) > 0 {
-		if _, err := l.collectGarbage(l.ctx, id, false); err != nil {
+		if _, err := l.collectGarbage(l.ctx, id, false, nil); err != nil {
 			return l.markGarbage(id) // The failure has been logged. It may be permanent, so the next attempt follows the retention.
 		}
 	}

@@ -171,6 +171,8 @@ func (l leader) addPushConditions(command *catalog.Command, repository *model.Re
 		if write.call != nil {
 			command.Commit.ExpectedMaxBytes = &repository.MaxBytes
 			l.requireToken(command, &write.call.Request.Target)
+		} else if write.requester != nil {
+			l.requireToken(command, write.requester)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type queuedWrite struct {
 	mutation actorapi.Mutation
 	// call is nil for a compaction.
 	call *shardapi.PushCall
+	// requester is set for a collection that a client has requested.
+	requester *shardapi.Target
 	// stage is nil for a small push.
 	stage *stage
 	// origin is set for the push of a Git client once it has reached a batch.

@@ -37,6 +37,7 @@ const (
 // search collects one page of the lines that `git grep -I` prints.
 type search struct {
 	*request
+	// pattern is nil if literal is the whole query.
 	pattern *regexp.Regexp
 	// literal occurs in every matching line, or in its lower-case form with ignoresCase. It may be empty.
 	literal     []byte
@@ -86,6 +87,10 @@ func (s *search) parseQuery() (err error) {
 	expression := s.query.Get("q")
 	if expression == "" || len(expression) > maxQueryBytes || strings.Contains(expression, "\n") {
 		return status.Errorf(status.Invalid, "the query parameter q must be one line of 1 to %d bytes", maxQueryBytes)
+	}
+	if !isRegexp && !s.ignoresCase && !utf8.ValidString(expression) { // A regexp cannot express such bytes.
+		s.literal, s.matchCost = []byte(expression), 1
+		return nil
 	}
 	if !isRegexp {
 		expression = regexp.QuoteMeta(expression)
@@ -278,6 +283,12 @@ func (r cancelableReader) Read(buffer []byte) (int, error) {
 
 // findMatch returns the start and end of the first match in line, or nil.
 func (s *search) findMatch(line []byte) ([]int, error) {
+	if s.pattern == nil {
+		if start := bytes.Index(line, s.literal); start >= 0 {
+			return []int{start, start + len(s.literal)}, nil
+		}
+		return nil, nil
+	}
 	if len(line) <= searchWindowBytes {
 		return s.pattern.FindIndex(line), nil
 	}

@@ -1,0 +1,14 @@
+# Open limits of tokens, idempotency keys and retries
+
+Model-run tests and reviews found these. Each has an expected-failure test, and the options below were considered but not built.
+
+| Bug and cause | Why it is open | Test |
+|---|---|---|
+| Idempotency records are outside every quota | Evicting one breaks the 24-hour promise. A cap per shard lets one tenant stop the others' keyed writes. A cap per repository needs a stored count, and a record names no repository | `TestRepositoryToken_storesNoMoreThanItsQuota` |
+| Each fork of a write token has its own quota | A shared quota needs a count across shards | The same |
+| The catalog checks a push's token for revocation, but not for expiry | The manual allows such a push, so long uploads may rely on it | `TestPreparedPush_isStoppedByTheExpiryOfItsToken` |
+| A restore with the old secret lacks later revocations | The backup cannot have them, and refusing all older tokens breaks the valid ones | `TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret` |
+| Keys of cluster operations are stored in shard 0, which may have no leader | Recovery must work without it | `TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader` |
+| A landed commit's description is a second record, which can be missing | The owner would have to write the description with the landing, in a new format | `TestCreateCommit_replaysALandingWhoseDescriptionWasNotRecorded` |
+| A call that kills each worker at its memory limit is retryable | A cgroup also counts the kills of a machine that is out of memory, so a final 413 could be wrong | `TestCall_thatExceedsTheMemoryOfEveryWorkerIsNotRetryable` |
+| Earlier releases accepted ref components that git cannot store | Hiding the ref would hide acknowledged data | `TestUpgrade_repositoryWithAnOverlongRefCanBeFetched` |
