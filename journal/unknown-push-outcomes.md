@@ -12,6 +12,7 @@ Independent model-run tests of client histories and of the documented exceptions
 | A partly rejected push got an unknown outcome (seen once in the fault harness; the cause is inferred) | Its repository was deleted before the search for an original | A failed search matters only if the record suggests a copy | `TestPush_partlyRejectedIsReportedAfterTheDeletionOfItsRepository` |
 | The fourth fix gave a repeated conflict an unknown outcome (found by a model-run test of that fix) | A rejected push counted as a possible original | The record counts only arrivals that may have been applied | `TestPush_repeatedFailureOfALandingIsRejectedAgain` |
 | That fix also let a third copy of a landing pass after a rewind (found by the same test) | The second copy, which changed nothing, replaced the original in the record | A repeated landing keeps the first sequence number | `TestPush_thirdCopyOfALandingIsNotAppliedAfterARewind` |
+| The copy of a landing that was repeated after a rewind got an unknown outcome (found by the product tests) | With that first sequence number, it needed the advertisement, which the record dropped | The record keeps it | `TestPush_copyOfARepeatedLandingSucceeds` |
 | The second fix made leaders lose their quorum (found by the fault harness) | The advertisement waited for its entry on the goroutine that reads the connection, and so blocked the acknowledgment | It passes the connection on first | `TestAdvertise_doesNotBlockItsConnectionDuringAProposal` |
 | A new forwarded push failed in a rolling upgrade (found by the test of these fixes) | Without its advertisement it needed events that had expired | Before version 4, only the cached history is searched | `TestPushOrigin_readRecord_requiresAllEventsOnlyIfItsAdvertisementWasLogged` |
 

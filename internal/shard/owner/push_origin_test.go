@@ -417,3 +417,17 @@ func TestPush_newLandingSucceedsIfItsBranchIsRewoundMeanwhile(t *testing.T) {
 		require.NotContains(t, result, protocol.PossibleCopyReason)
 	})
 }
+
+func TestPush_copyOfARepeatedLandingSucceeds(t *testing.T) {
+	t.Parallel()
+	p, tip := createRewoundRepository(startSingleOwner(t), "a/b")
+	first := p.newLanding(tip)
+	p.sendPush(first)
+	p.withNewToken().requireCommand(model.RefUpdate{Name: "refs/heads/main", Old: first.Updates[0].New, New: tip})
+	repetition := p.beginCommand(true, first.Updates...)
+	repetition.Pack = first.Pack
+	for range 2 {
+		require.NotContains(t, p.sendPush(repetition), protocol.PossibleCopyReason)
+		require.Equal(t, first.Updates[0].New, p.node.readTip(p.target))
+	}
+}

@@ -123,7 +123,8 @@ func (r *pusherRecord) putPush(step *model.PushStep) *receivedPush {
 		replaced := &r.pushes[index]
 		push.undecidedCount = replaced.undecidedCount
 		if replaced.repository == r.repository {
-			push.isApplied, push.hasAdvertisement = replaced.isApplied, push.hasAdvertisement || replaced.hasAdvertisement
+			push.isApplied, push.advertisedSeq = replaced.isApplied, replaced.advertisedSeq
+			push.hasAdvertisement = push.hasAdvertisement || replaced.hasAdvertisement
 		}
 		r.pushes = slices.Delete(r.pushes, index, index+1)
 	} else if len(r.pushes) == maxPusherEntries {
