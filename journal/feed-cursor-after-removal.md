@@ -1,13 +1,13 @@
-# A removal that dropped nothing invalidated namespace cursors
+# A removal that drops nothing invalidates namespace cursors (open)
 
 An independent model-run test of operations removed a lost machine after a full outage. Every push was intact, but the feed's cursor got 409.
-The removal begins an epoch, and the feed refused the cursors of all earlier epochs.
+The removal begins an epoch, and the feed refuses the cursors of all earlier epochs.
 
-Recording where each epoch ends is not enough. A forced recovery can drop events after a surviving cursor, of pushes that other shards still have, and the
-reader must learn of that gap. So the epoch now tells the two apart: a forced recovery or a recreation adds 2^24, and a removal does not. From cluster
-version 4 the feed accepts the cursors of the epochs since the last such step, up to the position at which each ended.
+A fix marked the epochs of removals, and accepted earlier cursors up to the position at which their epoch ended. It was undone, because
+its author found a silent gap. If a second disk is stale, the removal drops events of pushes that other shards still have, and a reader
+with an earlier cursor skipped them without an error. No survivor can tell a stale disk from a current one. A needless 409 is the lesser harm.
 
-Tests: `TestFeed_keepsCursorsUntilAForcedRecovery`, `TestExemptVoter_givesTheVoteOfTheLastPeerToALearnerInANewEpoch` and
-`TestBeginEpoch_marksAForcedRecovery`.
+A fix has to compare the feed with what each source shard has removed from its outbox, which no shard records. That was not built.
 
-Cost: a shard's term has room for about 4,000 forced recoveries. If a second disk was lost as well, a removal can drop events without a 409.
+Tests: `TestFeed_refusesASurvivingCursorOfAnyEarlierEpoch` fails with the undone fix, and `TestExemptVoter_beginsAnEpochIfAStaleDiskDropsACommittedEntry`
+shows the loss. `TestRemove_keepsNamespaceCursorsIfItDropsNothing` is the expected failure.

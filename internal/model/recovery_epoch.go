@@ -17,15 +17,7 @@ const (
 	// MaxEpochIncrement bounds the random increment of a forced recovery. Because it is random,
 	// two survivors that never heard of each other do not choose the same epoch.
 	MaxEpochIncrement = 1 << 20
-	// ForcedEpochIncrement is added to that by a forced recovery or a recreation. The removal of a voter, which
-	// drops no entry unless a second disk is lost, omits it.
-	ForcedEpochIncrement = 16 * MaxEpochIncrement
 )
-
-// FollowsForcedRecovery reports whether a forced recovery or a recreation may lie between previous and e.
-func (e RecoveryEpoch) FollowsForcedRecovery(previous RecoveryEpoch) bool {
-	return e-previous >= ForcedEpochIncrement
-}
 
 // GetRecoveryEpoch returns the epoch that contains term.
 func GetRecoveryEpoch(term uint64) RecoveryEpoch { return RecoveryEpoch(term >> epochTermBits) }

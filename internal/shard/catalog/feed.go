@@ -54,8 +54,6 @@ type feedPositions struct {
 	Last uint64 `msg:"l"`
 	// Floor is that of every feed without a feedSummary.
 	Floor uint64 `msg:"f"`
-	// EpochEnds, from cluster version 4, has the last cursor of each earlier epoch since which no event was dropped.
-	EpochEnds []model.FeedCursor `msg:"e,omitempty"`
 }
 
 func makeFeedPrefix(namespace string) string { return feedTable + namespace + "/" }
@@ -152,26 +150,11 @@ func (c *Catalog) GetFeedBounds(namespace string) (oldest, newest model.FeedCurs
 	return model.FeedCursor{Epoch: epoch, Position: c.getFeedSummary(namespace).Floor}, model.FeedCursor{Epoch: epoch, Position: c.getFeedPositions().Last}
 }
 
-// endFeedEpoch precedes the change of the shard's epoch to next.
-func (c *Catalog) endFeedEpoch(next model.RecoveryEpoch) {
-	positions := c.getFeedPositions()
-	switch {
-	case c.version >= model.ClusterVersion4 && !next.FollowsForcedRecovery(c.recovery.Epoch):
-		positions.EpochEnds = append(slices.Clip(positions.EpochEnds), model.FeedCursor{Epoch: c.recovery.Epoch, Position: positions.Last})
-	case positions.EpochEnds != nil:
-		positions.EpochEnds = nil
-	default:
-		return
-	}
-	c.putRow(feedPositionsKey, &positions)
-}
-
 // CheckFeedCursor fails unless the feed has every event after cursor.
 func (c *Catalog) CheckFeedCursor(namespace string, cursor model.FeedCursor) error {
 	const remedy = "follow the feed without a cursor, and list the repositories to find earlier pushes"
-	includesCursor := func(end model.FeedCursor) bool { return end.Epoch == cursor.Epoch && end.Position >= cursor.Position }
 	switch oldest, newest := c.GetFeedBounds(namespace); {
-	case cursor.Epoch != newest.Epoch && !slices.ContainsFunc(c.getFeedPositions().EpochEnds, includesCursor):
+	case cursor.Epoch != newest.Epoch:
 		return status.Errorf(status.Conflict, "a recovery of the feed's shard may have dropped events after the cursor; %s", remedy)
 	case cursor.Position > newest.Position:
 		return status.Errorf(status.Invalid, "the cursor is not one of the feed of namespace %s", namespace)

@@ -196,40 +196,15 @@ func (z *OutboxEvent) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *feedPositions) MarshalMsg(b []byte) (o []byte, err error) {
+func (z feedPositions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
-	_ = zb0001Mask
-	if z.EpochEnds == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "l"
-		o = append(o, 0xa1, 0x6c)
-		o = msgp.AppendUint64(o, z.Last)
-		// string "f"
-		o = append(o, 0xa1, 0x66)
-		o = msgp.AppendUint64(o, z.Floor)
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "e"
-			o = append(o, 0xa1, 0x65)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.EpochEnds)))
-			for za0001 := range z.EpochEnds {
-				o, err = z.EpochEnds[za0001].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "EpochEnds", za0001)
-					return
-				}
-			}
-		}
-	}
+	// map header, size 2
+	// string "l"
+	o = append(o, 0x82, 0xa1, 0x6c)
+	o = msgp.AppendUint64(o, z.Last)
+	// string "f"
+	o = append(o, 0xa1, 0x66)
+	o = msgp.AppendUint64(o, z.Floor)
 	return
 }
 
@@ -263,25 +238,6 @@ func (z *feedPositions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Floor")
 				return
 			}
-		case "e":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "EpochEnds")
-				return
-			}
-			if cap(z.EpochEnds) >= int(zb0002) {
-				z.EpochEnds = (z.EpochEnds)[:zb0002]
-			} else {
-				z.EpochEnds = make([]model.FeedCursor, zb0002)
-			}
-			for za0001 := range z.EpochEnds {
-				bts, err = z.EpochEnds[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "EpochEnds", za0001)
-					return
-				}
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -295,11 +251,8 @@ func (z *feedPositions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *feedPositions) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
-	for za0001 := range z.EpochEnds {
-		s += z.EpochEnds[za0001].Msgsize()
-	}
+func (z feedPositions) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -113,27 +114,6 @@ func TestFeed_storesEachEventOfARecreatedShardOnce(t *testing.T) {
 	require.Equal(t, expected, listFeedNames(c, "a", 0))
 }
 
-func TestFeed_keepsCursorsUntilAForcedRecovery(t *testing.T) {
-	c := New(MemoryStore{}, 0, nullObserver{})
-	var cursors []model.FeedCursor
-	for index := range uint64(2) {
-		applyNext(t, c, Command{AppendEvents: []*OutboxEvent{newOutboxEvent(1, Origin{Index: 1 + index}, "a/b")}})
-		_, cursor := c.GetFeedBounds("a")
-		cursors = append(cursors, cursor)
-		applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: cursor.Epoch + model.MaxEpochIncrement}})
-	}
-	c = New(writeCheckpoint(c, c.BeginCheckpoint()), c.GetAppliedIndex(), nullObserver{})
-	for _, cursor := range cursors {
-		require.NoError(t, c.CheckFeedCursor("a", cursor))
-		cursor.Position++
-		require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)), "its event was dropped")
-	}
-	applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: c.GetRecovery().Epoch + model.ForcedEpochIncrement + 1}})
-	for _, cursor := range cursors {
-		require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)))
-	}
-}
-
 func TestFeed_keepsTheLastCursorOfAnIdleNamespace(t *testing.T) {
 	c := New(MemoryStore{}, 0, nullObserver{})
 	for index, name := range []string{"idle/a", "busy/a"} {
@@ -144,4 +124,29 @@ func TestFeed_keepsTheLastCursorOfAnIdleNamespace(t *testing.T) {
 	require.NoError(t, c.CheckFeedCursor("idle", model.FeedCursor{Position: 1}))
 	require.NoError(t, c.CheckFeedCursor("unused", model.FeedCursor{}))
 	require.ErrorContains(t, c.CheckFeedCursor("idle", model.FeedCursor{}), "expired")
+}
+
+// A removal beside a stale disk can drop the events after a cursor whose own event has survived.
+func TestFeed_refusesASurvivingCursorOfAnyEarlierEpoch(t *testing.T) {
+	for _, epoch := range []model.RecoveryEpoch{1, model.MaxEpochIncrement} {
+		c := New(MemoryStore{}, 0, nullObserver{})
+		applyNext(t, c, Command{Version: model.ClusterVersion4, AppendEvents: []*OutboxEvent{newOutboxEvent(1, Origin{Index: 1}, "a/b")}})
+		_, cursor := c.GetFeedBounds("a")
+		applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: epoch}})
+		require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)), "epoch %d", epoch)
+	}
+}
+
+func TestFeed_ignoresADelayedEventThatASecondRecoveryDropped(t *testing.T) {
+	c := New(MemoryStore{}, 0, nullObserver{})
+	for _, event := range []*OutboxEvent{
+		newOutboxEvent(1, Origin{Epoch: 1, Index: 5}, "a/first"),
+		newOutboxEvent(1, Origin{Epoch: 2, Index: 7}, "a/recovered"),
+		newOutboxEvent(1, Origin{Epoch: 1, Index: 6}, "a/dropped"),
+	} {
+		applyNext(t, c, Command{Version: model.ClusterVersion4, AppendEvents: []*OutboxEvent{event}})
+	}
+	names := listFeedNames(c, "a", 0)
+	require.Equal(t, []string{"a/first", "a/recovered"}, names[:2])
+	knownbug.ExpectFailure(t, "a dropped write's event follows newer events", func(t require.TestingT) { require.Len(t, names, 2) })
 }

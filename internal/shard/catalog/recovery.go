@@ -27,9 +27,6 @@ func (c *Catalog) loadRecovery() Recovery {
 }
 
 func (c *Catalog) advanceRecovery(next *Recovery) {
-	if next.Epoch > c.recovery.Epoch {
-		c.endFeedEpoch(next.Epoch)
-	}
 	if next.Epoch > c.recovery.Epoch || next.Epoch == c.recovery.Epoch && next.Phase > c.recovery.Phase {
 		c.recovery = *next
 		c.putRow(recoveryKey, next)

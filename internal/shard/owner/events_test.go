@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -64,4 +65,36 @@ func TestStartFeed_returnsTheOldestEventsWithTheirCursor(t *testing.T) {
 	page := requireCall(n, shardapi.ReadFeed, &shardapi.FeedCall{Namespace: "a", Start: shardapi.StartAtOldest})
 	require.Equal(t, []uint64{1}, page.Positions)
 	require.Zero(t, page.Next)
+}
+
+func TestReadEvents_returnsTheRemainingEventsOfAPurgedRepository(t *testing.T) {
+	t.Parallel()
+	// Each function purges the repository of call, and returns the node that then owns its shard.
+	for name, purgeRepository := range map[string]func(owner, follower *testNode, call *shardapi.EventsCall) *testNode{
+		"the reader stalls": func(owner, _ *testNode, call *shardapi.EventsCall) *testNode {
+			requireCall(owner, shardapi.Delete, &shardapi.ChangeCall{Target: call.Target, Attempt: newAttempt(), Purges: true})
+			return owner
+		},
+		"the owner has changed": func(owner, follower *testNode, call *shardapi.EventsCall) *testNode {
+			follower.takeLeadership(owner)
+			requireCall(follower, shardapi.Delete, &shardapi.ChangeCall{Target: call.Target, Attempt: newAttempt(), Purges: true})
+			return follower
+		},
+		"the deletion commits directly after the push": func(owner, _ *testNode, call *shardapi.EventsCall) *testNode {
+			requireCommand(owner.t, owner.waitForLeader(1), catalog.Command{Delete: &call.Target.ID})
+			return owner
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			owner, follower := startTwoReplicas(t)
+			call := owner.openEventStream("a/b")
+			owner.pushCommit(call.Target, object.ID{})
+			response, err := callNode(purgeRepository(owner, follower, call), shardapi.ReadEvents, call)
+			knownbug.ExpectFailure(t, "a feed misses the last updates before a purge", func(t require.TestingT) {
+				require.NoError(t, err)
+				require.Len(t, response.Events, 1)
+			})
+		})
+	}
 }

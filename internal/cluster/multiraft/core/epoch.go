@@ -12,11 +12,8 @@ import (
 // beginEpoch moves a replica that proceeds without some voters to a term that they cannot have
 // reached. An index and term thus still name one entry, and the next leader can tell from its term
 // that committed entries may have been dropped.
-func (r *Replica) beginEpoch() { r.advanceEpoch(model.ForcedEpochIncrement) }
-
-// advanceEpoch is beginEpoch with a random increment above base, which is 0 for the removal of a voter.
-func (r *Replica) advanceEpoch(base model.RecoveryEpoch) {
-	increment := base + model.RecoveryEpoch(1+r.node.random.Uint64N(model.MaxEpochIncrement))
+func (r *Replica) beginEpoch() {
+	increment := model.RecoveryEpoch(1 + r.node.random.Uint64N(model.MaxEpochIncrement))
 	r.log.term = (model.GetRecoveryEpoch(r.getHighestReportedTerm()) + increment).GetFirstTerm()
 }
 

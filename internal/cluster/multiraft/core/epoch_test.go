@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 )
 
 func TestForceRecover_isIgnoredByAReplicaWithALeader(t *testing.T) {
@@ -154,11 +155,40 @@ func TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory(t *test
 	}
 }
 
-func TestBeginEpoch_marksAForcedRecovery(t *testing.T) {
-	g, first, second, survivor := startThreeVoters(t)
-	g.blockLinks(survivor, first, second)
+// recoverBesideRunningMajority force-recovers survivor while first and second, which have demoted it, keep running.
+func recoverBesideRunningMajority(t *testing.T) (g *testGroup, first, second, survivor *testNode) {
+	g, first, second, survivor = startThreeVoters(t)
+	g.demoteVoter(survivor)
 	g.runTicks(longTicks, survivor)
 	survivor.ForceRecover()
-	g.runTicks(longTicks, survivor)
-	require.True(t, model.GetRecoveryEpoch(survivor.log.term).FollowsForcedRecovery(0))
+	g.electLeader(survivor, survivor)
+	survivor.proposeValue("kept").requireSuccess()
+	return g, first, second, survivor
+}
+
+func TestForceRecover_droppedMajorityAcknowledgesNoWrite(t *testing.T) {
+	_, first, second, _ := recoverBesideRunningMajority(t)
+	first.proposeValue("lost")
+	knownbug.ExpectFailure(t, "returning nodes serve a dropped history", func(t require.TestingT) {
+		require.Empty(t, append(first.values, second.values...))
+	})
+}
+
+func TestForceRecover_restartedMajorityElectsNoLeaderWhileTheSurvivorIsUnreachable(t *testing.T) {
+	g, first, second, survivor := recoverBesideRunningMajority(t)
+	restartMajority := func() {
+		first.restartWithDisk(first.copyDisk())
+		second.restartWithDisk(second.copyDisk())
+		g.runTicks(1, first, second)
+	}
+	restartMajority()
+	g.unblockLinks()
+	g.runTicks(2 * longTicks)
+	require.Equal(t, survivor.log.term, first.log.term)
+	g.blockLinks(survivor, first, second)
+	restartMajority()
+	g.runTicks(2 * longTicks)
+	knownbug.ExpectFailure(t, "returning nodes replace a recovered history", func(t require.TestingT) {
+		require.Less(t, max(first.getServingTerm(), second.getServingTerm()), survivor.log.term)
+	})
 }

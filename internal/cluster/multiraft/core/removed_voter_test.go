@@ -56,7 +56,6 @@ func TestExemptVoter_givesTheVoteOfTheLastPeerToALearnerInANewEpoch(t *testing.T
 	require.Equal(t, []model.NodeID{survivor.id, learner.id}, learner.GetStatus().Voters)
 	require.Equal(t, []string{"acknowledged"}, learner.values)
 	require.NotZero(t, model.GetRecoveryEpoch(survivor.log.term))
-	require.False(t, model.GetRecoveryEpoch(survivor.log.term).FollowsForcedRecovery(0))
 }
 
 func TestExemptVoter_isIgnoredWhileTheVoterIsHeard(t *testing.T) {
@@ -81,4 +80,18 @@ func TestExemptVoter_dropsAFloorThatOnlyTheRemovedVoterReaches(t *testing.T) {
 	g.blockLinks(removed, restarted)
 	g.exemptVoter(removed, restarted, survivor)
 	require.NotZero(t, restarted.getServingTerm()+survivor.getServingTerm())
+}
+
+// No survivor can detect the stale disk, so the new epoch is the only evidence that entries may be missing.
+func TestExemptVoter_beginsAnEpochIfAStaleDiskDropsACommittedEntry(t *testing.T) {
+	g, removed, stale, lagging := startThreeVoters(t)
+	oldDisk := stale.copyDisk()
+	g.blockLinks(lagging, removed, stale)
+	removed.proposeValue("dropped").requireSuccess()
+	g.unblockLinks()
+	g.blockLinks(removed, stale, lagging)
+	stale.restartWithDisk(oldDisk)
+	g.exemptVoter(removed, stale, lagging)
+	require.NotZero(t, model.GetRecoveryEpoch(max(stale.getServingTerm(), lagging.getServingTerm())))
+	require.Empty(t, stale.values)
 }
