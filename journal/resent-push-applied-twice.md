@@ -32,6 +32,12 @@ POST arrives. Either the second command repeats the update, or it sent nothing a
 inversions, the requests are identical. Refusing would make it impossible to take a lock ref twice, so the push is applied.
 `TestPush_copyIsNotAppliedWhileAnUntaggedCommandOfItsTokenIsPending` is an expected failure.
 
+## What is still open
+
+A model-run test of these fixes restarted the owner after a checkpoint, which loses the record. A proxy's copy then reaches a recreated name, or
+passes after a dry run. Refusing every forwarded push without a record would fail new pushes after each restart or eviction. Storing the record
+in the catalog would fix it, and was not built. `TestPush_copyDoesNotReachTheNextRepositoryAfterARestart` is an expected failure.
+
 ## Cost
 
 Each push needs a second connection, which an earlier measurement put at 5 to 7% of the server CPU with TLS. From cluster version 4, a forwarded push that has lost its

@@ -431,3 +431,21 @@ func TestPush_copyOfARepeatedLandingSucceeds(t *testing.T) {
 		require.Equal(t, first.Updates[0].New, p.node.readTip(p.target))
 	}
 }
+
+// The purge stands for a restart after a checkpoint, which replays no earlier log entry.
+func TestPush_copyDoesNotReachTheNextRepositoryAfterARestart(t *testing.T) {
+	t.Parallel()
+	n := startSingleOwner(t)
+	p := gitPusher{n, shardapi.Target{Name: n.createTarget("a/b").Name}}
+	original := newPushCall(p.target, object.ID{}, 0).Request
+	request := p.beginCommand(true, original.Updates...)
+	request.Pack = original.Pack
+	require.Empty(t, p.sendPush(request))
+	requireCommand(t, n.waitForLeader(1), catalog.Command{Delete: &n.getState(p.target).ID})
+	n.createTarget(p.target.Name)
+	n.resends.pushers.records.Purge()
+	result := p.sendPush(request)
+	knownbug.ExpectFailure(t, "a proxy's copy of a push is applied after a restart of the owner", func(t require.TestingT) {
+		require.Contains(t, result, protocol.PossibleCopyReason)
+	})
+}
