@@ -11,7 +11,7 @@ The documents admitted it, and a script reproduced it. A replayed commit has oth
 
 The copy must be an ancestor of the commit: the model test showed that a merge can bring an unrelated copy into a fast-forward.
 
-An independent model-run test showed that the change still landed if the trial merge was refused, as for a `merge=union` file. The added and removed lines are then compared instead.
+An independent model-run test showed that the change still landed if the trial merge was refused, as for a `merge=union` file. The added and removed lines are then compared instead. That refused a second, equal change of which the first was never undone, so the parent must now lack the change (`TestLanding/duplicate`). A partial revert, or a change that only reorders lines of such a file, still lands again.
 
 The search covers the newest 10,000 commits below the base, or 64 if every commit time equals its author time. An older copy is not found.
 

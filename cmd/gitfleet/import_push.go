@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,7 @@ import (
 	"gitfleet/client"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/httpidle"
 )
 
@@ -30,7 +32,7 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	if len(source.refs) == 0 && !options.prunes {
 		return nil
 	}
-	relay := pushRelay{session: s, token: token, transport: http.DefaultTransport.(*http.Transport).Clone()}
+	relay := pushRelay{session: s, token: token, sentUpdates: new([]model.RefUpdate), transport: http.DefaultTransport.(*http.Transport).Clone()}
 	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
 	defer relay.transport.CloseIdleConnections()
 	// Git only displays what follows the descriptor.
@@ -77,6 +79,8 @@ type pushRelay struct {
 	*session
 	remote, token string
 	transport     *http.Transport
+	// sentUpdates has the commands of the first attempt that sent any.
+	sentUpdates *[]model.RefUpdate
 }
 
 // runPush gives git the socket as descriptor 3.
@@ -141,7 +145,7 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 	if _, err := io.Copy(git, advertisement); err != nil {
 		return err
 	}
-	body, err := readPushBody(bufio.NewReader(git))
+	body, err := r.readPushBody(bufio.NewReader(git))
 	if err != nil {
 		return fmt.Errorf("%w: %w", errGitFailed, err)
 	}
@@ -158,12 +162,17 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 }
 
 // readPushBody returns nil if git has nothing to push. Git closes its output only after a pack.
-func readPushBody(git *bufio.Reader) (io.Reader, error) {
+func (r pushRelay) readPushBody(git *bufio.Reader) (io.Reader, error) {
 	head := new(bytes.Buffer)
 	commands, err := protocol.ReadPushRequest(io.TeeReader(git, head))
 	if err != nil || len(commands.Updates) == 0 {
 		return nil, err
 	}
+	// Other commands would overwrite what was pushed after an attempt that may have been applied.
+	if *r.sentUpdates != nil && !slices.Equal(*r.sentUpdates, commands.Updates) {
+		return nil, errors.New("the refs have changed since the first attempt")
+	}
+	*r.sentUpdates = commands.Updates
 	if !commands.HasPack() {
 		return head, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"gitfleet/internal/gateway/auth"
 	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
 )
@@ -70,6 +71,16 @@ func (s *Server) deleteRepository(c *call) error {
 	if requiresUnwritten {
 		if purges {
 			return status.Errorf(status.Invalid, "purge and if_unwritten exclude each other: if_unwritten already deletes without a restore window")
+		}
+		// An owner of cluster version 3 ignores the condition.
+		if s.config.Directory.GetClusterVersion() < model.ClusterVersion4 {
+			record, err := s.backend.Get(c.ctx, c.getTarget())
+			if err == nil {
+				err = catalog.CheckUnwritten(record)
+			}
+			if err != nil && status.GetCode(err) != status.NotFound {
+				return err
+			}
 		}
 		change := shardapi.ChangeCall{Target: c.getTarget(), Idempotency: c.getIdempotency(), RequiresUnwritten: true}
 		return c.sendEmpty(http.StatusNoContent, s.backend.DeleteWithOptions(c.trackReplay(), change))

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -63,6 +64,22 @@ func TestImport_changesOnlyWhatItReports(t *testing.T) {
 	output, _ = f.runImport(source.Directory, "team/app")
 	require.Contains(t, output, "lacks the default branch")
 	f.requireIntact("team/app", expectedRefs)
+}
+
+func TestImport_doesNotOverwriteAPushThatFollowsItsLostResponse(t *testing.T) {
+	t.Parallel()
+	f, source := startFixture(t, 1), testcluster.NewWorkTree(t)
+	source.CommitFile("a", nil)
+	f.Nodes[0].CreateRepository("team/app")
+	var laterCommit atomic.Value
+	output, err := f.runImport(source.Directory, "team/app", "--force", f.startPushProxy(http.StatusBadGateway, func(forward func()) {
+		if forward(); laterCommit.Load() == nil {
+			laterCommit.Store(f.commitFile("team/app", inlineBytes))
+		}
+	}))
+	require.Error(t, err)
+	require.Contains(t, output, "may or may not have been applied")
+	require.Contains(t, f.listRefs("team/app"), laterCommit.Load())
 }
 
 func TestImport_survivesLostResponseAndFailsWithoutEffect(t *testing.T) {

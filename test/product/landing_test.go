@@ -81,6 +81,7 @@ func TestLanding(t *testing.T) {
 		"copies":      testLandingSkipsReplayedCopies,
 		"reapplied":   testLandingRefusesAReappliedCommit,
 		"attributes":  testLandingRefusesAReappliedCommitThatItCannotMerge,
+		"duplicate":   testLandingAcceptsARepeatedChangeThatWasNotUndone,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
@@ -246,6 +247,19 @@ func testLandingRefusesAReappliedCommitThatItCannotMerge(f *fixture, namespace s
 	w.RunGit("pull", "--rebase")
 	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
 	require.ErrorContains(f.t, err, "reapplies")
+}
+
+func testLandingAcceptsARepeatedChangeThatWasNotUndone(f *fixture, namespace string) {
+	name := namespace + "/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	f.appendFile(name, "other", []byte("other"))
+	for count := 1; count <= 2; count++ {
+		w.CommitFile("lines", []byte(formatNumberedLines()+strings.Repeat("pass\n", count)))
+		w.RunGit("commit", "--amend", "--message=Record a result", "--date=2020-01-01T00:00:00Z")
+		landHead(w)
+		w.RunGit("pull", "--rebase")
+	}
 }
 
 func testLandingAcceptsParallelWriters(f *fixture, namespace string) {

@@ -138,6 +138,11 @@ func (w *Workspace) checkDifferentChanges(commit, landed odb.Location) error {
 	if err != nil || !isSameChange {
 		return err
 	}
+	// If the parent still has the change of landed, commit makes it a second time.
+	tree, err = trial.MergeTrees(w.getTreeID(landedParents[0]), w.getTreeID(parents[0]), w.getTreeID(landed))
+	if _, isRefusal := errors.AsType[*Refusal](err); !isRefusal && (err != nil || tree == w.getTreeID(parents[0])) {
+		return err
+	}
 	return newRefusal("commit %.12s reapplies %.12s, which has landed and was undone; drop it, or change its message to land it again",
 		w.store.GetID(commit), w.store.GetID(landed))
 }

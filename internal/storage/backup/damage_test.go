@@ -11,7 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/client"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/backupapi"
+	"gitfleet/internal/storage/objectstore"
 	"gitfleet/internal/worker/layer"
 )
 
@@ -122,4 +125,40 @@ func TestRestore_continuesAfterAnUnreadableTablePage(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, repositoryCount, verification.IntactCount)
 	}
+}
+
+func TestRestore_continuesAfterAnUnavailableOrUnnamedAncestor(t *testing.T) {
+	source, store, ancestor := newModelCluster(), newMemoryStore(), newFileLayer(1).GetSnapshot(model.NewRepoID(1))
+	source.layers[ancestor] = newFileLayer(1)
+	source.addRepository("team/fork", model.NewRepoID(1), new(layer.Layer), ancestor)
+	source.addRepository("team/unwritten", model.NewRepoID(1), new(layer.Layer))
+	id := createBackup(t, source, store, false).ID
+	requireOnlyForkFails := func(cluster Cluster, store objectstore.Store) {
+		report, err := Restore(t.Context(), cluster, store, RestoreOptions{Log: discardLog})
+		require.NoError(t, err)
+		require.Equal(t, []string{"team/fork"}, listFailedNames(report.FailureList))
+		require.EqualValues(t, 1, report.RestoredCount+report.PresentCount)
+	}
+	m, err := readManifest(t.Context(), store, path.Join(manifestDirectory, id))
+	require.NoError(t, err)
+	requireOnlyForkFails(newModelCluster(), unreadableStore{store, m.Layers[0].Block})
+	source.beforeCall = func(operation string) error {
+		if operation == backupapi.ExportOperation {
+			return &client.Error{Code: "internal", Message: "the database is damaged"}
+		}
+		return nil
+	}
+	requireOnlyForkFails(source, store)
+
+	// The fork copies its ancestor after the listing, which frees that.
+	source.beforeCall = func(operation string) error {
+		if operation == backupapi.ExportOperation {
+			source.records["team/fork"].State.Lineage = model.Lineage{}
+			delete(source.layers, ancestor)
+		}
+		return nil
+	}
+	report, err := Restore(t.Context(), source, store, RestoreOptions{Log: discardLog})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, report.PresentCount)
 }

@@ -63,8 +63,8 @@ type restoration struct {
 	outcomes, versions scratchTable
 	// damagedVersions has the inheritedFailure of each shared layer that does not match its checksums.
 	damagedVersions scratchTable
-	// exportErrorCodes has the result of each version that isVersionLost has requested. It is empty for a success.
-	exportErrorCodes       scratchTable
+	// exportErrors has the result of each version that getExportError has requested. It is empty for a success.
+	exportErrors           scratchTable
 	repositoryLocks        keyedMutex
 	loggedBytes, fileSlots *semaphore.Weighted
 
@@ -107,7 +107,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 			records: scratch.getTable("r"), names: scratch.getTable("n"), sharedLayers: scratch.getTable("s"),
 			ancestors: scratch.getTable("a"), layers: scratch.getTable("l"),
 		},
-		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"), exportErrorCodes: scratch.getTable("e"),
+		outcomes: scratch.getTable("o"), versions: scratch.getTable("v"), damagedVersions: scratch.getTable("d"), exportErrors: scratch.getTable("e"),
 		loggedBytes: semaphore.NewWeighted(maxLoggedBytes), fileSlots: semaphore.NewWeighted(maxConcurrentFiles),
 	}
 	if err := r.buildPlan(ctx, m); err != nil {
@@ -169,10 +169,10 @@ func (r *restoration) recordTakenName(ctx context.Context, source, holder *model
 	if snapshot := source.State.GetSnapshot(); holder.State.GetSnapshot() == snapshot || holder.Origin != nil && holder.Origin.Source == snapshot {
 		failure = ""
 		for _, ancestor := range holder.State.Lineage.Ancestors {
-			if isLost, err := r.isVersionLost(ctx, ancestor); err != nil {
+			if message, err := r.getExportError(ctx, ancestor); err != nil {
 				return err
-			} else if isLost {
-				failure = "the cluster has lost data that the repository with this name inherits: purge it, and restore again"
+			} else if message != "" && r.mayInherit(ctx, holder.Name, ancestor) {
+				failure = "the repository with this name cannot read what it inherits; if that lasts, purge it and restore again: " + message
 			}
 		}
 	}
@@ -186,16 +186,22 @@ func (r *restoration) recordTakenName(ctx context.Context, source, holder *model
 	return nil
 }
 
-// isVersionLost asks the cluster once for each version.
-func (r *restoration) isVersionLost(ctx context.Context, version model.Snapshot) (bool, error) {
-	code, err := r.exportErrorCodes.getValue(makeLayerKey(version))
-	if code == nil && err == nil {
-		_, err = callWithRetries(ctx, r.cluster, backupapi.ExportOperation, &backupapi.ExportCall{Snapshot: version})
-		if code = []byte(client.GetCode(err)); err == nil || string(code) == client.CodeNotFound || string(code) == client.CodeConflict {
-			err = r.exportErrorCodes.putValue(makeLayerKey(version), code)
+// mayInherit reads the record of name again, because a fork releases an ancestor after copying it.
+func (r *restoration) mayInherit(ctx context.Context, name string, ancestor model.Snapshot) bool {
+	current, err := decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, &backupapi.ExportCall{Name: name}))
+	return err != nil || slices.Contains(current.Repository.State.Lineage.Ancestors, ancestor)
+}
+
+// getExportError returns why the cluster cannot read version, or "". It asks once for each version.
+func (r *restoration) getExportError(ctx context.Context, version model.Snapshot) (string, error) {
+	message, err := r.exportErrors.getValue(makeLayerKey(version))
+	if message == nil && err == nil {
+		if _, err := callWithRetries(ctx, r.cluster, backupapi.ExportOperation, &backupapi.ExportCall{Snapshot: version}); err != nil {
+			message = []byte(err.Error())
 		}
+		err = cmp.Or(context.Cause(ctx), r.exportErrors.putValue(makeLayerKey(version), message))
 	}
-	return len(code) > 0, err
+	return string(message), err
 }
 
 // importOnce imports a selected repository or an ancestor, after those that it depends on. Those are older, so

@@ -143,7 +143,11 @@ func (p *restorePlan) findName(id model.RepoID) (string, error) {
 	if key == nil {
 		return "", err
 	}
-	entry, err := decodeValue[layerEntry](p.layers.getValue(string(key)))
+	encodedEntry, err := p.layers.getValue(string(key))
+	if len(encodedEntry) == 0 && err == nil {
+		return "unknown/ancestor", nil // Its page is damaged, which the import reports.
+	}
+	entry, err := decodeValue[layerEntry](encodedEntry, err)
 	if err != nil {
 		return "", err
 	}
