@@ -60,7 +60,8 @@ func (h *Host) checkRewrite(ctx context.Context, committed *version, lineage mod
 	firstOwnPack := len(committed.inherited.packs)
 	result := h.newStore(inherited, committed.store.ListPacks()[firstOwnPack:max(firstOwnPack, firstPack)]).WithAccount(quota.FromContext(ctx))
 	if rewritten != nil {
-		opened, err := h.openPack(ctx, rewritten)
+		// Another worker may repeat this call, and write the same extent ids with another index key.
+		opened, err := h.openUncachedPack(ctx, rewritten)
 		if err != nil {
 			return err
 		}

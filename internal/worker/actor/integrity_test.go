@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,28 @@ func TestHost_refusesALayerThatIsSmallerThanItsRecord(t *testing.T) {
 	require.Equal(t, status.Corrupt, status.GetCode(err))
 	_, err = tryCallHost(r.node, (*Host).Prepare, &actorapi.PrepareRequest{Repo: r.state, SizeBytes: r.sizeBytes})
 	require.Equal(t, status.Corrupt, status.GetCode(err))
+}
+
+// A repeated Compact writes the same extent with another index key.
+func TestHost_Compact_doesNotCacheThePackOfAnAbandonedAttempt(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // The cache of packs has weak pointers.
+	r := newTestNode(t).createRepository()
+	garbage := r.pushCommit("refs/heads/topic")
+	laterGarbage := r.pushRandomCommit("refs/heads/later", 300<<10)
+	r.pushCommit(mainBranch)
+	collectOnHosts := func(hosts ...*Host) {
+		request, mutation := r.newStageRequest(), actorapi.Mutation{}
+		request.Collection = &actorapi.CollectionRequest{IsImmediate: true}
+		for _, host := range hosts {
+			response, err := runCall(t.Context(), host, (*Host).Compact, request)
+			require.NoError(t, err)
+			mutation.PendingPack = response.PendingPack
+		}
+		require.NotNil(t, r.push(mutation).Change.Collection)
+	}
+	r.deleteRef("refs/heads/topic", garbage)
+	collectOnHosts(r.node.host, r.node.exclusiveHost)
+	r.deleteRef("refs/heads/later", laterGarbage)
+	collectOnHosts(r.node.exclusiveHost)
+	require.False(t, hasObject(r.openView(), laterGarbage))
 }

@@ -60,7 +60,16 @@ func (h *Host) openPacks(ctx context.Context, stored []*layer.Pack) ([]*odb.Pack
 	return loadMissing(stored, getWithoutIO, func(stored *layer.Pack) (*odb.Pack, error) { return h.openPack(ctx, stored) })
 }
 
+// openPack opens stored, whose extents are final, and caches it by the id of its data extent.
 func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, error) {
+	opened, err := h.openUncachedPack(ctx, stored)
+	if err == nil && !stored.IsInline() {
+		h.extentPacks.add(stored.DataExtent.ID, opened)
+	}
+	return opened, err
+}
+
+func (h *Host) openUncachedPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, error) {
 	if stored.IsInline() {
 		return openInlinePack(stored)
 	}
@@ -74,9 +83,7 @@ func (h *Host) openPack(ctx context.Context, stored *layer.Pack) (*odb.Pack, err
 	}
 	reader := &extentReader{File: file, extent: *stored.DataExtent}
 	runtime.AddCleanup(reader, closeExtentFile, file)
-	opened := odb.NewPack(index, reader)
-	h.extentPacks.add(stored.DataExtent.ID, opened)
-	return opened, nil
+	return odb.NewPack(index, reader), nil
 }
 
 func (h *Host) openIndex(stored *layer.Pack) (*pack.Index, error) {
