@@ -43,9 +43,25 @@ func (r *Replica) admitEpoch(from model.NodeID, term uint64, isVoteRequest bool)
 	if previous != nil {
 		r.recovery.isForced, r.recovery.exempted = previous.isForced, previous.exempted
 	}
+	r.recovery.isDiskCurrent = previous == nil || previous.isDiskCurrent
 	r.recovery.contacts, r.recovery.laterEpochPeer = []model.NodeID{from}, from
 	r.requestReports(false)
 	return false
+}
+
+// canJoinFirstElection reports whether a replica that admitEpoch has stopped may proceed without the missing reports.
+// Its disk has lost nothing, and the later epoch is that of a voter which has neither rewritten the membership nor seen a leader of it.
+func (r *Replica) canJoinFirstElection(newest report) bool {
+	peer := r.recovery.laterEpochPeer
+	if !r.recovery.isDiskCurrent || !r.hasReported(peer) || !slices.Contains(newest.voters, peer) {
+		return false
+	}
+	for _, received := range r.recovery.reports {
+		if model.GetRecoveryEpoch(received.last.term) > model.GetRecoveryEpoch(r.log.getLast().term) {
+			return false
+		}
+	}
+	return true
 }
 
 // discardDroppedHistory reports whether request proves that a forced recovery has dropped entries

@@ -29,6 +29,8 @@ type recovery struct {
 	contacts []model.NodeID
 	// laterEpochPeer is 0, or the node whose message began this recovery. Its report is awaited for peerTimeoutTicks.
 	laterEpochPeer model.NodeID
+	// isDiskCurrent is set if the replica had completed its recovery before the message of laterEpochPeer.
+	isDiskCurrent bool
 	// isAdmitted is set once the reports suffice. From then on floor is valid.
 	isAdmitted bool
 	floor      entryID
@@ -160,10 +162,17 @@ func (r *Replica) evaluateReports() {
 	case r.isAwaitingLaterEpoch(newest):
 	case len(missing) == 0 && !hasLostCommit:
 		r.admitReplica(floor)
+	case r.canJoinFirstElection(newest):
+		r.admitReplica(floor)
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
-		if r.isAwaitingReports() {
+		// A replica that stays a learner begins no epoch: no election would wait for it, so its term could depose the new leader.
+		switch {
+		case !r.isAwaitingReports():
+		case r.shouldRemoveMissingVoters(missing, hasLostCommit):
 			r.beginEpoch()
-			r.removeMissingVoters(missing, hasLostCommit)
+			r.removeMissingVoters(missing)
+		case slices.Contains(newest.voters, r.node.config.Self):
+			r.beginEpoch()
 		}
 		r.admitReplica(floor)
 	case len(missing) == 1 && slices.Contains(r.recovery.exempted, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
@@ -220,9 +229,9 @@ func (r *Replica) ForceRecover() {
 	}
 }
 
-// removeMissingVoters rewrites the membership if the surviving voters are not a majority, or if hasLostCommit is set.
-// Only the survivor with the best log does so; the others learn it from that one.
-func (r *Replica) removeMissingVoters(missing []model.NodeID, hasLostCommit bool) {
+// shouldRemoveMissingVoters reports whether this replica has to rewrite the membership: the surviving voters are not a majority,
+// or hasLostCommit is set. Only the survivor with the best log does so; the others learn it from that one.
+func (r *Replica) shouldRemoveMissingVoters(missing []model.NodeID, hasLostCommit bool) bool {
 	self, last := r.node.config.Self, r.log.getLast()
 	hasMajority := func(m membership) bool {
 		survivors := slices.DeleteFunc(slices.Clone(m.voters), func(node model.NodeID) bool { return slices.Contains(missing, node) })
@@ -230,13 +239,19 @@ func (r *Replica) removeMissingVoters(missing []model.NodeID, hasLostCommit bool
 	}
 	current := r.log.getMembership(last.index)
 	if last.index == 0 || r.snapshot.isInstalling || !hasLostCommit && hasMajority(current) && hasMajority(r.log.getMembership(r.log.commit)) {
-		return
+		return false
 	}
 	for _, node := range slices.Concat(current.voters, current.learners) {
 		if other := r.recovery.reports[node].last; last.isBefore(other) || other == last && node < self {
-			return
+			return false
 		}
 	}
+	return true
+}
+
+// removeMissingVoters commits a membership in which this replica is a voter and the nodes of missing are not members.
+func (r *Replica) removeMissingVoters(missing []model.NodeID) {
+	self, current := r.node.config.Self, r.log.getMembership(r.log.getLast().index)
 	r.node.config.Logger.Warn("removing voters by force", "shard", r.shard, "voters", fmt.Sprint(missing))
 	r.log.term = r.getHighestReportedTerm() + 1
 	current = current.applyChange(Promote, self)

@@ -268,3 +268,49 @@ func TestForceRecover_beginsAnEpochThatReplacesDroppedEntries(t *testing.T) {
 	g.runTicks(longTicks)
 	require.Equal(t, []string{"kept"}, first.values)
 }
+
+// The epochs are random, so each seed orders them differently.
+func TestForceRecover_keepsTheLeaderIfTwoVotersAndALearnerSurvive(t *testing.T) {
+	for seed := range uint64(16) {
+		for _, learnerDelayTicks := range []int{0, peerTimeoutTicks / 2} {
+			g, lost, second, third := startThreeVoters(t)
+			learner := g.addLearner()
+			lost.proposeValue("before").requireSuccess()
+			survivors := []*testNode{second, third, learner}
+			g.blockLinks(lost, survivors...)
+			g.bootCount += seed * uint64(len(survivors))
+			for _, n := range survivors {
+				n.restartWithDisk(n.copyDisk())
+			}
+			g.runTicks(longTicks, survivors...)
+			second.ForceRecover()
+			third.ForceRecover()
+			g.runTicks(learnerDelayTicks, survivors...)
+			learner.ForceRecover()
+			g.runTicks(2*longTicks, survivors...)
+
+			leaderIndex := slices.IndexFunc(survivors, func(n *testNode) bool { return n.getServingTerm() != 0 })
+			require.NotEqual(t, -1, leaderIndex, "no leader with seed %d and learnerDelayTicks %d", seed, learnerDelayTicks)
+			require.NotZero(t, model.GetRecoveryEpoch(survivors[leaderIndex].log.term))
+			survivors[leaderIndex].proposeValue("after").requireSuccess()
+			g.runTicks(longTicks, survivors...)
+			for _, n := range survivors {
+				require.Equal(t, []string{"before", "after"}, n.values)
+			}
+		}
+	}
+}
+
+func TestForceRecover_electsALeaderIfOnlyTheRestartedVoterOfAMajorityIsForced(t *testing.T) {
+	g, running, restarted, lost := startThreeVoters(t)
+	g.blockLinks(running, restarted, lost)
+	running.proposeValue("uncommitted") // The restarted voter cannot campaign with its shorter log.
+	restarted.restartWithDisk(restarted.copyDisk())
+	g.unblockLinks()
+	g.blockLinks(lost, running, restarted)
+	g.runTicks(longTicks, running, restarted)
+	restarted.ForceRecover()
+	g.electLeader(running, restarted)
+	require.NotZero(t, model.GetRecoveryEpoch(running.log.term))
+	running.proposeValue("after").requireSuccess()
+}
