@@ -8,3 +8,8 @@ The tests are `TestMerge_cutsChainsOnlyWithinItsLimits` and `TestRewrite_refuses
 
 A model-run test of this fix found that a small quota then refused the flattening of inherited deltas with hidden bases, and so every push that waited for it.
 A copy of inherited data may now grow by 1 GiB more, outside the quota. The test is `TestHost_Compact_expandsInheritedDeltasBeyondTheQuota`.
+
+A second such test found that the allowance was chosen for the whole rewrite. A fork's own deltas used it, and got credit as copies, while copies in the own packs
+had none, so their prune failed with 413. It now applies to each inherited entry, and the credit is measured in the new pack. A flattening whose collection exceeds the quota
+keeps the garbage instead. The tests are `TestHost_Compact_expandsCopiedDeltasBeyondTheQuota`, `TestHost_Compact_countsTheExpansionOfOwnDeltasInAFork`
+and `TestHost_Compact_flattensWithoutACollectionThatExceedsTheQuota`.

@@ -9,3 +9,6 @@ The tests are `TestHost_Compact_countsOnlyTheRemainingCopiesAsCopied` and `TestQ
 
 A model-run test of this fix found that a collection took the older credit of refs for that of objects, and removed it. The part of the credit that may
 offset refs now stays. The test is `TestHost_Compact_keepsTheCreditOfRefsThatClusterVersion3Copied`.
+
+Open: the record does not tell whether its credit includes refs. So a fork with own refs during a collection keeps the credit of removed copies, up to the size of those refs.
+The test is `TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs`.

@@ -4,15 +4,15 @@ import (
 	"gitfleet/internal/git/odb"
 )
 
-// MeasureCopiedBytes returns the size of the copies of inherited objects in the own packs after the plan, whose
-// new pack has rewrittenBytes. The own packs of source start at firstOwnPack, and have copiedBytes of such copies.
+// MarkInherited sets p.IsInherited. The own packs of source start at firstOwnPack, and have copiedBytes of copies of
+// inherited objects. It returns the size of those copies in the own packs that the plan does not replace.
 //
-// Those are the first copiedBytes of the own packs: a pack of inherited objects precedes all
+// They are the first copiedBytes of the own packs: a pack of inherited objects precedes all
 // others, and every rewrite keeps the order of its input.
-func (p *Plan) MeasureCopiedBytes(source *odb.Store, firstOwnPack int, copiedBytes, rewrittenBytes int64) int64 {
+func (p *Plan) MarkInherited(source *odb.Store, firstOwnPack int, copiedBytes int64) (keptBytes int64) {
 	packs := source.ListPacks()
 	// copiedEnds has the offset in each pack at which its inherited objects end.
-	copiedEnds, keptBytes := make([]int64, len(packs)), int64(0)
+	copiedEnds := make([]int64, len(packs))
 	for packIndex, stored := range packs {
 		copiedEnds[packIndex] = stored.Index.GetPackSize()
 		if packIndex < firstOwnPack {
@@ -24,16 +24,27 @@ func (p *Plan) MeasureCopiedBytes(source *odb.Store, firstOwnPack int, copiedByt
 			keptBytes += copiedEnds[packIndex]
 		}
 	}
-	var inheritedEntryBytes, ownEntryBytes int64
+	p.IsInherited = func(location odb.Location) bool {
+		entry := source.GetEntry(location)
+		return entry.Offset+entry.Length/2 < copiedEnds[location.Pack]
+	}
+	return keptBytes
+}
+
+// MeasureCopiedBytes returns the size of the inherited objects in the plan's new pack, which is the newest
+// of result. It follows MarkInherited.
+func (p *Plan) MeasureCopiedBytes(source, result *odb.Store) int64 {
+	var ownEntryBytes int64
+	hasInherited := false
 	for location := range p.Copies.All() {
-		if entry := source.GetEntry(location); entry.Offset+entry.Length/2 < copiedEnds[location.Pack] {
-			inheritedEntryBytes += entry.Length
-		} else {
-			ownEntryBytes += entry.Length
+		if p.IsInherited(location) {
+			hasInherited = true
+		} else if position, found := result.GetNewestIndex().FindHash(source.GetHash(location)); found {
+			ownEntryBytes += result.GetEntry(odb.Location{Pack: len(result.ListPacks()) - 1, Position: position}).Length
 		}
 	}
-	if inheritedEntryBytes == 0 {
-		return keptBytes
+	if !hasInherited {
+		return 0
 	}
-	return keptBytes + max(rewrittenBytes-ownEntryBytes, 0)
+	return result.GetNewestIndex().GetPackSize() - ownEntryBytes
 }

@@ -39,6 +39,8 @@ type Limits struct {
 	MaxCutBytes int64
 	// The merge fails if it adds MaxGrowthBytes more than it omits, because deltas have lost their bases.
 	MaxGrowthBytes int64
+	// MaxInheritedGrowthBytes of what inherited entries add does not count against MaxGrowthBytes. In a Merge, that is all entries.
+	MaxInheritedGrowthBytes int64
 }
 
 // Unlimited are the Limits of a repository without a quota.
@@ -56,6 +58,8 @@ type merger struct {
 	// The packs [first, end) are the sources, and those before baseEnd remain beside the result.
 	first, end, baseEnd int
 	isSelected          func(odb.Location) bool
+	// isInherited may be nil.
+	isInherited func(odb.Location) bool
 	// starts has, for each source pack, the number of source entries before it.
 	starts []int
 	// table has two words per source entry: the state, and offset << depthBits | depth once written.
@@ -73,6 +77,8 @@ type merger struct {
 	cutBytes int64
 	// growthBytes is what the whole objects have added, minus the omitted entries.
 	growthBytes int64
+	// inheritedGrowthBytes is the part of Limits.MaxInheritedGrowthBytes in use, which growthBytes excludes.
+	inheritedGrowthBytes int64
 }
 
 // Merge writes one pack, with its index, that can replace store.ListPacks()[first:end].
@@ -82,6 +88,7 @@ type merger struct {
 // end onwards may depend on a hidden object of the range.
 func Merge(ctx context.Context, store *odb.Store, first, end int, limits Limits, packOutput, indexOutput io.Writer) error {
 	m := &merger{store: store, first: first, end: end, baseEnd: first, isConnected: true, limits: limits}
+	m.isInherited = func(odb.Location) bool { return true }
 	m.isSelected = func(location odb.Location) bool {
 		m.isConnected = m.isConnected && m.getIndex(location.Pack).IsConnected() && store.IsVisible(location)
 		oldest, found := store.FindHash(store.GetHash(location))
@@ -102,12 +109,14 @@ type Selection struct {
 	VisibleBases        revwalk.Set
 	// IsConnected is the value of pack.Index.IsConnected for the result.
 	IsConnected bool
+	// IsInherited selects the entries that Limits.MaxInheritedGrowthBytes applies to. It may be nil.
+	IsInherited func(odb.Location) bool
 }
 
 // Rewrite is Merge for the selected copies. Its result can replace every pack from selection.FirstPack.
 func Rewrite(ctx context.Context, store *odb.Store, selection *Selection, limits Limits, packOutput, indexOutput io.Writer) error {
 	m := &merger{first: selection.FirstPack, end: len(store.ListPacks()), baseEnd: selection.FirstPack, isSelected: selection.Copies.Contains, isConnected: selection.IsConnected}
-	m.limits = limits
+	m.limits, m.isInherited = limits, selection.IsInherited
 	for oldest := range selection.Copies.All() {
 		m.first = min(m.first, oldest.Pack)
 		break
@@ -283,7 +292,12 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	if isCut {
 		m.cutBytes += length
 	}
-	if m.growthBytes += length - source.Length; m.growthBytes > m.limits.MaxGrowthBytes {
+	var exemptBytes int64
+	if m.isInherited != nil && m.isInherited(location) {
+		exemptBytes = min(max(length-source.Length, 0), m.limits.MaxInheritedGrowthBytes-m.inheritedGrowthBytes)
+		m.inheritedGrowthBytes += exemptBytes
+	}
+	if m.growthBytes += length - source.Length - exemptBytes; m.growthBytes > m.limits.MaxGrowthBytes {
 		return status.Errorf(status.LimitExceeded, "quota exceeded: without the bases of their deltas, the remaining objects need over %d bytes more; raise max_bytes", m.limits.MaxGrowthBytes)
 	}
 	return nil

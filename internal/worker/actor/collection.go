@@ -66,27 +66,24 @@ func (h *Host) collectGarbage(ctx context.Context, stage *actorapi.StageRequest,
 			return nil, err
 		}
 	}
-	var inheritedBytes int64
+	// Before cluster version 4, stage.CopiedBytes included copied refs. So the part that may offset refs stays.
+	refBytes := max(inherited.measureAddedRefs(committed.refs)-stage.CopiedRefBytes, 0)
+	copiedBytes := min(max(stage.CopiedBytes-refBytes, 0), stage.SizeBytes)
+	keptCopiedBytes := plan.MarkInherited(store, len(inherited.packs), copiedBytes)
+	inheritedBytes := copiedBytes
 	if plan.Lineage != nil {
-		inheritedBytes = measurePacks(inherited.packs)
+		inheritedBytes += measurePacks(inherited.packs)
 	}
 	if work.Pack, err = h.writeReachableObjects(ctx, stage, store, &plan.Selection, inheritedBytes); err != nil {
 		return nil, err
 	}
 	err = h.checkRewrite(ctx, committed, *cmp.Or(plan.Lineage, &inherited.lineage), plan.FirstPack, work.Pack, func(result *odb.Store) (bool, error) {
+		work.Collection.CopiedBytes = keptCopiedBytes + plan.MeasureCopiedBytes(store, result) - copiedBytes
 		return plan.IsComplete(ctx, store, result)
 	})
 	if err != nil {
 		return nil, err
 	}
-	var rewrittenBytes int64
-	if work.Pack != nil {
-		rewrittenBytes = work.Pack.GetSize()
-	}
-	// Before cluster version 4, stage.CopiedBytes included copied refs. So the part that may offset refs stays.
-	refBytes := max(inherited.measureAddedRefs(committed.refs)-stage.CopiedRefBytes, 0)
-	copiedBytes := min(max(stage.CopiedBytes-refBytes, 0), stage.SizeBytes)
-	work.Collection.CopiedBytes = plan.MeasureCopiedBytes(store, len(inherited.packs), copiedBytes, rewrittenBytes) - copiedBytes
 	response := newStageResponse(work)
 	response.RemovedObjectCount, response.RemovedBytes = int64(plan.Garbage.Len()), plan.GarbageBytes
 	return response, nil

@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/quota"
+	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 )
@@ -62,7 +63,8 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		keptCount := input.KeptAncestorCount
 		flattening := &actorapi.CollectionRequest{DependentCounts: slices.Repeat([]int{1}, input.AncestorCount-keptCount)}
 		response, err := h.collectGarbage(ctx, request, committed, flattening, keptCount)
-		if err != nil || response.PendingPack != nil {
+		// Own deltas on inherited garbage may not fit the quota as whole objects. The merge below keeps their bases.
+		if status.GetCode(err) != status.LimitExceeded && (err != nil || response.PendingPack != nil) {
 			return response, err
 		}
 	}
@@ -165,7 +167,7 @@ func computeMergeLimits(request *actorapi.StageRequest, inheritedBytes int64) re
 		inheritedBytes += maxInheritedGrowthBytes
 	}
 	spareBytes := max(request.MaxBytes-max(request.SizeBytes-request.CopiedBytes, 0), 0)
-	return repack.Limits{MaxCutBytes: spareBytes / 2, MaxGrowthBytes: spareBytes + min(inheritedBytes, math.MaxInt64-spareBytes)}
+	return repack.Limits{MaxCutBytes: spareBytes / 2, MaxGrowthBytes: spareBytes, MaxInheritedGrowthBytes: inheritedBytes}
 }
 
 // getMaxLoggedMergeBytes returns the size up to which the result of merging packs travels in the log.

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,5 +53,24 @@ func TestHost_Fetch_knownIssueRepeatedPlanChangesWithATag(t *testing.T) {
 	repeated := planClone()
 	knownbug.ExpectFailure(t, "a clone that loses a node cannot continue after a compaction or tag update", func(t require.TestingT) {
 		require.Equal(t, first.Plan.ObjectCount, repeated.Plan.ObjectCount)
+	})
+}
+
+func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testing.T) {
+	const largeBranch = "refs/heads/large"
+	parent := newTestNode(t).createRepository()
+	tip, large := parent.pushCommit(mainBranch), parent.pushRandomCommit(largeBranch, 50_000)
+	parent.deleteRef("refs/heads/topic", parent.pushCommit("refs/heads/topic"))
+	fork := parent.fork()
+	fork.push(fork.stageRequest(fork.newPruneRequest(0)))
+	updates := []model.RefUpdate{{Name: largeBranch, Old: large}}
+	for index := range 1000 {
+		updates = append(updates, model.RefUpdate{Name: fmt.Sprint("refs/tags/", index), New: tip})
+	}
+	fork.pushAccepted(newMutation(nil, updates...))
+	fork.push(fork.stageImmediateCollection())
+	require.False(t, hasObject(fork.openView(), large))
+	knownbug.ExpectFailure(t, "a fork with many own refs keeps the quota credit of removed copies", func(t require.TestingT) {
+		require.LessOrEqual(t, fork.copiedBytes, fork.sizeBytes)
 	})
 }

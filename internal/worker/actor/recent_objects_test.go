@@ -196,13 +196,7 @@ func TestHost_Compact_expandsInheritedDeltasBeyondTheQuota(t *testing.T) {
 	content := make([]byte, 100<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	var builder gittest.PackBuilder
-	hidden, tip := builder.AddCommit(content), object.ID{}
-	for index := range 10 {
-		suffix := fmt.Sprint(index)
-		builder.AddRefDelta(gittest.ComputeID(object.TypeBlob, content), gittest.EncodeDelta(len(content), 1, suffix))
-		blob := gittest.ComputeID(object.TypeBlob, slices.Concat(content, []byte(suffix)))
-		tip = builder.AddCommitOfTree(builder.AddObject(object.TypeTree, append([]byte("100644 file\x00"), blob.Bytes()...)), tip)
-	}
+	hidden, tip := builder.AddCommit(content), addDeltaCommits(&builder, content)
 	parent := newTestNode(t).createRepository()
 	parent.pushLarge(builder.Encode(), model.RefUpdate{Name: "refs/heads/hidden", New: hidden}, model.RefUpdate{Name: mainBranch, New: tip})
 	fork := parent.forkAt("main", "")
@@ -210,4 +204,81 @@ func TestHost_Compact_expandsInheritedDeltasBeyondTheQuota(t *testing.T) {
 	stage.MaxBytes, stage.Collection = 10_000, &actorapi.CollectionRequest{IsImmediate: true, DependentCounts: []int{1}}
 	fork.push(fork.stageRequest(stage))
 	require.Empty(t, fork.state.Lineage.Ancestors)
+}
+
+const deltaBaseBytes = 100 << 10
+
+// addDeltaCommits adds a history of ten commits, whose files are deltas on content.
+func addDeltaCommits(builder *gittest.PackBuilder, content []byte) (tip object.ID) {
+	for index := range 10 {
+		suffix := fmt.Sprint(index)
+		builder.AddRefDelta(gittest.ComputeID(object.TypeBlob, content), gittest.EncodeDelta(len(content), 1, suffix))
+		blob := gittest.ComputeID(object.TypeBlob, slices.Concat(content, []byte(suffix)))
+		tip = builder.AddCommitOfTree(builder.AddObject(object.TypeTree, append([]byte("100644 file\x00"), blob.Bytes()...)), tip)
+	}
+	return tip
+}
+
+// pushDeltas sets main to a new history of ten files. Each is a delta on the file of the returned commit of baseBranch.
+func (r *testRepository) pushDeltas(baseBranch string) (base object.ID) {
+	content := make([]byte, deltaBaseBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var builder gittest.PackBuilder
+	base, tip := builder.AddCommit(content), addDeltaCommits(&builder, content)
+	require.Zero(r.node.t, r.pushLarge(builder.Encode(), model.RefUpdate{Name: baseBranch, New: base}, model.RefUpdate{Name: mainBranch, New: tip}).Results[0])
+	return base
+}
+
+// newPruneRequest returns the request of an immediate collection that may absorb all ancestors.
+func (r *testRepository) newPruneRequest(maxBytes int64) *actorapi.StageRequest {
+	stage := r.newStageRequest()
+	stage.MaxBytes = maxBytes
+	stage.Collection = &actorapi.CollectionRequest{IsImmediate: true, DependentCounts: slices.Repeat([]int{1}, len(r.state.Lineage.Ancestors))}
+	return stage
+}
+
+func TestHost_Compact_expandsCopiedDeltasBeyondTheQuota(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	base := parent.pushDeltas("refs/heads/base")
+	parent.deleteRef("refs/heads/topic", parent.pushCommit("refs/heads/topic"))
+	fork := parent.fork()
+	fork.push(fork.stageRequest(fork.newPruneRequest(10_000)))
+	require.Empty(t, fork.state.Lineage.Ancestors)
+	fork.deleteRef("refs/heads/base", base)
+	fork.push(fork.stageRequest(fork.newPruneRequest(10_000)))
+	require.False(t, hasObject(fork.openView(), base))
+	require.InDelta(t, fork.sizeBytes, fork.copiedBytes, 1000)
+}
+
+func TestHost_Compact_countsTheExpansionOfOwnDeltasInAFork(t *testing.T) {
+	parent := newTestNode(t).createRepository()
+	parent.pushRandomCommit("refs/heads/inherited", 5000)
+	parent.deleteRef("refs/heads/topic", parent.pushCommit("refs/heads/topic"))
+	fork := parent.fork()
+	fork.deleteRef("refs/heads/base", fork.pushDeltas("refs/heads/base"))
+	_, err := tryCallHost(fork.node, (*Host).Compact, fork.newPruneRequest(5*deltaBaseBytes))
+	require.ErrorContains(t, err, "quota exceeded")
+	fork.push(fork.stageRequest(fork.newPruneRequest(11 * deltaBaseBytes)))
+	require.InDelta(t, 5000, fork.copiedBytes, 1000)
+}
+
+func TestHost_Compact_flattensWithoutACollectionThatExceedsTheQuota(t *testing.T) {
+	r := newTestNode(t).createRepository()
+	for range actorapi.MaxAncestors {
+		r.pushCommit("refs/heads/chain")
+		r = r.fork()
+	}
+	content := make([]byte, 4*deltaBaseBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var inherited, own gittest.PackBuilder
+	base := inherited.AddCommit(content)
+	r.pushLarge(inherited.Encode(), model.RefUpdate{Name: "refs/heads/base", New: base})
+	r.deleteRef("refs/heads/base", base)
+	r = r.fork()
+	tip := addDeltaCommits(&own, content)
+	require.Zero(t, r.pushLarge(own.Encode(), model.RefUpdate{Name: mainBranch, New: tip}).Results[0])
+	stage := r.newStageRequest()
+	stage.MaxBytes, stage.CollectsAncestors, stage.ExpiredLayerCount = 10_000, true, len(r.state.Lineage.Ancestors)
+	require.NotNil(t, r.push(r.stageRequest(stage)).Change.Lineage)
+	require.True(t, hasObject(r.openView(), tip))
 }
