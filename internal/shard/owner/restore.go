@@ -80,14 +80,10 @@ func (l leader) deleteRepository(ctx context.Context, call *shardapi.ChangeCall)
 
 // findRestorableTarget returns the deleted repository whose restore window a purge ends, or nil.
 func findRestorableTarget(c *catalog.Catalog, call *shardapi.ChangeCall) *model.Repository {
-	if call.Target.ID.IsZero() {
-		return c.FindRestorable(call.Target.Name)
+	if !call.Target.ID.IsZero() {
+		return nil // A namespace deletion names ids, and keeps the windows of earlier deletions.
 	}
-	deleted := c.GetRepository(call.Target.ID)
-	if deleted == nil || deleted.Phase != model.Restorable || deleted.Name != call.Target.Name || call.SkipsProtected && deleted.SurvivesNamespaceDeletion() {
-		return nil
-	}
-	return deleted
+	return c.FindRestorable(call.Target.Name)
 }
 
 func (l leader) restoreRepository(ctx context.Context, call *shardapi.ChangeCall) (*shardapi.WriteResponse, error) {

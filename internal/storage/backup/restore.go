@@ -171,7 +171,7 @@ func (r *restoration) recordTakenName(ctx context.Context, source, holder *model
 		for _, ancestor := range holder.State.Lineage.Ancestors {
 			if message, err := r.getExportError(ctx, ancestor); err != nil {
 				return err
-			} else if message != "" && r.mayInherit(ctx, holder.Name, ancestor) {
+			} else if message != "" && r.mayInherit(ctx, holder, ancestor) {
 				failure = "the repository with this name cannot read what it inherits; if that lasts, purge it and restore again: " + message
 			}
 		}
@@ -186,9 +186,10 @@ func (r *restoration) recordTakenName(ctx context.Context, source, holder *model
 	return nil
 }
 
-// mayInherit reads the record of name again, because a fork releases an ancestor after copying it.
-func (r *restoration) mayInherit(ctx context.Context, name string, ancestor model.Snapshot) bool {
-	current, err := decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, &backupapi.ExportCall{Name: name}))
+// mayInherit reads the record of fork again, because a fork releases an ancestor after copying it.
+func (r *restoration) mayInherit(ctx context.Context, fork *model.Repository, ancestor model.Snapshot) bool {
+	call := &backupapi.ExportCall{Name: fork.Name, Snapshot: fork.State.GetSnapshot()}
+	current, err := decodeValue[backupapi.ExportResponse](callWithRetries(ctx, r.cluster, backupapi.ExportOperation, call))
 	return err != nil || slices.Contains(current.Repository.State.Lineage.Ancestors, ancestor)
 }
 
