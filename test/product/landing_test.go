@@ -18,6 +18,7 @@ import (
 	"gitfleet/internal/git/diff"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -82,6 +83,7 @@ func TestLanding(t *testing.T) {
 		"reapplied":   testLandingRefusesAReappliedCommit,
 		"attributes":  testLandingRefusesAReappliedCommitThatItCannotMerge,
 		"duplicate":   testLandingAcceptsARepeatedChangeThatWasNotUndone,
+		"reordered":   testLandingKeepsTheRevertOfAReordering,
 		"parallel":    testLandingAcceptsParallelWriters,
 		"shallow":     testLandingUploadsOnlyItsChange,
 		"sizes":       testLandingAcceptsEveryPackSize,
@@ -260,6 +262,22 @@ func testLandingAcceptsARepeatedChangeThatWasNotUndone(f *fixture, namespace str
 		landHead(w)
 		w.RunGit("pull", "--rebase")
 	}
+}
+
+func testLandingKeepsTheRevertOfAReordering(f *fixture, namespace string) {
+	name := namespace + "/app"
+	f.createWithLines(name)
+	w := f.cloneRepository(name)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(3)))
+	lines := strings.SplitAfter(formatNumberedLines(), "\n")
+	lines[5], lines[6] = lines[6], lines[5]
+	w.CommitFile("lines", []byte(strings.Join(lines, "")))
+	landHead(w)
+	f.appendFile(name, "lines", []byte(formatNumberedLines(1, 3)))
+	f.appendFile(name, ".gitattributes", []byte("lines merge=union\n"))
+	w.RunGit("pull", "--rebase")
+	_, err := w.TryGit("push", "origin", "HEAD:refs/land/main")
+	knownbug.ExpectFailure(f.t, "a reverted reordering of lines lands again", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func testLandingAcceptsParallelWriters(f *fixture, namespace string) {
