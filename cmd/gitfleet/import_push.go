@@ -32,7 +32,7 @@ func (s *session) pushRefs(source *importSource, token string, options importOpt
 	if len(source.refs) == 0 && !options.prunes {
 		return nil
 	}
-	relay := pushRelay{session: s, token: token, sentUpdates: new([]model.RefUpdate), transport: http.DefaultTransport.(*http.Transport).Clone()}
+	relay := pushRelay{session: s, token: token, sentUpdates: new([]model.RefUpdate), isRefresh: options.existing != nil, transport: http.DefaultTransport.(*http.Transport).Clone()}
 	relay.transport.ResponseHeaderTimeout = httpidle.DefaultTimeout
 	defer relay.transport.CloseIdleConnections()
 	// Git only displays what follows the descriptor.
@@ -79,8 +79,9 @@ type pushRelay struct {
 	*session
 	remote, token string
 	transport     *http.Transport
-	// sentUpdates has the commands of the first attempt that sent any.
+	// sentUpdates has the commands of the last attempt that may have been applied.
 	sentUpdates *[]model.RefUpdate
+	isRefresh   bool
 }
 
 // runPush gives git the socket as descriptor 3.
@@ -153,6 +154,9 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 		return nil
 	}
 	result, err := r.sendRequest(http.MethodPost, "/"+protocol.ReceivePackService, body)
+	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Retryable {
+		*r.sentUpdates = nil
+	}
 	if err != nil {
 		return err
 	}
@@ -168,9 +172,9 @@ func (r pushRelay) readPushBody(git *bufio.Reader) (io.Reader, error) {
 	if err != nil || len(commands.Updates) == 0 {
 		return nil, err
 	}
-	// Other commands would overwrite what was pushed after an attempt that may have been applied.
-	if *r.sentUpdates != nil && !slices.Equal(*r.sentUpdates, commands.Updates) {
-		return nil, errors.New("the refs have changed since the first attempt")
+	// A second push could undo what others did after the first. Only a new repository that is still empty gets one.
+	if *r.sentUpdates != nil && (r.isRefresh || !slices.Equal(*r.sentUpdates, commands.Updates)) {
+		return nil, errors.New("the refs differ from the source after an unanswered push")
 	}
 	*r.sentUpdates = commands.Updates
 	if !commands.HasPack() {
@@ -202,7 +206,7 @@ func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadClos
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes)) // The status is enough for the error.
 	return nil, &client.Error{
 		StatusCode: response.StatusCode,
-		Retryable:  method == http.MethodGet && response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests,
+		Retryable:  method == http.MethodGet && response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable,
 		Message:    fmt.Sprintf("%s answered %s: %q", r.remote, response.Status, bytes.TrimSpace(message)),
 	}
 }

@@ -82,6 +82,23 @@ func TestImport_doesNotOverwriteAPushThatFollowsItsLostResponse(t *testing.T) {
 	require.Contains(t, f.listRefs("team/app"), laterCommit.Load())
 }
 
+func TestImport_doesNotUndoARollbackThatFollowsItsLostResponse(t *testing.T) {
+	t.Parallel()
+	f, source := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/app")
+	firstCommit := f.pushFile(source, "team/app", inlineBytes)
+	source.CommitFile("a", nil)
+	var pushCount atomic.Int32
+	output, err := f.runImport(source.Directory, "team/app", f.startPushProxy(http.StatusBadGateway, func(forward func()) {
+		if forward(); pushCount.Add(1) == 1 {
+			source.RunGit("push", "--force", f.getRemote("team/app"), firstCommit+":main")
+		}
+	}))
+	require.Error(t, err)
+	require.Contains(t, output, "may or may not have been applied")
+	require.Contains(t, f.listRefs("team/app"), firstCommit)
+}
+
 func TestImport_survivesLostResponseAndFailsWithoutEffect(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{ShardCount: 1, NodeFlags: []string{"--restore-window=1h"}}), t: t}
