@@ -167,6 +167,13 @@ func (d *Directory) applyUpdate(update *plan.Update) (affectsSelf bool) {
 	if next == previous.Map {
 		return false
 	}
+	// A node that returns after a forced recovery can send changes that are based on the dropped history.
+	for _, shard := range update.Shards {
+		if slices.ContainsFunc(shard.ListHolders(), func(node model.NodeID) bool { return next.GetNode(node) == nil }) {
+			slog.Error("ignoring a placement update that names an unknown node", "shard", shard.ID, "map_version", update.Version)
+			return false
+		}
+	}
 	d.setMap(next)
 	return slices.ContainsFunc(slices.Concat(previous.localShards, d.view.Load().localShards), func(shard model.ShardID) bool {
 		return next.Shards[shard].Version > previous.Version

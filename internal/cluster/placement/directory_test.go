@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/cluster/placement/plan"
 	"gitfleet/internal/cluster/versiongate"
 	"gitfleet/internal/model"
 )
@@ -57,4 +58,14 @@ func TestDirectory_ResolveAddress_prefersLatestProcess(t *testing.T) {
 		require.Equal(t, announcement.expectedAddress, address)
 	}
 	require.Empty(t, directory.listAnnouncements())
+}
+
+func TestDirectory_ignoresAnUpdateThatNamesAnUnknownNode(t *testing.T) {
+	m := createMap(3)
+	directory := openTestDirectory(t, t.TempDir(), m.Nodes[0].ID)
+	require.True(t, directory.applyUpdate(m.GetChanges(0)))
+	moved := m.Shards[1]
+	moved.Replicas = []model.NodeID{m.Nodes[0].ID, m.Nodes[1].ID, 12345}
+	require.False(t, directory.applyUpdate(m.NewUpdate(nil, []plan.Shard{moved})))
+	require.Equal(t, m.Shards[1].Replicas, directory.GetReplicas(1))
 }
