@@ -63,10 +63,9 @@ func (l leader) auditExpiry(expiry catalog.Outcome, auditOutcome string) {
 		return
 	}
 	requestID := fmt.Sprintf("%s-%d", expiry.Expired[0].State.ID, expiry.Index)
-	if requestID == l.shard.auditedExpiry {
+	if l.shard.auditedExpiry.Swap(requestID) == requestID {
 		return
 	}
-	l.shard.auditedExpiry = requestID
 	for _, repository := range expiry.Expired {
 		slog.Info("audit", "method", "EXPIRE", "path", "/v1/repos/"+repository.Name, "outcome", auditOutcome, "request_id", requestID)
 	}

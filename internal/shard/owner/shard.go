@@ -29,8 +29,8 @@ type shard struct {
 	pins        pinBatcher
 	outbox      atomic.Pointer[outbox]
 	streams     eventStreams
-	// auditedExpiry is the last Expire that this node has logged. Only runExpiry uses it.
-	auditedExpiry string
+	// auditedExpiry is the request id of the last Expire that this node has logged.
+	auditedExpiry atomic.Value
 	updatePins    pinBatcher
 	unpinSlots    *semaphore.Weighted
 	compactions   singleflight.Group
