@@ -20,6 +20,7 @@ a client cannot tell such a reset from a lost response.
 
 **Cost.** Each refusal takes a handshake. In `TestController_overloadKeepsGoodputAndLatency`, TLS goodput is 42% of the peak at twice that load; with
 resets it was over 90% at three times. Beyond about three times the peak, the handshakes alone fill the processors.
+`TestController_overloadByHandshakesKeepsGoodput` keeps the former load and limits as an expected failure.
 
 **Not fixed.** `bench overload` at three times the peak, with TLS and three nodes on one core, got no refusal with or without resets. Goodput was 1,078 and 1,292
 operations/s, and the generator dropped over 21,000 arrivals because its 8,000 clients were waiting. The backlog probably precedes the handshake, where the limiter does not see it.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/knownbug"
 )
 
 // simulatedNode runs operations through a Controller in virtual time. It has one processor, which
@@ -110,6 +111,19 @@ func TestController_overloadKeepsGoodputAndLatency(t *testing.T) {
 			require.Zero(t, result.refusedCount)
 		})
 	}
+}
+
+func TestController_overloadByHandshakesKeepsGoodput(t *testing.T) {
+	var result loadResult
+	synctest.Test(t, func(t *testing.T) {
+		node := newSimulatedNode()
+		node.usesTLS, node.serviceTime = true, 2*node.serviceTime/3
+		result = node.offerLoad(t, "a", time.Millisecond/3, 5*time.Second, 4*time.Second)
+	})
+	knownbug.ExpectFailure(t, "handshakes fill the processor at three times the peak load", func(t require.TestingT) {
+		require.Greater(t, len(result.latencies), 3600, "%d refused", result.refusedCount)
+		require.Less(t, slices.Max(result.latencies), 150*time.Millisecond)
+	})
 }
 
 func TestController_overloadByOneNamespaceRefusesNoOther(t *testing.T) {
