@@ -13,3 +13,7 @@ A second such test found that the allowance was chosen for the whole rewrite. A 
 had none, so their prune failed with 413. It now applies to each inherited entry, and the credit is measured in the new pack. A flattening whose collection exceeds the quota
 keeps the garbage instead. The tests are `TestHost_Compact_expandsCopiedDeltasBeyondTheQuota`, `TestHost_Compact_countsTheExpansionOfOwnDeltasInAFork`
 and `TestHost_Compact_flattensWithoutACollectionThatExceedsTheQuota`.
+
+A third found that the removal of an inherited base offset the growth of an own delta, although that base had never counted against the quota. A prune left a fork
+at three times its `max_bytes`. Removed inherited entries now offset only inherited growth, so that prune fails with 413 and the fork stays writable.
+The test is `TestHost_Compact_givesNoQuotaCreditForRemovedInheritedObjects`.

@@ -198,7 +198,7 @@ func (m *merger) selectEntries() (objectCount uint32) {
 			state = pending
 			objectCount++
 		} else if location.Pack >= m.baseEnd {
-			m.growthBytes -= m.store.GetEntry(location).Length
+			m.addGrowth(location, -m.store.GetEntry(location).Length)
 		}
 		m.getRow(location)[0] = state
 	}
@@ -292,15 +292,22 @@ func (m *merger) writeEntry(location, base odb.Location, hasBase bool) error {
 	if isCut {
 		m.cutBytes += length
 	}
-	var exemptBytes int64
-	if m.isInherited != nil && m.isInherited(location) {
-		exemptBytes = min(max(length-source.Length, 0), m.limits.MaxInheritedGrowthBytes-m.inheritedGrowthBytes)
-		m.inheritedGrowthBytes += exemptBytes
-	}
-	if m.growthBytes += length - source.Length - exemptBytes; m.growthBytes > m.limits.MaxGrowthBytes {
+	m.addGrowth(location, length-source.Length)
+	if m.growthBytes > m.limits.MaxGrowthBytes {
 		return status.Errorf(status.LimitExceeded, "quota exceeded: without the bases of their deltas, the remaining objects need over %d bytes more; raise max_bytes", m.limits.MaxGrowthBytes)
 	}
 	return nil
+}
+
+// addGrowth records that the entry at location grows by addedBytes, which may be negative. An inherited entry
+// is outside the quota, so the bytes that it frees offset only the growth of other inherited entries.
+func (m *merger) addGrowth(location odb.Location, addedBytes int64) {
+	var exemptBytes int64
+	if m.isInherited != nil && m.isInherited(location) {
+		exemptBytes = min(addedBytes, m.limits.MaxInheritedGrowthBytes-m.inheritedGrowthBytes)
+	}
+	m.inheritedGrowthBytes += exemptBytes
+	m.growthBytes += addedBytes - exemptBytes
 }
 
 // chooseCut reports whether an object of size bytes is to be stored whole although its delta has base.

@@ -2,12 +2,10 @@ package actor
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/model"
@@ -74,27 +72,5 @@ func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testi
 	require.False(t, hasObject(fork.openView(), large))
 	knownbug.ExpectFailure(t, "a fork with many own refs keeps the quota credit of removed copies", func(t require.TestingT) {
 		require.LessOrEqual(t, fork.copiedBytes, fork.sizeBytes)
-	})
-}
-
-func TestHost_Compact_knownIssuePutsAForkOverItsQuota(t *testing.T) {
-	const maxBytes, baseBranch = deltaBaseBytes / 2, "refs/heads/base"
-	content := make([]byte, deltaBaseBytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
-	var inherited, own gittest.PackBuilder
-	base := inherited.AddCommit(content)
-	parent := newTestNode(t).createRepository()
-	parent.pushLarge(inherited.Encode(), model.RefUpdate{Name: baseBranch, New: base})
-	fork := parent.fork()
-	own.AddRefDelta(gittest.ComputeID(object.TypeBlob, content), gittest.EncodeDelta(len(content), 1, "x"))
-	blob := gittest.ComputeID(object.TypeBlob, append(content, 'x'))
-	tip := own.AddCommitOfTree(own.AddObject(object.TypeTree, append([]byte("100644 file\x00"), blob.Bytes()...)), object.ID{})
-	fork.pushAccepted(newMutation(own.Encode(), model.RefUpdate{Name: mainBranch, New: tip}, model.RefUpdate{Name: baseBranch, Old: base}))
-	require.Less(t, fork.sizeBytes, int64(maxBytes))
-	if _, err := tryCallHost(fork.node, (*Host).Compact, fork.newPruneRequest(maxBytes)); err == nil {
-		fork.push(fork.stageRequest(fork.newPruneRequest(maxBytes)))
-	}
-	knownbug.ExpectFailure(t, "a prune puts a fork over its quota", func(t require.TestingT) {
-		require.LessOrEqual(t, fork.sizeBytes-fork.copiedBytes, int64(maxBytes))
 	})
 }

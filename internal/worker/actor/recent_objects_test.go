@@ -282,3 +282,32 @@ func TestHost_Compact_flattensWithoutACollectionThatExceedsTheQuota(t *testing.T
 	require.NotNil(t, r.push(r.stageRequest(stage)).Change.Lineage)
 	require.True(t, hasObject(r.openView(), tip))
 }
+
+func TestHost_Compact_givesNoQuotaCreditForRemovedInheritedObjects(t *testing.T) {
+	const baseBranch = "refs/heads/base"
+	content := make([]byte, deltaBaseBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	var inherited, own gittest.PackBuilder
+	base := inherited.AddCommit(content)
+	own.AddRefDelta(gittest.ComputeID(object.TypeBlob, content), gittest.EncodeDelta(len(content), 1, "x"))
+	blob := gittest.ComputeID(object.TypeBlob, append(content, 'x'))
+	tip := own.AddCommitOfTree(own.AddObject(object.TypeTree, append([]byte("100644 file\x00"), blob.Bytes()...)), object.ID{})
+	parent := newTestNode(t).createRepository()
+	parent.pushLarge(inherited.Encode(), model.RefUpdate{Name: baseBranch, New: base})
+	parent.deleteRef("refs/heads/topic", parent.pushCommit("refs/heads/topic"))
+	for _, isBaseCopied := range []bool{false, true} {
+		fork := parent.fork()
+		if isBaseCopied {
+			fork.push(fork.stageRequest(fork.newPruneRequest(0)))
+			require.Empty(t, fork.state.Lineage.Ancestors)
+		}
+		fork.pushAccepted(newMutation(own.Encode(), model.RefUpdate{Name: mainBranch, New: tip}, model.RefUpdate{Name: baseBranch, Old: base}))
+		_, err := tryCallHost(fork.node, (*Host).Compact, fork.newPruneRequest(deltaBaseBytes/2))
+		require.ErrorContains(t, err, "quota exceeded", "isBaseCopied is %t", isBaseCopied)
+
+		const maxBytes = deltaBaseBytes + 1000
+		fork.push(fork.stageRequest(fork.newPruneRequest(maxBytes)))
+		require.False(t, hasObject(fork.openView(), base))
+		require.LessOrEqual(t, fork.sizeBytes-fork.copiedBytes, int64(maxBytes))
+	}
+}
