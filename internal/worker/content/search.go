@@ -1,7 +1,6 @@
 package content
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -32,6 +31,8 @@ const (
 	lowerCaseSlowdown = 3
 	// Each instructionsPerSlowdown instructions of an expression add regexpSlowdown.
 	instructionsPerSlowdown = 16
+	// invalidByteRune replaces a byte that is not UTF-8, which package regexp would match with U+FFFD. No valid text has this surrogate.
+	invalidByteRune = 0xDC00
 )
 
 // search collects one page of the lines that `git grep -I` prints.
@@ -119,7 +120,7 @@ func (s *search) parseQuery() (err error) {
 func findRequiredLiteral(expression *syntax.Regexp) (longest string) {
 	switch operator := expression.Op; {
 	case operator == syntax.OpLiteral && expression.Flags&syntax.FoldCase == 0:
-		longest, _, _ = strings.Cut(string(expression.Rune), string(utf8.RuneError)) // That also matches invalid bytes.
+		longest = string(expression.Rune)
 	case operator == syntax.OpConcat, operator == syntax.OpCapture, operator == syntax.OpPlus, operator == syntax.OpRepeat && expression.Min > 0:
 		for _, part := range expression.Sub {
 			if literal := findRequiredLiteral(part); len(literal) > len(longest) {
@@ -268,17 +269,22 @@ func (s *search) containsLiteral(text []byte) bool {
 	return bytes.Contains(text, []byte("ſ")) // The long s is a lower-case letter that matches s.
 }
 
-// cancelableReader ends early once ctx is done.
-type cancelableReader struct {
-	io.Reader
-	ctx context.Context
+// runeReader decodes a line for a regexp, and ends early once ctx is done.
+type runeReader struct {
+	ctx    context.Context
+	unread []byte
 }
 
-func (r cancelableReader) Read(buffer []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, err
+func (r *runeReader) ReadRune() (character rune, size int, err error) {
+	if len(r.unread) == 0 {
+		return 0, 0, io.EOF
 	}
-	return r.Reader.Read(buffer)
+	character, size = utf8.DecodeRune(r.unread)
+	if character == utf8.RuneError && size == 1 {
+		character = invalidByteRune
+	}
+	r.unread = r.unread[size:]
+	return character, size, r.ctx.Err()
 }
 
 // findMatch returns the start and end of the first match in line, or nil.
@@ -289,10 +295,10 @@ func (s *search) findMatch(line []byte) ([]int, error) {
 		}
 		return nil, nil
 	}
-	if len(line) <= searchWindowBytes {
+	if len(line) <= searchWindowBytes && utf8.Valid(line) {
 		return s.pattern.FindIndex(line), nil
 	}
-	return s.pattern.FindReaderIndex(bufio.NewReader(cancelableReader{bytes.NewReader(line), s.ctx})), s.ctx.Err()
+	return s.pattern.FindReaderIndex(&runeReader{s.ctx, line}), s.ctx.Err()
 }
 
 func (s *search) searchLine(filePath string, line []byte, number int) error {

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"slices"
@@ -14,7 +15,7 @@ import (
 )
 
 func newSearch(expression string, ignoresCase bool) (*search, error) {
-	s := &search{request: &request{query: url.Values{"q": {expression}, "regex": {"true"}, "ignore_case": {fmt.Sprint(ignoresCase)}}}}
+	s := &search{request: &request{ctx: context.Background(), query: url.Values{"q": {expression}, "regex": {"true"}, "ignore_case": {fmt.Sprint(ignoresCase)}}}}
 	return s, s.parseQuery()
 }
 
@@ -38,7 +39,9 @@ func TestSearch_containsLiteral_acceptsEveryMatchingLine(t *testing.T) {
 		for _, first := range append(characters, "\xff") {
 			for _, second := range characters {
 				line := []byte(strings.Repeat(first+second, 2))
-				require.True(t, s.containsLiteral(line) || !s.pattern.Match(line), "%q", line)
+				match, err := s.findMatch(line)
+				require.NoError(t, err)
+				require.True(t, s.containsLiteral(line) || match == nil, "%q", line)
 			}
 		}
 	})
