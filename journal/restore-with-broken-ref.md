@@ -5,4 +5,6 @@
 - **Cause:** The check of refs that was added to the restore could not be passed, although the other branches existed nowhere else.
 - **Fix:** The restore publishes such a repository, names it as a failure and exits with 1.
 - **Test:** `TestRestore_reportsARepositoryWithAMissingRefTarget`.
-- **Cost:** `verify` parses no packs, so it does not predict this failure.
+- **Second fix:** `verify` looks up each ref of a repository's own layer in the stored pack indexes, and names the same repositories.
+  `delete --keep` skips that check, or one broken ref would keep every backup. The test is `TestVerify_reportsTheBrokenRefsThatRestoreReports`.
+- **Cost:** `verify` reads refs and indexes a second time, and keeps the 128 most recent index extents in temporary files.

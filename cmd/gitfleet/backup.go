@@ -171,7 +171,7 @@ func newBackupVerifyCommand() *cobra.Command {
 		err = s.printResult(result, func(table io.Writer) {
 			fmt.Fprintf(table, "backup\t%s\nintact\t%d\nfailed\t%d\n", result.ID, result.IntactCount, result.FailedCount)
 		})
-		return cmp.Or(err, s.reportFailures(result.FailureList, "cannot be restored"))
+		return cmp.Or(err, s.reportFailures(result.FailureList, "cannot be restored intact"))
 	})
 	addTextFlag(command, &id, "backup", "`ID` of the backup (default the newest)", parseBackupID)
 	return command

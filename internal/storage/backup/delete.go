@@ -126,7 +126,7 @@ func selectBackups(ctx context.Context, store objectstore.Store, summaries []*Su
 		if summary.Status != StatusComplete || !canReplaceOlder {
 			continue
 		}
-		switch verification, err := verifier.verifyBackup(ctx, summary.ID); {
+		switch verification, err := verifier.verifyBackup(ctx, summary.ID, false); {
 		case err != nil && !errors.Is(err, errDamaged):
 			return nil, err
 		case err != nil || verification.FailedCount > 0:

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -127,7 +126,7 @@ func Restore(ctx context.Context, cluster Cluster, store objectstore.Store, opti
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped after %d repositories; run the command again with --backup %s to continue it: %w", r.report.RestoredCount, id, err)
 	}
-	slices.SortFunc(r.report.Failures, func(a, b Failure) int { return strings.Compare(a.Name, b.Name) })
+	r.report.sortFailures()
 	return &r.report, nil
 }
 

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -31,6 +34,10 @@ func (l *FailureList) addFailure(name, message string) {
 	}
 }
 
+func (l *FailureList) sortFailures() {
+	slices.SortFunc(l.Failures, func(a, b Failure) int { return strings.Compare(a.Name, b.Name) })
+}
+
 // addDamagedPage counts a page of the table of repositories as one failure, because its names are unknown.
 func (l *FailureList) addDamagedPage(page pageLocation, damage error) {
 	l.addFailure(page.LastKey, "its record is unreadable, and so may be those of a few hundred preceding names: "+damage.Error())
@@ -43,9 +50,10 @@ type Verification struct {
 	FailureList
 }
 
-// Verify reads every block of a backup, and lists the repositories that cannot be restored. An empty id selects the newest backup.
+// Verify reads every block of a backup, and lists the repositories that cannot be restored or that have a ref
+// without its object. An empty id selects the newest backup.
 func Verify(ctx context.Context, store objectstore.Store, id string) (*Verification, error) {
-	return newVerifier(store).verifyBackup(ctx, id)
+	return newVerifier(store).verifyBackup(ctx, id, true)
 }
 
 // verifier compares blocks with their checksums, and skips those that it has recently found intact. It is safe for concurrent use.
@@ -60,7 +68,8 @@ func newVerifier(store objectstore.Store) *verifier {
 	return &verifier{store: store, records: newRecordCache(store), intactBlocks: intactBlocks}
 }
 
-func (v *verifier) verifyBackup(ctx context.Context, id string) (*Verification, error) {
+// verifyBackup reports refs without objects only with checksRefs. They were broken in the cluster, so they are no damage of the backup.
+func (v *verifier) verifyBackup(ctx context.Context, id string, checksRefs bool) (*Verification, error) {
 	id, m, err := openBackup(ctx, v.store, id)
 	if err != nil {
 		return nil, err
@@ -70,12 +79,12 @@ func (v *verifier) verifyBackup(ctx context.Context, id string) (*Verification, 
 		return nil, err
 	}
 	defer scratch.remove()
-	messages := scratch.getTable("m")
+	messages, refs := scratch.getTable("m"), newRefVerifier(v.records, scratch.getTable("l"))
 	err = v.verifyLayers(ctx, m.Layers, func(entry tableEntry, damage error) error {
 		if damage != nil {
 			return messages.putValue(entry.Key, []byte(damage.Error()))
 		}
-		return messages.putValue(entry.Key, nil)
+		return cmp.Or(messages.putValue(entry.Key, nil), refs.layers.putValue(entry.Key, entry.Value))
 	})
 	if err != nil {
 		return nil, err
@@ -84,21 +93,58 @@ func (v *verifier) verifyBackup(ctx context.Context, id string) (*Verification, 
 	for _, omitted := range m.Omitted {
 		result.addFailure(omitted.Name, omittedPrefix+omitted.Error)
 	}
-	return result, m.Repositories.visitIntactEntries(ctx, v.store, "", result.addDamagedPage, func(entry tableEntry) error {
+	return result, v.verifyRepositories(ctx, m.Repositories, result, func(ctx context.Context, repository *model.Repository) (string, error) {
+		for _, snapshot := range listLayers(repository) {
+			message, err := messages.getValue(makeLayerKey(snapshot))
+			if message == nil || len(message) > 0 {
+				return cmp.Or(string(message), "the backup lacks one of its layers"), err
+			}
+		}
+		if !checksRefs {
+			return "", nil
+		}
+		switch broken, err := refs.listBrokenRefs(ctx, &repository.State); {
+		case errors.Is(err, errDamaged):
+			return err.Error(), nil
+		case err != nil || len(broken) == 0:
+			return "", err
+		default:
+			return fmt.Sprintf("it can be restored, but cannot be cloned until its broken refs are deleted: %s names the missing object %s", broken[0].Name, broken[0].ID), nil
+		}
+	})
+}
+
+// verifyRepositories calls findFailure concurrently for each repository, and counts it in result. The failure of an intact one is empty.
+func (v *verifier) verifyRepositories(ctx context.Context, repositories table, result *Verification, findFailure func(context.Context, *model.Repository) (string, error)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentVerifications)
+	var mutex sync.Mutex
+	addDamagedPage := func(page pageLocation, damage error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		result.addDamagedPage(page, damage)
+	}
+	err := repositories.visitIntactEntries(ctx, v.store, "", addDamagedPage, func(entry tableEntry) error {
 		repository, err := decodeValue[model.Repository](entry.Value, nil)
 		if err != nil {
 			return err
 		}
-		for _, snapshot := range listLayers(repository) {
-			message, err := messages.getValue(makeLayerKey(snapshot))
-			if message == nil || len(message) > 0 {
-				result.addFailure(repository.Name, cmp.Or(string(message), "the backup lacks one of its layers"))
-				return err
+		group.Go(func() error {
+			failure, err := findFailure(ctx, repository)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if failure == "" {
+				result.IntactCount++
+			} else {
+				result.addFailure(repository.Name, failure)
 			}
-		}
-		result.IntactCount++
-		return nil
+			return err
+		})
+		return ctx.Err()
 	})
+	err = cmp.Or(group.Wait(), err)
+	result.sortFailures()
+	return err
 }
 
 // verifyLayers calls report concurrently for each layer. damage is nil if the layer is intact.
