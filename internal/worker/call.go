@@ -6,6 +6,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
@@ -16,6 +17,9 @@ const (
 	// an exclusive worker. It fails at maxDeathCount.
 	isolationDeathCount = 2
 	maxDeathCount       = 4
+	// The failure is not retryable if minLimitKillCount of those workers were exclusive, and were killed at their memory
+	// limit. One kill proves nothing, because the worker may have kept state of an earlier call.
+	minLimitKillCount = 2
 )
 
 // route says which worker may run a call.
@@ -153,7 +157,7 @@ func (p *Pool) chooseRoute(repo model.RepoID, methodID uint8, request any) route
 func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*process) error) (lease, error) {
 	chosen.isExclusive = chosen.isExclusive || !chosen.fitsSharedWorker()
 	p.chooseAffinity(&chosen)
-	for deathCount := 0; ; {
+	for deathCount, limitKillCount := 0, 0; ; {
 		acquired, err := p.acquireLease(ctx, chosen)
 		if err != nil {
 			return lease{}, err
@@ -173,11 +177,16 @@ func (p *Pool) runAttempts(ctx context.Context, chosen route, attempt func(*proc
 		if hasExited {
 			<-acquired.process.exited
 			deathCount++
+			if acquired.process.isExclusive && acquired.process.wasKilledAtLimit {
+				limitKillCount++
+			}
 		}
 		switch code := status.GetCode(err); {
 		case p.moveCall(&chosen, code):
 		case hasExited && deathCount < maxDeathCount && ctx.Err() == nil:
 			chosen.isExclusive = chosen.isExclusive || deathCount >= isolationDeathCount
+		case hasExited && chosen.usesActor && limitKillCount >= minLimitKillCount:
+			return lease{}, status.Errorf(status.LimitExceeded, "the request needs more than the %d bytes of memory of a worker", quota.WorkerBytes)
 		case hasExited || code == status.OutcomeUnknown:
 			return lease{}, status.Errorf(status.Unavailable, "worker %d did not answer: %v", acquired.process.getPID(), err)
 		default:

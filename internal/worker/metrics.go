@@ -144,6 +144,7 @@ func (p *process) reportExit() {
 		usage.recordPeak(final.PeakBytes)
 		if wasOOMKilled = final.OOMKillCount > 0; wasOOMKilled {
 			oomKillCount.Inc()
+			p.wasKilledAtLimit = p.group.WasKilledAtLimit()
 		}
 	}
 	if !p.wasStopped.Load() {

@@ -39,8 +39,10 @@ type process struct {
 	exited chan struct{}
 	// wasStopped is true if the node closed conn. It stays false for a worker that died first,
 	// whether or not the caller that noticed the death stops it before it is reaped.
-	wasStopped     atomic.Bool
-	hasLowPriority atomic.Bool
+	wasStopped atomic.Bool
+	// wasKilledAtLimit is cgroup.Group.WasKilledAtLimit. It is valid once exited is closed.
+	wasKilledAtLimit bool
+	hasLowPriority   atomic.Bool
 	// stall is the time.Duration for which the process has neither answered a ping nor run.
 	stall atomic.Int64
 	// reported is the part of the worker's counters that the metrics already contain.

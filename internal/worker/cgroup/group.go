@@ -29,21 +29,23 @@ var (
 
 // Group is a memory cgroup.
 type Group struct {
-	directory string
-	files     *controlFiles
+	directory  string
+	files      *controlFiles
+	limitBytes int64
 }
 
 // Usage is the history of a group. A value that the kernel does not report is 0.
 type Usage struct {
 	// PeakBytes includes reclaimable page cache.
-	PeakBytes    int64
+	PeakBytes int64
+	// OOMKillCount includes the kills for which the machine or an enclosing group was out of memory.
 	OOMKillCount int64
 }
 
 // CreateGroup returns a new group that may use limitBytes of memory and no swap.
 func (h *Hierarchy) CreateGroup(limitBytes int64) (*Group, error) {
 	name := fmt.Sprintf(groupNameFormat, os.Getpid(), lastSerial.Add(1))
-	group := &Group{directory: filepath.Join(h.directory, name), files: h.files}
+	group := &Group{directory: filepath.Join(h.directory, name), files: h.files, limitBytes: limitBytes}
 	// The directory exists if an earlier process had the same id, as in a container. A new
 	// one starts without that process's peak and OOM kills.
 	_ = unix.Rmdir(group.directory)
@@ -81,6 +83,16 @@ func (g *Group) AttachProcess(pid int) error {
 // ReadUsage returns the group's counters.
 func (g *Group) ReadUsage() Usage {
 	return Usage{PeakBytes: g.readCounter(g.files.peak, ""), OOMKillCount: g.readCounter(g.files.events, "oom_kill ")}
+}
+
+// WasKilledAtLimit reports whether the group has had an OOM kill and has exhausted its own limit.
+// Cgroup v1 does not count the latter, so there a peak at the limit suffices.
+func (g *Group) WasKilledAtLimit() bool {
+	usage := g.ReadUsage()
+	if g.files == &filesV1 {
+		return usage.OOMKillCount > 0 && usage.PeakBytes > g.limitBytes-int64(os.Getpagesize())
+	}
+	return usage.OOMKillCount > 0 && g.readCounter(g.files.events, "oom ") > 0
 }
 
 // readCounter returns the number after the first line prefix in a control file, or 0.

@@ -131,3 +131,22 @@ func TestGroup_kernelEnforcesLimit(t *testing.T) {
 	hierarchy.RemoveStaleGroups()
 	require.NoDirExists(t, stale)
 }
+
+func TestGroup_WasKilledAtLimit_ignoresOtherOOMKills(t *testing.T) {
+	for name, test := range map[string]struct {
+		files        *controlFiles
+		peak, events string
+		expected     bool
+	}{
+		"own limit":     {&filesV2, "1048576", "max 9\noom 1\noom_kill 1\n", true},
+		"machine":       {&filesV2, "1048576", "max 9\noom 0\noom_kill 1\n", false},
+		"v1 own limit":  {&filesV1, "1048576", "oom_kill_disable 0\noom_kill 1\n", true},
+		"v1 machine":    {&filesV1, "524288", "oom_kill_disable 0\noom_kill 1\n", false},
+		"v1 page cache": {&filesV1, "1048576", "oom_kill_disable 0\noom_kill 0\n", false},
+	} {
+		group := &Group{directory: t.TempDir(), files: test.files, limitBytes: 1 << 20}
+		require.NoError(t, os.WriteFile(filepath.Join(group.directory, test.files.peak), []byte(test.peak), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(group.directory, test.files.events), []byte(test.events), 0o600))
+		require.Equal(t, test.expected, group.WasKilledAtLimit(), name)
+	}
+}
