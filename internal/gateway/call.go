@@ -41,6 +41,8 @@ type call struct {
 	hasBegun bool
 	// isReplay is set if the response is that of an earlier request with the same Idempotency-Key.
 	isReplay bool
+	// isRefUnchanged is set if the request sets a ref to its expected_id.
+	isRefUnchanged bool
 	// issuedToken is the id of the token in the response, if there is one.
 	issuedToken model.TokenID
 }

@@ -124,11 +124,16 @@ func recordOnce[T any](s *Server, c *call, name string, idempotency *model.Idemp
 }
 
 // recordUnchangedPush records the result of a push that changed no ref, and therefore has no log entry.
-// It returns the recorded result, which may be that of a concurrent copy.
+// It returns the recorded result, which may be that of a concurrent copy. It fails for a push that did
+// change a ref, whose record is absent only if a forced recovery has dropped its log entry.
 func recordUnchangedPush[T any](s *Server, c *call, result T, decode func([]byte) (T, error)) (T, error) {
+	landing, isLanding := any(result).(model.Landing)
+	if isUnchanged := c.isRefUnchanged || isLanding && landing.New == landing.Old; !isUnchanged {
+		return result, status.Errorf(status.OutcomeUnknown, "a forced recovery may have dropped the write")
+	}
 	var data []byte
 	var err error
-	if landing, isLanding := any(result).(model.Landing); isLanding {
+	if isLanding {
 		data, err = (&model.PushResult{Landings: []model.Landing{landing}}).MarshalMsg(nil)
 	} else {
 		data, err = encodeIdempotencyRecord(result)

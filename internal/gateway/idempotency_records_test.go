@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/status"
@@ -53,4 +55,29 @@ func TestPushOnce_refusesOnlyIfNoRequestWithItsKeyWasApplied(t *testing.T) {
 		require.Equal(t, test.expectedCode, status.GetCode(err))
 		require.Equal(t, test.expectedResult, result)
 	}
+}
+
+func (b *recordBackend) PutIdempotencyRecord(_ context.Context, _ shardapi.Target, _ model.Idempotency, data []byte) ([]byte, error) {
+	b.record = data
+	return data, nil
+}
+
+// The backend has no record after a successful push, as if a forced recovery had dropped its log entry.
+func TestPushOnce_recordsNoSuccessForADroppedPush(t *testing.T) {
+	backend, c := new(recordBackend), &call{ctx: t.Context(), request: httptest.NewRequest(http.MethodPost, "/v1/repos/a/b/commits", nil)}
+	c.request.Header.Set(api.IdempotencyKeyHeader, "key")
+	server := newTestServer(t, backend)
+	_, err := pushOnce(server, c, decodeIdempotencyRecord[api.Commit], func(*model.Repository) (api.Commit, error) { return api.Commit{}, nil })
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(err))
+
+	tip, err := object.SHA1.ParseID(bytes.Repeat([]byte("1"), 40))
+	require.NoError(t, err)
+	pushLanding := func(landing model.Landing) error {
+		_, err := pushOnce(server, c, decodeLandingRecord, func(*model.Repository) (model.Landing, error) { return landing, nil })
+		return err
+	}
+	require.Equal(t, status.OutcomeUnknown, status.GetCode(pushLanding(model.Landing{New: tip})))
+	require.Nil(t, backend.record)
+	require.NoError(t, pushLanding(model.Landing{Old: tip, New: tip}))
+	require.NotNil(t, backend.record)
 }

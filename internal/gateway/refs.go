@@ -73,7 +73,7 @@ func (s *Server) pushRef(c *call, record *model.Repository, name string, input a
 	if err != nil {
 		return ref, err
 	}
-	request.Updates = []model.RefUpdate{update}
+	request.Updates, c.isRefUnchanged = []model.RefUpdate{update}, update.New == update.Old
 	result, err := s.backend.Push(c.ctx, request)
 	switch {
 	case err != nil:
