@@ -10,9 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/socket"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/support/wait"
 )
 
 const (
@@ -21,6 +24,7 @@ const (
 	idleStreamTimeout    = 30 * time.Second
 	maxIdleStreams       = 256
 	maxIdleStreamsToPeer = 16
+	faultPollInterval    = time.Second
 )
 
 // Context keys for the destination of a request, and for the connection on which it arrived.
@@ -125,7 +129,7 @@ func (n *Network) HandleHTTP(pattern string, handler http.Handler) {
 
 // DoHTTP sends a request, whose URL has only a path and a query, to a node. A status of
 // 400 or more is returned as the result of ReadError. The request and the response body
-// fail if the node becomes silent. The caller closes the body.
+// fail if the node becomes silent or faulty. The caller closes the body.
 func (n *Network) DoHTTP(to model.NodeID, request *http.Request) (*http.Response, error) {
 	watch, err := n.watchPeer(request.Context(), to)
 	if err != nil {
@@ -153,7 +157,7 @@ func (n *Network) DoHTTP(to model.NodeID, request *http.Request) (*http.Response
 	return response, nil
 }
 
-// streamWatch ends ctx when the frame connection to a node fails, when a fault of this node begins,
+// streamWatch ends ctx when the frame connection to a node fails, when either node becomes faulty,
 // or when stall fires.
 type streamWatch struct {
 	ctx   context.Context
@@ -183,15 +187,31 @@ func (n *Network) watchPeer(parent context.Context, node model.NodeID) (*streamW
 		stop := context.AfterFunc(conn.lifetime, func() { fail(context.Cause(conn.lifetime)) })
 		lifetime := n.getStreamLifetime()
 		stopAbort := context.AfterFunc(lifetime, func() { fail(context.Cause(lifetime)) })
+		faultPoll := time.AfterFunc(faultPollInterval, func() { fail(conn.waitForPeerFault(ctx)) })
 		conn.addStreams(1)
 		watch.release = sync.OnceFunc(func() {
 			conn.addStreams(-1)
+			faultPoll.Stop()
 			stop()
 			stopAbort()
 			cancel(nil)
 		})
 	}
 	return watch, nil
+}
+
+// waitForPeerFault returns the peer's refusal once that node is faulty, or the cause of ctx. A faulty
+// node closes its streams, but the firewall that caused the fault may drop those packets too.
+func (c *Conn) waitForPeerFault(ctx context.Context) error {
+	for {
+		_, err := pingMethod.Call(ctx, c, &msgp.Raw{})
+		if refusal, ok := errors.AsType[*status.Error](err); ok && refusal.IsNodeFault {
+			return refusal
+		}
+		if !wait.Sleep(ctx, faultPollInterval) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 type watchedBody struct {

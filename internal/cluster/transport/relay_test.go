@@ -14,6 +14,7 @@ import (
 
 	"gitfleet/internal/cluster/transport"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -192,6 +193,45 @@ func TestNetwork_SetFault_failsRunningStreamsOfBothDirections(t *testing.T) {
 		require.Error(t, err)
 		require.NoError(t, response.Body.Close())
 	}
+}
+
+// startStreamBehindFirewall sends a request on an idle connection whose bytes are dropped. The frame
+// connection stays open, because the target has dialed it. The channel receives the request's result.
+func (n *triangle) startStreamBehindFirewall(t *testing.T) <-chan error {
+	address, pause := startProxy(t, n.target.Address())
+	n.directAddress.Store(&address)
+	waitUntilReachable(t, n.target.Peer(1))
+	n.requireStream(t)
+	pause.Lock()
+	t.Cleanup(pause.Unlock)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "/echo", nil)
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() {
+		response, err := n.caller.DoHTTP(2, request)
+		if err == nil {
+			err = response.Body.Close()
+		}
+		result <- err
+	}()
+	return result
+}
+
+func TestDoHTTP_failsIfAFirewallHidesTheAbortByAFaultyNode(t *testing.T) {
+	t.Parallel()
+	nodes := startTriangle(t)
+	result := nodes.startStreamBehindFirewall(t)
+	nodes.target.SetFault("port is blocked")
+	require.Eventually(t, func() bool { return len(result) > 0 }, time.Minute, 10*time.Millisecond)
+	require.ErrorContains(t, <-result, "port is blocked")
+}
+
+func TestDoHTTP_endsIfAFirewallBlocksOnlyTheDialsOfOnePair(t *testing.T) {
+	t.Parallel()
+	result := startTriangle(t).startStreamBehindFirewall(t)
+	knownbug.ExpectFailure(t, "a stream on a blocked connection waits for 5 minutes", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return len(result) > 0 }, 5*time.Second, 10*time.Millisecond)
+	})
 }
 
 func TestNetwork_dialsNoRelayForSlowHandshake(t *testing.T) {
