@@ -40,6 +40,8 @@ type electionState struct {
 	// ask former voters, and may have forgotten a vote for one, so they get no further votes.
 	// Memory suffices: requests sent before this process started never reach it.
 	fence membership
+	// fenceEpoch is the epoch of fence.index.
+	fenceEpoch model.RecoveryEpoch
 }
 
 // tickLeadership runs the timers of the replica's current role.

@@ -24,44 +24,70 @@ func (r *Replica) Recreate(voters []model.NodeID) {
 	r.writeBootstrapEntry(r.log.term, voters)
 	r.loadState(Position{})
 	r.startRecovery()
+	r.recovery.isRecreated = true
 }
 
 // admitEpoch reports whether Raft may see a message of term. A later epoch can mean that a forced recovery has dropped a majority
-// of this replica's voters, which would then elect a leader above that epoch. So the replica first asks for reports.
-// The voters that elect the first leader of an epoch are exempt, because they would otherwise await the lost ones again.
-func (r *Replica) admitEpoch(from model.NodeID, term uint64, isVoteRequest bool) bool {
-	epoch := model.GetRecoveryEpoch(r.log.term)
-	if model.GetRecoveryEpoch(term) <= epoch {
+// of this replica's voters, which would then elect a leader above that epoch. So a replica takes an epoch only from reports.
+func (r *Replica) admitEpoch(from model.NodeID, term uint64) bool {
+	if model.GetRecoveryEpoch(term) <= model.GetRecoveryEpoch(r.log.term) {
 		return true
 	}
-	if isFirstElection := isVoteRequest || epoch > model.GetRecoveryEpoch(r.log.getLast().term); isFirstElection && slices.Contains(r.dispatched.Voters, from) {
-		return true
+	if r.processReady(); r.raft == nil {
+		return false // The state has been discarded.
 	}
-	r.processReady()
 	previous := r.recovery
 	r.startRecovery()
 	if previous != nil {
-		r.recovery.isForced, r.recovery.exempted = previous.isForced, previous.exempted
+		r.recovery.isForced, r.recovery.exempted, r.recovery.reports = previous.isForced, previous.exempted, previous.reports
 	}
-	r.recovery.isDiskCurrent = previous == nil || previous.isDiskCurrent
 	r.recovery.contacts, r.recovery.laterEpochPeer = []model.NodeID{from}, from
 	r.requestReports(false)
 	return false
 }
 
-// canJoinFirstElection reports whether a replica that admitEpoch has stopped may proceed without the missing reports.
-// Its disk has lost nothing, and the later epoch is that of a voter which has neither rewritten the membership nor seen a leader of it.
-func (r *Replica) canJoinFirstElection(newest report) bool {
+// canJoinEpoch reports whether a replica that admitEpoch has stopped may proceed without the missing reports.
+// It was admitted before, so it only needs to learn from a voter what the later epoch has committed.
+func (r *Replica) canJoinEpoch(newest report) bool {
 	peer := r.recovery.laterEpochPeer
-	if !r.recovery.isDiskCurrent || !r.hasReported(peer) || !slices.Contains(newest.voters, peer) {
-		return false
+	return r.hasReported(peer) && slices.Contains(newest.voters, peer)
+}
+
+// storeLaterEpochCommit stores the committed entry and voters of received in the tombstone if they belong to a later epoch.
+// The record precedes that of any term of the epoch, and buildReport passes it on. So a replica with a dropped history
+// never has such a term without knowing the recovered voters, also after a restart. See journal/returning-majority.md.
+func (r *Replica) storeLaterEpochCommit(received report) {
+	if model.GetRecoveryEpoch(received.committed.term) <= model.GetRecoveryEpoch(r.node.buildReport(r.shard).committed.term) {
+		return
 	}
+	tombstone := r.node.tombstones[r.shard]
+	tombstone.committed, tombstone.voters = received.committed, received.voters
+	tombstone.term = max(tombstone.term, received.committed.term)
+	r.node.tombstones[r.shard] = tombstone
+	r.node.writeTombstone(r.shard)
+	r.setFloor(r.recovery.floor)
+	// Recreate chose its epoch without reports, and the operator has given up every earlier history.
+	r.recovery.isForced = r.recovery.isForced || r.recovery.isRecreated
+}
+
+// isExcludedByLaterEpoch reports whether the log lacks an entry that a recovery epoch has committed without this replica as a voter.
+func (r *Replica) isExcludedByLaterEpoch() bool {
+	tombstone := r.node.tombstones[r.shard]
+	return tombstone.hasEpochCommitAfter(r.log.getLast()) && !slices.Contains(tombstone.voters, r.node.config.Self)
+}
+
+func (r report) hasEpochCommitAfter(id entryID) bool {
+	return model.GetRecoveryEpoch(r.committed.term) > 0 && id.isBefore(r.committed)
+}
+
+// hasReportOfLaterEpochLog reports whether another node stores entries of a later epoch than this replica does.
+func (r *Replica) hasReportOfLaterEpochLog() bool {
 	for _, received := range r.recovery.reports {
-		if model.GetRecoveryEpoch(received.last.term) > model.GetRecoveryEpoch(r.log.getLast().term) {
-			return false
+		if !received.isTombstone && model.GetRecoveryEpoch(received.last.term) > model.GetRecoveryEpoch(r.log.getLast().term) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // discardDroppedHistory reports whether request proves that a forced recovery has dropped entries
@@ -81,10 +107,6 @@ func (r *Replica) discardDroppedHistory(request *raftpb.Message) bool {
 		r.snapshot.minimumIndex = 0 // The new history may be shorter.
 	}
 	return isDropped
-}
-
-func isVoteRequest(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 }
 
 // isAwaitingLaterEpoch reports whether a non-voter that may hold a recovered history still has time to report.

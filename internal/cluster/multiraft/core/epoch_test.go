@@ -174,21 +174,137 @@ func TestForceRecover_droppedMajorityAcknowledgesNoWrite(t *testing.T) {
 	})
 }
 
-func TestForceRecover_restartedMajorityElectsNoLeaderWhileTheSurvivorIsUnreachable(t *testing.T) {
-	g, first, second, survivor := recoverBesideRunningMajority(t)
-	restartMajority := func() {
-		first.restartWithDisk(first.copyDisk())
-		second.restartWithDisk(second.copyDisk())
-		g.runTicks(1, first, second)
+func (g *testGroup) restartNodes(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.restartWithDisk(n.copyDisk())
 	}
-	restartMajority()
+	g.runTicks(1, nodes...)
+}
+
+// restartMajorityAfterContact restarts first and second with the term of survivor and the dropped log. They no longer reach survivor.
+func restartMajorityAfterContact(t *testing.T) (g *testGroup, first, second, survivor *testNode) {
+	g, first, second, survivor = recoverBesideRunningMajority(t)
+	g.restartNodes(first, second)
 	g.unblockLinks()
-	g.runTicks(2 * longTicks)
+	g.runTicks(2 * idleTicks) // The logs are truncated meanwhile.
 	require.Equal(t, survivor.log.term, first.log.term)
 	g.blockLinks(survivor, first, second)
-	restartMajority()
+	g.restartNodes(first, second)
 	g.runTicks(2 * longTicks)
-	knownbug.ExpectFailure(t, "returning nodes replace a recovered history", func(t require.TestingT) {
-		require.Less(t, max(first.getServingTerm(), second.getServingTerm()), survivor.log.term)
-	})
+	return g, first, second, survivor
+}
+
+// requireRecoveredHistory restores all links, and requires that leader replicates "kept" to returned.
+func (g *testGroup) requireRecoveredHistory(leader *testNode, returned ...*testNode) {
+	g.t.Helper()
+	g.unblockLinks()
+	for _, n := range returned {
+		leader.changeRole(AddLearner, n).requireSuccess()
+	}
+	g.runTicks(2 * longTicks)
+	for _, n := range append(returned, leader) {
+		require.Equal(g.t, []string{"kept"}, n.values)
+	}
+}
+
+func TestForceRecover_restartedMajorityElectsNoLeaderWhileTheSurvivorIsUnreachable(t *testing.T) {
+	g, first, second, survivor := restartMajorityAfterContact(t)
+	require.Zero(t, max(first.getServingTerm(), second.getServingTerm()))
+	require.False(t, first.GetStatus().IsVoter)
+	g.requireRecoveredHistory(survivor, first, second)
+}
+
+func TestForceRecover_droppedMajorityLearnsOfItFromAnEmptyReplica(t *testing.T) {
+	g, first, second, survivor := recoverBesideRunningMajority(t)
+	empty := &testNode{group: g, id: 4}
+	g.nodes = append(g.nodes, empty)
+	g.blockLinks(empty, first, second)
+	empty.startProcess(nil)
+	g.runUntil(func() bool { return empty.log.term == survivor.log.term })
+	g.unblockLinks()
+	g.blockLinks(survivor, g.nodes...)
+	g.restartNodes(empty, first, second)
+	g.runTicks(2 * longTicks)
+	require.Zero(t, max(first.getServingTerm(), second.getServingTerm()))
+	g.requireRecoveredHistory(survivor, first, second)
+}
+
+func TestForceRecover_secondSurvivorPassesNoEpochToTheDroppedMajority(t *testing.T) {
+	g, first, second, voter := startThreeVoters(t)
+	learner := g.addLearner()
+	g.blockLinks(voter, first, second)
+	first.proposeValue("kept").requireSuccess()
+	g.blockLinks(learner, first, second)
+	g.runTicks(longTicks, voter, learner)
+	voter.ForceRecover()
+	learner.ForceRecover()
+	g.runUntilIdle()
+	g.blockLinks(learner, voter)
+	g.runTicks(longTicks, voter, learner)
+
+	g.unblockLinks()
+	g.blockLinks(learner, g.nodes...)
+	g.restartNodes(first, second)
+	g.runTicks(longTicks, first, second, voter)
+	require.Zero(t, model.GetRecoveryEpoch(max(first.log.term, second.log.term)))
+	g.unblockLinks()
+	g.runTicks(2 * longTicks)
+	g.requireRecoveredHistory(learner, first, second, voter)
+}
+
+func TestForceRecover_continuesTheDroppedHistoryIfTheSurvivorIsLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		remainingCount int
+		isEmptied      bool
+	}{"one node remains": {1, false}, "two nodes remain": {2, false}, "the survivor is emptied": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			g, first, _, survivor := restartMajorityAfterContact(t)
+			remaining := g.nodes[:test.remainingCount]
+			if test.isEmptied {
+				survivor.restartWithDisk(testDisk{})
+			}
+			g.unblockLinks()
+			for _, lost := range g.nodes[test.remainingCount:] {
+				g.blockLinks(lost, remaining...)
+			}
+			g.runTicks(longTicks, remaining...)
+			for _, n := range remaining {
+				require.Zero(t, n.getServingTerm())
+				n.ForceRecover()
+			}
+			g.runTicks(longTicks, remaining...)
+			first.proposeValue("after").requireSuccess()
+		})
+	}
+}
+
+func TestForceRecover_prefersTheRecoveredHistoryInASecondRecovery(t *testing.T) {
+	g, first, second, survivor := restartMajorityAfterContact(t)
+	added := &testNode{group: g, id: 4}
+	g.nodes = append(g.nodes, added)
+	added.startProcess(nil)
+	survivor.changeRole(AddLearner, added).requireSuccess()
+	g.runUntil(func() bool { return len(added.values) > 0 })
+	g.blockLinks(survivor, g.nodes...)
+	g.blockLinks(second, g.nodes...)
+	g.runTicks(longTicks, first, added)
+	first.ForceRecover()
+	added.ForceRecover()
+	last := first.log.getLast()
+	g.runTicks(longTicks, first, added)
+	require.Equal(t, last, first.log.getLast())
+	g.requireRecoveredHistory(added, first)
+}
+
+func TestRecreate_exceedsAnEpochThatAnEmptyVoterHasStored(t *testing.T) {
+	g, creator, empty, lost := startThreeVoters(t)
+	g.blockLinks(lost, creator, empty)
+	empty.restartWithDisk(testDisk{})
+	lostEpoch := model.RecoveryEpoch(2 * model.MaxEpochIncrement)
+	empty.handleReport(lost.id, report{nonce: empty.recovery.request.nonce, committed: entryID{9, lostEpoch.GetFirstTerm()}, voters: []model.NodeID{lost.id}})
+	creator.restartWithDisk(testDisk{})
+	creator.Recreate([]model.NodeID{creator.id, empty.id})
+	g.electLeader(creator, empty)
+	require.Greater(t, model.GetRecoveryEpoch(creator.log.term), lostEpoch)
+	require.Equal(t, []model.NodeID{creator.id, empty.id}, creator.dispatched.Voters)
 }

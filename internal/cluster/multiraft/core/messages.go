@@ -38,13 +38,13 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 	isDeliverable := func() bool { return d.err == nil && r != nil && r.admitTraffic(from.id) }
 	switch kind {
 	case messageRaft:
-		if message := d.readRaftMessage(from.id, n.config.Self); isDeliverable() && r.admitEpoch(from.id, message.GetTerm(), isVoteRequest(message)) {
+		if message := d.readRaftMessage(from.id, n.config.Self); isDeliverable() && r.admitEpoch(from.id, message.GetTerm()) {
 			r.handleRaftMessage(message)
 		}
 	case messageHeartbeat:
 		n.handleHeartbeat(from, uint64(shard), d.readBool(), d.readBool())
 	case messageClaim:
-		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() && r.admitEpoch(from.id, term, false) {
+		if term, commit := d.readInteger(), d.readInteger(); isDeliverable() && r.admitEpoch(from.id, term) {
 			r.handleClaim(from, term, commit)
 		}
 	case messageSupport:
@@ -69,7 +69,7 @@ func (n *Node) dispatchMessage(from *peer, d *decoder) {
 			r.handleReport(from.id, received)
 		}
 	case messageSnapshotOffer:
-		if offer := (snapshotOffer{from.id, d.readInteger(), d.readEntryID()}); isDeliverable() && r.admitEpoch(from.id, offer.term, false) {
+		if offer := (snapshotOffer{from.id, d.readInteger(), d.readEntryID()}); isDeliverable() && r.admitEpoch(from.id, offer.term) {
 			r.handleSnapshotOffer(offer)
 		}
 	default:

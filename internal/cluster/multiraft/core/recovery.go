@@ -29,8 +29,8 @@ type recovery struct {
 	contacts []model.NodeID
 	// laterEpochPeer is 0, or the node whose message began this recovery. Its report is awaited for peerTimeoutTicks.
 	laterEpochPeer model.NodeID
-	// isDiskCurrent is set if the replica had completed its recovery before the message of laterEpochPeer.
-	isDiskCurrent bool
+	// isRecreated is set if Recreate began this recovery.
+	isRecreated bool
 	// isAdmitted is set once the reports suffice. From then on floor is valid.
 	isAdmitted bool
 	floor      entryID
@@ -38,7 +38,7 @@ type recovery struct {
 	isForced bool
 	// exempted holds the nodes of ExemptVoter.
 	exempted []model.NodeID
-	// rewriteOffset is the end of the records of replaceLastPeer.
+	// rewriteOffset is the end of the records of replaceLastPeer or removeMissingVoters.
 	rewriteOffset uint64
 }
 
@@ -89,7 +89,7 @@ func (r *Replica) requestReports(isRefresh bool) {
 		return
 	}
 	_, required := r.findVoters()
-	nodes := slices.Concat(required, r.recovery.contacts, r.dispatched.Learners, r.node.config.Environment.GetReplicas(r.shard))
+	nodes := slices.Concat(required, r.getLatestVoters(), r.recovery.contacts, r.dispatched.Learners, r.node.config.Environment.GetReplicas(r.shard))
 	slices.Sort(nodes)
 	for _, node := range slices.Compact(nodes) {
 		if node != r.node.config.Self && (isRefresh || !r.hasReported(node)) {
@@ -97,6 +97,10 @@ func (r *Replica) requestReports(isRefresh bool) {
 			p.batch = appendReportRequest(p.batch, r.recovery.request)
 		}
 	}
+}
+
+func (r *Replica) getLatestVoters() []model.NodeID {
+	return r.log.getMembership(r.log.getLast().index).voters
 }
 
 // findVoters returns the report with the highest commit index. required holds its voters and
@@ -124,6 +128,7 @@ func (r *Replica) handleReport(from model.NodeID, received report) {
 		return
 	}
 	r.recovery.reports[from] = received
+	r.storeLaterEpochCommit(received)
 	if received.isConfirmed {
 		r.admitReplica(received.last)
 	} else {
@@ -162,19 +167,10 @@ func (r *Replica) evaluateReports() {
 	case r.isAwaitingLaterEpoch(newest):
 	case len(missing) == 0 && !hasLostCommit:
 		r.admitReplica(floor)
-	case r.canJoinFirstElection(newest):
+	case r.canJoinEpoch(newest):
 		r.admitReplica(floor)
 	case r.recovery.isForced && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
-		// A replica that stays a learner begins no epoch: no election would wait for it, so its term could depose the new leader.
-		switch {
-		case !r.isAwaitingReports():
-		case r.shouldRemoveMissingVoters(missing, hasLostCommit):
-			r.beginEpoch()
-			r.removeMissingVoters(missing)
-		case slices.Contains(newest.voters, r.node.config.Self):
-			r.beginEpoch()
-		}
-		r.admitReplica(floor)
+		r.proceedByForce(missing, newest, floor, hasLostCommit)
 	case len(missing) == 1 && slices.Contains(r.recovery.exempted, missing[0]) && r.node.now-r.recovery.startTick >= peerTimeoutTicks:
 		r.proceedWithout(missing[0], newest, floor)
 	}
@@ -187,9 +183,16 @@ func (r *Replica) isCommitMissingFromVoters(newest report, floor entryID) bool {
 	return !hasCommit && floor.isBefore(newest.committed)
 }
 
+func (r *Replica) setFloor(floor entryID) {
+	if committed := r.node.tombstones[r.shard].committed; r.isExcludedByLaterEpoch() && floor.isBefore(committed) {
+		floor = committed
+	}
+	r.recovery.floor = floor
+}
+
 // admitReplica sets the floor and, the first time, lets the replica take part in Raft.
 func (r *Replica) admitReplica(floor entryID) {
-	if r.recovery.floor = floor; r.recovery.isAdmitted {
+	if r.setFloor(floor); r.recovery.isAdmitted {
 		return
 	}
 	r.recovery.isAdmitted = true
@@ -229,16 +232,38 @@ func (r *Replica) ForceRecover() {
 	}
 }
 
+// proceedByForce continues a forced recovery without the reports of missing.
+func (r *Replica) proceedByForce(missing []model.NodeID, newest report, floor entryID, hasLostCommit bool) {
+	switch {
+	case !r.isAwaitingReports():
+	case r.shouldRemoveMissingVoters(missing, hasLostCommit):
+		r.beginEpoch()
+		r.removeMissingVoters(missing)
+		return // The reports of the remaining voters admit the replica once the change is durable.
+	case !slices.Contains(newest.voters, r.node.config.Self):
+		// A learner begins no epoch: no election would wait for it, so its term could depose the new leader.
+	case hasMajorityWithout(newest.voters, missing):
+		r.beginEpoch()
+	default:
+		// Another survivor rewrites the membership. An epoch of this one could reach the nodes of missing without that change.
+		r.recovery.isForced = false
+		return
+	}
+	r.admitReplica(floor)
+}
+
+func hasMajorityWithout(voters, missing []model.NodeID) bool {
+	survivors := slices.DeleteFunc(slices.Clone(voters), func(node model.NodeID) bool { return slices.Contains(missing, node) })
+	return len(survivors) > len(voters)/2
+}
+
 // shouldRemoveMissingVoters reports whether this replica has to rewrite the membership: the surviving voters are not a majority,
 // or hasLostCommit is set. Only the survivor with the best log does so; the others learn it from that one.
 func (r *Replica) shouldRemoveMissingVoters(missing []model.NodeID, hasLostCommit bool) bool {
 	self, last := r.node.config.Self, r.log.getLast()
-	hasMajority := func(m membership) bool {
-		survivors := slices.DeleteFunc(slices.Clone(m.voters), func(node model.NodeID) bool { return slices.Contains(missing, node) })
-		return len(survivors) > len(m.voters)/2
-	}
 	current := r.log.getMembership(last.index)
-	if last.index == 0 || r.snapshot.isInstalling || !hasLostCommit && hasMajority(current) && hasMajority(r.log.getMembership(r.log.commit)) {
+	hasMajority := hasMajorityWithout(current.voters, missing) && hasMajorityWithout(r.log.getMembership(r.log.commit).voters, missing)
+	if last.index == 0 || r.snapshot.isInstalling || !hasLostCommit && hasMajority || r.hasReportOfLaterEpochLog() {
 		return false
 	}
 	for _, node := range slices.Concat(current.voters, current.learners) {
@@ -252,6 +277,8 @@ func (r *Replica) shouldRemoveMissingVoters(missing []model.NodeID, hasLostCommi
 // removeMissingVoters commits a membership in which this replica is a voter and the nodes of missing are not members.
 func (r *Replica) removeMissingVoters(missing []model.NodeID) {
 	self, current := r.node.config.Self, r.log.getMembership(r.log.getLast().index)
+	// The voters of this log are not among the required ones if a lost epoch has replaced them.
+	missing = slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(slices.Concat(missing, current.voters), r.hasReported))))
 	r.node.config.Logger.Warn("removing voters by force", "shard", r.shard, "voters", fmt.Sprint(missing))
 	r.log.term = r.getHighestReportedTerm() + 1
 	current = current.applyChange(Promote, self)
@@ -260,4 +287,5 @@ func (r *Replica) removeMissingVoters(missing []model.NodeID) {
 		current = current.applyChange(RemoveReplica, node)
 		r.writeCommittedChange(r.log.term, RemoveReplica, node, current)
 	}
+	r.recovery.rewriteOffset = r.log.writtenOffset
 }

@@ -99,7 +99,7 @@ func (r *Replica) replaceLastPeer(exempted model.NodeID, newest report) {
 	r.recovery.rewriteOffset = r.log.writtenOffset
 }
 
-// isRewriting reports whether the entries of replaceLastPeer could still be lost in a crash. Until
+// isRewriting reports whether the entries before rewriteOffset could still be lost in a crash. Until
 // then the replica neither applies nor reports them.
 func (r *Replica) isRewriting() bool {
 	return r.recovery != nil && r.recovery.rewriteOffset > r.node.log.syncedOffset

@@ -72,8 +72,12 @@ func (n *Node) buildReport(shard model.ShardID) report {
 		return tombstone
 	}
 	latest := r.log.getMembership(last.index)
-	return report{term: term, last: last, committed: entryID{r.log.commit, r.log.getTerm(r.log.commit)}, latestIndex: latest.index,
+	current := report{term: term, last: last, committed: entryID{r.log.commit, r.log.getTerm(r.log.commit)}, latestIndex: latest.index,
 		voters: r.log.getMembership(r.log.commit).voters, latestVoters: latest.voters}
+	if tombstone.hasEpochCommitAfter(current.committed) { // See storeLaterEpochCommit.
+		current.committed, current.voters = tombstone.committed, tombstone.voters
+	}
+	return current
 }
 
 func (n *Node) writeTombstone(shard model.ShardID) {
@@ -94,9 +98,12 @@ func (n *Node) handleReportRequest(from model.NodeID, shard model.ShardID, reque
 		return
 	}
 	// The indexes of an earlier epoch say nothing about this one.
-	if r != nil && model.GetRecoveryEpoch(request.committed.term) >= model.GetRecoveryEpoch(r.dispatched.Term) {
-		if r.adoptCommit(request.committed); request.committed.index > r.election.fence.index {
+	epoch := model.GetRecoveryEpoch(request.committed.term)
+	if r != nil && epoch >= max(model.GetRecoveryEpoch(r.dispatched.Term), r.election.fenceEpoch) {
+		r.adoptCommit(request.committed)
+		if epoch > r.election.fenceEpoch || request.committed.index > r.election.fence.index {
 			r.election.fence = membership{index: request.committed.index, voters: request.voters}
+			r.election.fenceEpoch = epoch
 		}
 	}
 	sender := reportSender{n, from, shard, request.nonce}
