@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 
@@ -39,11 +40,25 @@ func (m *preparedMap) waitForActivation() {
 	defer m.mutex.Unlock()
 }
 
+// getArbiter returns the node with the lowest id, which activates initial before any other node does.
+func getArbiter(initial *plan.Map) *plan.Node { return &initial.Nodes[0] }
+
+// handlePrepareMap ensures that of two maps with a common node at most one is activated. The later map must
+// contain the arbiter of the earlier one. That node is the arbiter of both, or it discards the earlier map.
 func (s *Service) handlePrepareMap(_ context.Context, initial *plan.Map) (*empty, error) {
 	s.prepared.mutex.Lock()
 	defer s.prepared.mutex.Unlock()
 	if err := s.describeNode().checkEmpty(); err != nil {
 		return nil, status.Errorf(status.Conflict, "%v", err)
+	}
+	for _, other := range s.prepared.candidates {
+		if arbiter := getArbiter(other); initial.GetNode(arbiter.ID) == nil {
+			return nil, status.Errorf(status.Conflict, "another init may have created cluster %s on node %s, which this one omits; "+
+				"repeat init with that node, or restart the other nodes if it is lost", other.ClusterID, arbiter.Name)
+		}
+	}
+	if getArbiter(initial).ID != s.self {
+		maps.DeleteFunc(s.prepared.candidates, func(_ string, other *plan.Map) bool { return getArbiter(other).ID == s.self })
 	}
 	if s.prepared.candidates == nil {
 		s.prepared.candidates = map[string]*plan.Map{}

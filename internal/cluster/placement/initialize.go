@@ -60,16 +60,26 @@ func (c *Client) Initialize(ctx context.Context, shardCount int) (*Initializatio
 	if err != nil {
 		return nil, err
 	}
-	request := &activateRequest{created.ClusterID}
 	if !created.IsResumed {
-		// A node activates one map, so the first node decides between concurrent calls.
-		first := &Client{network: c.network, addresses: []string{created.firstAddress}}
-		if _, err := callAll(ctx, first, activateMapMethod, request); err != nil {
+		if err := c.activateArbiter(ctx, created); err != nil {
 			return nil, err
 		}
 	}
-	_, err = callAll(ctx, c, activateMapMethod, request)
+	_, err = callAll(ctx, c, activateMapMethod, &activateRequest{created.ClusterID})
 	return created, err
+}
+
+// activateArbiter decides between concurrent calls of Initialize; see handlePrepareMap.
+func (c *Client) activateArbiter(ctx context.Context, created *Initialization) error {
+	arbiter := &Client{network: c.network, addresses: []string{created.firstAddress}}
+	if _, err := callAll(ctx, arbiter, activateMapMethod, &activateRequest{created.ClusterID}); err != nil {
+		return err
+	}
+	descriptions, err := callAll(ctx, arbiter, describeMethod, &empty{})
+	if err == nil && descriptions[0].CallerInfo.ClusterID != created.ClusterID {
+		return status.Errorf(status.Conflict, "the node at %s has restarted or is used by another init; repeat the command", created.firstAddress)
+	}
+	return err
 }
 
 // prepareCluster starts again if it omits a node of the map, because a new group needs all its voters.

@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,6 +102,42 @@ func TestClient_Initialize_resumesInterruptedCreation(t *testing.T) {
 	require.NoError(t, client.WaitUntilServing(ctx))
 	_, err = client.Initialize(ctx, 4)
 	require.ErrorIs(t, err, ErrInitialized)
+}
+
+// omitArbiter returns a client of services without the node with the lowest id.
+func omitArbiter(services []*Service, client *Client) *Client {
+	arbiter := slices.MinFunc(services, func(a, b *Service) int { return cmp.Compare(a.self, b.self) })
+	isArbiter := func(address string) bool { return address == arbiter.Identity.Address }
+	return &Client{network: client.network, addresses: slices.DeleteFunc(slices.Clone(client.addresses), isArbiter)}
+}
+
+func TestClient_Initialize_createsOneClusterIfConcurrentCallsOmitDifferentNodes(t *testing.T) {
+	t.Parallel()
+	services, delayed := startEmptyNodes(t, 4, false)
+	ctx := newTestContext(t, time.Minute)
+	prepared, err := delayed.prepareCluster(ctx, 1)
+	require.NoError(t, err)
+	_, err = omitArbiter(services, delayed).Initialize(ctx, 1)
+	require.ErrorContains(t, err, "another init may have created cluster "+prepared.ClusterID)
+
+	require.NoError(t, delayed.activateArbiter(ctx, prepared))
+	_, err = delayed.Initialize(ctx, 1)
+	require.NoError(t, err)
+	for _, s := range services {
+		require.Equal(t, prepared.ClusterID, s.getMap().ClusterID)
+	}
+}
+
+func TestClient_Initialize_isSupersededByACallWithAnotherArbiter(t *testing.T) {
+	t.Parallel()
+	services, complete := startEmptyNodes(t, 4, false)
+	ctx, partial := newTestContext(t, time.Minute), omitArbiter(services, complete)
+	superseded, err := partial.prepareCluster(ctx, 1)
+	require.NoError(t, err)
+	prepared, err := complete.prepareCluster(ctx, 1)
+	require.NoError(t, err)
+	require.ErrorContains(t, partial.activateArbiter(ctx, superseded), "is used by another init")
+	require.NoError(t, complete.activateArbiter(ctx, prepared))
 }
 
 func TestFindInterruptedCreation_ignoresUnreadyNodeOfServingCluster(t *testing.T) {

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -58,26 +57,5 @@ func TestService_winsNoElectionBeforeItHasCheckedPeerReleases(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "an early node raises the cluster version", func(t require.TestingT) {
 		require.Never(t, func() bool { return slices.ContainsFunc(services, leadsAboveVersion1) }, time.Minute, 10*time.Millisecond)
-	})
-}
-
-// The node with the lowest id decides between concurrent calls, unless one of them has omitted it.
-func TestClient_Initialize_createsOneClusterIfConcurrentCallsOmitDifferentNodes(t *testing.T) {
-	t.Parallel()
-	services, delayed := startEmptyNodes(t, 4, false)
-	ctx := newTestContext(t, time.Minute)
-	prepared, err := delayed.prepareCluster(ctx, 1)
-	require.NoError(t, err)
-	lowest := slices.MinFunc(services, func(a, b *Service) int { return cmp.Compare(a.self, b.self) })
-	require.Equal(t, lowest.Identity.Address, prepared.firstAddress)
-	isLowest := func(address string) bool { return address == prepared.firstAddress }
-	partial := &Client{network: delayed.network, addresses: slices.DeleteFunc(slices.Clone(delayed.addresses), isLowest)}
-	created, err := partial.Initialize(ctx, 1)
-	require.NoError(t, err)
-
-	// This is the next step of the delayed call.
-	_, _ = lowest.handleActivateMap(ctx, &activateRequest{prepared.ClusterID})
-	knownbug.ExpectFailure(t, "concurrent init commands create two clusters", func(t require.TestingT) {
-		require.Contains(t, []string{"", created.ClusterID}, lowest.getMap().ClusterID)
 	})
 }
