@@ -4,6 +4,10 @@ import (
 	"testing"
 
 	"gitfleet/internal/support/leaktest"
+	"gitfleet/internal/worker"
 )
 
-func TestMain(m *testing.M) { leaktest.RunTests(m) }
+func TestMain(m *testing.M) {
+	worker.RunIfRequested()
+	leaktest.RunTests(m)
+}

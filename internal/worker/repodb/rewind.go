@@ -1,6 +1,9 @@
 package repodb
 
 import (
+	"slices"
+
+	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -27,15 +30,39 @@ func (r *reader) hasDroppedEffects(request *actorapi.CheckpointRequest) (bool, e
 	if seq < request.FirstSeq {
 		return false, nil
 	}
-	storedID, err := r.findEffectID(seq)
-	if status.GetCode(err) == status.Unavailable {
-		return false, nil // A copy of a peer's database can be that far ahead.
-	} else if err != nil {
+	var expected layer.Effect
+	if err := layer.Decode(request.Effects[seq-request.FirstSeq], &expected); err != nil {
 		return false, err
 	}
-	var expected layer.Effect
-	err = layer.Decode(request.Effects[seq-request.FirstSeq], &expected)
+	storedID, err := r.findEffectID(seq)
+	if status.GetCode(err) == status.Unavailable { // A copy of a peer's database can be that far ahead.
+		return r.hasOtherEvent(expected.GetEvent(seq))
+	}
 	return expected.ID != storedID, err
+}
+
+// hasOtherEvent reports whether the event at expected.Seq is retained and differs from expected.
+func (r *reader) hasOtherEvent(expected model.RefEvent) (isDifferent bool, err error) {
+	if oldestCursor, err := r.findOldestCursor(r.getTableSeq()); err != nil || expected.Seq <= oldestCursor {
+		return false, err
+	}
+	err = r.readEvents(nil, expected.Seq-1, expected.Seq, func(stored model.RefEvent) bool {
+		isDifferent = stored.Time != expected.Time || !slices.Equal(stored.Updates, expected.Updates)
+		return false
+	})
+	return isDifferent, err
+}
+
+// CheckRewind fails unless a history that ends at snapshot, or at any later version of the database, can continue in that file.
+func CheckRewind(dataDirectory string, snapshot model.Snapshot) error {
+	return withReader(dataDirectory, snapshot.Repo, max(snapshot.Seq, 1), func(r *reader) error {
+		for seq := snapshot.Seq; seq < r.getTableSeq(); seq++ {
+			if _, _, err := r.findRewindTarget(seq); err != nil {
+				return err
+			}
+		}
+		return r.verifyEffectID(snapshot)
+	})
 }
 
 // findRewindTarget returns the version of the tables and the part of the journal that end at seq.

@@ -8,7 +8,6 @@ import (
 
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/layer"
 )
@@ -65,9 +64,18 @@ func TestCheckpoint_detectsDroppedHistoryOfPrunedVersion(t *testing.T) {
 	const storedSeq = housekeeping.RecentVersionCount + 4
 	h := newHistory(t, 1, storedSeq, 20, 3)
 	require.NoError(t, h.checkpoint(1, storedSeq))
+	require.NoError(t, h.checkpoint(2, 2), "the database is ahead in the same history")
 	h.replaceEffects(1)
-	err := h.checkpoint(2, 2)
-	knownbug.ExpectFailure(t, "a database far ahead in a dropped history counts as a copy", func(t require.TestingT) {
-		require.Equal(t, status.Corrupt, status.GetCode(err))
-	})
+	require.Equal(t, status.Corrupt, status.GetCode(h.checkpoint(2, 2)))
+}
+
+func TestCheckRewind_requiresEveryVersionFromTheSnapshot(t *testing.T) {
+	const pinnedSeq, firstRecentSeq = 2, 5
+	const storedSeq = firstRecentSeq + housekeeping.RecentVersionCount - 1
+	h := newHistory(t, 1, storedSeq, 20, 3)
+	require.NoError(t, h.checkpoint(1, storedSeq, pinnedSeq))
+	for seq, stored := range h.layers {
+		require.Equal(t, seq >= firstRecentSeq, CheckRewind(h.directory, stored.GetSnapshot(h.repo)) == nil, "seq %d", seq)
+	}
+	require.Error(t, CheckRewind(h.directory, model.Snapshot{Repo: h.repo, Seq: storedSeq, EffectID: 1000}))
 }

@@ -174,11 +174,26 @@ func (r *reader) verifyEffectID(snapshot model.Snapshot) error {
 
 // CheckStoredSeq fails unless the database has reached snapshot.Seq. It usually reads only the header and the end of the file.
 func CheckStoredSeq(dataDirectory string, snapshot model.Snapshot) error {
-	if file, err := openFile(GetPath(dataDirectory, snapshot.Repo), os.O_RDONLY); err == nil {
-		defer file.Close()
-		if last, isValid := readLastTrailer(file, readHeader(file), snapshot.Repo); isValid && last.seq >= snapshot.Seq {
-			return nil
-		}
+	if seq, isValid := readTrailerSeq(dataDirectory, snapshot.Repo); isValid && seq >= snapshot.Seq {
+		return nil
 	}
 	return withReader(dataDirectory, snapshot.Repo, snapshot.Seq, func(*reader) error { return nil })
+}
+
+// IsAhead reports whether the database has an effect after snapshot.Seq.
+func IsAhead(dataDirectory string, snapshot model.Snapshot) bool {
+	if seq, isValid := readTrailerSeq(dataDirectory, snapshot.Repo); isValid {
+		return seq > snapshot.Seq
+	}
+	return CheckStoredSeq(dataDirectory, model.Snapshot{Repo: snapshot.Repo, Seq: snapshot.Seq + 1}) == nil
+}
+
+func readTrailerSeq(dataDirectory string, repo model.RepoID) (seq uint64, isValid bool) {
+	file, err := openFile(GetPath(dataDirectory, repo), os.O_RDONLY)
+	if err != nil {
+		return 0, false
+	}
+	defer file.Close()
+	last, isValid := readLastTrailer(file, readHeader(file), repo)
+	return last.seq, isValid
 }
