@@ -11,12 +11,16 @@ import (
 
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
+	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/replica"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/durable/durabletest"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb"
 )
@@ -172,6 +176,54 @@ func TestReplica_servesNoDataOfAnotherEffectWithTheSameSeq(t *testing.T) {
 		}
 		require.NoError(t, n.runCheckpoint(n))
 	}
+}
+
+// appendDroppedEffects advances the database beyond version, with effects that are in no log, until it has pruned that version.
+func (n *testNode) appendDroppedEffects(version model.Snapshot) {
+	request := &actorapi.CheckpointRequest{Repo: version.Repo, FirstSeq: version.Seq + 1}
+	for offset := range uint64(housekeeping.RecentVersionCount + 1) {
+		request.Effects = append(request.Effects, layer.Encode(&layer.Effect{ID: version.EffectID + offset + 1, ParentID: version.EffectID + offset}))
+	}
+	require.NoError(n.t, repodb.Checkpoint(n.directory, request, nil))
+}
+
+func TestDatabaseScan_replacesADatabaseFarAheadInADroppedHistory(t *testing.T) {
+	t.Parallel()
+	owner, follower, repairable, _ := startWithStoredRepository(t)
+	lost, unwritten := owner.createTarget("a/lost"), owner.createTarget("a/unwritten")
+	owner.pushCommit(lost, object.ID{})
+	for _, n := range []*testNode{owner, follower} {
+		require.NoError(t, n.runCheckpoint(owner))
+		n.appendDroppedEffects(owner.getState(lost).GetSnapshot())
+	}
+	version := owner.getState(repairable).GetSnapshot()
+	follower.appendDroppedEffects(version)
+	follower.appendDroppedEffects(model.Snapshot{Repo: unwritten.ID})
+
+	index := requireCommand(t, owner.waitForLeader(1), catalog.Command{Recovery: &catalog.Recovery{Epoch: 1}}).Index
+	waitUntil(t, func() bool {
+		return follower.host.GetGroup(1).GetStatus().Applied >= index && follower.config.Replicas.IsComplete(1)
+	})
+	require.NoError(t, repodb.Verify(follower.directory, version))
+	require.NoFileExists(t, repodb.GetPath(follower.directory, unwritten.ID))
+	require.FileExists(t, repodb.GetPath(follower.directory, lost.ID), "forks may read its pinned versions")
+}
+
+// A forced recovery directly after the installation needs the versions of the snapshot's catalog.
+func TestFetchSnapshot_installsTheVersionsOfItsCatalog(t *testing.T) {
+	t.Parallel()
+	owner, follower, target, tip := startWithStoredRepository(t)
+	owner.pushCommit(target, tip)
+	require.NoError(t, owner.runCheckpoint(owner))
+	version := owner.getState(target).GetSnapshot()
+	owner.appendDroppedEffects(version) // The source's next checkpoint does that during the transfer.
+	require.NoError(t, repodb.Remove(follower.directory, target.ID))
+	_, install, err := follower.getReplica().FetchSnapshot(t.Context(), owner.network.Self())
+	require.NoError(t, err)
+	require.NoError(t, install())
+	knownbug.ExpectFailure(t, "a copied database has pruned the version of its replica's log", func(t require.TestingT) {
+		require.NoError(t, repodb.Verify(follower.directory, version))
+	})
 }
 
 func TestCheckpoint_storesEveryBatchOfEffects(t *testing.T) {

@@ -215,6 +215,11 @@ func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) erro
 	if err := r.verifyDatabase(request.Context(), snapshot); err != nil {
 		return err
 	}
+	if minAppliedIndex == 0 { // A repair has to try the next replica. A snapshot takes the file for its pinned versions.
+		if err := r.checkRecoveredHistory(request.Context(), snapshot.Repo); err != nil {
+			return err
+		}
+	}
 	file, err := os.Open(repodb.GetPath(s.config.DataDirectory, snapshot.Repo))
 	if err != nil {
 		return err

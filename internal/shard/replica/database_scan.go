@@ -53,18 +53,23 @@ func (r *Replica) runDatabaseScans() {
 	}
 }
 
-// scanDatabases copies the databases that are missing or behind the catalog. It then erases the
+// scanDatabases copies the databases that are missing, behind the catalog or in a dropped history. It then erases the
 // collected objects whose pins were removed by entries that a snapshot skipped.
 func (r *Replica) scanDatabases() error {
-	scanned, err := QueryCatalog(r, func(c *catalog.Catalog) *catalog.Catalog { return c })
+	var epoch model.RecoveryEpoch
+	scanned, err := QueryCatalog(r, func(c *catalog.Catalog) *catalog.Catalog {
+		epoch = c.GetRecovery().Epoch
+		return c
+	})
 	if err != nil {
 		return err
 	}
 	err = r.visitDatabases(func(*model.Repository) bool { return true }, r.copyDatabaseIfMissing)
 	r.mutex.Lock()
-	if r.catalog == scanned && err == nil {
+	isCurrent := r.catalog == scanned && r.catalog.GetRecovery().Epoch == epoch
+	if isCurrent && err == nil {
 		r.databaseScan = databaseScanState{}
-	} else if r.catalog == scanned {
+	} else if isCurrent {
 		r.databaseScan = databaseScanState{isIncomplete: true, failedScanCount: r.databaseScan.failedScanCount + 1}
 	}
 	r.mutex.Unlock()
@@ -75,7 +80,7 @@ func (r *Replica) scanDatabases() error {
 	}))
 }
 
-// visitDatabases calls visit concurrently for each selected repository that needs a database, and returns the first error.
+// visitDatabases calls visit concurrently for each selected repository that may have a database, and returns the first error.
 func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit func(context.Context, model.Snapshot) error) error {
 	var group errgroup.Group
 	group.SetLimit(databaseCopyConcurrency)
@@ -83,7 +88,8 @@ func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit 
 		var page []model.Snapshot
 		rowCount, err := QueryCatalog(r, func(c *catalog.Catalog) (rowCount int) {
 			for repository := range c.ListByID(lastID) {
-				if stored := getStoredSnapshot(c, repository); stored.Seq > 0 && isSelected(repository) {
+				mayHaveDroppedEffects := c.GetRecovery().Epoch > 0 && !catalog.IsReleased(repository)
+			if stored := getStoredSnapshot(c, repository); (stored.Seq > 0 || mayHaveDroppedEffects) && isSelected(repository) {
 					page = append(page, stored)
 				}
 				lastID = repository.State.ID
@@ -103,8 +109,20 @@ func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit 
 	}
 }
 
+func (r *Replica) checkStoredDatabase(ctx context.Context, stored model.Snapshot) error {
+	if stored.Seq > 0 {
+		if err := repodb.CheckStoredSeq(r.config.DataDirectory, stored); err != nil {
+			return err
+		}
+	}
+	if err := r.checkRecoveredHistory(ctx, stored.Repo); status.GetCode(err) != status.NotFound {
+		return err
+	}
+	return nil
+}
+
 func (r *Replica) copyDatabaseIfMissing(ctx context.Context, stored model.Snapshot) error {
-	damage := repodb.CheckStoredSeq(r.config.DataDirectory, stored)
+	damage := r.checkStoredDatabase(ctx, stored)
 	if status.GetCode(damage) != status.Corrupt {
 		return damage
 	}
@@ -115,5 +133,8 @@ func (r *Replica) copyDatabaseIfMissing(ctx context.Context, stored model.Snapsh
 	if errors.Is(err, errDatabaseLost) || status.GetCode(err) == status.NotFound {
 		return nil // No replica has more of this repository, or it has been released.
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.checkStoredDatabase(ctx, stored) // The copy can also be ahead of the log.
 }

@@ -168,7 +168,12 @@ func (r *Replica) Apply(index uint64, data []byte) any {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	previousEpoch := r.catalog.GetRecovery().Epoch
 	outcome := r.catalog.Apply(index, command)
+	if r.catalog.GetRecovery().Epoch != previousEpoch { // See checkRecoveredHistory.
+		r.databaseScan = databaseScanState{isIncomplete: true}
+		r.databaseScanSignal.Notify()
+	}
 	if command != nil && command.RequiresExtents() {
 		r.extentChangeIndex = index
 	}
