@@ -7,11 +7,36 @@ A replica that receives a later recovery epoch now restarts the stale-disk rule 
 the new voters, stops campaigning, and copies the recovered history.
 
 The first fix exempted every message of a voter, because a forced removal begins epochs among voters. An independent model-run test then paused
-two nodes, which never demoted the survivor, and lost 19 of 24 pushes that followed the recovery. Now only the first election of an epoch is exempt:
-vote requests, and messages to a replica that has entered an epoch and has no entry of it yet.
+two nodes, which never demoted the survivor, and lost 19 of 24 pushes that followed the recovery.
 
-Cost: one round of reports in such a replica. Remaining: while the two cannot reach the survivor, they serve the dropped history,
-and what they acknowledge is lost. Nothing that they can observe differs from the loss of the survivor.
-Two that had demoted the survivor and restart between learning its term and copying its history await its report for about a second. If it is silent for longer, they can still outvote it.
+## A restart forgot the recovery
 
-Test: `TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory`.
+- **Found by** a scripted Raft test, and repeated with three processes: every node then served the dropped tip.
+- **Cause:** The survivor's term was durable, and its voters were only in memory. After a restart the two waited for it for a second, and then elected a leader above its term.
+- **Fix:** A report that names a commit of a later epoch is stored, with its voters, in the shard's tombstone record. The replica repeats them in its own reports, awaits those voters after a restart, and, if they exclude it, votes only for logs that have the commit. Earlier releases read the record and ignore it.
+
+The recovered history can be replaced only by a leader of a higher term, so no node may get a term of the epoch without that record:
+
+| Source of the term | Rule |
+| --- | --- |
+| A Raft message | It only starts a round of reports. The exemptions for first elections are gone |
+| The report of the survivor that rewrites the membership | It names the commit. The survivor does not report until that is durable |
+| The report of any other node, also an empty one | It passes the record on |
+| A second survivor's own epoch | A voter without a surviving majority begins none, and awaits the rewrite |
+
+Two forced recoveries that never meet still compete, and the higher epoch wins. If they meet, a log of an earlier epoch does not rewrite the membership.
+The vote fence compared indexes of different epochs, which blocked the election after a second recovery; it now has an epoch.
+`recreate-shard` draws its epoch without reports, so it moves above any commit that it then hears of.
+
+**Cost:** One round of reports in each voter of a first election. If the survivor is lost before the two have copied its history, they need another `force-recover`.
+
+**Tests:** `TestForceRecover_returningMajorityDoesNotReplaceTheRecoveredHistory`, `TestForceRecover_restartedMajorityElectsNoLeaderWhileTheSurvivorIsUnreachable` and those after it.
+
+## Serving before any contact cannot be prevented
+
+Take a cluster of A, B and C, and two runs. In both, A and B stop, return with their disks, and hear nothing from C. In the first run C has crashed.
+In the second, C was force-recovered while they were down, and is now cut off. The disks, clocks and messages of A and B are equal in both runs, so they act alike.
+In the first they must serve, because the cluster survives the loss of one machine. So they serve in the second. A lease or a further witness changes nothing:
+whatever C alone can take over by force, A and B must be able to renew without C. Only the operator can tell the runs apart, by emptying their disks.
+
+`TestForceRecover_droppedMajorityAcknowledgesNoWrite` remains an expected failure.
