@@ -89,7 +89,7 @@ func (r *Replica) visitDatabases(isSelected func(*model.Repository) bool, visit 
 		rowCount, err := QueryCatalog(r, func(c *catalog.Catalog) (rowCount int) {
 			for repository := range c.ListByID(lastID) {
 				mayHaveDroppedEffects := c.GetRecovery().Epoch > 0 && !catalog.IsReleased(repository)
-			if stored := getStoredSnapshot(c, repository); (stored.Seq > 0 || mayHaveDroppedEffects) && isSelected(repository) {
+				if stored := getStoredSnapshot(c, repository); (stored.Seq > 0 || mayHaveDroppedEffects) && isSelected(repository) {
 					page = append(page, stored)
 				}
 				lastID = repository.State.ID
