@@ -197,6 +197,7 @@ func (m *rewriteModel) runConcurrentRequests(seed uint64) {
 			}
 		})
 	}
+	rewoundID := m.branches[0].history[0].String()
 	for stream, branch := range m.branches[:3] {
 		startClient(uint64(stream), 20, func(_ int, random *rand.Rand) { branch.pushRandomly(m.t, random) })
 	}
@@ -207,7 +208,6 @@ func (m *rewriteModel) runConcurrentRequests(seed uint64) {
 		assert.NoError(m.t, m.node.TryCall(http.MethodDelete, "/v1/repos/"+name+"?purge=true", nil, nil))
 	})
 	// The branch target is rewound while the branch of model/source is rebased onto it, so it has no expected value.
-	rewoundID := m.branches[0].history[0].String()
 	startClient(12, 10, func(int, *rand.Rand) {
 		_ = m.node.Send(http.MethodPost, "/v1/repos/"+m.name+"/merges", api.MergeRequest{SourceRepo: "model/source", SourceRef: "main", Branch: "target", Strategy: api.StrategyRebase}) // The other client may win.
 	})
