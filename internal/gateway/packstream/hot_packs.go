@@ -102,7 +102,7 @@ func (p *hotPack) send(files *chunkcache.Cache, out *output) error {
 		writer.sent = p.digests[index]
 		offset, length := writer.sent.size, int(min(bufferBytes, p.extent.Size-writer.sent.size))
 		out.slot.Acquire(length)
-		verified, err := file.VerifyIfDue(out.buffer[:length], offset)
+		verified, err := file.VerifyRange(out.buffer[:length], offset)
 		switch {
 		case err != nil:
 			return err

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,6 +105,30 @@ func TestStream_Send_continuesAfterDamageInHotPack(t *testing.T) {
 			require.Less(t, fileBytes, len(response), name)
 		}
 	}
+}
+
+// Like damage on the device, the second write to a mapped page leaves the file's change time as it is.
+func TestStream_Send_detectsDamageJustAfterTheVerificationOfAHotPack(t *testing.T) {
+	f := newFixture(t)
+	plan := f.writePlan(t, filetest.GenerateContent(4*bufferBytes), true)
+	f.writeHotPack(t, plan, true)
+	cached := slices.Collect(f.hotPacks.packs.Values())
+	require.Len(t, cached, 1)
+	hotFile, err := f.cache.Acquire(cached[0].extent)
+	require.NoError(t, err)
+	defer hotFile.Release()
+	file, err := os.OpenFile(hotFile.Path(), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, bufferBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, syscall.Munmap(mapping)) }()
+	copy(mapping, bytes.Clone(mapping))
+
+	expected, _ := f.receivePack(t, plan, true, true)
+	mapping[100] ^= 1
+	response, _ := f.receivePack(t, plan, true, true)
+	require.True(t, bytes.Equal(expected, response))
 }
 
 func readModificationTime(t *testing.T, file *os.File) time.Time {

@@ -29,8 +29,6 @@ type File struct {
 	fileSize   int64
 	fetch      FetchFunc
 	generation uint64
-	// verifications maps a byteRange to its last verification.
-	verifications sync.Map
 
 	mutex       sync.Mutex
 	checksums   []uint32 // valid for the chunks in stored

@@ -26,13 +26,13 @@ func TestFile_Repair_durablyStoresOnlyTheOriginalContent(t *testing.T) {
 func TestFile_everyReadPathDetectsDamage(t *testing.T) {
 	content := filetest.GenerateContent(ChunkBytes + 5000)
 	file := writeFile(t, content)
-	_, err := file.VerifyIfDue(make([]byte, 100), ChunkBytes)
+	_, err := file.VerifyRange(make([]byte, 100), ChunkBytes)
 	require.NoError(t, err)
 	filetest.FlipBit(t, file.Path(), ChunkBytes+4999)
 
-	_, err = file.VerifyIfDue(make([]byte, 100), ChunkBytes)
+	_, err = file.VerifyRange(make([]byte, 100), ChunkBytes)
 	require.NoError(t, err, "the first block of the chunk is intact")
-	_, err = file.VerifyIfDue(make([]byte, 5000), ChunkBytes)
+	_, err = file.VerifyRange(make([]byte, 5000), ChunkBytes)
 	require.ErrorIs(t, err, ErrDamaged)
 	_, err = file.ReadChunk(1, make([]byte, ChunkBytes))
 	require.ErrorContains(t, err, "checksum")
