@@ -60,6 +60,7 @@ func (r *Replica) repairDatabase(ctx context.Context, id model.RepoID, damage er
 		return err
 	}
 	_, err, _ = r.repairs.Do(string(id[:]), func() (any, error) {
+		defer r.removeDatabaseIfReleased(id)
 		if r.rewindDatabase(ctx, id) {
 			return nil, nil
 		}
@@ -208,6 +209,7 @@ func (s *Store) serveDatabase(w http.ResponseWriter, request *http.Request) erro
 	}
 	// This replica does not repair here: two damaged replicas would wait for each other.
 	if update.Effects.FirstSeq <= snapshot.Seq {
+		defer r.removeDatabaseIfReleased(snapshot.Repo)
 		if err := r.writeEffects(request.Context(), update, repodb.AppendEffects); err != nil {
 			return err
 		}
@@ -244,4 +246,15 @@ func (r *Replica) lockDatabase(id model.RepoID) *sync.Mutex {
 
 func (r *Replica) removeDatabase(id model.RepoID) error {
 	return r.changeDatabaseEntry(r.config.DataDirectory, id, func() error { return repodb.Remove(r.config.DataDirectory, id) })
+}
+
+// removeDatabaseIfReleased follows a write outside a checkpoint, which may have created the file
+// after the checkpoint that removed it.
+func (r *Replica) removeDatabaseIfReleased(id model.RepoID) {
+	if _, err := r.getLoggedEffects(id); status.GetCode(err) != status.NotFound {
+		return
+	}
+	if err := r.removeDatabase(id); err != nil {
+		slog.Warn("cannot remove the database of a released repository", "repository_id", id, "error", err)
+	}
 }
