@@ -154,11 +154,15 @@ func (s *Service) handleForceRecover(ctx context.Context, request *replicaReques
 	}); err != nil {
 		return nil, err
 	}
+	if request.Shard == model.SystemShard {
+		s.leader.isForced.Store(true)
+	}
 	slog.Warn("forcing recovery without the unreachable voters", "shard", request.Shard)
 	return &empty{}, s.Host.ForceRecover(request.Shard)
 }
 
 func (s *Service) handleBeginEpoch(_ context.Context, request *epochRequest) (*empty, error) {
+	s.leader.isForced.Store(true)
 	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
 		update := current.NewEpoch()
 		if current.ClusterVersion >= model.ClusterVersion3 {

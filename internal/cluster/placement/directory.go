@@ -25,6 +25,8 @@ type Directory struct {
 	rootDirectory string
 	self          model.NodeID
 	view          atomic.Pointer[mapView]
+	// needsFullMap is set after an update that was based on another history than view.
+	needsFullMap atomic.Bool
 	// keys is nil without SetKeyWatcher.
 	keys *keyring.Watcher
 
@@ -154,6 +156,14 @@ func (d *Directory) listAnnouncements() []plan.Identity {
 	return slices.Collect(maps.Values(d.announced))
 }
 
+// getBaseVersion returns the version after which this node needs the changes of the map.
+func (d *Directory) getBaseVersion() uint64 {
+	if d.needsFullMap.Load() {
+		return 0
+	}
+	return d.view.Load().Version
+}
+
 // applyUpdate applies a committed update, which may be nil or outdated, and reports whether
 // it changed a shard that this node held before or holds now.
 func (d *Directory) applyUpdate(update *plan.Update) (affectsSelf bool) {
@@ -171,8 +181,12 @@ func (d *Directory) applyUpdate(update *plan.Update) (affectsSelf bool) {
 	for _, shard := range update.Shards {
 		if slices.ContainsFunc(shard.ListHolders(), func(node model.NodeID) bool { return next.GetNode(node) == nil }) {
 			slog.Error("ignoring a placement update that names an unknown node", "shard", shard.ID, "map_version", update.Version)
+			d.needsFullMap.Store(true)
 			return false
 		}
+	}
+	if update.BaseVersion == 0 {
+		d.needsFullMap.Store(false)
 	}
 	d.setMap(next)
 	return slices.ContainsFunc(slices.Concat(previous.localShards, d.view.Load().localShards), func(shard model.ShardID) bool {

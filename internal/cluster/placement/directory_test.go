@@ -69,3 +69,17 @@ func TestDirectory_ignoresAnUpdateThatNamesAnUnknownNode(t *testing.T) {
 	require.False(t, directory.applyUpdate(m.NewUpdate(nil, []plan.Shard{moved})))
 	require.Equal(t, m.Shards[1].Replicas, directory.GetReplicas(1))
 }
+
+func TestDirectory_requestsTheFullMapAfterAnIgnoredUpdate(t *testing.T) {
+	m := createMap(3)
+	directory := openTestDirectory(t, t.TempDir(), m.Nodes[0].ID)
+	directory.applyUpdate(m.Apply(m.NewUpdate(nil, nil)).GetChanges(0))
+	added, moved := plan.NewNode(plan.Identity{Name: "added"}), m.Shards[1]
+	moved.Replicas = []model.NodeID{m.Nodes[0].ID, m.Nodes[1].ID, added.ID}
+	m = m.Apply(m.NewUpdate([]plan.Node{added}, nil))
+	m = m.Apply(m.NewUpdate(nil, []plan.Shard{moved}))
+	for _, isApplied := range []bool{false, true} {
+		require.Equal(t, isApplied, directory.applyUpdate(m.GetChanges(directory.getBaseVersion())))
+	}
+	require.Equal(t, m.Version, directory.getBaseVersion())
+}

@@ -29,6 +29,8 @@ type leaderState struct {
 
 	// balancedVersion is the last version in which no move was running or needed.
 	balancedVersion atomic.Uint64
+	// isForced is set from the operator's order to continue this node's log until that has the cached map.
+	isForced atomic.Bool
 }
 
 type receivedReport struct {
@@ -115,9 +117,16 @@ func (s *Service) updateMap(build func(current *plan.Map, term uint64) (*plan.Up
 	}
 	// The cached map is ahead of the log after initialization and after a forced recovery.
 	machine := s.Receiver.machine.Load()
-	if err := proposeUpdate(s.getMap().GetChanges(machine.current.Load().Version)); err != nil {
+	cached, committed := s.getMap(), machine.current.Load()
+	// A dropped history must not continue the versions of the recovered one, because nodes compare only those.
+	if committed.Version > 0 && committed.CountEpochs() < cached.CountEpochs() && !s.leader.isForced.Load() {
+		return status.Errorf(status.Unavailable, "a forced recovery has dropped the history of shard 0 on node %s; "+
+			"start a survivor, or stop the other replicas and force-recover the shard", s.Identity.Name)
+	}
+	if err := proposeUpdate(cached.GetChanges(committed.Version)); err != nil {
 		return err
 	}
+	s.leader.isForced.Store(false)
 	update, err := build(machine.current.Load(), term)
 	if err != nil {
 		return err

@@ -77,7 +77,7 @@ func (s *Service) handleForwardReport(ctx context.Context, received *report) (*r
 		return nil, status.Errorf(status.Unavailable, "node %s has no map of cluster %s", s.Identity.Name, received.CallerInfo.ClusterID)
 	}
 	forwarded := *received
-	forwarded.CallerInfo.MapVersion = view.Version
+	forwarded.CallerInfo.MapVersion = s.Directory.getBaseVersion()
 	response, err := callLeader(ctx, s, model.SystemShard, reportMethod, &forwarded)
 	if isUnanswered(err) {
 		return nil, status.Errorf(status.NotLeader, "forward a report through node %s: %v", s.Identity.Name, err)

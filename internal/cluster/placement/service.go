@@ -146,7 +146,7 @@ func (s *Service) getMap() *mapView { return s.Directory.view.Load() }
 func (s *Service) getCallerInfo() callerInfo {
 	view := s.getMap()
 	return callerInfo{
-		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: view.Version, PreparedClusterID: s.prepared.getClusterID(),
+		Identity: s.Identity, ClusterID: view.ClusterID, MapVersion: s.Directory.getBaseVersion(), PreparedClusterID: s.prepared.getClusterID(),
 		ClusterVersion: s.Directory.GetClusterVersion(), SupportedVersion: model.SupportedClusterVersion, Keys: s.Directory.describeKeys(),
 	}
 }

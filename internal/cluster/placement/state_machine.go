@@ -59,7 +59,7 @@ func (m *stateMachine) Apply(index uint64, data []byte) any {
 
 func (m *stateMachine) setMap(next *plan.Map) {
 	m.current.Store(next)
-	m.receiver.applyUpdate(next.GetChanges(m.receiver.directory.view.Load().Version))
+	m.receiver.applyUpdate(next.GetChanges(m.receiver.directory.getBaseVersion()))
 }
 
 func (m *stateMachine) BeginCheckpoint(position multiraft.Position) func(context.Context) error {

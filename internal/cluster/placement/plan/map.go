@@ -182,10 +182,15 @@ func (m *Map) NewUpdate(nodes []Node, shards []Shard) *Update {
 	return m.newUpdateTo(m.Version+1, nodes, shards)
 }
 
+const epochVersionBits = 32
+
+// CountEpochs returns the number of updates of NewEpoch in the history of m.
+func (m *Map) CountEpochs() uint64 { return m.Version >> epochVersionBits }
+
 // NewEpoch returns an update that rewrites every record at a version above any that a lost
 // suffix of the system shard's log can have produced, so that it replaces every cached map.
 func (m *Map) NewEpoch() *Update {
-	return m.newUpdateTo(m.Version+1<<32, m.Nodes, m.Shards).AddRequests(m.Requests...)
+	return m.newUpdateTo(m.Version+1<<epochVersionBits, m.Nodes, m.Shards).AddRequests(m.Requests...)
 }
 
 // AddRequests makes u store requests, and returns u.
