@@ -38,5 +38,6 @@ Take a cluster of A, B and C, and two runs. In both, A and B stop, return with t
 In the second, C was force-recovered while they were down, and is now cut off. The disks, clocks and messages of A and B are equal in both runs, so they act alike.
 In the first they must serve, because the cluster survives the loss of one machine. So they serve in the second. A lease or a further witness changes nothing:
 whatever C alone can take over by force, A and B must be able to renew without C. Only the operator can tell the runs apart, by emptying their disks.
+In a larger cluster, other nodes could tell A and B, but only those that hold the shard do.
 
 `TestForceRecover_droppedMajorityAcknowledgesNoWrite` remains an expected failure.
