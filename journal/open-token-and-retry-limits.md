@@ -4,8 +4,7 @@ Model-run tests and reviews found these. Each has an expected-failure test, and 
 
 | Bug and cause | Why it is open | Test |
 |---|---|---|
-| Idempotency records are outside every quota | Evicting one breaks the 24-hour promise. A cap per shard lets one tenant stop the others' keyed writes. A cap per repository needs a stored count, and a record names no repository | `TestRepositoryToken_storesNoMoreThanItsQuota` |
-| Each fork of a write token has its own quota | A shared quota needs a count across shards | The same |
+| Each fork of a write token has its own quota | A shared quota needs a count across shards | `TestRepositoryToken_storesNoMoreThanItsQuota` |
 | The catalog checks a push's token for revocation, but not for expiry | The manual allows such a push, so long uploads may rely on it | `TestPreparedPush_isStoppedByTheExpiryOfItsToken` |
 | A restore with the old secret lacks later revocations | The backup cannot have them, and refusing all older tokens breaks the valid ones | `TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret` |
 | Keys of cluster operations are stored in shard 0, which may have no leader | Recovery must work without it | `TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader` |

@@ -1403,13 +1403,31 @@ func (z GarbageMark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Idempotency) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "k"
-	o = append(o, 0x82, 0xa1, 0x6b)
-	o = msgp.AppendBytes(o, (z.Key)[:])
-	// string "f"
-	o = append(o, 0xa1, 0x66)
-	o = msgp.AppendBytes(o, (z.Fingerprint)[:])
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.ChargedToken.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "k"
+		o = append(o, 0xa1, 0x6b)
+		o = msgp.AppendBytes(o, (z.Key)[:])
+		// string "f"
+		o = append(o, 0xa1, 0x66)
+		o = msgp.AppendBytes(o, (z.Fingerprint)[:])
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendBytes(o, (z.ChargedToken)[:])
+		}
+	}
 	return
 }
 
@@ -1443,6 +1461,12 @@ func (z *Idempotency) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Fingerprint")
 				return
 			}
+		case "t":
+			bts, err = msgp.ReadExactBytes(bts, (z.ChargedToken)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "ChargedToken")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1457,7 +1481,7 @@ func (z *Idempotency) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Idempotency) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 

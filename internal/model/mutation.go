@@ -16,6 +16,8 @@ type Idempotency struct {
 	Key [16]byte `msg:"k"`
 	// Fingerprint is a hash of the request. Reusing Key with another one is a Conflict.
 	Fingerprint [16]byte `msg:"f"`
+	// ChargedToken is the repository token whose limit the record counts against. The owner sets it, from cluster version 4.
+	ChargedToken TokenID `msg:"t,omitzero"`
 }
 
 // RepoSettings lists the properties to change; nil leaves one as it is.

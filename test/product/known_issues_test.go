@@ -18,38 +18,26 @@ import (
 )
 
 func TestRepositoryToken_storesNoMoreThanItsQuota(t *testing.T) {
-	const maxBytes, recordKeyBytes = 4096, 32
+	const maxBytes, fileBytes = 4096, 512
+	const forkCount = maxBytes/fileBytes + 1
 	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
 	repository, root := f.createWithReadme("team/app")
 	f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/team/app", api.UpdateRequest{MaxBytes: new(int64(maxBytes))})
-	for issue, test := range map[string]struct {
-		// requestCount requests together store more than maxBytes.
-		requestCount int
-		sendRequest  func(name string) *testcluster.Response
-	}{
-		"the number of idempotency records is not limited": {maxBytes/recordKeyBytes + 1, func(name string) *testcluster.Response {
-			return f.sendRequest(repository.Token, "PUT", "/v1/repos/team/app/refs/heads%2Fmain", api.RefRequest{Target: root, ExpectedID: root}, api.IdempotencyKeyHeader, name)
-		}},
-		"a write token multiplies its quota by forking": {maxBytes/512 + 1, func(name string) *testcluster.Response {
-			fork := f.sendRequest(repository.Token, "POST", "/v1/repos/team/app/forks", api.ForkRequest{Name: "team/" + name})
-			if fork.StatusCode != http.StatusCreated {
-				return fork
-			}
-			commit := newCommitRequest("main", root, name, hex.EncodeToString(testcluster.GenerateBytes(1, 512)))
-			return f.sendRequest(decodeJSON[api.Repository](t, fork.Body).Token, "POST", "/v1/repos/team/"+name+"/commits", commit)
-		}},
-	} {
-		acceptedCount := 0
-		for index := range test.requestCount {
-			response := test.sendRequest(fmt.Sprint("request-", index))
-			if response.StatusCode >= http.StatusBadRequest {
-				require.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode, "%s: %s", issue, response.Body)
-				break
-			}
-			acceptedCount++
+	acceptedCount := 0
+	for index := range forkCount {
+		name := fmt.Sprint("request-", index)
+		response := f.sendRequest(repository.Token, "POST", "/v1/repos/team/app/forks", api.ForkRequest{Name: "team/" + name})
+		if response.StatusCode == http.StatusCreated {
+			commit := newCommitRequest("main", root, name, hex.EncodeToString(testcluster.GenerateBytes(1, fileBytes)))
+			response = f.sendRequest(decodeJSON[api.Repository](t, response.Body).Token, "POST", "/v1/repos/team/"+name+"/commits", commit)
 		}
-		knownbug.ExpectFailure(t, issue, func(t require.TestingT) { require.Less(t, acceptedCount, test.requestCount) })
+		if response.StatusCode >= http.StatusBadRequest {
+			require.Equal(t, http.StatusRequestEntityTooLarge, response.StatusCode, "%s", response.Body)
+			break
+		}
+		acceptedCount++
 	}
+	knownbug.ExpectFailure(t, "a write token multiplies its quota by forking", func(t require.TestingT) { require.Less(t, acceptedCount, forkCount) })
 }
 
 func TestPreparedPush_isStoppedByTheExpiryOfItsToken(t *testing.T) {

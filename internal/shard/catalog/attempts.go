@@ -15,9 +15,8 @@ const (
 	maxAdmissionAge = 1024
 	// A record is also dropped once it is older than attemptRetention and minAttemptRecords
 	// follow it. A wrong clock therefore cannot expire an attempt that was just admitted.
-	attemptRetention           = time.Minute
-	minAttemptRecords          = maxAdmissionAge + maxAdmissionAge/4
-	idempotencyRecordRetention = 24 * time.Hour
+	attemptRetention  = time.Minute
+	minAttemptRecords = maxAdmissionAge + maxAdmissionAge/4
 )
 
 func (l *attemptLog) addRecord(record attemptRecord, result []byte) {
@@ -95,30 +94,4 @@ func (c *Catalog) recordResult(command *Command, result []byte) Outcome {
 	}
 	c.putIdempotencyRecord(command.Idempotency, result, command.Time)
 	return Outcome{Result: result}
-}
-
-func (c *Catalog) putIdempotencyRecord(idempotency *model.Idempotency, data []byte, now int64) {
-	if idempotency == nil {
-		return
-	}
-	if key := idempotencyRecordTable + string(idempotency.Key[:]); getRow[idempotencyRecordRow](&c.overlay, key) == nil {
-		c.insertRow(key, &idempotencyRecordRow{Fingerprint: idempotency.Fingerprint, Data: data})
-		c.scheduleExpiry(now+idempotencyRecordRetention.Milliseconds(), key)
-	}
-}
-
-// GetIdempotencyRecord returns the result recorded under idempotency, which may be empty. It returns
-// nil if there is none or idempotency is nil.
-func (c *Catalog) GetIdempotencyRecord(idempotency *model.Idempotency) ([]byte, error) {
-	if idempotency == nil {
-		return nil, nil
-	}
-	row := getRow[idempotencyRecordRow](&c.overlay, idempotencyRecordTable+string(idempotency.Key[:]))
-	if row == nil {
-		return nil, nil
-	}
-	if row.Fingerprint != idempotency.Fingerprint {
-		return nil, status.Errorf(status.Conflict, "the Idempotency-Key was already used with a different request")
-	}
-	return append([]byte{}, row.Data...), nil
 }

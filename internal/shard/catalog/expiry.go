@@ -72,6 +72,9 @@ func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {
 			c.expireImport(key[1:])
 		case feedTable:
 			c.removeFeedRow(key)
+		case idempotencyRecordTable:
+			c.removeRow(expiryTable + suffix)
+			c.removeIdempotencyRecord(key)
 		default:
 			c.removeRow(expiryTable + suffix)
 			c.removeRow(key)

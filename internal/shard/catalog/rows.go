@@ -38,6 +38,7 @@ const (
 	importPinTable         = "J" // key and nonce of an import, backed-up seq -> model.VersionMapping
 	restorableSizeTable    = "w" // ^SizeBytes, repository id -> model.RepoID
 	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)
+	idempotencyUsageTable  = "y" // token id -> numberRow (bytes of the idempotency records that are charged to it)
 )
 
 type numberRow uint64
@@ -54,8 +55,9 @@ type extentRow struct {
 }
 
 type idempotencyRecordRow struct {
-	Fingerprint [16]byte `msg:"f"`
-	Data        []byte   `msg:"d"`
+	Fingerprint  [16]byte      `msg:"f"`
+	Data         []byte        `msg:"d"`
+	ChargedToken model.TokenID `msg:"t,omitzero"`
 }
 
 // attemptLog holds the outcome of the most recent attempts, oldest first.

@@ -316,13 +316,35 @@ func (z *extentRow) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *idempotencyRecordRow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "f"
-	o = append(o, 0x82, 0xa1, 0x66)
-	o = msgp.AppendBytes(o, (z.Fingerprint)[:])
-	// string "d"
-	o = append(o, 0xa1, 0x64)
-	o = msgp.AppendBytes(o, z.Data)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.ChargedToken.IsZero() {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "f"
+		o = append(o, 0xa1, 0x66)
+		o = msgp.AppendBytes(o, (z.Fingerprint)[:])
+		// string "d"
+		o = append(o, 0xa1, 0x64)
+		o = msgp.AppendBytes(o, z.Data)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o, err = z.ChargedToken.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "ChargedToken")
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -356,6 +378,12 @@ func (z *idempotencyRecordRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Data")
 				return
 			}
+		case "t":
+			bts, err = z.ChargedToken.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChargedToken")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -370,7 +398,7 @@ func (z *idempotencyRecordRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *idempotencyRecordRow) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + z.ChargedToken.Msgsize()
 	return
 }
 

@@ -57,6 +57,14 @@ func (l leader) viewConfirmedCatalog(ctx context.Context, read func(*catalog.Cat
 	return l.viewCatalog(ctx, read)
 }
 
+// admitWrite returns the result of check. A write that commits proves leadership, so only a refusal needs a confirmed read.
+func (l leader) admitWrite(ctx context.Context, check func(*catalog.Catalog) error) error {
+	if l.replica.ViewCatalog(check) == nil {
+		return nil
+	}
+	return l.viewConfirmedCatalog(ctx, check)
+}
+
 func (l leader) hasTermEnded() bool {
 	term, _ := l.group.GetLeaderTerm()
 	return term != l.term

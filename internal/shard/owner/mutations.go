@@ -122,32 +122,12 @@ func (l leader) resolveAttempt(ctx context.Context, call *shardapi.ResolveCall) 
 		}
 		return nil
 	}
-	if l.replica.ViewCatalog(checkBase) != nil {
-		if err := l.viewConfirmedCatalog(ctx, checkBase); err != nil {
-			return nil, err
-		}
+	if err := l.admitWrite(ctx, checkBase); err != nil {
+		return nil, err
 	}
 	outcome, err := l.propose(&catalog.Command{Resolve: &call.Attempt})
 	if err != nil {
 		return nil, err
 	}
 	return &shardapi.WriteResponse{Result: outcome.Result, Index: outcome.Index, Aborted: !outcome.Repeated}, nil
-}
-
-func (l leader) exchangeIdempotencyRecord(ctx context.Context, call *shardapi.IdempotencyRecordCall) (*shardapi.IdempotencyRecordResponse, error) {
-	target := &shardapi.Target{TokenID: call.TokenID, TokenFamily: call.TokenFamily}
-	if call.Put {
-		command := &catalog.Command{Time: l.readClock().latest, Idempotency: &call.Idempotency, PutIdempotencyRecord: call.IdempotencyRecord}
-		outcome, err := l.propose(l.requireToken(command, target))
-		return &shardapi.IdempotencyRecordResponse{Found: true, IdempotencyRecord: outcome.Result}, err
-	}
-	var idempotencyRecord []byte
-	err := l.viewConfirmedCatalog(ctx, func(c *catalog.Catalog) (err error) {
-		if err := checkTargetToken(c, target); err != nil {
-			return err
-		}
-		idempotencyRecord, err = c.GetIdempotencyRecord(&call.Idempotency)
-		return err
-	})
-	return &shardapi.IdempotencyRecordResponse{Found: idempotencyRecord != nil, IdempotencyRecord: idempotencyRecord}, err
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,7 +24,6 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		// This owner would not record a rewind of the push, whose copy could then be applied.
 		return nil, status.Errorf(status.Unavailable, "the owner of shard %d has not learned of cluster version 3, at which the refs were advertised", l.shard.id)
 	}
-	// A push that commits proves leadership, so only a refusal needs a confirmed read.
 	var repository *model.Repository
 	admit := func(c *catalog.Catalog) (err error) {
 		if repository, err = findTarget(c, &request.Target); err != nil {
@@ -32,12 +32,10 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		if err := l.checkPushAllowed(repository, diskspace.MinForWrites); err != nil {
 			return err
 		}
-		return c.AdmitAttempt(call.Attempt)
+		return cmp.Or(c.AdmitAttempt(call.Attempt), l.checkIdempotencyLimit(c, &request.Target, request.Idempotency))
 	}
-	if l.replica.ViewCatalog(admit) != nil {
-		if err := l.viewConfirmedCatalog(ctx, admit); err != nil {
-			return nil, err
-		}
+	if err := l.admitWrite(ctx, admit); err != nil {
+		return nil, err
 	}
 	l.service.requests.recordRequest(&request.Target)
 	write := &queuedWrite{call: call}
@@ -143,7 +141,7 @@ func (l leader) commitBatch(id model.RepoID, batch []*queuedWrite) error {
 	if err := l.checkQuota(repository, batch, prepared); err != nil {
 		return l.refuseOverQuota(id, batch, err)
 	}
-	command, err := newCommitCommand(&request.Repo, batch, prepared)
+	command, err := l.newCommitCommand(&request.Repo, batch, prepared)
 	if err != nil {
 		return err
 	}
@@ -178,7 +176,7 @@ func (l leader) addPushConditions(command *catalog.Command, repository *model.Re
 }
 
 // newCommitCommand builds the log entry of a prepared batch and the response of each write.
-func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *actorapi.PrepareResponse) (*catalog.Command, error) {
+func (l leader) newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *actorapi.PrepareResponse) (*catalog.Command, error) {
 	commit := &catalog.Commit{
 		Repo: state.ID, ExpectedSeq: state.Seq,
 		ExpectedDefaultBranch: state.DefaultBranch, ExpectedDenyForcePush: state.DenyForcePush,
@@ -205,7 +203,7 @@ func newCommitCommand(state *model.RepoState, batch []*queuedWrite, prepared *ac
 		if isApplied && write.call != nil {
 			request := &write.call.Request
 			command.Attempts = append(command.Attempts, write.call.Attempt)
-			push := catalog.Push{Result: write.response.Result, Idempotency: request.Idempotency, IdempotencyRecord: request.IdempotencyRecord}
+			push := catalog.Push{Result: write.response.Result, Idempotency: l.chargeIdempotency(&request.Target, request.Idempotency), IdempotencyRecord: request.IdempotencyRecord}
 			if request.Landing != nil && request.Idempotency != nil {
 				push.IdempotencyRecord = push.Result // The gateway could not know the new tip.
 			}

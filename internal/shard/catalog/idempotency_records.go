@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"time"
+
+	"gitfleet/internal/model"
+	"gitfleet/internal/support/status"
+)
+
+const (
+	idempotencyRecordRetention = 24 * time.Hour
+	// idempotencyRecordOverheadBytes covers the key, the fixed fields and the expiry row of a record.
+	idempotencyRecordOverheadBytes = 96
+)
+
+func (c *Catalog) putIdempotencyRecord(idempotency *model.Idempotency, data []byte, now int64) {
+	if idempotency == nil {
+		return
+	}
+	if key := idempotencyRecordTable + string(idempotency.Key[:]); getRow[idempotencyRecordRow](&c.overlay, key) == nil {
+		row := &idempotencyRecordRow{Fingerprint: idempotency.Fingerprint, Data: data, ChargedToken: idempotency.ChargedToken}
+		c.insertRow(key, row)
+		c.scheduleExpiry(now+idempotencyRecordRetention.Milliseconds(), key)
+		c.updateIdempotencyUsage(row, 1)
+	}
+}
+
+func (c *Catalog) removeIdempotencyRecord(key string) {
+	c.updateIdempotencyUsage(getRow[idempotencyRecordRow](&c.overlay, key), -1)
+	c.removeRow(key)
+}
+
+// updateIdempotencyUsage adds the size of row, multiplied by sign, to the usage of row.ChargedToken.
+func (c *Catalog) updateIdempotencyUsage(row *idempotencyRecordRow, sign int64) {
+	if row == nil || row.ChargedToken.IsZero() {
+		return
+	}
+	key := idempotencyUsageTable + string(row.ChargedToken[:])
+	usedBytes := c.GetIdempotencyUsage(row.ChargedToken) + sign*int64(idempotencyRecordOverheadBytes+len(row.Data))
+	if usedBytes > 0 {
+		c.putRow(key, new(numberRow(usedBytes)))
+	} else {
+		c.removeRow(key)
+	}
+}
+
+// GetIdempotencyUsage returns the bytes of this shard's idempotency records that are charged to token.
+func (c *Catalog) GetIdempotencyUsage(token model.TokenID) int64 {
+	if usedBytes := getRow[numberRow](&c.overlay, idempotencyUsageTable+string(token[:])); usedBytes != nil {
+		return int64(*usedBytes)
+	}
+	return 0
+}
+
+// GetIdempotencyRecord returns the result recorded under idempotency, which may be empty. It returns
+// nil if there is none or idempotency is nil.
+func (c *Catalog) GetIdempotencyRecord(idempotency *model.Idempotency) ([]byte, error) {
+	if idempotency == nil {
+		return nil, nil
+	}
+	row := getRow[idempotencyRecordRow](&c.overlay, idempotencyRecordTable+string(idempotency.Key[:]))
+	if row == nil {
+		return nil, nil
+	}
+	if row.Fingerprint != idempotency.Fingerprint {
+		return nil, status.Errorf(status.Conflict, "the Idempotency-Key was already used with a different request")
+	}
+	return append([]byte{}, row.Data...), nil
+}
