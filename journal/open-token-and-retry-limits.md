@@ -5,7 +5,6 @@ Model-run tests and reviews found these. Each has an expected-failure test, and 
 | Bug and cause | Why it is open | Test |
 |---|---|---|
 | Each fork of a write token has its own quota | A shared quota needs a count across shards | `TestRepositoryToken_storesNoMoreThanItsQuota` |
-| The catalog checks a push's token for revocation, but not for expiry | The manual allows such a push, so long uploads may rely on it | `TestPreparedPush_isStoppedByTheExpiryOfItsToken` |
 | A restore with the old secret lacks later revocations | The backup cannot have them, and refusing all older tokens breaks the valid ones | `TestRestore_keepsNamespaceTokensRevokedInAClusterWithTheSameSecret` |
 | Keys of cluster operations are stored in shard 0, which may have no leader | Recovery must work without it | `TestForceRecover_isReplayedAfterASuccessWhileShard0HadNoLeader` |
 | A landed commit's description is a second record, which can be missing | The owner would have to write the description with the landing, in a new format | `TestCreateCommit_replaysALandingWhoseDescriptionWasNotRecorded` |

@@ -43,9 +43,9 @@ func TestClaims_Authorize_grantsExactlyThePermissionsOfItsScopeAndAccess(t *test
 func TestClaims_NewTarget_carriesEveryIDThatCanEndItsAccess(t *testing.T) {
 	claims := Claims{
 		Scope: RepositoryScope, Subject: "team/app", ID: model.TokenID{1}, Family: model.TokenID{2}, Repo: model.RepoID{3},
-		Grants: []Grant{NewGrant("shared/granted", model.RepoID{4})},
+		Grants: []Grant{NewGrant("shared/granted", model.RepoID{4})}, ExpiresAt: 1000,
 	}
-	home := shardapi.Target{Name: "team/app", TokenID: claims.ID, TokenFamily: claims.Family, TokenRepo: claims.Repo}
+	home := shardapi.Target{Name: "team/app", TokenID: claims.ID, TokenFamily: claims.Family, TokenRepo: claims.Repo, TokenExpiresAt: claims.ExpiresAt}
 	require.Equal(t, home, claims.NewTarget("team/app"))
 	granted := home
 	granted.Name, granted.TokenRepo, granted.TokenHome = "shared/granted", model.RepoID{4}, &home

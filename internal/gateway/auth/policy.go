@@ -150,7 +150,7 @@ func (c *Claims) AuthorizeForkName(name string) error {
 
 // NewTarget returns the target for the repository name, with the claims that its owner checks.
 func (c *Claims) NewTarget(name string) shardapi.Target {
-	target := shardapi.Target{Name: name, TokenID: c.ID, TokenFamily: c.Family, TokenRepo: c.Repo, TokenLabel: c.Label}
+	target := shardapi.Target{Name: name, TokenID: c.ID, TokenFamily: c.Family, TokenRepo: c.Repo, TokenLabel: c.Label, TokenExpiresAt: c.ExpiresAt}
 	if c.coversSubject(name) {
 		return target
 	}

@@ -24,6 +24,9 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 		// This owner would not record a rewind of the push, whose copy could then be applied.
 		return nil, status.Errorf(status.Unavailable, "the owner of shard %d has not learned of cluster version 3, at which the refs were advertised", l.shard.id)
 	}
+	if err := l.checkPushGracePeriod(&request.Target); err != nil {
+		return nil, err
+	}
 	var repository *model.Repository
 	admit := func(c *catalog.Catalog) (err error) {
 		if repository, err = findTarget(c, &request.Target); err != nil {

@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"slices"
+	"time"
 
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/model"
@@ -12,7 +13,11 @@ import (
 	"gitfleet/internal/worker/actorapi"
 )
 
-const derivedTokenPageSize = 1024
+const (
+	derivedTokenPageSize = 1024
+	// pushGracePeriod is how long after the expiry of its token a push that began earlier can complete.
+	pushGracePeriod = 15 * time.Minute
+)
 
 var errRestoringRevocations = status.Errorf(status.Unavailable, "the revocations of namespace tokens are being restored after a forced recovery")
 
@@ -26,6 +31,16 @@ func checkTargetToken(c *catalog.Catalog, target *shardapi.Target) error {
 		return status.Errorf(status.Unauthenticated, "token %s was revoked with the namespace token from which it was derived", target.TokenID)
 	}
 	return err
+}
+
+// checkPushGracePeriod fails if the token of target expired more than pushGracePeriod ago,
+// by this node's clock and by those of a majority.
+func (l leader) checkPushGracePeriod(target *shardapi.Target) error {
+	deadline := target.TokenExpiresAt + pushGracePeriod.Milliseconds()
+	if target.TokenExpiresAt == 0 || time.Now().UnixMilli() <= deadline || l.readClock().earliest <= deadline {
+		return nil
+	}
+	return status.Errorf(status.Unauthenticated, "token %s expired more than %v before the end of the push", target.TokenID, pushGracePeriod)
 }
 
 // requireToken makes command fail if the token of target is revoked before the command is applied.

@@ -23,6 +23,8 @@ type Target struct {
 	TokenRepo model.RepoID
 	// TokenLabel is recorded with a push.
 	TokenLabel string `msg:"l,omitempty"`
+	// TokenExpiresAt, in Unix milliseconds, bounds the duration of a push. It is 0 for the admin token.
+	TokenExpiresAt int64 `msg:"e,omitempty"`
 	// TokenHome is set if a repository token reads Name through a grant. It must be readable too.
 	TokenHome *Target `msg:"h,omitempty"`
 	// IsAuxiliary leaves the call out of the repository's request rate. It is set for monitoring, and

@@ -3784,8 +3784,8 @@ func (z *RevokeCall) Msgsize() (s int) {
 func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.TokenFamily.IsZero() {
 		zb0001Len--
@@ -3795,13 +3795,17 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.TokenHome == nil {
+	if z.TokenExpiresAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.IsAuxiliary == false {
+	if z.TokenHome == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.IsAuxiliary == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3847,6 +3851,11 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.TokenLabel)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendInt64(o, z.TokenExpiresAt)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			if z.TokenHome == nil {
@@ -3859,7 +3868,7 @@ func (z *Target) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
 			o = msgp.AppendBool(o, z.IsAuxiliary)
@@ -3922,6 +3931,12 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "TokenLabel")
 				return
 			}
+		case "e":
+			z.TokenExpiresAt, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TokenExpiresAt")
+				return
+			}
 		case "h":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -3959,7 +3974,7 @@ func (z *Target) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Target) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 8 + z.TokenID.Msgsize() + 2 + z.TokenFamily.Msgsize() + 10 + z.TokenRepo.Msgsize() + 2 + msgp.StringPrefixSize + len(z.TokenLabel) + 2
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 3 + z.ID.Msgsize() + 8 + z.TokenID.Msgsize() + 2 + z.TokenFamily.Msgsize() + 10 + z.TokenRepo.Msgsize() + 2 + msgp.StringPrefixSize + len(z.TokenLabel) + 2 + msgp.Int64Size + 2
 	if z.TokenHome == nil {
 		s += msgp.NilSize
 	} else {
