@@ -39,7 +39,6 @@ type Catalog struct {
 	// hasRevocations is false only if the revocation table is empty. It saves most requests a lookup.
 	hasRevocations bool
 	recovery       Recovery
-	lastExpiry     Outcome
 	observer       Observer
 }
 

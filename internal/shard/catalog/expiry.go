@@ -48,15 +48,24 @@ func (c *Catalog) listExpired(now int64) (expired []string) {
 }
 
 func (c *Catalog) applyExpire(command *Command) Outcome {
-	outcome := Outcome{Expired: c.expireRows(command), Index: c.applied}
-	if command.Version >= model.ClusterVersion4 {
-		c.lastExpiry = outcome
+	expired := c.expireRows(command)
+	switch {
+	case command.Version < model.ClusterVersion4:
+	case len(expired) > 0:
+		c.putRow(lastExpiryKey, &lastExpiryRow{Index: c.applied, Expired: expired})
+	default:
+		c.removeRow(lastExpiryKey)
 	}
-	return outcome
+	return Outcome{Expired: expired}
 }
 
-// GetLastExpiry returns the outcome of the last Expire of cluster version 4 that was applied since New.
-func (c *Catalog) GetLastExpiry() Outcome { return c.lastExpiry }
+// GetLastExpiry returns the outcome of the last Expire of cluster version 4, or the zero value if that deleted no repository.
+func (c *Catalog) GetLastExpiry() Outcome {
+	if row := getRow[lastExpiryRow](&c.overlay, lastExpiryKey); row != nil {
+		return Outcome{Expired: row.Expired, Index: row.Index}
+	}
+	return Outcome{}
+}
 
 // expireRows returns the repositories that were live.
 func (c *Catalog) expireRows(command *Command) (expired []*model.Repository) {

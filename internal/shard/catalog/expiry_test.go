@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 )
 
 // A new leader audits the last expiry, in case its proposer stopped before it could.
@@ -18,5 +17,8 @@ func TestGetLastExpiry_survivesARestartFromACheckpoint(t *testing.T) {
 	applyNext(t, c, Command{Version: model.ClusterVersion4, Time: 1000, Expire: true})
 	require.Len(t, c.GetLastExpiry().Expired, 1)
 	restarted := New(writeCheckpoint(c, c.BeginCheckpoint()), c.GetAppliedIndex(), nullObserver{})
-	knownbug.ExpectFailure(t, "an expiry has no audit record", func(t require.TestingT) { require.Len(t, restarted.GetLastExpiry().Expired, 1) })
+	require.Equal(t, c.GetLastExpiry(), restarted.GetLastExpiry())
+
+	applyNext(t, restarted, Command{Version: model.ClusterVersion4, Time: 1000, Expire: true})
+	require.Empty(t, reloadCatalog(restarted).GetLastExpiry().Expired)
 }

@@ -13,6 +13,7 @@ const (
 	recoveryKey            = "E" // -> Recovery
 	feedPositionsKey       = "F" // -> feedPositions
 	retiredIndexKey        = "V" // -> numberRow (unused); present once retiredTable is maintained
+	lastExpiryKey          = "X" // -> lastExpiryRow; absent if the last Expire deleted no repository
 	attemptLogKey          = "a" // -> attemptLog
 	extentTable            = "b" // repository id, extent id -> extentRow
 	collectionTable        = "c" // kind of task, its arguments -> cursorRow
@@ -58,6 +59,12 @@ type idempotencyRecordRow struct {
 	Fingerprint  [16]byte      `msg:"f"`
 	Data         []byte        `msg:"d"`
 	ChargedToken model.TokenID `msg:"t,omitzero"`
+}
+
+// lastExpiryRow is the Outcome of an Expire.
+type lastExpiryRow struct {
+	Index   uint64              `msg:"i"`
+	Expired []*model.Repository `msg:"r"`
 }
 
 // attemptLog holds the outcome of the most recent attempts, oldest first.

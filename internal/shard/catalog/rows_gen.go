@@ -3,6 +3,8 @@
 package catalog
 
 import (
+	"gitfleet/internal/model"
+
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -399,6 +401,109 @@ func (z *idempotencyRecordRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *idempotencyRecordRow) Msgsize() (s int) {
 	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + z.ChargedToken.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *lastExpiryRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "i"
+	o = append(o, 0x82, 0xa1, 0x69)
+	o = msgp.AppendUint64(o, z.Index)
+	// string "r"
+	o = append(o, 0xa1, 0x72)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Expired)))
+	for za0001 := range z.Expired {
+		if z.Expired[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Expired[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Expired", za0001)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lastExpiryRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "i":
+			z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		case "r":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expired")
+				return
+			}
+			if cap(z.Expired) >= int(zb0002) {
+				z.Expired = (z.Expired)[:zb0002]
+			} else {
+				z.Expired = make([]*model.Repository, zb0002)
+			}
+			for za0001 := range z.Expired {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Expired[za0001] = nil
+				} else {
+					if z.Expired[za0001] == nil {
+						z.Expired[za0001] = new(model.Repository)
+					}
+					bts, err = z.Expired[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Expired", za0001)
+						return
+					}
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *lastExpiryRow) Msgsize() (s int) {
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Expired {
+		if z.Expired[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Expired[za0001].Msgsize()
+		}
+	}
 	return
 }
 
