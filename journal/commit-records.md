@@ -11,9 +11,10 @@ Independent model-run tests of the REST API and of resource limits found four sy
 
 A repeated request has the same body, so from cluster version 4 the record keeps only ids and times, and the message and author come
 from the request. Charging records to `max_bytes` would have needed a counter in the catalog, and would not have erased the message.
-A landed commit's tree and time are known only afterwards, so the gateway stores them in a second record.
+A landed commit's tree and time are known only to the actor. The gateway first stored them in a second record, and a repetition still got 504
+if a fault had prevented that record and the commit was removed. From cluster version 4 the actor returns them, and they commit with the landing.
 
-Tests: `TestCreateCommit_recordsNeitherMessageNorAuthor` and `TestCreateCommit_acceptsAMessageThatJSONEscapesBeyondTheEntryLimit`.
+Tests: `TestCreateCommit_recordsNeitherMessageNorAuthor`, `TestCreateCommit_acceptsAMessageThatJSONEscapesBeyondTheEntryLimit`,
+`TestCreateCommit_answersALandingWhoseCommitCannotBeRead` and `TestHost_Prepare_describesALandedRESTCommit`.
 
-Cost: one more read and log entry for a keyed `land` commit. If its gateway dies between the two records and the commit is removed before
-the repetition, that still gets 504, with the id of the landed commit. The number of records is bounded only by the request rate.
+Cost: about 80 bytes in the log entry of a `land` commit. The number of records has [its own limit](idempotency-record-limit.md).

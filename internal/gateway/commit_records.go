@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"errors"
 	"strings"
 
 	"gitfleet/api"
+	"gitfleet/internal/model"
 )
 
 // stripCommit removes what a repeated request supplies again. An idempotency record is outside the
@@ -20,4 +22,12 @@ func completeCommit(commit api.Commit, input *api.CommitRequest) api.Commit {
 		signature.Name, signature.Email = strings.TrimSpace(input.Author.Name), input.Author.Email
 	}
 	return commit
+}
+
+// convertLandedCommit returns landing.Commit in the form of stripCommit.
+func convertLandedCommit(landing model.Landing) (api.Commit, error) {
+	landed := landing.Commit
+	commit := api.Commit{ID: landing.New.String(), Tree: landed.Tree.String(), Parents: []string{landing.Old.String()}}
+	err := errors.Join(commit.Author.Time.UnmarshalText([]byte(landed.AuthorTime)), commit.Committer.Time.UnmarshalText([]byte(landed.CommitterTime)))
+	return commit, err
 }

@@ -77,7 +77,10 @@ func (s *Server) landCommit(c *call, input *api.CommitRequest) (api.Commit, erro
 	if landing.New == landing.Old {
 		return api.Commit{}, &refError{error: status.Errorf(status.Conflict, "an identical commit has already landed"), currentTip: landing.Old.String()}
 	}
-	// A second record keeps the description for a request that is repeated after the commit was removed.
+	if landing.Commit != nil {
+		return convertLandedCommit(landing)
+	}
+	// Before cluster version 4, a second record keeps the description for a request that is repeated after the commit was removed.
 	commit, err := recordOnce(s, c, c.subject, deriveIdempotency(c.getIdempotency(), "commit"), func() (api.Commit, error) {
 		commit, err := readContent[api.Commit](s, c, c.getTarget(), "/commit?ref="+landing.New.String(), nil)
 		return stripCommit(commit), err

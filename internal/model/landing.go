@@ -50,6 +50,16 @@ type Landing struct {
 	// IsUnmergeable is set if the commits, and not the rules for refs, caused a rejection.
 	IsUnmergeable bool       `msg:"u,omitempty"`
 	Conflicts     []Conflict `msg:"c,omitempty"`
+	// Commit describes New after a landing with CopiedPaths, from cluster version 4.
+	Commit *LandedCommit `msg:"d,omitempty"`
+}
+
+// LandedCommit has the fields of a landed REST commit that its request does not determine. Its parent is Landing.Old.
+type LandedCommit struct {
+	Tree object.ID `msg:"t"`
+	// AuthorTime and CommitterTime are in RFC 3339 format, which preserves the zone.
+	AuthorTime    string `msg:"a"`
+	CommitterTime string `msg:"c"`
 }
 
 // Conflict is a path that cannot be merged.

@@ -1599,11 +1599,85 @@ func (z Labels) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LandedCommit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "t"
+	o = append(o, 0x83, 0xa1, 0x74)
+	o, err = z.Tree.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tree")
+		return
+	}
+	// string "a"
+	o = append(o, 0xa1, 0x61)
+	o = msgp.AppendString(o, z.AuthorTime)
+	// string "c"
+	o = append(o, 0xa1, 0x63)
+	o = msgp.AppendString(o, z.CommitterTime)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LandedCommit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "t":
+			bts, err = z.Tree.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tree")
+				return
+			}
+		case "a":
+			z.AuthorTime, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AuthorTime")
+				return
+			}
+		case "c":
+			z.CommitterTime, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CommitterTime")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LandedCommit) Msgsize() (s int) {
+	s = 1 + 2 + z.Tree.Msgsize() + 2 + msgp.StringPrefixSize + len(z.AuthorTime) + 2 + msgp.StringPrefixSize + len(z.CommitterTime)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.UpdateIndex == 0 {
 		zb0001Len--
@@ -1616,6 +1690,10 @@ func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Conflicts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Commit == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1658,6 +1736,28 @@ func (z *Landing) MarshalMsg(b []byte) (o []byte, err error) {
 				// string "r"
 				o = append(o, 0xa1, 0x72)
 				o = msgp.AppendString(o, z.Conflicts[za0001].Reason)
+			}
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "d"
+			o = append(o, 0xa1, 0x64)
+			if z.Commit == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "t"
+				o = append(o, 0x83, 0xa1, 0x74)
+				o, err = z.Commit.Tree.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Commit", "Tree")
+					return
+				}
+				// string "a"
+				o = append(o, 0xa1, 0x61)
+				o = msgp.AppendString(o, z.Commit.AuthorTime)
+				// string "c"
+				o = append(o, 0xa1, 0x63)
+				o = msgp.AppendString(o, z.Commit.CommitterTime)
 			}
 		}
 	}
@@ -1754,6 +1854,58 @@ func (z *Landing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "d":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Commit = nil
+			} else {
+				if z.Commit == nil {
+					z.Commit = new(LandedCommit)
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Commit")
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Commit")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "t":
+						bts, err = z.Commit.Tree.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Commit", "Tree")
+							return
+						}
+					case "a":
+						z.Commit.AuthorTime, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Commit", "AuthorTime")
+							return
+						}
+					case "c":
+						z.Commit.CommitterTime, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Commit", "CommitterTime")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Commit")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1771,6 +1923,12 @@ func (z *Landing) Msgsize() (s int) {
 	s = 1 + 2 + msgp.IntSize + 2 + z.Old.Msgsize() + 2 + z.New.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Conflicts {
 		s += 1 + 2 + msgp.StringPrefixSize + len(z.Conflicts[za0001].Path) + 2 + msgp.StringPrefixSize + len(z.Conflicts[za0001].Reason)
+	}
+	s += 2
+	if z.Commit == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 2 + z.Commit.Tree.Msgsize() + 2 + msgp.StringPrefixSize + len(z.Commit.AuthorTime) + 2 + msgp.StringPrefixSize + len(z.Commit.CommitterTime)
 	}
 	return
 }

@@ -80,7 +80,9 @@ func (p *push) computeLandings(ctx context.Context, useObjects workspaceConsumer
 		}
 		p.rejectUpdate(landing.UpdateIndex, reason)
 		if err == nil && reason == "" && !update.Old.IsZero() {
-			err = p.computeLanding(ctx, update, useObjects)
+			if err = p.computeLanding(ctx, update, useObjects); err == nil {
+				landing.Commit, err = p.describeLandedCommit(update)
+			}
 		}
 		if refusal, isRefusal := errors.AsType[*merge.Refusal](err); isRefusal {
 			landing.IsUnmergeable, landing.Conflicts = !refusal.IsLimit, refusal.Conflicts
@@ -90,6 +92,24 @@ func (p *push) computeLandings(ctx context.Context, useObjects workspaceConsumer
 		}
 	}
 	return nil
+}
+
+// describeLandedCommit returns model.Landing.Commit for the computed landing update.
+func (p *push) describeLandedCommit(update *model.RefUpdate) (*model.LandedCommit, error) {
+	if len(p.mutation.Landing.CopiedPaths) == 0 || update.New == update.Old || p.effectBuilder.clusterVersion < model.ClusterVersion4 {
+		return nil, nil
+	}
+	_, content, err := p.store.ReadObject(update.New)
+	if err != nil {
+		return nil, err
+	}
+	commit, err := p.store.GetFormat().ParseCommit(content)
+	if err != nil {
+		return nil, err
+	}
+	return &model.LandedCommit{
+		Tree: commit.Tree, AuthorTime: commit.Author.GetTimestamp().Format(time.RFC3339), CommitterTime: commit.Committer.GetTimestamp().Format(time.RFC3339),
+	}, nil
 }
 
 // listLandings returns the outcome of each landing once the push is decided.

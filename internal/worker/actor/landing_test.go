@@ -182,3 +182,23 @@ func TestHost_Prepare_copiedPathWithoutModeKeepsTheModeOfTheTip(t *testing.T) {
 		require.Contains(t, string(landed), "tree "+expectedTree.String())
 	}
 }
+
+func TestHost_Prepare_describesALandedRESTCommit(t *testing.T) {
+	node := newTestNode(t)
+	r := node.createRepository()
+	base, baseData := newCommitOfFiles(object.ID{}, "a")
+	r.pushAccepted(newMutation(baseData, model.RefUpdate{Name: mainBranch, New: base}))
+	landFile := func(name string) *model.LandedCommit {
+		source, data := newCommitOfFiles(base, "a", name)
+		landing := newLanding(model.StrategyRebase, source, data)
+		landing.Landing.CopiedPaths = []string{name}
+		return r.push(landing).Results[0].Landings[0].Commit
+	}
+	for _, names := range [][]string{{"a", "b"}, {"a", "b", "c"}} {
+		commit := landFile(names[len(names)-1])
+		require.NotNil(t, commit)
+		require.Equal(t, addTreeOfFiles(new(gittest.PackBuilder), names...), commit.Tree)
+	}
+	node.clusterVersion = model.ClusterVersion3
+	require.Nil(t, landFile("d"))
+}

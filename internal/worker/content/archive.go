@@ -67,7 +67,7 @@ func (r *request) getModificationTime(source odb.Location) time.Time {
 	if r.store.GetType(source) != object.TypeCommit {
 		return time.Unix(0, 0)
 	}
-	return time.Unix(min(r.store.GetCommit(source).Time, maxJSONTime), 0)
+	return time.Unix(min(r.store.GetCommit(source).Time, object.MaxJSONTime), 0)
 }
 
 // measureArchive adds up sizes from the pack indexes and stops at the shared worker's limit.

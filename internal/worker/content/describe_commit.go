@@ -2,17 +2,12 @@ package content
 
 import (
 	"bytes"
-	"strconv"
-	"time"
 
 	"golang.org/x/text/encoding/htmlindex"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/object"
 )
-
-// maxJSONTime is 9999-01-01. JSON times have four-digit years, and Git accepts any number.
-const maxJSONTime = 253370764800
 
 func (r *request) describeCommit(id object.ID, content []byte) (api.Commit, error) {
 	parsed, err := r.format.ParseCommit(convertToUTF8(content))
@@ -54,17 +49,5 @@ func convertToUTF8(content []byte) []byte {
 }
 
 func describeSignature(signature object.Signature) api.Signature {
-	timestamp := time.Unix(min(signature.GetTime(), maxJSONTime), 0).In(parseZone(string(signature.GetZone())))
-	return api.Signature{Name: string(signature.GetName()), Email: string(signature.GetEmail()), Time: timestamp}
-}
-
-// parseZone reads zone as Git does: as a number whose last two digits are minutes. A malformed
-// zone is UTC, and so is an offset of a day or more, which RFC 3339 cannot represent.
-func parseZone(zone string) *time.Location {
-	number, err := strconv.ParseInt(zone, 10, 16)
-	minutes := int(number/100*60 + number%100)
-	if err != nil || max(minutes, -minutes) >= 24*60 {
-		return time.UTC
-	}
-	return time.FixedZone("", minutes*60)
+	return api.Signature{Name: string(signature.GetName()), Email: string(signature.GetEmail()), Time: signature.GetTimestamp()}
 }
