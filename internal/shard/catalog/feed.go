@@ -111,6 +111,11 @@ func (c *Catalog) advanceOrigin(event *OutboxEvent) bool {
 	return true
 }
 
+// GetHighestOriginEpoch returns the highest epoch among the events of source that this shard's feeds have stored.
+func (c *Catalog) GetHighestOriginEpoch(source model.ShardID) model.RecoveryEpoch {
+	return cmp.Or(getRow[Origin](&c.overlay, appendNumber(feedOriginTable, uint64(source))), new(Origin)).Epoch
+}
+
 func (c *Catalog) addFeedRow(namespace string, row *feedRow) {
 	positions, summary, prefix := c.getFeedPositions(), c.getFeedSummary(namespace), makeFeedPrefix(namespace)
 	positions.Last += uint64(len(row.Events))

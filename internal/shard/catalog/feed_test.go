@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -135,18 +134,4 @@ func TestFeed_refusesASurvivingCursorOfAnyEarlierEpoch(t *testing.T) {
 		applyNext(t, c, Command{Version: model.ClusterVersion4, Recovery: &Recovery{Epoch: epoch}})
 		require.Equal(t, status.Conflict, status.GetCode(c.CheckFeedCursor("a", cursor)), "epoch %d", epoch)
 	}
-}
-
-func TestFeed_ignoresADelayedEventThatASecondRecoveryDropped(t *testing.T) {
-	c := New(MemoryStore{}, 0, nullObserver{})
-	for _, event := range []*OutboxEvent{
-		newOutboxEvent(1, Origin{Epoch: 1, Index: 5}, "a/first"),
-		newOutboxEvent(1, Origin{Epoch: 2, Index: 7}, "a/recovered"),
-		newOutboxEvent(1, Origin{Epoch: 1, Index: 6}, "a/dropped"),
-	} {
-		applyNext(t, c, Command{Version: model.ClusterVersion4, AppendEvents: []*OutboxEvent{event}})
-	}
-	names := listFeedNames(c, "a", 0)
-	require.Equal(t, []string{"a/first", "a/recovered"}, names[:2])
-	knownbug.ExpectFailure(t, "a dropped write's event follows newer events", func(t require.TestingT) { require.Len(t, names, 2) })
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
 	"gitfleet/internal/support/wait"
@@ -31,6 +32,8 @@ type feedBuffer struct {
 	lastReadAt time.Time
 	// changed is closed by wakeReaders. It is nil if no reader waits.
 	changed chan struct{}
+	// senderEpochs has the highest epoch of each eventSender, whose events may be uncommitted.
+	senderEpochs map[model.ShardID]model.RecoveryEpoch
 }
 
 type feedBatch struct {
@@ -109,7 +112,12 @@ func (b *feedBuffer) endWaits() {
 	}
 }
 
-func (l leader) appendEvents(_ context.Context, call *appendEventsCall) (*actorapi.Empty, error) {
+func (l leader) appendEvents(ctx context.Context, call *appendEventsCall) (*actorapi.Empty, error) {
+	for _, sender := range call.Senders {
+		if err := l.checkEventSender(ctx, sender); err != nil {
+			return nil, err
+		}
+	}
 	batch := l.shard.observer.feeds.addEvents(l.ctx, call, func(events []*catalog.OutboxEvent) error {
 		_, err := l.propose(&catalog.Command{AppendEvents: events})
 		return err

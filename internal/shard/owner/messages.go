@@ -27,6 +27,13 @@ var (
 type appendEventsCall struct {
 	Shard  model.ShardID
 	Events []*catalog.OutboxEvent
+	// Senders has each shard of Events whose leader is in a recovery epoch.
+	Senders []eventSender `msg:",omitempty"`
+}
+
+type eventSender struct {
+	Shard model.ShardID
+	Epoch model.RecoveryEpoch
 }
 
 func (c *appendEventsCall) FindShard(int) model.ShardID { return c.Shard }

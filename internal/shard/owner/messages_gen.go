@@ -12,25 +12,60 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *appendEventsCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "Shard"
-	o = append(o, 0x82, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
-	o, err = z.Shard.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Senders == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "Events"
-	o = append(o, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
-	for za0001 := range z.Events {
-		if z.Events[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Events[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Events", za0001)
-				return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Shard"
+		o = append(o, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+		o, err = z.Shard.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		// string "Events"
+		o = append(o, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
+		for za0001 := range z.Events {
+			if z.Events[za0001] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Events[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Events", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Senders"
+			o = append(o, 0xa7, 0x53, 0x65, 0x6e, 0x64, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Senders)))
+			for za0002 := range z.Senders {
+				// map header, size 2
+				// string "Shard"
+				o = append(o, 0x82, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+				o, err = z.Senders[za0002].Shard.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Senders", za0002, "Shard")
+					return
+				}
+				// string "Epoch"
+				o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+				o, err = z.Senders[za0002].Epoch.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Senders", za0002, "Epoch")
+					return
+				}
 			}
 		}
 	}
@@ -91,6 +126,54 @@ func (z *appendEventsCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Senders":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Senders")
+				return
+			}
+			if cap(z.Senders) >= int(zb0003) {
+				z.Senders = (z.Senders)[:zb0003]
+			} else {
+				z.Senders = make([]eventSender, zb0003)
+			}
+			for za0002 := range z.Senders {
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Senders", za0002)
+					return
+				}
+				for zb0004 > 0 {
+					zb0004--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Senders", za0002)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Shard":
+						bts, err = z.Senders[za0002].Shard.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Senders", za0002, "Shard")
+							return
+						}
+					case "Epoch":
+						bts, err = z.Senders[za0002].Epoch.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Senders", za0002, "Epoch")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Senders", za0002)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -112,6 +195,10 @@ func (z *appendEventsCall) Msgsize() (s int) {
 		} else {
 			s += z.Events[za0001].Msgsize()
 		}
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0002 := range z.Senders {
+		s += 1 + 6 + z.Senders[za0002].Shard.Msgsize() + 6 + z.Senders[za0002].Epoch.Msgsize()
 	}
 	return
 }
@@ -277,6 +364,75 @@ func (z *derivationCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *derivationCall) Msgsize() (s int) {
 	s = 1 + 11 + z.Derivation.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *eventSender) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Shard"
+	o = append(o, 0x82, 0xa5, 0x53, 0x68, 0x61, 0x72, 0x64)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	// string "Epoch"
+	o = append(o, 0xa5, 0x45, 0x70, 0x6f, 0x63, 0x68)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *eventSender) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Shard":
+			bts, err = z.Shard.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "Epoch":
+			bts, err = z.Epoch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epoch")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *eventSender) Msgsize() (s int) {
+	s = 1 + 6 + z.Shard.Msgsize() + 6 + z.Epoch.Msgsize()
 	return
 }
 

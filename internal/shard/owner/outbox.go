@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -169,7 +170,12 @@ func sendEvents(r *router.Router, feedShard model.ShardID, queue []queuedEvent) 
 		if event := queue[count].readEvent(); event != nil {
 			call.Events = append(call.Events, event)
 			sent = append(sent, queue[count])
-			ctx = queue[count].outbox.leader.ctx
+			l := queue[count].outbox.leader
+			sender := eventSender{Shard: l.shard.id, Epoch: model.GetRecoveryEpoch(l.term)}
+			if sender.Epoch != 0 && !slices.Contains(call.Senders, sender) {
+				call.Senders = append(call.Senders, sender)
+			}
+			ctx = l.ctx
 			byteCount += event.Msgsize()
 		}
 	}
