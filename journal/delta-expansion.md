@@ -17,3 +17,7 @@ and `TestHost_Compact_flattensWithoutACollectionThatExceedsTheQuota`.
 A third found that the removal of an inherited base offset the growth of an own delta, although that base had never counted against the quota. A prune left a fork
 at three times its `max_bytes`. Removed inherited entries now offset only inherited growth, so that prune fails with 413 and the fork stays writable.
 The test is `TestHost_Compact_givesNoQuotaCreditForRemovedInheritedObjects`.
+
+Open: a flattening that expands inherited deltas by more than the 1 GiB fails, and so do the pushes that wait for it. Without the limit, a small push could again fill a disk.
+A fix has to compute new deltas between the remaining objects, which a merge cannot do; that was not built. `TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit`
+shows it with a limit of 100 KiB.

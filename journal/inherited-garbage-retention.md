@@ -13,8 +13,19 @@ The first version made every inherited tree a root. A tree is selected with all 
 `TestBackup_restoresSettingsAncestryAndVisibilityIntoAnotherShardCount` noticed. Now only the trees and blobs that no commit of their pack reaches are roots.
 
 Cost: an ancestor with recent garbage stays a day or two longer. `TestGC_chainThatForksAndDeletesUsesBoundedDisk` relied on the bug, and now sets a retention
-of one second. Not covered: an old object that a young ancestor named and left again, since the fork cannot read that ancestor's events.
+of one second.
 The tests are `TestHost_Compact_keepsInheritedGarbageForTheRetention` and `TestHost_Compact_keepsTheRootAndTagsOfARecentRestriction`.
 
 A model-run test of this fix found that it dropped a commit which a recent ancestor had merged from its parent: such a merge puts new layers before the
 expired ones. The root of the restriction now stays until the fork's own mark expires. The test is `TestHost_Compact_keepsWhatARecentAncestorMergedFromItsParent`.
+
+A model-run review found that no mark expires in a chain of young forks, so that root stayed readable for ever. It now also expires with a layer whose repository descends from
+the last restricted one, because that layer was written with the restriction in place. The tests are `TestHost_Compact_removesTheUnreachableRootOfAnExpiredRestriction`
+and `TestAncestorStates_isRestrictionExpired_needsAnExpiredDescendantOfTheSource`.
+
+A fork also removed an old commit that a recent ancestor had named and dropped again. The fork's owner now asks each recent ancestor for the old values in its events, and
+keeps those. Without an answer no layer counts as expired. That costs one call for each such layer, and needs cluster version 4. The tests are
+`TestHost_Compact_keepsWhatARecentAncestorNamedAgain` and `TestSetInheritedRetention_listsWhatAPurgedRecentAncestorDropped`.
+
+Open: an ancestor that a flattening or a collection has removed from the lineage is not asked, and a purged one knows only its retained events. The copying effect would have to store
+those targets with their times. Protecting all older layers instead would never free a chain. The test is `TestHost_Compact_knownIssueForgetsWhatAFlattenedAncestorNamedAgain`.

@@ -96,6 +96,7 @@ func registerActorMethods(mux *transport.Mux, host *actor.Host, runCall callRunn
 	registerMethod(mux, runCall, actorapi.ExportLayer, host.ExportLayer)
 	registerMethod(mux, runCall, actorapi.Checkpoint, useExtraThread(threads, host.Checkpoint))
 	registerMethod(mux, runCall, actorapi.ReadEvents, host.ReadEvents)
+	registerMethod(mux, runCall, actorapi.ListFormerTargets, host.ListFormerTargets)
 	registerMethod(mux, runCall, actorapi.BuildDerived, useExtraThread(threads, host.BuildDerived))
 	registerMethod(mux, runCall, actorapi.VerifyDatabase, host.VerifyDatabase)
 }

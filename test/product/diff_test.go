@@ -15,18 +15,20 @@ import (
 	"gitfleet/client"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
 func TestDiffsAndSearches(t *testing.T) {
 	startFixture(t).runSubtests(map[string]func(*fixture, string){
-		"patches":    testDiffAppliesWithGit,
-		"headers":    testDiffAppliesWhereThatOfGitDoesNot,
-		"fork-point": testDiffStartsAtForkPoint,
-		"comparison": testComparisonMatchesGit,
-		"renames":    testComparisonPairsEveryKindOfFile,
-		"lines":      testSearchMatchesWholeLines,
-		"files":      testRecursiveTreeAndSearchMatchGit,
+		"patches":     testDiffAppliesWithGit,
+		"headers":     testDiffAppliesWhereThatOfGitDoesNot,
+		"fork-point":  testDiffStartsAtForkPoint,
+		"new-default": testForkPointIgnoresALaterDefaultBranch,
+		"comparison":  testComparisonMatchesGit,
+		"renames":     testComparisonPairsEveryKindOfFile,
+		"lines":       testSearchMatchesWholeLines,
+		"files":       testRecursiveTreeAndSearchMatchGit,
 	})
 }
 
@@ -70,6 +72,22 @@ func testDiffAppliesWhereThatOfGitDoesNot(f *fixture, namespace string) {
 	local.RunGit("push", "--all", f.getNode(0).GetRemote(name))
 	f.requirePatchApplies(name, local, "base", "renamed")
 	f.requirePatchApplies(name, local, "base", "space")
+}
+
+func testForkPointIgnoresALaterDefaultBranch(f *fixture, namespace string) {
+	t, parent, fork := f.t, namespace+"/parent", namespace+"/fork"
+	f.createWithLines(parent)
+	w := f.cloneRepository(parent)
+	expectedBase := w.RunGit("rev-parse", "HEAD")
+	w.CommitFile("topic", []byte("topic"))
+	w.RunGit("push", "origin", "HEAD:refs/heads/topic")
+	f.requireStatus(201, f.AdminToken, "POST", "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: fork})
+	readBase := func() string {
+		return decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+fork+"/compare?head=topic", nil)).Base
+	}
+	f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/"+fork, api.UpdateRequest{DefaultBranch: new("topic")})
+	base := readBase()
+	knownbug.ExpectFailure(t, "a new default branch moves the fork point of an unwritten fork", func(t require.TestingT) { require.Equal(t, expectedBase, base) })
 }
 
 func testDiffStartsAtForkPoint(f *fixture, namespace string) {

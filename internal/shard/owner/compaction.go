@@ -70,7 +70,7 @@ func (l leader) compactRepository(id model.RepoID, kind compactionKind) (*actora
 			ancestors, _ := l.describeAncestors(ctx, repository) // One that gives no answer counts as live.
 			request.CollectsAncestors = ancestors.hasDeletedAncestor()
 			if request.CollectsAncestors {
-				request.ExpiredLayerCount = ancestors.countExpiredLayers(repository, l.readExpiryTime())
+				l.setInheritedRetention(ctx, request, repository, ancestors, l.readExpiryTime())
 			}
 		}
 		return nil

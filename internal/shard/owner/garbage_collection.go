@@ -155,7 +155,10 @@ func (l leader) attemptCollection(id model.RepoID, isImmediate bool, requester *
 		if collection, err = l.newCollectionRequest(repository, ancestors, isImmediate); err != nil {
 			return err
 		}
-		request.Collection, request.ExpiredLayerCount = collection, ancestors.countExpiredLayers(repository, l.readExpiryTime())
+		request.Collection = collection
+		if !isImmediate && !collection.HasExpiredMark {
+			l.setInheritedRetention(l.ctx, request, repository, ancestors, l.readExpiryTime())
+		}
 		// Deleted ancestors may have garbage that this collection does not remove.
 		needsMark = describeError != nil || len(collection.DependentCounts) > 0 && !isImmediate && !collection.HasExpiredMark
 		next, err := callActor(l.ctx, l, id, actorapi.GetNextOrdinal, request)

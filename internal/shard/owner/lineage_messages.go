@@ -18,6 +18,9 @@ var (
 // checkLayerMethod fails with status.SnapshotLost if a layer no longer exists.
 var checkLayerMethod = transport.NewMethod[checkLayerCall, actorapi.Empty](243).WithTimeout(transport.WorkTimeout)
 
+// listFormerTargetsMethod needs cluster version 4.
+var listFormerTargetsMethod = transport.NewMethod[checkLayerCall, actorapi.ObjectList](158).WithTimeout(transport.WorkTimeout)
+
 type checkLayerCall struct{ Layer model.Snapshot }
 
 func (c *checkLayerCall) FindShard(int) model.ShardID { return c.Layer.Repo.Shard() }

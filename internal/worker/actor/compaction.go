@@ -26,13 +26,14 @@ const (
 	mergeBytesPerObject = 256
 	// copySpeedup is how much faster a merge copies a byte than a push indexes it.
 	copySpeedup = 2
-	// maxInheritedGrowthBytes is for the inherited deltas whose bases are hidden, which a copy stores whole.
-	maxInheritedGrowthBytes = 1 << 30
 	// maxFlattenedRefs bounds the refs that one effect of a flattening copies, and so its memory.
 	maxFlattenedRefs = 20_000
 	// maxRowIndexBytes is the largest index of a merged row extent. It stays in the actor's memory.
 	maxRowIndexBytes = 256 << 10
 )
+
+// maxInheritedGrowthBytes is for the inherited deltas whose bases are hidden, which a copy stores whole. Only tests change it.
+var maxInheritedGrowthBytes int64 = 1 << 30
 
 // Compact implements actorapi.Compact.
 func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*actorapi.StageResponse, error) {

@@ -1,7 +1,9 @@
 package actor
 
 import (
+	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,20 +25,6 @@ func TestHost_Compact_knownIssueCountsAnOlderForkAfterALineageChange(t *testing.
 	knownbug.ExpectFailure(t, "a prune of a fork can name forks without a removed object", func(t require.TestingT) {
 		require.False(t, r.state.Collected.Contains(pinnedSeq))
 	})
-}
-
-func TestHost_Compact_knownIssueIgnoresWhatARecentAncestorNamedAgain(t *testing.T) {
-	const topicBranch = "refs/heads/topic"
-	root := newTestNode(t).createRepository()
-	garbage := root.pushRandomCommit(topicBranch, 400<<10)
-	root.deleteRef(topicBranch, garbage)
-	child := root.fork()
-	child.pushAccepted(newMutation(nil, model.RefUpdate{Name: topicBranch, New: garbage}))
-	child.deleteRef(topicBranch, garbage)
-	fork := child.fork()
-	fork.absorbAncestors(1)
-	isKept := hasObject(fork.openView(), garbage)
-	knownbug.ExpectFailure(t, "a fork does not inherit the renewed retention of an old commit", func(t require.TestingT) { require.True(t, isKept) })
 }
 
 // The gateway continues a response only if the repeated request yields the same pack.
@@ -73,4 +61,73 @@ func TestHost_Compact_knownIssueKeepsTheCreditOfRemovedCopiesForOwnRefs(t *testi
 	knownbug.ExpectFailure(t, "a fork with many own refs keeps the quota credit of removed copies", func(t require.TestingT) {
 		require.LessOrEqual(t, fork.copiedBytes, fork.sizeBytes)
 	})
+}
+
+func TestHost_Compact_knownIssueForgetsWhatAFlattenedAncestorNamedAgain(t *testing.T) {
+	r, garbage := forkAndRenewGarbage(t)
+	ancestors := map[model.RepoID]*testRepository{}
+	for range actorapi.MaxAncestors {
+		r.pushCommit(mainBranch)
+		ancestors[r.state.ID] = r
+		r = r.fork()
+	}
+	r.compact()
+	fork := r.fork()
+	ancestors[r.state.ID] = r
+	var recent []*testRepository
+	for _, snapshot := range fork.state.Lineage.Ancestors[1:] {
+		recent = append(recent, ancestors[snapshot.Repo])
+	}
+	fork.absorbAncestors(1, recent...)
+	isKept := hasObject(fork.openView(), garbage)
+	knownbug.ExpectFailure(t, "a flattening ends the renewed retention of an old commit", func(t require.TestingT) { require.True(t, isKept) })
+}
+
+// buildChainOfRefUpdates returns the last of generationCount repositories in a chain of forks, each of which has set the same refCount branches.
+func (n *testNode) buildChainOfRefUpdates(generationCount, refCount int, branchPrefix string) *testRepository {
+	r, previous := n.createRepository(), object.ID{}
+	for generation := range generationCount {
+		if generation > 0 {
+			r = r.fork()
+		}
+		tip, updates := r.pushCommit("refs/heads/chain"), make([]model.RefUpdate, refCount)
+		for index := range updates {
+			updates[index] = model.RefUpdate{Name: fmt.Sprint("refs/heads/", branchPrefix, index), Old: previous, New: tip}
+		}
+		r.pushAccepted(newMutation(nil, updates...))
+		previous = tip
+	}
+	return r
+}
+
+// Earlier releases did not flatten a chain for its refs. With 100,000 refs instead of 1,000, this one exceeds a worker.
+func TestHost_loadInheritance_knownIssueHoldsSupersededRefs(t *testing.T) {
+	r := newTestNode(t).buildChainOfRefUpdates(8, 1000, strings.Repeat("x", 64)).fork()
+	inherited := callHost(r.node, func(h *Host, ctx context.Context, state *model.RepoState) (*inheritance, error) {
+		return h.loadInheritance(ctx, state.Format, state.Lineage)
+	}, &r.state)
+	var refBytes int64
+	for _, ancestor := range inherited.layers {
+		refBytes += ancestor.GetRefBytes()
+	}
+	visibleRefBytes := inherited.layers[len(inherited.layers)-1].GetRefBytes()
+	knownbug.ExpectFailure(t, "a fork whose inherited refs outgrew a worker stays unreadable", func(t require.TestingT) {
+		require.LessOrEqual(t, refBytes, 2*visibleRefBytes)
+	})
+}
+
+func TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit(t *testing.T) {
+	defaultGrowthBytes := maxInheritedGrowthBytes
+	t.Cleanup(func() { maxInheritedGrowthBytes = defaultGrowthBytes })
+	maxInheritedGrowthBytes = deltaBaseBytes
+	parent := newTestNode(t).buildChainOfRefUpdates(4, 6000, strings.Repeat(strings.Repeat("x", 249)+"/", 4))
+	parent.pushDeltas("refs/heads/base")
+	fork := parent.forkAt("main", "")
+	tip, _ := fork.openView().Refs.Find(mainBranch)
+	require.True(t, fork.prepare(newMutation(nil, model.RefUpdate{Name: "refs/heads/topic", New: tip.ID})).Backlogged)
+	stage := fork.newStageRequest()
+	stage.MaxBytes = 10_000
+	_, err := tryCallHost(fork.node, (*Host).Compact, stage)
+	knownbug.ExpectFailure(t, "the quota refuses the flattening that pushes wait for", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "quota exceeded")
 }

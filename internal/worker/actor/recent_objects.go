@@ -43,9 +43,10 @@ func (h *Host) protectRecentObjects(ctx context.Context, input *housekeeping.Col
 		return protectRecentLayers(input, inherited, len(inherited.layers))
 	}
 	// A recent ancestor may have replaced the restricted layers, which precede the expired ones, by a merge from its parent.
-	if root := inherited.lineage.Root; root != nil {
+	if root := inherited.lineage.Root; root != nil && !stage.IsRestrictionExpired {
 		input.Roots = append(input.Roots, *root)
 	}
+	input.Roots = append(input.Roots, stage.FormerTargets...)
 	if !hasAllEvents {
 		return protectRecentLayers(input, inherited, 0)
 	}
@@ -73,6 +74,13 @@ func protectRecentLayers(input *housekeeping.Collection, inherited *inheritance,
 		input.Roots = append(input.Roots, object.NewID(hash))
 	}
 	return err
+}
+
+// ListFormerTargets implements actorapi.ListFormerTargets.
+func (h *Host) ListFormerTargets(ctx context.Context, request *actorapi.EventsRequest) (*actorapi.ObjectList, error) {
+	ids, _, err := h.listFormerTargets(ctx, &request.Repo, request.AfterSeq)
+	slices.SortFunc(ids, object.ID.Compare)
+	return &actorapi.ObjectList{IDs: slices.Compact(ids)}, err
 }
 
 // listFormerTargets returns objects that reach whatever a ref has left after seq. Unless hasAllEvents is set, that

@@ -28,9 +28,12 @@ func (r *testRepository) pushRandomCommit(name string, size int, parents ...obje
 	return id
 }
 
-// absorbAncestors runs the collection that follows the purge of all ancestors.
-func (r *testRepository) absorbAncestors(expiredLayerCount int) {
+// absorbAncestors runs the collection that follows the purge of all ancestors. It gets the former targets of recentAncestors.
+func (r *testRepository) absorbAncestors(expiredLayerCount int, recentAncestors ...*testRepository) {
 	stage := r.newStageRequest()
+	for _, ancestor := range recentAncestors {
+		stage.FormerTargets = append(stage.FormerTargets, callHost(r.node, (*Host).ListFormerTargets, &actorapi.EventsRequest{Repo: ancestor.state}).IDs...)
+	}
 	stage.ExpiredLayerCount = expiredLayerCount
 	stage.Collection = &actorapi.CollectionRequest{DependentCounts: slices.Repeat([]int{1}, len(r.state.Lineage.Ancestors))}
 	r.push(r.stageRequest(stage))
@@ -310,4 +313,35 @@ func TestHost_Compact_givesNoQuotaCreditForRemovedInheritedObjects(t *testing.T)
 		require.False(t, hasObject(fork.openView(), base))
 		require.LessOrEqual(t, fork.sizeBytes-fork.copiedBytes, int64(maxBytes))
 	}
+}
+
+// forkAndRenewGarbage returns a fork that has named and dropped an unreachable commit of its parent.
+func forkAndRenewGarbage(t *testing.T) (child *testRepository, garbage object.ID) {
+	const topicBranch = "refs/heads/topic"
+	root := newTestNode(t).createRepository()
+	garbage = root.pushRandomCommit(topicBranch, 400<<10)
+	root.deleteRef(topicBranch, garbage)
+	child = root.fork()
+	child.pushAccepted(newMutation(nil, model.RefUpdate{Name: topicBranch, New: garbage}))
+	child.deleteRef(topicBranch, garbage)
+	return child, garbage
+}
+
+func TestHost_Compact_keepsWhatARecentAncestorNamedAgain(t *testing.T) {
+	child, garbage := forkAndRenewGarbage(t)
+	fork := child.fork()
+	fork.absorbAncestors(1, child)
+	require.True(t, hasObject(fork.openView(), garbage))
+}
+
+func TestHost_Compact_removesTheUnreachableRootOfAnExpiredRestriction(t *testing.T) {
+	root := newTestNode(t).createRepository()
+	start := root.pushRandomCommit(mainBranch, 400<<10)
+	child := root.forkAt("main", "")
+	child.pushRandomCommit(mainBranch, 10)
+	fork := child.fork()
+	stage := fork.newStageRequest()
+	stage.ExpiredLayerCount, stage.IsRestrictionExpired, stage.Collection = 2, true, &actorapi.CollectionRequest{DependentCounts: []int{1, 1}}
+	fork.push(fork.stageRequest(stage))
+	require.False(t, hasObject(fork.openView(), start))
 }

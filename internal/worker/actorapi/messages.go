@@ -144,6 +144,10 @@ type StageRequest struct {
 	SizeBytes, CopiedBytes, CopiedRefBytes, MaxBytes int64
 	// ExpiredLayerCount is the number of oldest ancestors whose layers were inherited before the retention of unreachable objects began.
 	ExpiredLayerCount int
+	// FormerTargets lists what the refs of the later ancestors have named, which renews the retention of an old object.
+	FormerTargets []object.ID `msg:",omitempty"`
+	// IsRestrictionExpired is set if Lineage.Root is known to be as old as the expired layers.
+	IsRestrictionExpired bool
 	// IsMajor makes Compact merge older, larger packs instead of flattening or merging the newest ones.
 	IsMajor bool
 	// MinOrdinal, unless it is nil, limits Compact to the own packs from that ordinal, because a collection is reading the others.
@@ -170,6 +174,11 @@ type CollectionRequest struct {
 	DependentCounts []int
 	// PinnedSeqs is in ascending order.
 	PinnedSeqs []uint64
+}
+
+// ObjectList has distinct ids.
+type ObjectList struct {
+	IDs []object.ID
 }
 
 // OrdinalResponse is the ordinal after those of a repository's packs.

@@ -2291,6 +2291,81 @@ func (z *Mutation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ObjectList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 1
+	// string "IDs"
+	o = append(o, 0x81, 0xa3, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
+	for za0001 := range z.IDs {
+		o, err = z.IDs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ObjectList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "IDs":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs")
+				return
+			}
+			if cap(z.IDs) >= int(zb0002) {
+				z.IDs = (z.IDs)[:zb0002]
+			} else {
+				z.IDs = make([]object.ID, zb0002)
+			}
+			for za0001 := range z.IDs {
+				bts, err = z.IDs[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IDs", za0001)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ObjectList) Msgsize() (s int) {
+	s = 1 + 4 + msgp.ArrayHeaderSize
+	for za0001 := range z.IDs {
+		s += z.IDs[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z OrdinalResponse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 1
@@ -2875,19 +2950,23 @@ func (z SeqIndex) Msgsize() (s int) {
 func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
+	if z.FormerTargets == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
 	if z.AdmittedObjects == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000
+		zb0001Mask |= 0x4000
 	}
 	if z.Merge == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x8000
 	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -2927,6 +3006,21 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ExpiredLayerCount"
 		o = append(o, 0xb1, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64, 0x4c, 0x61, 0x79, 0x65, 0x72, 0x43, 0x6f, 0x75, 0x6e, 0x74)
 		o = msgp.AppendInt(o, z.ExpiredLayerCount)
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "FormerTargets"
+			o = append(o, 0xad, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x54, 0x61, 0x72, 0x67, 0x65, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FormerTargets)))
+			for za0001 := range z.FormerTargets {
+				o, err = z.FormerTargets[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerTargets", za0001)
+					return
+				}
+			}
+		}
+		// string "IsRestrictionExpired"
+		o = append(o, 0xb4, 0x49, 0x73, 0x52, 0x65, 0x73, 0x74, 0x72, 0x69, 0x63, 0x74, 0x69, 0x6f, 0x6e, 0x45, 0x78, 0x70, 0x69, 0x72, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.IsRestrictionExpired)
 		// string "IsMajor"
 		o = append(o, 0xa7, 0x49, 0x73, 0x4d, 0x61, 0x6a, 0x6f, 0x72)
 		o = msgp.AppendBool(o, z.IsMajor)
@@ -2951,19 +3045,19 @@ func (z *StageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "AdmittedObjects"
 			o = append(o, 0xaf, 0x41, 0x64, 0x6d, 0x69, 0x74, 0x74, 0x65, 0x64, 0x4f, 0x62, 0x6a, 0x65, 0x63, 0x74, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.AdmittedObjects)))
-			for za0001 := range z.AdmittedObjects {
-				o, err = z.AdmittedObjects[za0001].MarshalMsg(o)
+			for za0002 := range z.AdmittedObjects {
+				o, err = z.AdmittedObjects[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "AdmittedObjects", za0001)
+					err = msgp.WrapError(err, "AdmittedObjects", za0002)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "Merge"
 			o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
 			if z.Merge == nil {
@@ -3046,6 +3140,31 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ExpiredLayerCount")
 				return
 			}
+		case "FormerTargets":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FormerTargets")
+				return
+			}
+			if cap(z.FormerTargets) >= int(zb0002) {
+				z.FormerTargets = (z.FormerTargets)[:zb0002]
+			} else {
+				z.FormerTargets = make([]object.ID, zb0002)
+			}
+			for za0001 := range z.FormerTargets {
+				bts, err = z.FormerTargets[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerTargets", za0001)
+					return
+				}
+			}
+		case "IsRestrictionExpired":
+			z.IsRestrictionExpired, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IsRestrictionExpired")
+				return
+			}
 		case "IsMajor":
 			z.IsMajor, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -3093,21 +3212,21 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "AdmittedObjects":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AdmittedObjects")
 				return
 			}
-			if cap(z.AdmittedObjects) >= int(zb0002) {
-				z.AdmittedObjects = (z.AdmittedObjects)[:zb0002]
+			if cap(z.AdmittedObjects) >= int(zb0003) {
+				z.AdmittedObjects = (z.AdmittedObjects)[:zb0003]
 			} else {
-				z.AdmittedObjects = make([]object.ID, zb0002)
+				z.AdmittedObjects = make([]object.ID, zb0003)
 			}
-			for za0001 := range z.AdmittedObjects {
-				bts, err = z.AdmittedObjects[za0001].UnmarshalMsg(bts)
+			for za0002 := range z.AdmittedObjects {
+				bts, err = z.AdmittedObjects[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "AdmittedObjects", za0001)
+					err = msgp.WrapError(err, "AdmittedObjects", za0002)
 					return
 				}
 			}
@@ -3142,7 +3261,11 @@ func (z *StageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StageRequest) Msgsize() (s int) {
-	s = 1 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 15 + msgp.Int64Size + 9 + msgp.Int64Size + 18 + msgp.IntSize + 8 + msgp.BoolSize + 11
+	s = 3 + 5 + z.Repo.Msgsize() + 6 + z.Stage.Msgsize() + 15 + z.ClusterVersion.Msgsize() + 10 + msgp.Int64Size + 12 + msgp.Int64Size + 15 + msgp.Int64Size + 9 + msgp.Int64Size + 18 + msgp.IntSize + 14 + msgp.ArrayHeaderSize
+	for za0001 := range z.FormerTargets {
+		s += z.FormerTargets[za0001].Msgsize()
+	}
+	s += 21 + msgp.BoolSize + 8 + msgp.BoolSize + 11
 	if z.MinOrdinal == nil {
 		s += msgp.NilSize
 	} else {
@@ -3155,8 +3278,8 @@ func (z *StageRequest) Msgsize() (s int) {
 		s += z.Collection.Msgsize()
 	}
 	s += 16 + msgp.ArrayHeaderSize
-	for za0001 := range z.AdmittedObjects {
-		s += z.AdmittedObjects[za0001].Msgsize()
+	for za0002 := range z.AdmittedObjects {
+		s += z.AdmittedObjects[za0002].Msgsize()
 	}
 	s += 6
 	if z.Merge == nil {

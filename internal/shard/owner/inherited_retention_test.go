@@ -1,0 +1,66 @@
+package owner
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/worker/actorapi"
+)
+
+func TestSetInheritedRetention_listsWhatAPurgedRecentAncestorDropped(t *testing.T) {
+	t.Parallel()
+	c := startRoutedCluster(t)
+	root, commit := c.createWithCommit()
+	child := c.createRepository(shardapi.CreateRequest{Target: c.newTarget(1), Parent: &root})
+	for _, update := range []model.RefUpdate{{Name: "refs/heads/topic", New: commit}, {Name: "refs/heads/topic", Old: commit}} {
+		c.requirePush(&shardapi.PushRequest{Target: child, Updates: []model.RefUpdate{update}})
+	}
+	fork := c.findRepository(c.createRepository(shardapi.CreateRequest{Target: c.newTarget(2), Parent: &child}))
+	require.NoError(t, c.router.Purge(t.Context(), child, nil))
+	buildRequest := func(ctx context.Context) *actorapi.StageRequest {
+		const expiryTime = 1000
+		request := &actorapi.StageRequest{ClusterVersion: model.ClusterVersion4}
+		c.waitForLeader(2).setInheritedRetention(ctx, request, fork, ancestorStates{fork.ParentID: {CreatedAt: expiryTime}}, expiryTime)
+		return request
+	}
+	request := buildRequest(t.Context())
+	require.Equal(t, 1, request.ExpiredLayerCount)
+	require.Equal(t, []object.ID{commit}, request.FormerTargets)
+
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Zero(t, buildRequest(canceled).ExpiredLayerCount, "the former targets are unknown")
+}
+
+func TestAncestorStates_isRestrictionExpired_needsAnExpiredDescendantOfTheSource(t *testing.T) {
+	const marginMilliseconds = 100
+	grandparent, source, child, descendant := model.NewRepoID(1), model.NewRepoID(1), model.NewRepoID(1), model.NewRepoID(1)
+	states := ancestorStates{
+		grandparent: {CreatedAt: 1050}, // Its clock was ahead.
+		source:      {CreatedAt: 1000, PinnedRepos: []model.RepoID{grandparent}},
+		child:       {CreatedAt: 1000, PinnedRepos: []model.RepoID{source}},
+		descendant:  {CreatedAt: 1101},
+	}
+	for name, test := range map[string]struct {
+		layers       []model.RepoID
+		expiredCount int
+		expected     bool
+	}{
+		"recent restricted fork":  {[]model.RepoID{source, child}, 1, false},
+		"expired restricted fork": {[]model.RepoID{source, child}, 2, true},
+		"absorbed child":          {[]model.RepoID{source, descendant}, 2, true},
+		"recent merge":            {[]model.RepoID{source, grandparent, source, child}, 3, false},
+		"expired merge":           {[]model.RepoID{source, grandparent, source, child}, 4, true},
+	} {
+		lineage := &model.Lineage{RestrictedCount: 1}
+		for _, id := range test.layers {
+			lineage.Ancestors = append(lineage.Ancestors, model.Snapshot{Repo: id})
+		}
+		require.Equal(t, test.expected, states.isRestrictionExpired(lineage, test.expiredCount, marginMilliseconds), name)
+	}
+}

@@ -1,0 +1,7 @@
+# A new default branch moved the fork point
+
+- **Found by** an independent model-run test of the REST API.
+- **Symptom:** After a `PATCH` of `default_branch` in an unwritten fork, `compare` and `diff` started at the other branch, or got 400 if that did not exist. The first write made it permanent.
+- **Cause:** Until the first effect stores the fork point, it was derived from the current default branch.
+- **Open:** The record has to keep the first name.
+- **Test:** `TestDiffsAndSearches/new-default`.
