@@ -61,6 +61,12 @@ func classifyFailure(err error) (kind failureKind, retryAfter time.Duration) {
 	return unanswered, 0
 }
 
+// IsRefused reports whether err, the error of one attempt of RetryPush, is transient and proves that the attempt was not applied.
+func IsRefused(err error) bool {
+	kind, _ := classifyFailure(err)
+	return kind == refused
+}
+
 // retryAttempts calls attempt until it succeeds, is rejected, or the retry timeout passes.
 // If it gives up on a mutation of which any attempt was unanswered, the outcome is unknown,
 // even when the last attempt was refused.

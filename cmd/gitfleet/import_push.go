@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"gitfleet/api"
 	"gitfleet/client"
 	"gitfleet/internal/git/pktline"
 	"gitfleet/internal/git/protocol"
@@ -146,6 +147,7 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 	if _, err := io.Copy(git, advertisement); err != nil {
 		return err
 	}
+	unansweredUpdates := *r.sentUpdates
 	body, err := r.readPushBody(bufio.NewReader(git))
 	if err != nil {
 		return fmt.Errorf("%w: %w", errGitFailed, err)
@@ -154,8 +156,8 @@ func (r pushRelay) relayRequests(git io.ReadWriter) error {
 		return nil
 	}
 	result, err := r.sendRequest(http.MethodPost, "/"+protocol.ReceivePackService, body)
-	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Retryable {
-		*r.sentUpdates = nil
+	if client.IsRefused(err) {
+		*r.sentUpdates = unansweredUpdates
 	}
 	if err != nil {
 		return err
@@ -204,9 +206,13 @@ func (r pushRelay) sendRequest(method, path string, body io.Reader) (io.ReadClos
 	}
 	defer response.Body.Close()
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBodyBytes)) // The status is enough for the error.
+	// A proxy can answer 503 after it has forwarded the request. Only a node quotes the request id in the body.
+	requestID := response.Header.Get(api.RequestIDHeader)
+	isFromNode := requestID != "" && bytes.Contains(message, []byte("(request "+requestID+")"))
+	isRefused := response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable && isFromNode
 	return nil, &client.Error{
 		StatusCode: response.StatusCode,
-		Retryable:  method == http.MethodGet && response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusServiceUnavailable,
+		Retryable:  method == http.MethodGet && response.StatusCode >= http.StatusInternalServerError || isRefused,
 		Message:    fmt.Sprintf("%s answered %s: %q", r.remote, response.Status, bytes.TrimSpace(message)),
 	}
 }

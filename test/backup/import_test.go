@@ -82,14 +82,45 @@ func TestImport_doesNotOverwriteAPushThatFollowsItsLostResponse(t *testing.T) {
 	require.Contains(t, f.listRefs("team/app"), laterCommit.Load())
 }
 
+func TestImport_usesTheNextURLIfTheConnectionOfItsPushIsRefused(t *testing.T) {
+	t.Parallel()
+	f, source := startFixture(t, 1), testcluster.NewWorkTree(t)
+	f.Nodes[0].CreateRepository("team/app")
+	f.pushFile(source, "team/app", inlineBytes)
+	source.CommitFile("a", nil)
+	target, err := url.Parse(f.Nodes[0].URL)
+	require.NoError(t, err)
+	proxy, server := httputil.NewSingleHostReverseProxy(target), httptest.NewUnstartedServer(nil)
+	proxy.Transport = &http.Transport{DisableKeepAlives: true}
+	server.Config.SetKeepAlivesEnabled(false)
+	server.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.RawQuery, "git-receive-pack") {
+			assert.NoError(t, server.Listener.Close())
+		}
+		proxy.ServeHTTP(writer, request)
+	})
+	server.Start()
+	t.Cleanup(server.Close)
+	output, err := f.runImport(source.Directory, "team/app", "--url="+server.URL+","+f.Nodes[0].URL)
+	require.NoError(t, err, output)
+	require.Contains(t, f.listRefs("team/app"), strings.TrimSpace(source.RunGit("rev-parse", "HEAD")))
+}
+
 func TestImport_doesNotUndoARollbackThatFollowsItsLostResponse(t *testing.T) {
 	t.Parallel()
+	for _, statusCode := range []int{http.StatusBadGateway, http.StatusServiceUnavailable} {
+		t.Run(fmt.Sprint(statusCode), func(t *testing.T) { requireRollbackSurvivesImport(t, statusCode) })
+	}
+}
+
+// requireRollbackSurvivesImport replaces the response to the import's push by proxyStatusCode.
+func requireRollbackSurvivesImport(t *testing.T, proxyStatusCode int) {
 	f, source := startFixture(t, 1), testcluster.NewWorkTree(t)
 	f.Nodes[0].CreateRepository("team/app")
 	firstCommit := f.pushFile(source, "team/app", inlineBytes)
 	source.CommitFile("a", nil)
 	var pushCount atomic.Int32
-	output, err := f.runImport(source.Directory, "team/app", f.startPushProxy(http.StatusBadGateway, func(forward func()) {
+	output, err := f.runImport(source.Directory, "team/app", f.startPushProxy(proxyStatusCode, func(forward func()) {
 		if forward(); pushCount.Add(1) == 1 {
 			source.RunGit("push", "--force", f.getRemote("team/app"), firstCommit+":main")
 		}
