@@ -129,7 +129,7 @@ func writeEvent(writer io.Writer, eventType string, data any) {
 }
 
 func describeEvent(cursor string, event *model.RefEvent) api.RefEvent {
-	described := api.RefEvent{Cursor: cursor, Time: time.UnixMilli(event.Time).UTC()}
+	described := api.RefEvent{Cursor: cursor, Time: time.UnixMilli(event.Time).UTC(), Truncated: len(event.Updates) == 0}
 	for _, update := range event.Updates {
 		described.Updates = append(described.Updates, api.RefUpdate{
 			Ref: update.Name, RefBase64: api.EncodeUnlessUTF8(update.Name),

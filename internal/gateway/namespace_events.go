@@ -60,7 +60,7 @@ func (s *Server) writeFeedPage(ctx context.Context, c *call, page *shardapi.Feed
 			}
 		}
 		described := describeEvent(formatFeedCursor(c.subject, cursor), &event)
-		described.Repo, described.RepoID, described.Truncated = stored.Name, stored.Repo.String(), len(event.Updates) == 0
+		described.Repo, described.RepoID = stored.Name, stored.Repo.String()
 		writeRefEvent(output, api.EventRefUpdate, described)
 		if isLarge {
 			return nil // This bounds output.

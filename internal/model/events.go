@@ -40,6 +40,10 @@ type FeedEvent struct {
 	Time int64 `msg:"t"`
 	// Data is an encoded RefEvent. That of a large push has no updates; the repository's own feed has them.
 	Data []byte `msg:"d"`
+	// Epoch is that of the repository's shard, and EventlessCount that of the Repository before the push.
+	// Both are set from cluster version 4.
+	Epoch          RecoveryEpoch `msg:"e,omitempty"`
+	EventlessCount uint64        `msg:"c,omitempty"`
 }
 
 // FeedCursor is the point after the event at Position in a namespace's feed. Positions increase, with gaps.

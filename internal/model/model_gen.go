@@ -1254,19 +1254,46 @@ func (z FeedCursor) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedEvent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "r"
-	o = append(o, 0x84, 0xa1, 0x72)
-	o = msgp.AppendBytes(o, (z.Repo)[:])
-	// string "n"
-	o = append(o, 0xa1, 0x6e)
-	o = msgp.AppendString(o, z.Name)
-	// string "t"
-	o = append(o, 0xa1, 0x74)
-	o = msgp.AppendInt64(o, z.Time)
-	// string "d"
-	o = append(o, 0xa1, 0x64)
-	o = msgp.AppendBytes(o, z.Data)
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Epoch == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.EventlessCount == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o = msgp.AppendBytes(o, (z.Repo)[:])
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendString(o, z.Name)
+		// string "t"
+		o = append(o, 0xa1, 0x74)
+		o = msgp.AppendInt64(o, z.Time)
+		// string "d"
+		o = append(o, 0xa1, 0x64)
+		o = msgp.AppendBytes(o, z.Data)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "e"
+			o = append(o, 0xa1, 0x65)
+			o = msgp.AppendUint64(o, uint64(z.Epoch))
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			o = msgp.AppendUint64(o, z.EventlessCount)
+		}
+	}
 	return
 }
 
@@ -1312,6 +1339,22 @@ func (z *FeedEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Data")
 				return
 			}
+		case "e":
+			{
+				var zb0002 uint64
+				zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Epoch")
+					return
+				}
+				z.Epoch = RecoveryEpoch(zb0002)
+			}
+		case "c":
+			z.EventlessCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EventlessCount")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1326,7 +1369,7 @@ func (z *FeedEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedEvent) Msgsize() (s int) {
-	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Int64Size + 2 + msgp.BytesPrefixSize + len(z.Data)
+	s = 1 + 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.StringPrefixSize + len(z.Name) + 2 + msgp.Int64Size + 2 + msgp.BytesPrefixSize + len(z.Data) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 
@@ -4131,8 +4174,8 @@ func (z *RepoState) Msgsize() (s int) {
 func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Phase == 0 {
 		zb0001Len--
@@ -4222,13 +4265,17 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.DeletedIndex == 0 {
+	if z.EventlessCount == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Origin == nil {
+	if z.DeletedIndex == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.Origin == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4392,11 +4439,16 @@ func (z *Repository) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, uint8(z.SelfProtections))
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "EC"
+			o = append(o, 0xa2, 0x45, 0x43)
+			o = msgp.AppendUint64(o, z.EventlessCount)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "D"
 			o = append(o, 0xa1, 0x44)
 			o = msgp.AppendUint64(o, z.DeletedIndex)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "O"
 			o = append(o, 0xa1, 0x4f)
 			if z.Origin == nil {
@@ -4691,6 +4743,12 @@ func (z *Repository) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.SelfProtections = Protections(zb0007)
 			}
+		case "EC":
+			z.EventlessCount, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EventlessCount")
+				return
+			}
 		case "D":
 			z.DeletedIndex, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -4744,7 +4802,7 @@ func (z *Repository) Msgsize() (s int) {
 	} else {
 		s += z.LostLayer.Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2
+	s += 2 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + 2 + msgp.ArrayHeaderSize + (len(z.ReadRepos) * (16 * (msgp.ByteSize))) + 3 + msgp.Uint32Size + 2 + msgp.BoolSize + 3 + msgp.Uint8Size + 3 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2
 	if z.Origin == nil {
 		s += msgp.NilSize
 	} else {

@@ -144,6 +144,8 @@ type Repository struct {
 	IsSelfProtected bool `msg:"P,omitempty"`
 	// SelfProtections, from cluster version 4, has those that a repository token chose and no update has named. The first update sets it.
 	SelfProtections Protections `msg:"SP,omitempty"`
+	// EventlessCount, from cluster version 4, is the number of effects since the last one with a ref event.
+	EventlessCount uint64 `msg:"EC,omitempty"`
 	// DeletedIndex is the log index at which the repository became Restorable.
 	DeletedIndex uint64 `msg:"D,omitempty"`
 	// Origin is set if the repository was restored from a backup. It then pins every ancestor itself.

@@ -21,14 +21,20 @@ type outboxTail struct {
 	startIndex uint64
 }
 
+// addToOutbox also updates repository.EventlessCount, which the caller then stores.
 func (c *Catalog) addToOutbox(repository *model.Repository, command *Command) {
 	if len(command.Commit.Event) == 0 {
+		if command.Version >= model.ClusterVersion4 {
+			repository.EventlessCount++
+		}
 		return
 	}
-	c.outbox.events = append(c.outbox.events, &OutboxEvent{
-		Origin: Origin{Epoch: c.recovery.Epoch, Index: c.applied},
-		Event:  model.FeedEvent{Repo: repository.State.ID, Name: repository.Name, Time: command.Time, Data: command.Commit.Event},
-	})
+	event := model.FeedEvent{Repo: repository.State.ID, Name: repository.Name, Time: command.Time, Data: command.Commit.Event}
+	if command.Version >= model.ClusterVersion4 {
+		event.Epoch, event.EventlessCount = c.recovery.Epoch, repository.EventlessCount
+	}
+	repository.EventlessCount = 0
+	c.outbox.events = append(c.outbox.events, &OutboxEvent{Origin: Origin{Epoch: c.recovery.Epoch, Index: c.applied}, Event: event})
 	if len(c.outbox.events) == maxOutboxTail {
 		c.moveOutboxToRows()
 	}

@@ -23,6 +23,7 @@ func listRestorableKeys(repository *model.Repository) [2]string {
 // deleteWithWindow deletes a live repository or a pending fork, with the restore window of command.
 func (c *Catalog) deleteWithWindow(repository model.Repository, command *Command) {
 	if command.RestoreWindow == 0 || repository.Phase != model.Live {
+		c.addTombstone(&repository, command)
 		c.markDeleted(repository)
 		return
 	}
@@ -87,6 +88,7 @@ func (c *Catalog) endRestoreWindow(command *Command) Outcome {
 		// Unavailable has the router repeat the request, which then finds the present holder of the name.
 		return Outcome{Err: status.Errorf(status.Unavailable, "repository %s was restored or collected meanwhile", *command.EndRestoreWindow)}
 	}
+	c.addTombstone(repository, command)
 	c.markDeleted(*repository)
 	return c.recordResult(command, nil)
 }

@@ -39,6 +39,7 @@ const (
 	importPinTable         = "J" // key and nonce of an import, backed-up seq -> model.VersionMapping
 	restorableSizeTable    = "w" // ^SizeBytes, repository id -> model.RepoID
 	expiryTable            = "x" // time, key of the expiring row -> numberRow (unused)
+	tombstoneTable         = "z" // repository id -> Tombstone
 	idempotencyUsageTable  = "y" // token id -> numberRow (bytes of the idempotency records that are charged to it)
 )
 
@@ -59,6 +60,13 @@ type idempotencyRecordRow struct {
 	Fingerprint  [16]byte      `msg:"f"`
 	Data         []byte        `msg:"d"`
 	ChargedToken model.TokenID `msg:"t,omitzero"`
+}
+
+// Tombstone tells the open feeds of a finally deleted repository whether they lack an event.
+type Tombstone struct {
+	Name         string            `msg:"n"`
+	LastEventSeq uint64            `msg:"s"`
+	Epochs       model.EpochStarts `msg:"e,omitempty"`
 }
 
 // lastExpiryRow is the Outcome of an Expire.

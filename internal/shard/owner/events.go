@@ -13,6 +13,9 @@ import (
 
 func (l leader) readEvents(ctx context.Context, call *shardapi.EventsCall) (*actorapi.EventsResponse, error) {
 	response, err := l.readEventPage(ctx, call)
+	if err != nil && call.StreamID != 0 {
+		response, err = l.readPurgedEvents(ctx, call, err)
+	}
 	if err == nil && call.StreamID != 0 {
 		l.shard.streams.recordProgress(call.Target.ID, call.StreamID, response.LastSeq)
 	} else if ctx.Err() != nil {

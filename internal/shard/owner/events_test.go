@@ -10,7 +10,6 @@ import (
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/shardapi"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/support/status"
 )
 
@@ -54,7 +53,7 @@ func TestPurge_waitsUntilOpenFeedsHaveTheEventsOrTimeOut(t *testing.T) {
 	start := time.Now()
 	requireCall(n, shardapi.Delete, &shardapi.ChangeCall{Target: stalled.Target, Attempt: newAttempt(), Purges: true})
 	require.GreaterOrEqual(t, time.Since(start), streamDrainTimeout)
-	require.Equal(t, status.NotFound, getCallCode(n, shardapi.ReadEvents, stalled))
+	require.Equal(t, status.NotFound, getCallCode(n, shardapi.Get, &stalled.Target))
 }
 
 func TestStartFeed_returnsTheOldestEventsWithTheirCursor(t *testing.T) {
@@ -89,12 +88,13 @@ func TestReadEvents_returnsTheRemainingEventsOfAPurgedRepository(t *testing.T) {
 			t.Parallel()
 			owner, follower := startTwoReplicas(t)
 			call := owner.openEventStream("a/b")
-			owner.pushCommit(call.Target, object.ID{})
-			response, err := callNode(purgeRepository(owner, follower, call), shardapi.ReadEvents, call)
-			knownbug.ExpectFailure(t, "a feed misses the last updates before a purge", func(t require.TestingT) {
-				require.NoError(t, err)
-				require.Len(t, response.Events, 1)
-			})
+			tip := owner.pushCommit(call.Target, object.ID{})
+			owner = purgeRepository(owner, follower, call)
+			response := requireCall(owner, shardapi.ReadEvents, call)
+			require.Len(t, response.Events, 1)
+			require.Equal(t, tip, response.Events[0].Updates[0].New)
+			call.AfterSeq = response.LastSeq
+			require.Equal(t, status.NotFound, getCallCode(owner, shardapi.ReadEvents, call))
 		})
 	}
 }

@@ -127,6 +127,9 @@ func (l leader) appendEvents(ctx context.Context, call *appendEventsCall) (*acto
 }
 
 func (l leader) readFeed(ctx context.Context, call *shardapi.FeedCall) (*shardapi.FeedPage, error) {
+	if call.Search != nil {
+		return l.searchFeed(ctx, call)
+	}
 	if call.Start != 0 {
 		return l.startFeed(ctx, call)
 	}

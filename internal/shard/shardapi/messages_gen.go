@@ -1447,6 +1447,84 @@ func (z *DerivedTokensCall) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *EventSearch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Repo"
+	o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+	o, err = z.Repo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Repo")
+		return
+	}
+	// string "Epochs"
+	o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+	o, err = z.Epochs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epochs")
+		return
+	}
+	// string "AfterSeq"
+	o = append(o, 0xa8, 0x41, 0x66, 0x74, 0x65, 0x72, 0x53, 0x65, 0x71)
+	o = msgp.AppendUint64(o, z.AfterSeq)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *EventSearch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Repo":
+			bts, err = z.Repo.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Repo")
+				return
+			}
+		case "Epochs":
+			bts, err = z.Epochs.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epochs")
+				return
+			}
+		case "AfterSeq":
+			z.AfterSeq, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AfterSeq")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *EventSearch) Msgsize() (s int) {
+	s = 1 + 5 + z.Repo.Msgsize() + 7 + z.Epochs.Msgsize() + 9 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *EventsCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1553,26 +1631,65 @@ func (z *EventsCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Namespace"
-	o = append(o, 0x84, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
-	o = msgp.AppendString(o, z.Namespace)
-	// string "Token"
-	o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
-	o, err = z.Token.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Token")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Search == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Start"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-	o = msgp.AppendUint8(o, uint8(z.Start))
-	// string "Cursor"
-	o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
-	o, err = z.Cursor.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Cursor")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Namespace"
+		o = append(o, 0xa9, 0x4e, 0x61, 0x6d, 0x65, 0x73, 0x70, 0x61, 0x63, 0x65)
+		o = msgp.AppendString(o, z.Namespace)
+		// string "Token"
+		o = append(o, 0xa5, 0x54, 0x6f, 0x6b, 0x65, 0x6e)
+		o, err = z.Token.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		// string "Start"
+		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+		o = msgp.AppendUint8(o, uint8(z.Start))
+		// string "Cursor"
+		o = append(o, 0xa6, 0x43, 0x75, 0x72, 0x73, 0x6f, 0x72)
+		o, err = z.Cursor.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Search"
+			o = append(o, 0xa6, 0x53, 0x65, 0x61, 0x72, 0x63, 0x68)
+			if z.Search == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// map header, size 3
+				// string "Repo"
+				o = append(o, 0x83, 0xa4, 0x52, 0x65, 0x70, 0x6f)
+				o, err = z.Search.Repo.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Search", "Repo")
+					return
+				}
+				// string "Epochs"
+				o = append(o, 0xa6, 0x45, 0x70, 0x6f, 0x63, 0x68, 0x73)
+				o, err = z.Search.Epochs.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Search", "Epochs")
+					return
+				}
+				// string "AfterSeq"
+				o = append(o, 0xa8, 0x41, 0x66, 0x74, 0x65, 0x72, 0x53, 0x65, 0x71)
+				o = msgp.AppendUint64(o, z.Search.AfterSeq)
+			}
+		}
 	}
 	return
 }
@@ -1623,6 +1740,58 @@ func (z *FeedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cursor")
 				return
 			}
+		case "Search":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Search = nil
+			} else {
+				if z.Search == nil {
+					z.Search = new(EventSearch)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Search")
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Search")
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Repo":
+						bts, err = z.Search.Repo.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Search", "Repo")
+							return
+						}
+					case "Epochs":
+						bts, err = z.Search.Epochs.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Search", "Epochs")
+							return
+						}
+					case "AfterSeq":
+						z.Search.AfterSeq, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Search", "AfterSeq")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Search")
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1637,40 +1806,70 @@ func (z *FeedCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FeedCall) Msgsize() (s int) {
-	s = 1 + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + msgp.Uint8Size + 7 + z.Cursor.Msgsize()
+	s = 1 + 10 + msgp.StringPrefixSize + len(z.Namespace) + 6 + z.Token.Msgsize() + 6 + msgp.Uint8Size + 7 + z.Cursor.Msgsize() + 7
+	if z.Search == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 5 + z.Search.Repo.Msgsize() + 7 + z.Search.Epochs.Msgsize() + 9 + msgp.Uint64Size
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *FeedPage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Events"
-	o = append(o, 0x83, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
-	for za0001 := range z.Events {
-		if z.Events[za0001] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Events[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Events", za0001)
-				return
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.SearchResults == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Events"
+		o = append(o, 0xa6, 0x45, 0x76, 0x65, 0x6e, 0x74, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Events)))
+		for za0001 := range z.Events {
+			if z.Events[za0001] == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Events[za0001].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Events", za0001)
+					return
+				}
 			}
 		}
-	}
-	// string "Positions"
-	o = append(o, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
-	for za0002 := range z.Positions {
-		o = msgp.AppendUint64(o, z.Positions[za0002])
-	}
-	// string "Next"
-	o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
-	o, err = z.Next.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Next")
-		return
+		// string "Positions"
+		o = append(o, 0xa9, 0x50, 0x6f, 0x73, 0x69, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Positions)))
+		for za0002 := range z.Positions {
+			o = msgp.AppendUint64(o, z.Positions[za0002])
+		}
+		// string "Next"
+		o = append(o, 0xa4, 0x4e, 0x65, 0x78, 0x74)
+		o, err = z.Next.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "SearchResults"
+			o = append(o, 0xad, 0x53, 0x65, 0x61, 0x72, 0x63, 0x68, 0x52, 0x65, 0x73, 0x75, 0x6c, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SearchResults)))
+			for za0003 := range z.SearchResults {
+				o, err = z.SearchResults[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "SearchResults", za0003)
+					return
+				}
+			}
+		}
 	}
 	return
 }
@@ -1748,6 +1947,25 @@ func (z *FeedPage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Next")
 				return
 			}
+		case "SearchResults":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SearchResults")
+				return
+			}
+			if cap(z.SearchResults) >= int(zb0004) {
+				z.SearchResults = (z.SearchResults)[:zb0004]
+			} else {
+				z.SearchResults = make([]model.RefEvent, zb0004)
+			}
+			for za0003 := range z.SearchResults {
+				bts, err = z.SearchResults[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SearchResults", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1770,7 +1988,10 @@ func (z *FeedPage) Msgsize() (s int) {
 			s += z.Events[za0001].Msgsize()
 		}
 	}
-	s += 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + 5 + z.Next.Msgsize()
+	s += 10 + msgp.ArrayHeaderSize + (len(z.Positions) * (msgp.Uint64Size)) + 5 + z.Next.Msgsize() + 14 + msgp.ArrayHeaderSize
+	for za0003 := range z.SearchResults {
+		s += z.SearchResults[za0003].Msgsize()
+	}
 	return
 }
 

@@ -28,6 +28,15 @@ type FeedCall struct {
 	Token     model.TokenID
 	Start     FeedStart
 	Cursor    model.FeedCursor
+	// Search, from cluster version 4, replaces Start and Cursor. Only an owner sets it.
+	Search *EventSearch `msg:",omitempty"`
+}
+
+// EventSearch selects the next events after AfterSeq of the purged repository Repo.
+type EventSearch struct {
+	Repo     model.RepoID
+	Epochs   model.EpochStarts
+	AfterSeq uint64
 }
 
 // FindShard implements Routable.
@@ -40,6 +49,8 @@ type FeedPage struct {
 	Events    []*model.FeedEvent
 	Positions []uint64
 	Next      model.FeedCursor
+	// SearchResults is the only field of the answer to a call with Search.
+	SearchResults []model.RefEvent `msg:",omitempty"`
 }
 
 // UsageCall asks for what one shard stores of a namespace.
