@@ -1,14 +1,19 @@
 package owner
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
-	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/shard/shardapi"
+	"gitfleet/internal/snapshot"
 	"gitfleet/internal/support/status"
+	"gitfleet/internal/worker/layer"
 )
 
 func TestLostLayers_affectOnlyTheForksThatInheritThem(t *testing.T) {
@@ -24,11 +29,6 @@ func TestLostLayers_affectOnlyTheForksThatInheritThem(t *testing.T) {
 	require.Equal(t, status.Unavailable, status.GetCode(forks.shard.classifyLostSnapshot(t.Context(), healthy, cause)))
 	require.Equal(t, status.Conflict, status.GetCode(forks.shard.classifyLostSnapshot(t.Context(), damaged, cause)))
 
-	unmarked := queryCatalog(t, forks, func(c *catalog.Catalog) *model.Repository { return c.GetRepository(damaged) })
-	knownbug.ExpectFailure(t, "a fork of a dropped version accepts pushes until its shard learns of the recovery", func(t require.TestingT) {
-		require.Error(t, catalog.CheckWritable(unmarked))
-	})
-
 	_, err := forks.claimPins(t.Context(), &claimPinsCall{Shard: forks.shard.id, Recovered: ancestors.shard.id})
 	require.NoError(t, err)
 	for id, expected := range map[model.RepoID]status.Code{healthy: "", damaged: status.Conflict} {
@@ -37,4 +37,38 @@ func TestLostLayers_affectOnlyTheForksThatInheritThem(t *testing.T) {
 		_, err := forks.commitPins(t.Context(), &catalog.AddPins{Parent: id, Forks: []model.RepoID{model.NewRepoID(forks.shard.id)}})
 		require.Equal(t, expected, status.GetCode(err))
 	}
+}
+
+func TestCommitPush_refusesAnUnmarkedForkOfADroppedVersion(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, []model.NodeID{1}, []model.NodeID{2})
+	ancestorNode, forkNode := c.startNode(1), c.startNode(2)
+	exportCachedLayer := func(_ context.Context, version model.Snapshot, _ *layer.Layer) (*layer.Layer, error) {
+		return new(layer.Layer).Apply([]layer.Effect{{ID: 1}, {ID: 2, ParentID: 1}}[:version.Seq])
+	}
+	for _, n := range []*testNode{ancestorNode, forkNode} {
+		t.Cleanup(snapshot.Serve(snapshot.Config{
+			Network: n.network, Directory: c, Workers: n.config.Workers, WorkerMux: n.workerMux, Chunks: n.config.Chunks, ExportLayer: exportCachedLayer,
+		}))
+	}
+	ancestors, forks := ancestorNode.waitForLeader(1), forkNode.waitForLeader(2)
+	pushToNewFork := func(inherited model.Snapshot) status.Code {
+		state := model.RepoState{Format: object.SHA1, Lineage: model.Lineage{Ancestors: []model.Snapshot{inherited}}}
+		id := addRecord(t, forks, model.Repository{ParentID: inherited.Repo, State: state})
+		_, err := forks.commitPush(t.Context(), newPushCall(shardapi.Target{Name: "a/" + id.String()}, object.ID{}, 0))
+		return status.GetCode(err)
+	}
+	retained := addEmptyEffect(t, ancestors, addRecord(t, ancestors, model.Repository{}), 1)
+	dropped := model.Snapshot{Repo: retained.Repo, Seq: 2, EffectID: 2}
+	require.Empty(t, pushToNewFork(dropped))
+
+	// No shard is asked to mark its forks in this phase.
+	requireCommand(t, ancestors, catalog.Command{Recovery: &catalog.Recovery{Epoch: 1, Phase: catalog.Recovered}})
+	time.Sleep(epochLeaseDuration) // A forced recovery takes longer.
+	require.Equal(t, status.Conflict, pushToNewFork(dropped))
+	require.Empty(t, pushToNewFork(retained))
+
+	ancestorNode.network.SetFault("the node is faulty")
+	time.Sleep(epochLeaseDuration)
+	require.Equal(t, status.Unavailable, pushToNewFork(retained))
 }

@@ -40,6 +40,9 @@ func (l leader) commitPush(ctx context.Context, call *shardapi.PushCall) (*shard
 	if err := l.admitWrite(ctx, admit); err != nil {
 		return nil, err
 	}
+	if err := l.checkLineage(ctx, repository); err != nil {
+		return nil, err
+	}
 	l.service.requests.recordRequest(&request.Target)
 	write := &queuedWrite{call: call}
 	response, err := l.submitPush(ctx, repository, write)

@@ -76,6 +76,7 @@ type Service struct {
 	keyedCollections singleflight.Group
 	resends          resendCaches
 	requests         requestCounter
+	lineageChecks    *lineageChecks
 
 	compactionSlots *scheduler.Queue
 	maintenanceRate *rate.Limiter
@@ -90,6 +91,7 @@ func NewService(config Config) *Service {
 		refs:            newRefCache(),
 		recentPushes:    newRecentPushCache(),
 		resends:         newResendCaches(),
+		lineageChecks:   newLineageChecks(),
 		compactionSlots: scheduler.NewQueue(scheduler.Config{Name: "compaction", Capacity: maxConcurrentCompactions, MaxWaiting: scheduler.Unlimited}),
 		maintenanceRate: rate.NewLimiter(maintenanceRowsPerSecond, catalog.MaxExpiriesPerCommand),
 		rowBytes: scheduler.NewQueue(scheduler.Config{
