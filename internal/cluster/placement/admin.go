@@ -70,7 +70,9 @@ func (s *Service) handleDrainNode(_ context.Context, request *nodeRequest) (*emp
 func (s *Service) updateNode(name string, change func(*plan.Map, *plan.Node) error) (*empty, error) {
 	defer s.leaderSignal.Notify()
 	return &empty{}, s.updateMap(func(current *plan.Map, _ uint64) (*plan.Update, error) {
-		stored := current.GetNode(model.NewNodeID(name))
+		// Only cached maps have a node that joined in a history which a forced recovery dropped.
+		id := model.NewNodeID(name)
+		stored := cmp.Or(current.GetNode(id), s.getMap().GetNode(id))
 		if stored == nil {
 			return nil, status.Errorf(status.NotFound, "the cluster has no node named %q", name)
 		}
