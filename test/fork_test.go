@@ -3,15 +3,20 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
 	"gitfleet/internal/git/gittest"
+	"gitfleet/internal/support/failpoint"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/test/testcluster"
 )
@@ -167,6 +172,43 @@ func TestFork_flattenedChainSurvivesDeletedAncestorsAndCrash(t *testing.T) {
 	cluster.StartAll()
 	clone := requireCompleteClone(t, node.GetRemote(name), head)
 	require.Len(t, strings.Fields(clone.RunGit("tag")), depth)
+}
+
+func TestFork_ofDeepChainDoesNotWaitForTheCopyOfALargePack(t *testing.T) {
+	t.Parallel()
+	holdPath := filepath.Join(t.TempDir(), string(failpoint.Replicating))
+	node := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(node *testcluster.Node) {
+		node.Command = slices.Insert(node.Command, 0, "env", failpoint.DirectoryVariable+"="+filepath.Dir(holdPath))
+	}}).Nodes[0]
+	name, source := node.CreateRepository("chain/0").Name, testcluster.NewWorkTree(t)
+	for level := 1; level <= actorapi.MaxAncestors; level++ {
+		source.CommitFile("level", fmt.Append(nil, level)) // A fork without a write adds no ancestor.
+		source.RunGit("push", node.GetRemote(name), "main")
+		name = node.ForkRepository(name, fmt.Sprint("chain/", level)).Name
+	}
+	head := source.CommitFile("large", testcluster.GenerateBytes(1, 16<<20))
+	source.RunGit("push", node.GetRemote(name), "main")
+	node.ForkRepository(name, "chain/parent")
+
+	require.NoError(t, os.WriteFile(holdPath, nil, 0o600))
+	result := make(chan error, 1)
+	go func() {
+		result <- node.TryCall(http.MethodPost, "/v1/repos/chain/parent/forks", api.ForkRequest{Name: "chain/fork"}, nil)
+	}()
+	isAnswered := func() bool { return len(result) > 0 }
+	testcluster.WaitUntil(t, func() error {
+		if isAnswered() {
+			return nil
+		}
+		_, err := os.Stat(holdPath + failpoint.ReachedSuffix)
+		return err
+	})
+	knownbug.ExpectFailure(t, "a fork waits for the flattening of its parent", func(t require.TestingT) {
+		require.Eventually(t, isAnswered, time.Second, 10*time.Millisecond)
+	})
+	require.NoError(t, os.Remove(holdPath))
+	require.NoError(t, <-result)
+	requireCompleteClone(t, node.GetRemote("chain/fork"), head)
 }
 
 func TestFork_deletionAndExpiryFreeDisk(t *testing.T) {
