@@ -3,5 +3,6 @@
 - **Found by** an independent model-run test of the REST API.
 - **Symptom:** After a `PATCH` of `default_branch` in an unwritten fork, `compare` and `diff` started at the other branch, or got 400 if that did not exist. The first write made it permanent.
 - **Cause:** Until the first effect stores the fork point, it was derived from the current default branch.
-- **Open:** The record has to keep the first name.
+- **Fix:** From cluster version 4, such an update keeps the first name in `RepoState.ForkBranch`, from which the fork point is derived.
 - **Test:** `TestDiffsAndSearches/new-default`.
+- **Cost:** One more field in those records. A fork point that has already moved stays.

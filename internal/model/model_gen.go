@@ -3874,8 +3874,8 @@ func (z *RepoSettings) Msgsize() (s int) {
 func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(13)
+	var zb0001Mask uint16 /* 13 bits */
 	_ = zb0001Mask
 	if z.Seq == 0 {
 		zb0001Len--
@@ -3901,13 +3901,17 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.FirstRewindSeq == 0 {
+	if z.ForkBranch == "" {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Namespace == 0 {
+	if z.FirstRewindSeq == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Namespace == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -3986,11 +3990,16 @@ func (z *RepoState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "FB"
+			o = append(o, 0xa2, 0x46, 0x42)
+			o = msgp.AppendString(o, z.ForkBranch)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "R"
 			o = append(o, 0xa1, 0x52)
 			o = msgp.AppendUint64(o, z.FirstRewindSeq)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
 			o = msgp.AppendUint64(o, z.Namespace)
@@ -4134,6 +4143,12 @@ func (z *RepoState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FB":
+			z.ForkBranch, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ForkBranch")
+				return
+			}
 		case "R":
 			z.FirstRewindSeq, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -4166,7 +4181,7 @@ func (z *RepoState) Msgsize() (s int) {
 	} else {
 		s += z.ForkPoint.Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
+	s += 3 + msgp.StringPrefixSize + len(z.ForkBranch) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size
 	return
 }
 

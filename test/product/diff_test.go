@@ -15,7 +15,6 @@ import (
 	"gitfleet/client"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
-	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -85,9 +84,12 @@ func testForkPointIgnoresALaterDefaultBranch(f *fixture, namespace string) {
 	readBase := func() string {
 		return decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+fork+"/compare?head=topic", nil)).Base
 	}
-	f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/"+fork, api.UpdateRequest{DefaultBranch: new("topic")})
-	base := readBase()
-	knownbug.ExpectFailure(t, "a new default branch moves the fork point of an unwritten fork", func(t require.TestingT) { require.Equal(t, expectedBase, base) })
+	for _, branch := range []string{"topic", "unborn"} {
+		f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/"+fork, api.UpdateRequest{DefaultBranch: &branch})
+		require.Equal(t, expectedBase, readBase(), "default_branch is %s", branch)
+	}
+	w.RunGit("push", f.getNode(0).GetRemote(fork), "HEAD:refs/heads/unborn")
+	require.Equal(t, expectedBase, readBase())
 }
 
 func testDiffStartsAtForkPoint(f *fixture, namespace string) {

@@ -82,6 +82,10 @@ func (c *Catalog) updateRepository(command *Command) Outcome {
 	assignIfSet(&repository.MaxBytes, settings.MaxBytes)
 	if command.Version >= model.ClusterVersion4 {
 		updateSelfProtection(&repository, current, &settings)
+		isUnwrittenFork := current.State.Seq == 0 && len(current.State.Lineage.Ancestors) > 0
+		if isUnwrittenFork && settings.DefaultBranch != nil && current.State.ForkBranch == "" {
+			repository.State.ForkBranch = current.State.DefaultBranch
+		}
 	} else if settings.ReadOnly != nil && *settings.ReadOnly || settings.DenyForcePush != nil && *settings.DenyForcePush {
 		repository.IsSelfProtected = false
 	}

@@ -79,7 +79,7 @@ func FindForkPoint(state *model.RepoState, refs layer.Refs) *object.ID {
 	if state.Seq > 0 {
 		return state.ForkPoint
 	}
-	if inherited, found := refs.Find(protocol.BranchPrefix + state.DefaultBranch); found {
+	if inherited, found := refs.Find(protocol.BranchPrefix + cmp.Or(state.ForkBranch, state.DefaultBranch)); found {
 		return &inherited.ID
 	}
 	return nil
