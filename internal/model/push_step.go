@@ -40,4 +40,6 @@ type PushStep struct {
 	UpdatesHash uint64           `msg:"u,omitempty"`
 	// The newest application of the updates follows AppliedAfterSeq. That precedes Seq for a repeated landing, which may change nothing.
 	AppliedAfterSeq uint64 `msg:"f,omitempty"`
+	// IsRejected is set for a push that consumed AdvertisementID and applied no update.
+	IsRejected bool `msg:"j,omitempty"`
 }

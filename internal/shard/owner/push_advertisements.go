@@ -70,6 +70,15 @@ func (l leader) recordPushAdvertisement(ctx context.Context, id model.RepoID, ca
 	return err
 }
 
+// logRejectedPush keeps the next owner from giving a copy the advertisement that the push of origin consumed.
+func (l leader) logRejectedPush(origin *pushOrigin) {
+	if origin.isLogged && origin.consumed.id != 0 {
+		step := origin.step
+		step.IsRejected = true
+		_, _ = l.propose(&catalog.Command{PushSteps: []model.PushStep{step}}) // The rejection is definite even if this fails.
+	}
+}
+
 // advanceTag inverts the tag of step if a push with that tag may have been undone, so that its copy matches no later advertisement.
 func (l leader) advanceTag(ctx context.Context, state *model.RepoState, step *model.PushStep) error {
 	if state.FirstRewindSeq == 0 || step.TagSeq >= state.Seq {

@@ -449,3 +449,19 @@ func TestPush_copyDoesNotReachTheNextRepositoryAfterARestart(t *testing.T) {
 		require.Contains(t, result, protocol.PossibleCopyReason)
 	})
 }
+
+func TestPush_copyDoesNotUseTheAdvertisementOfARejectedPushAfterAFailover(t *testing.T) {
+	t.Parallel()
+	owner, follower := startTwoReplicas(t)
+	p, tip := createRewoundRepository(owner, "a/b")
+	request := shardapi.PushRequest{Updates: newTagUpdates("", 1, tip), IsForwarded: true}
+	p.requestAdvertisement()
+	require.Empty(t, p.sendPush(request))
+	p.withNewToken().requireCommand(invertUpdates(request.Updates)...)
+	p.requestAdvertisement()
+	stale := shardapi.PushRequest{Updates: []model.RefUpdate{{Name: "refs/heads/main", New: tip}}, IsForwarded: true}
+	require.Contains(t, p.sendPush(stale), protocol.StaleReason)
+	follower.takeLeadership(owner)
+	p.node = follower
+	p.requireCopy(request)
+}

@@ -134,11 +134,13 @@ func (r *pusherRecord) putPush(step *model.PushStep) *receivedPush {
 	return &r.pushes[len(r.pushes)-1]
 }
 
-// applyStep adds an advertisement, or a push that has been applied.
+// applyStep adds an advertisement, or a push that has been applied. A rejected push only consumes its advertisement.
 func (r *pusherRecord) applyStep(step *model.PushStep) {
 	if step.UpdatesHash != 0 {
 		r.unused = slices.DeleteFunc(r.unused, func(unused pushAdvertisement) bool { return unused.id == step.AdvertisementID })
-		r.putPush(step).isApplied = true
+		if !step.IsRejected {
+			r.putPush(step).isApplied = true
+		}
 		return
 	}
 	r.addAdvertisement(pushAdvertisement{step.AdvertisementID, step.Seq, step.Tag})
