@@ -247,9 +247,11 @@ func TestMintToken_returnsOnlyARecordedTokenWhicheverCallFails(t *testing.T) {
 }
 
 func TestRESTWrites_startAgainIfACollectionRemovedAnObjectThatTheyOmitted(t *testing.T) {
-	reason := pack.ErrMissingObject.Error()
 	for name, write := range pushingWrites {
-		for _, rejection := range []*model.PushResult{{UnpackError: reason + ": delta base"}, {Rejections: []string{reason}}} {
+		for _, rejection := range []*model.PushResult{
+			{UnpackError: pack.ErrMissingObject.Error() + ": delta base"}, {UnpackError: protocol.CollectedObjectReason}, {Rejections: []string{protocol.MissingObjectReason}},
+		} {
+			reason := rejection.UnpackError + strings.Join(rejection.Rejections, "")
 			backend := &faultyBackend{t: t, rejection: rejection, rejectsOnce: true}
 			server := newTestServer(t, backend)
 			require.Less(t, write.send(server, "").Code, 300, name)

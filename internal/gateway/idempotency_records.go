@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"gitfleet/internal/git/pack"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/status"
 )
@@ -95,7 +95,8 @@ func getMaxPushAttempts(err error) int {
 	switch code := status.GetCode(err); {
 	case errors.Is(err, errConcurrentCopy):
 		return maxConcurrentCopies // The other copy was rejected or changed nothing. Each batch decides one.
-	case (code == status.Invalid || code == status.Conflict) && strings.Contains(err.Error(), pack.ErrMissingObject.Error()):
+	case (code == status.Invalid || code == status.Conflict) &&
+		(strings.Contains(err.Error(), protocol.MissingObjectReason) || strings.Contains(err.Error(), protocol.CollectedObjectReason)):
 		return 2 // The pack omits what the repository had, and a collection may have removed some of that since.
 	}
 	return 1

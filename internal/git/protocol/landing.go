@@ -102,3 +102,9 @@ func appendLandingOptions(buffer []byte, landings []model.Landing, index int) []
 	}
 	return pktline.AppendLine(buffer, "option new-oid ", landings[position].New.String())
 }
+
+// The reasons for which a REST write builds its pack again.
+const (
+	MissingObjectReason   = "missing necessary objects"
+	CollectedObjectReason = "garbage collection has removed an object that the pack depends on; push again"
+)

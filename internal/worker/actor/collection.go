@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/git/protocol"
 	"gitfleet/internal/git/repack"
 	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
@@ -20,7 +21,7 @@ import (
 )
 
 // reasonCollected is the UnpackError of a pack that was validated before a collection removed one of its dependencies.
-const reasonCollected = "garbage collection has removed an object that the pack depends on; push again"
+const reasonCollected = protocol.CollectedObjectReason
 
 // GetNextOrdinal implements actorapi.GetNextOrdinal.
 func (h *Host) GetNextOrdinal(ctx context.Context, request *actorapi.StageRequest) (*actorapi.OrdinalResponse, error) {

@@ -29,7 +29,7 @@ const (
 	reasonDefaultBranch  = "deletion of the current branch prohibited"
 	reasonDeletion       = "deletion prohibited"
 	reasonNonFastForward = protocol.NonFastForwardReason
-	reasonMissingObject  = "missing necessary objects"
+	reasonMissingObject  = protocol.MissingObjectReason
 	reasonObjectFormat   = "object id is not in the repository's object format"
 	reasonNotCommit      = "a branch must point to a commit"
 )
