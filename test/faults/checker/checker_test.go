@@ -41,6 +41,12 @@ func newFailedProbe(advertised string) operation {
 	return operation{Kind: history.Probe, Outcome: history.MissingObject, Name: "base", Repo: "base", Commit: advertised, Refs: history.Refs{advertised}}
 }
 
+func newLostVersionRead(seq string) operation {
+	read := brokenFork
+	read.Error = "version " + seq + " of repository base no longer exists"
+	return read
+}
+
 func newFeed(updates ...history.Update) operation {
 	return operation{Kind: history.Feed, Outcome: history.OK, Name: "base", Repo: "base", Events: slices.Collect(slices.Chunk(updates, 1))}
 }
@@ -81,7 +87,7 @@ var (
 	repeatedProbe  = operation{Kind: history.Probe, Outcome: history.Unknown, Name: "base", Repo: "base", Commit: "a", Error: "this exact ref update was made recently"}
 	failedLookup   = operation{Kind: history.Lookup, Outcome: history.NotFound, Name: "base"}
 	revocation     = operation{Kind: history.Revoke, Outcome: history.OK, TokenID: "token"}
-	rollback       = operation{Kind: history.Rollback, Outcome: history.OK, Names: []string{"base"}}
+	rollback       = operation{Kind: history.Rollback, Outcome: history.OK, Names: []string{"base"}, Versions: map[string]uint64{"base": 1}}
 	brokenFork     = operation{Kind: history.Read, Outcome: history.AncestorLost, Name: "fork", Repo: "fork"}
 	tokenUse       = operation{Kind: history.UseToken, Outcome: history.OK, TokenID: "token"}
 )
@@ -101,6 +107,7 @@ func TestCheckHistory_acceptsValidHistories(t *testing.T) {
 		"recovery drops a push":            {pushB, newRead("base", "b"), rollback, newRead("base", "a"), newPush("base", history.OK, "a", "c")},
 		"recovery drops a deletion":        {deletion, failedLookup, rollback, newRead("base", "a")},
 		"fork of a dropped push":           {pushB, fork, newSnapshot("b"), rollback, newRead("fork", "b"), brokenFork},
+		"fork of a dropped collection":     {fork, newSnapshot("a"), rollback, newLostVersionRead("2")},
 		"fetch of a dropped commit":        {pushB, rollback, newFailedFetch("b")},
 		"token is used before revocation":  {tokenUse, revocation},
 	} {
@@ -167,6 +174,8 @@ func TestCheckHistory_findsViolations(t *testing.T) {
 		{"recovery drops a push of another shard", Linearizability, []operation{fork, newSnapshot("a"), newPush("fork", history.OK, "a", "b"), rollback, newRead("fork", "a")}},
 		{"dropped commit is visible", ForkIsolation, []operation{pushB, rollback, newProbe("base", "b")}},
 		{"fork loses only its pin", Content, []operation{fork, newSnapshot("a"), pushB, rollback, brokenFork}},
+		{"fork loses a surviving version", Content, []operation{fork, newSnapshot("a"), rollback, newLostVersionRead("1")}},
+		{"fork after the recovery loses a version", Content, []operation{rollback, fork, newSnapshot("a"), newLostVersionRead("2")}},
 		{"recovery drops a namespace revocation", Revocation, []operation{revocation, rollback, tokenUse}},
 		{"commit is missing before the recovery", Content, []operation{pushB, newFailedFetch("b"), rollback}},
 		{"dropped commit is advertised to a later probe", ForkIsolation, []operation{pushB, rollback, newFailedProbe("b")}},

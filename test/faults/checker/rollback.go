@@ -2,7 +2,9 @@ package checker
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"gitfleet/test/faults/history"
 )
@@ -77,11 +79,11 @@ func (c *checker) hasDroppedParent(fork *history.Operation) bool {
 // checkLostAncestors requires a cause in the history for each repository that has become unusable.
 func (c *checker) checkLostAncestors() {
 	for _, operation := range c.operations {
-		if operation.Outcome != history.AncestorLost || operation.Repo != "" && c.mayLoseAncestor(operation.Repo) {
+		if operation.Outcome != history.AncestorLost || operation.Repo != "" && c.mayLoseAncestor(operation.Repo, operation.Error) {
 			continue
 		}
 		isBrokenParent := func(parent *history.Operation) bool {
-			return isCreation(parent) && parent.Name == operation.ParentName && c.mayLoseAncestor(parent.Repo)
+			return isCreation(parent) && parent.Name == operation.ParentName && c.mayLoseAncestor(parent.Repo, operation.Error)
 		}
 		if operation.Kind != history.Fork || !slices.ContainsFunc(c.operations, isBrokenParent) {
 			c.reportf(Content, "a fork is broken, but inherits no dropped write: %s", operation)
@@ -100,12 +102,26 @@ func (c *checker) listForkChain(repo string) (forks []*history.Operation) {
 	}
 }
 
+var lostVersionPattern = regexp.MustCompile(`version (\d+) of repository (\w+) no longer exists`)
+
+// namesDroppedVersion reports whether errorMessage names a version that the parent of fork did not have
+// before the period in which fork ran. Housekeeping adds such versions without a request.
+func (c *checker) namesDroppedVersion(errorMessage string, fork *history.Operation) bool {
+	rollback, match := c.findRollback(fork.ParentName, fork), lostVersionPattern.FindStringSubmatch(errorMessage)
+	if rollback == nil || match == nil || match[2] != fork.ParentRepo {
+		return false
+	}
+	lostSeq, err := strconv.ParseUint(match[1], 10, 64)
+	survivingSeq, isKnown := rollback.Versions[fork.ParentRepo]
+	return err == nil && isKnown && lostSeq > survivingSeq
+}
+
 // mayLoseAncestor reports whether repo or an ancestor was forked from a version that a recovery
 // dropped, or had released its parent by a deletion that a recovery undid.
-func (c *checker) mayLoseAncestor(repo string) bool {
+func (c *checker) mayLoseAncestor(repo, errorMessage string) bool {
 	chain := c.listForkChain(repo)
 	for index, fork := range chain {
-		if c.hasDroppedParent(fork) && len(chain)-index-1 > maxUnflattenedDepth {
+		if c.hasDroppedParent(fork) && len(chain)-index-1 > maxUnflattenedDepth || c.namesDroppedVersion(errorMessage, fork) {
 			return true
 		}
 		explainsLoss := func(write *history.Operation) bool {

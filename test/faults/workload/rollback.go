@@ -2,9 +2,13 @@ package workload
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"slices"
 
+	"gitfleet/api"
+	"gitfleet/bench/gitclient"
 	"gitfleet/test/faults/history"
 )
 
@@ -31,10 +35,31 @@ func (w *Workload) BeginRollback(ctx context.Context, hasName func(name string) 
 	}
 	w.writeMutex.Lock()
 	defer w.writeMutex.Unlock()
+	versions := r.readVersions()
 	stopReplica()
 	w.rollback.Store(r)
-	r.operation = history.Operation{Kind: history.Rollback, Start: w.getTime()}
+	r.operation = history.Operation{Kind: history.Rollback, Start: w.getTime(), Versions: versions}
 	return r, nil
+}
+
+// readVersions returns history.Operation.Versions. It omits a repository that does not answer, which excuses no loss.
+func (r *Rollback) readVersions() map[string]uint64 {
+	s, versions := r.session, map[string]uint64{}
+	for _, target := range slices.Concat(s.permanent, s.temporary.copyItems(), []*repository{s.chainTip}) {
+		if target == nil || !r.hasName(target.name) {
+			continue
+		}
+		var refs api.RefList
+		body, err := gitclient.API{Endpoint: s.pickEndpoint(), Token: s.config.AdminToken}.Call(http.MethodGet, "/v1/repos/"+target.name+"/refs", nil)
+		if err != nil || json.Unmarshal(body, &refs) != nil {
+			continue
+		}
+		var seq uint64
+		if _, err := fmt.Sscanf(refs.EventCursor, api.CursorPrefix+target.id+"-%d", &seq); err == nil {
+			versions[target.id] = seq
+		}
+	}
+	return versions
 }
 
 // isDroppingWrites reports whether a forced recovery is going to drop a write to one of names.
