@@ -72,12 +72,7 @@ func TestUpgrade_inheritedCopiesDoNotCountAgainstTheQuota(t *testing.T) {
 			d.pushCommit(chain[level], pushBytes)
 			chain = append(chain, d.forkRepository(chain[level], api.ForkRequest{Name: fmt.Sprint("team/chain-", level+1)}))
 		}
-		d.cluster.KillAll()
-		for _, node := range d.cluster.Nodes {
-			installCurrentBinary(node, testcluster.GetExecutable(t))
-		}
-		d.cluster.StartAll()
-		waitForSupportedVersion(d.cluster)
+		restartWithCurrentBinary(d)
 
 		flattened := chain[forkCount-1]
 		d.node.Call(http.MethodPatch, "/v1/repos/"+flattened.Name, map[string]int{"max_bytes": 3 * pushBytes}, nil)
@@ -99,12 +94,7 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 		target, overlongRef := d.createRepository("team/app", "sha1"), "refs/heads/"+strings.Repeat("x", 256)
 		commit := target.CommitFile("a", nil)
 		target.RunGit("push", d.node.GetRemote(target.Name), "main", "main:"+overlongRef)
-		d.cluster.KillAll()
-		for _, node := range d.cluster.Nodes {
-			installCurrentBinary(node, testcluster.GetExecutable(t))
-		}
-		d.cluster.StartAll()
-		waitForSupportedVersion(d.cluster)
+		restartWithCurrentBinary(d)
 
 		fetchArguments := []string{"fetch", d.node.GetRemote(target.Name), "refs/heads/*:refs/remotes/origin/*"}
 		_, err := target.TryGit(fetchArguments...)
@@ -112,4 +102,33 @@ func TestUpgrade_repositoryWithAnOverlongRefCanBeFetched(t *testing.T) {
 		d.node.Call(http.MethodDelete, "/v1/repos/"+target.Name+"/"+overlongRef+"?expected_id="+commit, nil, nil)
 		target.RunGit(fetchArguments...)
 	})
+}
+
+func TestUpgrade_inheritedTagsDoNotCountAgainstTheQuota(t *testing.T) {
+	t.Parallel()
+	d := newDataSet(t, startClusterOfRelease(t, testcluster.Version3Release))
+	parent := d.createRepository("team/tagged", "sha1")
+	commit := parent.CommitFile("a", nil)
+	var packedRefs []byte
+	for index := range 1000 {
+		packedRefs = fmt.Appendf(packedRefs, "%s refs/tags/%0100d\n", commit, index)
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(parent.Directory, ".git", "packed-refs"), packedRefs, 0o600))
+	parent.RunGit("push", "--quiet", "--tags", d.node.GetRemote(parent.Name), "main")
+	d.node.Call(http.MethodPost, "/v1/repos/team/tagged/forks", map[string]any{"name": "team/fork", "ref": "main", "keep_tags": true, "max_bytes": 50_000}, nil)
+	restartWithCurrentBinary(d)
+
+	parent.CommitFile("b", nil)
+	_, err := parent.TryGit("push", d.node.GetRemote("team/fork"), "main")
+	knownbug.ExpectFailure(t, "tags that a fork kept under 5c1499f count against the quota", func(t require.TestingT) { require.NoError(t, err) })
+	require.ErrorContains(t, err, "quota exceeded")
+}
+
+func restartWithCurrentBinary(d *dataSet) {
+	d.cluster.KillAll()
+	for _, node := range d.cluster.Nodes {
+		installCurrentBinary(node, testcluster.GetExecutable(d.t))
+	}
+	d.cluster.StartAll()
+	waitForSupportedVersion(d.cluster)
 }
