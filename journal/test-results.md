@@ -2,7 +2,45 @@
 
 [Testing](../docs/testing.md) describes the fault harness and the simulation.
 
-## The last check, on 67738af to 65fa5a4
+## The check on fffb84b to 2922d62
+
+Up to five runs shared eight cores of a machine whose load average was between 30 and 120. Every fault was injected.
+"Before" names a build of that change before its last rebase.
+
+| Commit | Run | Faults | Operations | Result |
+| --- | --- | --- | --- | --- |
+| fffb84b | Seeds 8100, 8101 | The 56 kinds, 28 each | 206,456; 89,073 | Passed |
+| fffb84b | Seed 8102 | 2 of 5 `blocked-port` | | [**Failed**](stream-behind-firewall.md) |
+| fffb84b | Seed 8103 | 8 `force-recover` | 36,852 | [**Failed**](recorded-dropped-write.md) |
+| fffb84b | Simulation, seeds 8,100,001 to 8,106,000 | | | Passed |
+| Before 6eed5fe | Seed 8102 | 15 `blocked-port` | 84,988 | Passed |
+| Before 6eed5fe | Seeds 8104, 8105, without the fix for 8103 | 10 `force-recover` each | 46,545; 44,260 | Passed |
+| Before 18bdaf4 | Seed 8103, on one core | 8 `force-recover` | 50,409 | Passed |
+| Before 18bdaf4 | Seed 7211, with d757fc2 reverted | 13 | 75,947 | Passed |
+| f22d585 | Seeds 8110, 8111, with `--actors-per-worker=1` | The 56 kinds, 28 each | 297,384; 83,727 | Passed |
+| f22d585 | Seeds 8120, 8121 | The 56 kinds, 28 each | 479,443; 78,975 | **8120 failed** |
+| 2922d62 | Simulation, seeds 8,120,001 to 8,123,000 | | | Passed |
+
+**Seed 8120** had one violation: the search for a linearization of the repository of `overload` exceeded its minute. In that fault, which kills no node, 1,721 pushes and 4,784 reads
+lost their connection, beside 14,790 refused pushes. **That is open, and its cause was not investigated.** A separate check of each ref of that repository found one chain of values, with every
+acknowledged push and no refused one, and no stale read. It does not check the order across refs. The harness is unchanged, and the seed was not run again.
+
+**Seed 7211** drew from all kinds, because those of its first run are not recorded. It ended with about 730 written repositories. A run of 28 faults reached about 1,870,
+and passed every liveness check, within 7.4 s, and the audit. It was stopped for disk space before its history was checked.
+
+**Simulation seed 7,233,561** passes on fffb84b, without a fix for it. On 5c1499f it fails, and passes once `isPresumedMember` also consults the placement map,
+which supports the explanation below. The simulation is unchanged.
+
+**One actor for each worker** failed no check, and only runs with `overload` or `full-disk` had refusals, as with shared workers. Three replicas of 30,000 sessions did not fit in the available 7 GB, so
+`bench session --sessions 30000 --zipf 0 --batch-setup --files 32 --commits 5 --clients 256` ran on one node for 30 s, without TLS. Nothing failed or was refused.
+An operation took 1,027 µs of server CPU, against 1,003 µs in shared workers, in one run each. No open loop was run.
+
+**Refusals of hidden objects.** In a restricted fork of 3,000 commits, the first request for a hidden blob took 139 and 167 ms in two runs. The medians of 150 were
+0.80 and 1.04 ms, against 0.77 and 1.02 ms for unknown ids. A first request for an unknown id was not timed. Nothing was changed: equal times need a walk of the history for every unknown id.
+
+**Not tried:** the 19 s stall of [the soak](soak.md) and its growth of memory, the repair on 128 nodes, and a hang in the queue of derivations.
+
+## The check on 67738af to 65fa5a4
 
 ### Power losses
 
