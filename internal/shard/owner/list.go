@@ -11,7 +11,6 @@ import (
 )
 
 func (s *Service) handleListCalls(host *multiraft.Host) {
-	handleOnLeader(s, listFormerTargetsMethod, leader.listFormerTargets)
 	mux := s.config.Network.Mux()
 	shardapi.ListEachShard.Handle(mux, func(ctx context.Context, call *shardapi.ListCall) (*shardapi.Repositories, error) {
 		return s.listRepositories(ctx, host, call)

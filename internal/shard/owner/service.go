@@ -126,6 +126,7 @@ func (s *Service) RegisterMethods(host *multiraft.Host) {
 	handleOnLeader(s, shardapi.CollectGarbage, leader.serveCollectionOnce)
 	handleOnLeader(s, checkLayerMethod, leader.checkLayer)
 	handleOnLeader(s, describeAncestorMethod, leader.describeAncestor)
+	handleOnLeader(s, listFormerTargetsMethod, leader.listFormerTargets)
 	handleOnLeader(s, requestReviewMethod, leader.requestReview)
 	handleOnLeader(s, visitRetainingMethod, leader.visitRetainingForks)
 	handleOnLeader(s, pinMethod, leader.addPin)
