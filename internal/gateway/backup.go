@@ -14,6 +14,7 @@ import (
 	"gitfleet/api"
 	"gitfleet/internal/cluster/router"
 	"gitfleet/internal/cluster/transport"
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/limiter"
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/backupapi"
@@ -61,7 +62,10 @@ func (s *Server) serveBackupCall(c *call) error {
 	}
 	body := openBody(c.ctx, c.writer, c.request)
 	var size uint32
-	if err := binary.Read(body, binary.BigEndian, &size); err != nil || size > backupapi.MaxRequestBytes {
+	if err := binary.Read(body, binary.BigEndian, &size); err != nil {
+		return admission.NewReadError(0, err)
+	}
+	if size > backupapi.MaxRequestBytes {
 		return status.Errorf(status.Invalid, "the body does not start with a message length of at most %d bytes", backupapi.MaxRequestBytes)
 	}
 	message, err := c.reservation.ReadBody(c.ctx, io.LimitReader(body, int64(size)), int64(size), int64(size))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/gateway/smarthttp"
+	"gitfleet/internal/limiter"
 )
 
 var (
@@ -23,6 +25,14 @@ func encodeLastResponse(header smarthttp.Header, body []byte) []byte {
 		encoded = fmt.Appendf(encoded, "%s: %s\r\n", field.Name, field.Value)
 	}
 	return append(append(encoded, "\r\n"...), body...)
+}
+
+// encodeEvictionResponse answers a request that may not have arrived. A REST client needs JSON, and Git only the status.
+func encodeEvictionResponse() []byte {
+	header := refusalHeader
+	header.ContentType = jsonType
+	body, _ := json.Marshal(newErrorResponse(limiter.ErrOverloaded)) // Every api.ErrorResponse has an encoding.
+	return encodeLastResponse(header, body)
 }
 
 // connectionFilter implements httpserver.ConnectionFilter.

@@ -16,7 +16,6 @@ import (
 	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/scheduler"
-	"gitfleet/internal/support/wait"
 )
 
 const (
@@ -98,8 +97,13 @@ func (c *Controller) CheckCapacity(name string) error {
 // PaceRejection precedes the response to a request with an invalid token, permission or path. Such a
 // request has no share, so only a delay keeps a client that repeats it from taking the processors.
 func (c *Controller) PaceRejection(ctx context.Context) {
-	if !c.rejections.Allow() {
-		wait.Sleep(ctx, rejectionDelay)
+	if c.rejections.Allow() {
+		return
+	}
+	select {
+	case <-time.After(rejectionDelay):
+	case <-ctx.Done():
+	case <-connlimit.FromContext(ctx).GetEvictionSignal(): // Another client needs the descriptor.
 	}
 }
 

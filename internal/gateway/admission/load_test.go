@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/internal/limiter"
+	"gitfleet/internal/support/connlimit"
 	"gitfleet/internal/support/knownbug"
 )
 
@@ -204,5 +205,18 @@ func TestController_failedOwnerIsNotOverload(t *testing.T) {
 		require.Zero(t, result.refusedCount)
 		slices.Sort(result.latencies)
 		require.Less(t, result.latencies[len(result.latencies)*6/10], 100*time.Millisecond)
+	})
+}
+
+func TestController_PaceRejection_endsAtEviction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, connections := newIdleController(""), connlimit.NewLimiter("test", 1)
+		ctx := connlimit.NewContext(t.Context(), connections.Add(func() {}))
+		connections.Add(func() {})
+		start := time.Now()
+		for range 2 * maxRejectionRate {
+			controller.PaceRejection(ctx)
+		}
+		require.Zero(t, time.Since(start))
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"gitfleet/internal/limiter"
@@ -70,6 +71,7 @@ type connection struct {
 	readDeadline  time.Time
 	wasAdmitted   bool
 	requestCount  int
+	isEvicted     atomic.Bool
 
 	mutex sync.Mutex
 	// cancelRequest is nil between requests.
@@ -97,7 +99,7 @@ func (c *connection) serve() {
 	c.buffers = bufferPool.Get().(*buffers)
 	c.scanner.source, c.input.R = c.stream, &c.scanner
 	c.reader.Reset(&c.input)
-	for c.serveRequest() && c.waitForInput() {
+	for c.serveRequest() && (c.waitForInput() || c.isEvicted.Load()) {
 		c.extendReadDeadline()
 	}
 	c.scanner.source, c.response.state = nil, responseState{}
@@ -157,10 +159,12 @@ func (c *connection) setReadDeadline(deadline time.Time) error {
 // serveRequest waits for a request and answers it. It reports whether another one may follow.
 func (c *connection) serveRequest() (isReusable bool) {
 	request, err := c.readRequest()
+	if c.isEvicted.Load() {
+		c.sendRefusal(c.server.config.EvictionResponse)
+		return false
+	}
 	if refusal, isRefused := errors.AsType[*requestError](err); isRefused {
-		if c.stream.WriteLast(formatRefusal(refusal.statusCode, refusal.message)) == nil {
-			c.discardInput()
-		}
+		c.sendRefusal(formatRefusal(refusal.statusCode, refusal.message))
 	}
 	if err != nil {
 		return false
@@ -178,9 +182,20 @@ func (c *connection) serveRequest() (isReusable bool) {
 	isReusable = c.response.finish(c.runHandler(request))
 	c.setCancelRequest(nil)
 	if !isReusable && c.response.state.err == nil {
-		c.discardInput()
+		if c.isEvicted.Load() && !c.response.state.isLast { // The eviction has interrupted requestBody.skip.
+			c.sendRefusal(c.server.config.EvictionResponse)
+		} else {
+			c.discardInput()
+		}
 	}
 	return isReusable
+}
+
+// sendRefusal ends the connection with the response to a request that does not reach the handler.
+func (c *connection) sendRefusal(refusal []byte) {
+	if c.stream.WriteLast(refusal) == nil {
+		c.discardInput()
+	}
 }
 
 func (c *connection) runHandler(request *http.Request) (hasReturned bool) {

@@ -150,7 +150,7 @@ func (r *response) endHead() {
 	case s.sendsBody():
 		s.isCloseDelimited = true
 	}
-	if s.isLast = s.isLast || s.conn.server.isClosing.Load() || !s.requestBody.canSkip(); s.isLast {
+	if s.isLast = s.isLast || s.conn.server.isClosing.Load() || s.conn.isEvicted.Load() || !s.requestBody.canSkip(); s.isLast {
 		r.output = append(r.output, "\r\nConnection: close"...)
 	}
 	r.output = append(r.output, "\r\n\r\n"...)

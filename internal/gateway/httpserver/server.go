@@ -53,6 +53,8 @@ type Config struct {
 	// MaxConnections are open at a time. A further one replaces one that the handler has not marked
 	// as busy, through the connlimit.Entry in the context of its request.
 	MaxConnections int
+	// EvictionResponse is the complete, last response of a replaced connection on which no handler is running.
+	EvictionResponse []byte
 	// ConnectionFilter may be nil.
 	ConnectionFilter ConnectionFilter
 }
@@ -67,6 +69,8 @@ type Server struct {
 	stopAccepting context.CancelFunc
 	// isClosing makes each connection end after its current request.
 	isClosing atomic.Bool
+	// removals is notified when connections shrinks.
+	removals wait.Signal
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -75,7 +79,7 @@ type Server struct {
 // New returns a server without a listener.
 func New(config Config) *Server {
 	s := &Server{
-		config: config, goroutines: idlepool.New((*connection).serve),
+		config: config, goroutines: idlepool.New((*connection).serve), removals: wait.NewSignal(),
 		limiter: connlimit.NewLimiter("client", config.MaxConnections), connections: map[*connection]struct{}{},
 	}
 	s.accepting, s.stopAccepting = context.WithCancel(context.Background())
@@ -86,7 +90,7 @@ func New(config Config) *Server {
 func (s *Server) Serve(listening net.Listener) {
 	context.AfterFunc(s.accepting, func() { listening.Close() })
 	l, buffer := listening.(*listener), make([]byte, inputBufferBytes)
-	for {
+	for s.waitForCapacity() {
 		accepted, err := l.acceptDescriptor()
 		if err == nil {
 			s.startConnection(l, accepted, buffer)
@@ -109,9 +113,7 @@ func (s *Server) startConnection(l *listener, accepted *acceptResult, buffer []b
 	c := newConnection(s, l.newClientSocket(accepted))
 	c.wasAdmitted = wasAdmitted
 	// Close waits for the connection's goroutine, and the accept loop must not.
-	if c.entry = s.limiter.Add(func() { go c.abort() }); c.entry == nil {
-		return
-	}
+	c.entry = s.limiter.AddWithEviction(func() { go c.abort() }, c.beginEviction)
 	openConnections.Inc()
 	s.mutex.Lock()
 	s.connections[c] = struct{}{}
@@ -125,6 +127,7 @@ func (s *Server) removeConnection(c *connection) {
 	s.mutex.Unlock()
 	openConnections.Dec()
 	c.entry.Remove()
+	s.removals.Notify()
 }
 
 // visitConnections returns the number of open connections.

@@ -2,11 +2,13 @@ package smarthttp
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
 
+	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/support/status"
 )
 
@@ -35,7 +37,7 @@ func (r *Request) decodeBody() (decodedBody, error) {
 		pooled := inflaters.Get().(*inflater)
 		pooled.source.Reset(r.Body)
 		if err := pooled.reader.Reset(pooled.source); err != nil {
-			return decodedBody{}, status.Errorf(status.Invalid, "read gzip request body: %v", err)
+			return decodedBody{}, admission.NewReadError(0, fmt.Errorf("read gzip header: %w", err))
 		}
 		return decodedBody{reader: &pooled.reader, size: -1, inflater: pooled}, nil
 	}

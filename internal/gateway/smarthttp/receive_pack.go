@@ -22,7 +22,11 @@ func isProbe(request *Request) bool {
 }
 
 func serveProbe(request *Request, response ResponseWriter) error {
-	if body, err := io.ReadAll(request.Body); err != nil || string(body) != pktline.FlushPacket {
+	body, err := io.ReadAll(request.Body)
+	if status.GetCode(err) == status.Overloaded {
+		return err
+	}
+	if err != nil || string(body) != pktline.FlushPacket {
 		return ErrNoCredentials
 	}
 	header := Header{ContentType: pushResultType}

@@ -62,6 +62,8 @@ func NewLimiter(name string, limit int) *Limiter {
 type Entry struct {
 	limiter *Limiter
 	abort   func()
+	evict   func()
+	evicted chan struct{}
 	element *list.Element
 	state   atomic.Int32
 }
@@ -76,8 +78,12 @@ const (
 // Add admits a connection, and aborts another if the limit requires it. If all others are busy, it
 // aborts the new one and returns nil. The caller calls Remove when the connection has ended.
 // abort closes the connection. It must not block, and may be called at any time and repeatedly.
-func (l *Limiter) Add(abort func()) *Entry {
-	added := &Entry{limiter: l, abort: abort}
+func (l *Limiter) Add(abort func()) *Entry { return l.AddWithEviction(abort, abort) }
+
+// AddWithEviction is Add for a connection that answers its client before it yields to another. The limiter
+// calls evict instead of abort, at most once, and stops counting the connection. evict must not block.
+func (l *Limiter) AddWithEviction(abort, evict func()) *Entry {
+	added := &Entry{limiter: l, abort: abort, evict: evict, evicted: make(chan struct{})}
 	l.mutex.Lock()
 	var evicted *Entry
 	if l.entries.Len() >= l.limit {
@@ -91,7 +97,8 @@ func (l *Limiter) Add(abort func()) *Entry {
 	l.mutex.Unlock()
 	if evicted != nil {
 		l.evictions.Inc()
-		evicted.Abort()
+		close(evicted.evicted)
+		evicted.evict()
 	}
 	if evicted == added {
 		return nil
@@ -134,6 +141,14 @@ func (e *Entry) Abort() {
 	if e != nil {
 		e.abort()
 	}
+}
+
+// GetEvictionSignal returns a channel that is closed when the connection is evicted.
+func (e *Entry) GetEvictionSignal() <-chan struct{} {
+	if e == nil {
+		return nil
+	}
+	return e.evicted
 }
 
 // Remove stops counting the connection. It is idempotent.

@@ -43,7 +43,9 @@ type Conn struct {
 	output       []byte
 	isLastOutput bool
 	writeErr     error
-	hasStalled   bool
+	hasStalled   atomic.Bool
+	// waitErr is nil until DisableWaits.
+	waitErr atomic.Pointer[error]
 	// unsent holds the bytes that TryWrite, which sets keepsUnsent, has left to the next Write.
 	unsent      []byte
 	keepsUnsent bool
@@ -106,6 +108,9 @@ func (s *Conn) tryRead(descriptor uintptr) (done bool) {
 		return false
 	case 0:
 		s.readErr = io.EOF
+		if waitErr := s.waitErr.Load(); waitErr != nil {
+			s.readErr = *waitErr
+		}
 	default:
 		s.readErr = os.NewSyscallError("read", errno)
 	}
@@ -190,13 +195,30 @@ func (s *Conn) beginStall() {
 		s.stallLock.Release()
 	}
 	if s.stallTimeout > 0 {
-		s.hasStalled = s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil
+		s.hasStalled.Store(s.SetWriteDeadline(time.Now().Add(s.stallTimeout)) == nil)
+		s.expireDisabledStall()
+	}
+}
+
+// DisableWaits ends every present and later wait for the peer of a result of WrapClient. A Read that finds no
+// input returns readErr, and a Write that finds no room times out. It is safe for concurrent use and does not block.
+func (s *Conn) DisableWaits(readErr error) {
+	s.waitErr.Store(&readErr)
+	_ = s.raw.Control(func(descriptor uintptr) { // Both calls fail only if the connection has ended.
+		_ = unix.Shutdown(int(descriptor), unix.SHUT_RD)
+	})
+	s.expireDisabledStall()
+}
+
+// expireDisabledStall follows each store that sets hasStalled or waitErr, so the later caller sees both.
+func (s *Conn) expireDisabledStall() {
+	if s.hasStalled.Load() && s.waitErr.Load() != nil {
+		_ = s.SetWriteDeadline(time.Now()) // It fails only after Close.
 	}
 }
 
 func (s *Conn) endStall() {
-	if s.hasStalled {
-		s.hasStalled = false
+	if s.hasStalled.Swap(false) {
 		_ = s.SetWriteDeadline(time.Time{}) // It fails only after Close.
 	}
 }

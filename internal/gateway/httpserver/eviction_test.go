@@ -1,0 +1,120 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/support/connlimit"
+	"gitfleet/internal/support/knownbug"
+	"gitfleet/internal/support/status"
+)
+
+const evictionResponseText = "429 evicted\n"
+
+// evictOnlyConnection requires a MaxConnections of 1.
+func (s testServer) evictOnlyConnection() {
+	require.Equal(s.t, "200 new <nil>", s.connectClient(formatRequest("/", "new")).readResponse())
+}
+
+// startOnlyRequest starts a server with a MaxConnections of 1, and returns once handler serves text, a request for /first.
+func startOnlyRequest(t *testing.T, scheme, text string, isBusy bool, handler http.HandlerFunc) (testServer, testClient) {
+	started := make(chan struct{})
+	server := startServer(t, scheme, Config{MaxConnections: 1, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path != "/first" {
+			echoBody(writer, request)
+			return
+		}
+		connlimit.FromContext(request.Context()).SetBusy(isBusy)
+		close(started)
+		handler(writer, request)
+	})})
+	client := server.connectClient(text)
+	<-started
+	return server, client
+}
+
+func TestServer_evictionRefusesTheNextRequest(t *testing.T) {
+	for name, text := range map[string]string{
+		"idle":                formatRequest("/unread", ""),
+		"partial head":        formatRequest("/unread", "") + "POST / HTTP/1.1\r\nHost",
+		"partial unread body": strings.TrimSuffix(formatRequest("/unread", "ab"), "b"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnPlainAndTLS(t, Config{MaxConnections: 1}, func(t *testing.T, server testServer) {
+				client := server.connectClient(text)
+				require.Equal(t, "403 ", client.readResponse())
+				server.evictOnlyConnection()
+				fmt.Fprint(client, formatRequest("/", "push"))
+				require.Equal(t, evictionResponseText, client.readResponse())
+			})
+		})
+	}
+}
+
+func TestServer_evictionKeepsTheResponseOfARunningHandler(t *testing.T) {
+	for _, scheme := range schemes {
+		evicted := make(chan struct{})
+		server, client := startOnlyRequest(t, scheme, formatRequest("/first", "push"), false, func(writer http.ResponseWriter, request *http.Request) {
+			<-evicted
+			echoBody(writer, request)
+		})
+		server.evictOnlyConnection()
+		close(evicted)
+		require.Equal(t, "200 push <nil>", client.readResponse(), scheme)
+		client.requireClosed(t)
+	}
+}
+
+func TestServer_evictionFailsAnIncompleteBodyAsOverloaded(t *testing.T) {
+	for _, scheme := range schemes {
+		text := strings.TrimSuffix(formatRequest("/first", "ab"), "b")
+		server, client := startOnlyRequest(t, scheme, text, false, func(writer http.ResponseWriter, request *http.Request) {
+			_, err := io.ReadAll(request.Body)
+			fmt.Fprint(writer, status.GetCode(err))
+		})
+		server.evictOnlyConnection()
+		require.Equal(t, "200 "+string(status.Overloaded), client.readResponse(), scheme)
+	}
+}
+
+func TestServer_evictionClosesAConnectionWithAStalledWrite(t *testing.T) {
+	for _, scheme := range schemes {
+		server, _ := startOnlyRequest(t, scheme, formatRequest("/first", ""), false, func(writer http.ResponseWriter, _ *http.Request) {
+			for err := error(nil); err == nil; {
+				_, err = writer.Write(make([]byte, 1<<20))
+			}
+		})
+		server.evictOnlyConnection()
+		require.Eventually(t, func() bool { return server.countConnections() == 1 }, time.Minute, time.Millisecond, scheme)
+	}
+}
+
+func TestServer_refusesANewConnectionIfAllAreBusy(t *testing.T) {
+	server, _ := startOnlyRequest(t, "http", formatRequest("/first", ""), true, func(_ http.ResponseWriter, request *http.Request) {
+		<-request.Context().Done()
+	})
+	require.Equal(t, evictionResponseText, server.connectClient(formatRequest("/", "push")).readResponse())
+}
+
+func TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake(t *testing.T) {
+	server := startServer(t, "https", Config{MaxConnections: 1})
+	plainServer := server
+	plainServer.clientTLS = nil
+	client := plainServer.connectClient("")
+	require.Eventually(t, func() bool { return server.countConnections() == 1 }, time.Minute, time.Millisecond)
+	server.evictOnlyConnection()
+	require.Eventually(t, func() bool { return server.countConnections() == 1 }, time.Minute, time.Millisecond)
+	client.Conn = tls.Client(client.socket, server.clientTLS)
+	client.reader.Reset(client.Conn)
+	fmt.Fprint(client, formatRequest("/", "push"))
+	knownbug.ExpectFailure(t, "an evicted TLS handshake gets no 429", func(t require.TestingT) {
+		require.Equal(t, evictionResponseText, client.readResponse())
+	})
+}
