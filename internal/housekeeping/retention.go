@@ -47,13 +47,15 @@ func (r Retention) Contains(seq uint64) bool {
 	return isPinned || seq >= r.GetFirstRecentSeq()
 }
 
-// NeedsErasure reports whether a database whose tables have the versions storedSeqs holds collected
-// objects that no kept version has. Its file must then be rewritten without their bytes.
+// NeedsErasure reports whether a database whose tables have the versions storedSeqs may hold collected
+// objects that no kept version has. Its file must then be rewritten without their bytes. A pin in
+// Collected does not rule that out, because its version may have the objects of only one of several collections.
 func (r Retention) NeedsErasure(storedSeqs []uint64) bool {
-	if r.Collected.End == 0 || r.Collected.End > r.LastSeq || slices.ContainsFunc(r.PinnedSeqs, r.Collected.Contains) {
+	if r.Collected.End == 0 || r.Collected.End > r.LastSeq {
 		return false
 	}
-	return len(storedSeqs) == 0 || storedSeqs[len(storedSeqs)-1] < r.Collected.End || slices.ContainsFunc(storedSeqs, r.Collected.Contains)
+	isErasable := func(seq uint64) bool { return r.Collected.Contains(seq) && !r.Contains(seq) }
+	return len(storedSeqs) == 0 || storedSeqs[len(storedSeqs)-1] < r.Collected.End || slices.ContainsFunc(storedSeqs, isErasable)
 }
 
 // NeedsPruning reports whether such a database is worth a checkpoint that only removes versions.
