@@ -10,7 +10,6 @@
 package replica
 
 import (
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -24,6 +23,7 @@ import (
 	"gitfleet/internal/shard/catalogdb"
 	"gitfleet/internal/storage/chunkcache"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/storage/filestore"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker"
@@ -58,9 +58,7 @@ type Store struct {
 
 // Open opens the node's catalogs and removes the unfinished copies of an earlier process.
 func Open(config Config) (*Store, error) {
-	if err := os.RemoveAll(getCopyDirectory(config.DataDirectory)); isUnremovable(err) {
-		slog.Warn("cannot remove a database that was set aside; check the file system", "error", err)
-	} else if err != nil {
+	if err := durable.ClearQuarantine(getCopyDirectory(config.DataDirectory)); err != nil {
 		return nil, err
 	}
 	catalogs, err := catalogdb.Open(config.DataDirectory)

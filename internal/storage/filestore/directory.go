@@ -31,7 +31,10 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	if s.directory, err = filepath.Abs(directory); err != nil {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(s.GetTemporaryDirectory()), os.MkdirAll(s.directory, 0o700)); err != nil {
+	if err := durable.ClearQuarantine(s.getQuarantineDirectory()); err != nil {
+		return err
+	}
+	if err := errors.Join(durable.RemoveOrQuarantineDirectory(s.GetTemporaryDirectory(), s.getQuarantineDirectory()), os.MkdirAll(s.directory, 0o700)); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(s.directory)
@@ -62,7 +65,24 @@ func (s *Store) Install(id model.ExtentID, temporaryPath string) error {
 		return err
 	}
 	s.namespace.RLock()
-	defer s.namespace.RUnlock()
+	err := s.renameDurably(id, temporaryPath)
+	s.namespace.RUnlock()
+	if _, isRenameError := errors.AsType[*os.LinkError](err); !isRenameError || !durable.IsUnremovable(err) {
+		return err
+	}
+	s.namespace.Lock()
+	defer s.namespace.Unlock()
+	if _, statErr := os.Lstat(s.getPath(id)); errors.Is(statErr, fs.ErrNotExist) {
+		return err // The cause is not an earlier file.
+	}
+	if err := s.quarantineFile(id, err); err != nil {
+		return err
+	}
+	return s.renameDurably(id, temporaryPath)
+}
+
+// renameDurably moves temporaryPath to the path of id. The caller locks namespace.
+func (s *Store) renameDurably(id model.ExtentID, temporaryPath string) error {
 	s.markUnreliable(id)
 	path := s.getPath(id)
 	if err := s.createShardDirectory(id.Stage().Shard); err != nil {
@@ -125,7 +145,7 @@ func (s *Store) RemoveShard(shard model.ShardID) error {
 	s.namespace.Lock()
 	defer s.namespace.Unlock()
 	s.closeFiles(func(id model.ExtentID, _ *chunkfile.File) bool { return id.Stage().Shard == shard })
-	if err := os.RemoveAll(s.getShardDirectory(shard)); err != nil {
+	if err := durable.RemoveOrQuarantineDirectory(s.getShardDirectory(shard), s.getQuarantineDirectory()); err != nil {
 		return err
 	}
 	s.mutex.Lock()

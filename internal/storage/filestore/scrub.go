@@ -51,7 +51,7 @@ func (s *Store) scrubExtents(limiter *rate.Limiter) error {
 			if s.lifetime.Err() != nil {
 				return s.lifetime.Err()
 			}
-			if id := ids[index]; s.Has(id) {
+			if id := ids[index]; !s.isHidden(id) {
 				// An extent that was retired meanwhile, or is being replaced, needs no further pass.
 				if err := s.scrubExtent(id, limiter); s.Has(id) {
 					firstErr = cmp.Or(firstErr, err)

@@ -146,7 +146,7 @@ func (s *Store) Acquire(id model.ExtentID) (*chunkfile.File, error) {
 	return s.retainFile(id, file), nil
 }
 
-// openFile starts the replacement of a file that is invalid, or absent although it has existed.
+// openFile starts the replacement of a file that is invalid, has a damaged inode, or is absent although it has existed.
 func (s *Store) openFile(id model.ExtentID, hasExisted bool) (*chunkfile.File, error) {
 	file, err := chunkfile.Open(s.getPath(id), func(ctx context.Context, index int, store func(chunkfile.Chunk) error) error {
 		return s.FetchChunk(ctx, model.Extent{ID: id}, index, store)
@@ -160,7 +160,7 @@ func (s *Store) openFile(id model.ExtentID, hasExisted bool) (*chunkfile.File, e
 		versionWarning.Do(func() { slog.Error("cannot read an extent", "extent", id, "error", err) })
 	}
 	// chunkfile reports an invalid trailer as Unavailable, unlike a failure to open the file.
-	if status.GetCode(err) == status.Unavailable || hasExisted && errors.Is(err, fs.ErrNotExist) {
+	if status.GetCode(err) == status.Unavailable || durable.IsInodeDamage(err) || hasExisted && errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("extent file is damaged", "extent", id, "error", err)
 		s.startReplacement(id)
 	}

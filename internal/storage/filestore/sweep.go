@@ -11,6 +11,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/storage/chunkfile"
+	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/wait"
 )
 
@@ -89,7 +90,11 @@ func (s *Store) removeIfExpired(id model.ExtentID, now time.Time) {
 	if file != nil {
 		file.Release()
 	}
-	if err := os.Remove(s.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := os.Remove(s.getPath(id))
+	if durable.IsUnremovable(err) {
+		err = s.quarantineFile(id, err)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("remove retired extent", "extent", id, "error", err)
 		return
 	}

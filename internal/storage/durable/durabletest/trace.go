@@ -40,8 +40,8 @@ func (c *systemCall) isSync() bool { return strings.HasSuffix(c.name, "sync") }
 func startTrace(t testing.TB, options ...string) (stop func() []systemCall) {
 	t.Helper()
 	outputPath := filepath.Join(t.TempDir(), "trace")
-	command := exec.Command("strace", append(options, "--follow-forks", "--decode-fds=path", "--string-limit=0", "--signal=none", "--abbrev=!io_submit",
-		"--status=successful,failed", "--trace="+tracedCalls, "--output="+outputPath, "--attach="+strconv.Itoa(os.Getpid()))...)
+	command := exec.Command("strace", append([]string{"--follow-forks", "--decode-fds=path", "--string-limit=0", "--signal=none", "--abbrev=!io_submit",
+		"--status=successful,failed", "--trace=" + tracedCalls, "--output=" + outputPath, "--attach=" + strconv.Itoa(os.Getpid())}, options...)...)
 	diagnostics, err := command.StderrPipe()
 	require.NoError(t, err)
 	// Under Yama a child may attach only with its parent's consent. Without Yama the call fails.
@@ -59,6 +59,13 @@ func startTrace(t testing.TB, options ...string) (stop func() []systemCall) {
 	require.Contains(t, firstLine, " attached")
 	go func() { _, _ = io.Copy(io.Discard, diagnostics) }()
 	return stop
+}
+
+// FailLookups makes each open and stat of path fail as for a damaged inode, until restore is called.
+func FailLookups(t testing.TB, path string) (restore func()) {
+	t.Helper()
+	stop := startTrace(t, "--trace=openat,newfstatat", "--inject=openat,newfstatat:error=EBADMSG", "--trace-path="+path)
+	return func() { stop() }
 }
 
 func parseTrace(output string) (calls []systemCall) {
