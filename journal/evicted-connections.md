@@ -16,5 +16,7 @@
 | 9,000 | With | 0 | 0 |
 | 20,000 | With | 0 | 0 |
 
+The seed's 28 faults passed once with the fix, in 132,049 operations. Its bursts stayed at 4,000 clients, below the limit.
+
 **Open:** A connection that is evicted during its TLS handshake cannot receive a response. Waiting for the handshake would let idle clients delay every new connection.
 `TestServer_evictionRefusesAConnectionBeforeItsTLSHandshake` is expected to fail. The [preemption of transfers](../docs/limits.md#connections) is unchanged, and still closes a connection.
