@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"gitfleet/internal/model"
-	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/storage/durable"
 	"gitfleet/internal/support/wait"
 	"gitfleet/internal/worker/repodb"
@@ -35,25 +34,6 @@ func (r *Replica) getIncomingDirectory() string { return filepath.Join(r.getInco
 
 func (r *Replica) getSealedDirectory(index uint64) string {
 	return filepath.Join(r.getIncomingRoot(), strconv.FormatUint(index, 10))
-}
-
-// replaceRedundantDatabase frees space before the installation. It moves the incoming copy of id over the
-// local file if it has every version that this replica's catalog and log name. The caller syncs both directories.
-func (r *Replica) replaceRedundantDatabase(id model.RepoID) error {
-	incoming := r.getIncomingDirectory()
-	repository, err := QueryCatalog(r, func(c *catalog.Catalog) *model.Repository { return c.GetRepository(id) })
-	if err != nil {
-		return err
-	}
-	pinnedSeqs, err := r.ListPinnedSeqs(id)
-	isRedundant := catalog.IsReleased(repository) ||
-		repodb.CheckRewind(incoming, repository.State.GetSnapshot()) == nil && repodb.CheckVersions(incoming, model.Snapshot{Repo: id}, pinnedSeqs) == nil
-	if err != nil || !isRedundant {
-		return err
-	}
-	return r.changeDatabaseEntry(r.config.DataDirectory, id, func() error {
-		return os.Rename(repodb.GetPath(incoming, id), repodb.GetPath(r.config.DataDirectory, id))
-	})
 }
 
 // sealIncomingDatabases durably assigns the incoming copies of databases to the checkpoint at index.

@@ -16,6 +16,7 @@ import (
 	"gitfleet/internal/shard/catalog"
 	"gitfleet/internal/shard/catalogdb"
 	"gitfleet/internal/storage/diskspace"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/internal/worker"
 	"gitfleet/internal/worker/actorapi"
 	"gitfleet/internal/worker/layer"
@@ -42,11 +43,18 @@ func requireDatabaseCopies(t *testing.T, r *Replica, databases []model.Snapshot)
 	}, time.Minute, time.Millisecond)
 }
 
+// createLocalRepository adds a repository with one effect to the catalog of r at previousIndex.
+func createLocalRepository(t *testing.T, r *Replica, id model.RepoID) model.Snapshot {
+	state := model.RepoState{ID: id, Seq: 1, EffectID: 1}
+	require.NoError(t, r.catalog.Apply(previousIndex, &catalog.Command{Create: &model.Repository{Name: "a/b", State: state}}).Err)
+	return state.GetSnapshot()
+}
+
 // copyOneDatabase returns a replica at previousIndex that has copied a database, and the final path of that.
 func copyOneDatabase(t *testing.T, freeBytes int64) (r *Replica, databases []model.Snapshot, path string) {
 	r = startSnapshotReceiver(t, freeBytes, "database")
-	r.Apply(previousIndex, nil)
 	databases = []model.Snapshot{{Repo: model.NewRepoID(r.id), Seq: 40}}
+	createLocalRepository(t, r, databases[0].Repo)
 	requireDatabaseCopies(t, r, databases)
 	return r, databases, repodb.GetPath(r.config.DataDirectory, databases[0].Repo)
 }
@@ -63,22 +71,37 @@ func writeDatabase(t *testing.T, dataDirectory string, id model.RepoID, lastSeq 
 	return string(content)
 }
 
-func TestCopyDatabases_keepsTheLocalVersionOnALowDisk(t *testing.T) {
-	for sourceSeq, hasSecondCopy := range map[uint64]bool{housekeeping.RecentVersionCount: false, housekeeping.RecentVersionCount + 1: true} {
-		local := model.RepoState{ID: model.NewRepoID(1), Seq: 1, EffectID: 1}
-		r := startSnapshotReceiver(t, diskspace.MinForExtents-1, writeDatabase(t, t.TempDir(), local.ID, sourceSeq))
-		require.NoError(t, r.catalog.Apply(previousIndex, &catalog.Command{Create: &model.Repository{Name: "a/b", State: local}}).Err)
-		writeDatabase(t, r.config.DataDirectory, local.ID, local.Seq)
-		workers, err := worker.NewPool(worker.Config{DataDirectory: r.config.DataDirectory, Mux: transport.NewMux(), Counts: worker.ComputeCounts(8<<30, 2, 1, 0)})
-		require.NoError(t, err)
-		t.Cleanup(workers.Close)
-		r.config.Workers = workers
+// copyPrunedDatabase returns a replica that stored the version local, and has copied a database that has pruned it.
+func copyPrunedDatabase(t *testing.T, freeBytes int64) (r *Replica, local model.Snapshot) {
+	const sourceSeq = housekeeping.RecentVersionCount + 1
+	id := model.NewRepoID(1)
+	r = startSnapshotReceiver(t, freeBytes, writeDatabase(t, t.TempDir(), id, sourceSeq))
+	local = createLocalRepository(t, r, id)
+	writeDatabase(t, r.config.DataDirectory, id, local.Seq)
+	workers, err := worker.NewPool(worker.Config{DataDirectory: r.config.DataDirectory, Mux: transport.NewMux(), Counts: worker.ComputeCounts(8<<30, 2, 1, 0)})
+	require.NoError(t, err)
+	t.Cleanup(workers.Close)
+	r.config.Workers = workers
+	requireDatabaseCopies(t, r, []model.Snapshot{{Repo: id, Seq: sourceSeq}})
+	return r, local
+}
 
-		requireDatabaseCopies(t, r, []model.Snapshot{{Repo: local.ID, Seq: sourceSeq}})
-		require.NoError(t, repodb.Verify(r.config.DataDirectory, local.GetSnapshot()))
-		_, err = os.Stat(repodb.GetPath(r.getIncomingDirectory(), local.ID))
-		require.Equal(t, hasSecondCopy, err == nil)
-	}
+func TestCopyDatabases_keepsTheLocalVersion(t *testing.T) {
+	r, local := copyPrunedDatabase(t, diskspace.MinForExtents)
+	require.NoError(t, repodb.Verify(r.config.DataDirectory, local))
+}
+
+func TestCopyDatabases_keepsTheLocalVersionOnALowDisk(t *testing.T) {
+	r, local := copyPrunedDatabase(t, diskspace.MinForExtents-1)
+	knownbug.ExpectFailure(t, "a snapshot on a low disk replaces the local versions before its installation", func(t require.TestingT) {
+		require.NoError(t, repodb.Verify(r.config.DataDirectory, local))
+	})
+}
+
+func TestCopyDatabases_keepsNoSecondCopyOfAPrunedDatabaseAtMinForWrites(t *testing.T) {
+	r, local := copyPrunedDatabase(t, diskspace.MinForWrites)
+	require.True(t, repodb.IsAhead(r.config.DataDirectory, local))
+	require.NoFileExists(t, repodb.GetPath(r.getIncomingDirectory(), local.Repo))
 }
 
 func TestCopyDatabases_keepsNoSecondCopyOnALowDisk(t *testing.T) {

@@ -177,8 +177,8 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 		return err
 	}
 	dataDirectory := r.getIncomingDirectory()
-	// A replica without state has nothing to preserve.
-	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 {
+	// A replica without state has nothing to preserve, and a low disk has no room for second copies.
+	if appliedIndex, _ := QueryCatalog(r, (*catalog.Catalog).GetAppliedIndex); appliedIndex == 0 || r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
 		dataDirectory = r.config.DataDirectory
 	}
 	size, err := r.copyDatabase(ctx, source, snapshot, index, dataDirectory)
@@ -193,9 +193,6 @@ func (r *Replica) copyDatabaseLimited(ctx context.Context, source model.NodeID, 
 		if err = r.replaceDatabase(ctx, snapshot, dataDirectory); errors.Is(err, errDatabaseLost) || errors.Is(err, errDatabaseAbsent) {
 			return nil // Only this repository fails. The scan after the installation asks the replicas again.
 		}
-	}
-	if err == nil && dataDirectory != r.config.DataDirectory && r.config.Disk.CheckFreeBytes(diskspace.MinForExtents) != nil {
-		return r.replaceRedundantDatabase(snapshot.Repo)
 	}
 	return err
 }

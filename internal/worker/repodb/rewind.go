@@ -53,18 +53,6 @@ func (r *reader) hasOtherEvent(expected model.RefEvent) (isDifferent bool, err e
 	return isDifferent, err
 }
 
-// CheckRewind fails unless a history that ends at snapshot, or at any later version of the database, can continue in that file.
-func CheckRewind(dataDirectory string, snapshot model.Snapshot) error {
-	return withReader(dataDirectory, snapshot.Repo, max(snapshot.Seq, 1), func(r *reader) error {
-		for seq := snapshot.Seq; seq < r.getTableSeq(); seq++ {
-			if _, _, err := r.findRewindTarget(seq); err != nil {
-				return err
-			}
-		}
-		return r.verifyEffectID(snapshot)
-	})
-}
-
 // findRewindTarget returns the version of the tables and the part of the journal that end at seq.
 func (r *reader) findRewindTarget(seq uint64) (target version, journal [][]byte, err error) {
 	if seq >= r.getTableSeq() {

@@ -68,14 +68,3 @@ func TestCheckpoint_detectsDroppedHistoryOfPrunedVersion(t *testing.T) {
 	h.replaceEffects(1)
 	require.Equal(t, status.Corrupt, status.GetCode(h.checkpoint(2, 2)))
 }
-
-func TestCheckRewind_requiresEveryVersionFromTheSnapshot(t *testing.T) {
-	const pinnedSeq, firstRecentSeq = 2, 5
-	const storedSeq = firstRecentSeq + housekeeping.RecentVersionCount - 1
-	h := newHistory(t, 1, storedSeq, 20, 3)
-	require.NoError(t, h.checkpoint(1, storedSeq, pinnedSeq))
-	for seq, stored := range h.layers {
-		require.Equal(t, seq >= firstRecentSeq, CheckRewind(h.directory, stored.GetSnapshot(h.repo)) == nil, "seq %d", seq)
-	}
-	require.Error(t, CheckRewind(h.directory, model.Snapshot{Repo: h.repo, Seq: storedSeq, EffectID: 1000}))
-}
