@@ -308,3 +308,33 @@ func TestRecreate_exceedsAnEpochThatAnEmptyVoterHasStored(t *testing.T) {
 	require.Greater(t, model.GetRecoveryEpoch(creator.log.term), lostEpoch)
 	require.Equal(t, []model.NodeID{creator.id, empty.id}, creator.dispatched.Voters)
 }
+
+// addFormerHolderAfterRecreate adds a node with a tombstone of lostEpoch to a recreated group that
+// serves. It reports whether the group has a leader afterwards.
+func addFormerHolderAfterRecreate(t *testing.T, lostEpoch model.RecoveryEpoch) (hasLeader bool) {
+	g, creator, empty, lost := startThreeVoters(t)
+	g.blockLinks(lost, creator, empty)
+	empty.restartWithDisk(testDisk{})
+	creator.restartWithDisk(testDisk{})
+	creator.Recreate([]model.NodeID{creator.id, empty.id})
+	g.electLeader(creator, empty)
+	creator.proposeValue("kept").requireSuccess()
+
+	former := &testNode{group: g, id: 4}
+	g.nodes = append(g.nodes, former)
+	g.blockLinks(lost, former)
+	former.startProcess(nil)
+	last := entryID{9, lostEpoch.GetFirstTerm() + 1}
+	former.node.tombstones[testShard] = report{term: last.term, last: last, committed: last, voters: []model.NodeID{lost.id}, isTombstone: true}
+	creator.changeRole(AddLearner, former).requireSuccess()
+	g.runTicks(4*longTicks, creator, empty, former)
+	return max(creator.getServingTerm(), empty.getServingTerm()) != 0
+}
+
+func TestRecreate_keepsALeaderWhenAFormerHolderIsAdded(t *testing.T) {
+	require.True(t, addFormerHolderAfterRecreate(t, 0))
+	hasLeader := addFormerHolderAfterRecreate(t, 2*model.MaxEpochIncrement)
+	knownbug.ExpectFailure(t, "a tombstone of a higher lost epoch stops a recreated shard", func(t require.TestingT) {
+		require.True(t, hasLeader)
+	})
+}
