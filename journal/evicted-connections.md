@@ -5,7 +5,7 @@
   reservation: a push between its advertisement and its POST, an unread request, or a handler before its admission or its response. Git reconnects if it sees the close before it sends. The harness's client does not.
 - **Fix:** An eviction ends the waits for the client and leaves the socket open. A running handler sends its own response, which is 429 if its body is incomplete. Otherwise no further
   handler starts, and the node sends 429, also before the request has arrived. The readers of a gzip header, of Git's probe and of a backup call's length now keep that status.
-- **Tests:** `TestConnectionLimit_evictedRequestsGetARetryableRefusal`, and `eviction_test.go` of `httpserver`. The gzip header and the backup call have none.
+- **Tests:** `TestConnectionLimit_evictedRequestsGetARetryableRefusal`, and `eviction_test.go` of `httpserver`. The backup call has none.
 - **Cost:** Evicted connections may exceed the limit by an eighth. Beyond that, new ones wait in the listener's backlog. Each connection allocates a channel. Speed was not measured.
 
 `-seed 8120 -kinds overload -faults 1`, one run each:

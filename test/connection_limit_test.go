@@ -45,6 +45,7 @@ func TestConnectionLimit_evictedRequestsGetARetryableRefusal(t *testing.T) {
 	readers := map[string]*bufio.Reader{
 		"partial head": sendText(push),
 		"push body":    startRequest(push + fields),
+		"gzip header":  startRequest(push + fields + "Content-Encoding: gzip\r\n"),
 		"probe body":   startRequest(push + "Content-Length: 4\r\n"),
 		"REST body":    startRequest("POST /v1/repos HTTP/1.1\r\nHost: h\r\n" + fields),
 	}

@@ -8,14 +8,25 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"gitfleet/internal/gateway/admission"
 	"gitfleet/internal/support/status"
 )
 
 // inflater holds the buffers of a gzip stream. Git compresses every fetch request above 1 KB.
 type inflater struct {
-	source *bufio.Reader
-	reader gzip.Reader
+	source    *bufio.Reader
+	reader    gzip.Reader
+	hasHeader bool
+}
+
+// Read parses the gzip header in its first call. It waits for the client, so the caller must have left its reservation.
+func (i *inflater) Read(buffer []byte) (int, error) {
+	if !i.hasHeader {
+		if err := i.reader.Reset(i.source); err != nil {
+			return 0, fmt.Errorf("read gzip header: %w", err)
+		}
+		i.hasHeader = true
+	}
+	return i.reader.Read(buffer)
 }
 
 var inflaters = sync.Pool{New: func() any { return &inflater{source: bufio.NewReader(nil)} }}
@@ -28,7 +39,7 @@ type decodedBody struct {
 	inflater *inflater
 }
 
-// decodeBody removes the content encoding. The caller limits the size and releases the result.
+// decodeBody removes the content encoding, and reads nothing. The caller limits the size and releases the result.
 func (r *Request) decodeBody() (decodedBody, error) {
 	switch r.ContentEncoding {
 	case "", "identity":
@@ -36,10 +47,8 @@ func (r *Request) decodeBody() (decodedBody, error) {
 	case "gzip", "x-gzip":
 		pooled := inflaters.Get().(*inflater)
 		pooled.source.Reset(r.Body)
-		if err := pooled.reader.Reset(pooled.source); err != nil {
-			return decodedBody{}, admission.NewReadError(0, fmt.Errorf("read gzip header: %w", err))
-		}
-		return decodedBody{reader: &pooled.reader, size: -1, inflater: pooled}, nil
+		pooled.hasHeader = false
+		return decodedBody{reader: pooled, size: -1, inflater: pooled}, nil
 	}
 	return decodedBody{}, status.Errorf(status.Invalid, "Content-Encoding %.40q is not supported: expected gzip", r.ContentEncoding)
 }
