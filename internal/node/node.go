@@ -192,6 +192,7 @@ func (n *node) openShards() (err error) {
 	n.owner = owner.NewService(owner.Config{
 		Network: n.network, Directory: n.directory, Replicas: n.replicas, Workers: n.workers, Chunks: n.cache, Disk: disk,
 		RestoreWindow: n.config.RestoreWindow, UnreachableRetention: n.config.UnreachableRetention, MaxRepositoryBytes: n.config.MaxRepositoryBytes,
+		IsLogBacklogged: n.config.LogOutput.IsBacklogged,
 	})
 	n.addCloser(snapshot.Serve(snapshot.Config{
 		Network: n.network, Directory: n.directory, Workers: n.workers, WorkerMux: n.workerMux, Chunks: n.cache,

@@ -41,7 +41,8 @@ type testCluster struct {
 	stepHook  stepHook
 	retention time.Duration
 	// isAtVersion2 is set while the nodes have not learned of cluster version 3.
-	isAtVersion2 atomic.Bool
+	isAtVersion2    atomic.Bool
+	isLogBacklogged atomic.Bool
 }
 
 func newTestCluster(t *testing.T, voters ...[]model.NodeID) *testCluster {
@@ -123,7 +124,7 @@ func (c *testCluster) startNodeWithoutMethods(id model.NodeID) *testNode {
 	require.NoError(t, err)
 	n.Service = NewService(Config{
 		MaxRepositoryBytes: 1 << 30, Network: n.network, Directory: c, Replicas: replicas, Workers: workers, Chunks: chunks, Disk: disk,
-		RestoreWindow: c.retention, UnreachableRetention: c.retention, stepHook: c.stepHook,
+		RestoreWindow: c.retention, UnreachableRetention: c.retention, IsLogBacklogged: c.isLogBacklogged.Load, stepHook: c.stepHook,
 	})
 	// The log is in memory, because a stalled disk would move the leadership.
 	logDirectory, err := os.MkdirTemp("/dev/shm", "owner-test-")

@@ -30,7 +30,11 @@ func (s *shard) runExpiry() {
 //
 // An Expire also confirms that the one before it has been audited. So another follows each that deleted
 // a repository, and a new leader audits the last one, whose proposer may have stopped before it could.
+// Both wait while the log could drop their audit records.
 func (l leader) expireRows() (time.Duration, error) {
+	if l.service.config.IsLogBacklogged() {
+		return retryInterval, nil
+	}
 	last, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetLastExpiry)
 	if err != nil {
 		return maintenanceInterval, err
@@ -51,6 +55,10 @@ func (l leader) expireRows() (time.Duration, error) {
 	count, err := replica.QueryCatalog(l.replica, func(c *catalog.Catalog) int { return c.CountExpired(now) })
 	if err := cmp.Or(err, l.service.maintenanceRate.WaitN(l.ctx, count)); err != nil {
 		return 0, err
+	}
+	// Other shards may have filled the log queue during WaitN.
+	if l.service.config.IsLogBacklogged() {
+		return retryInterval, nil
 	}
 	outcome, err := l.propose(&catalog.Command{Time: now, Expire: true, RestoreWindow: l.service.getRestoreWindow()})
 	l.auditExpiry(outcome, "applied")

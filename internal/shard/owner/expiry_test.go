@@ -10,6 +10,7 @@ import (
 
 	"gitfleet/internal/model"
 	"gitfleet/internal/shard/catalog"
+	"gitfleet/internal/shard/replica"
 )
 
 func TestExpiry_isAuditedIfItsProposerHasNotLoggedIt(t *testing.T) {
@@ -33,4 +34,21 @@ func TestExpiry_isAuditedIfItsProposerHasNotLoggedIt(t *testing.T) {
 	l = first.takeLeadership(second)
 	requireAudited(l, addRecord(t, l, model.Repository{ExpiresAt: 1}), "applied")
 	require.Equal(t, 1, strings.Count(readLog(), "/v1/repos/a/"+confirmed.String()), "a confirmed expiry is not logged again")
+}
+
+func TestExpiry_isPostponedWhileLogIsBacklogged(t *testing.T) {
+	readLog := captureLog(t, slog.LevelInfo)
+	c := newTestCluster(t, []model.NodeID{1})
+	c.isLogBacklogged.Store(true)
+	l := c.startNode(1).waitForLeader(1)
+	id := addRecord(t, l, model.Repository{ExpiresAt: 1})
+	waitUntil(t, func() bool { return l.readClock().earliest != 0 })
+	_, err := l.expireRows()
+	require.NoError(t, err)
+	nextExpiry, err := replica.QueryCatalog(l.replica, (*catalog.Catalog).GetNextExpiry)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, nextExpiry)
+
+	c.isLogBacklogged.Store(false)
+	waitUntil(t, func() bool { return strings.Contains(readLog(), "method=EXPIRE path=/v1/repos/a/"+id.String()) })
 }

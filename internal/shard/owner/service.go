@@ -57,6 +57,8 @@ type Config struct {
 	UnreachableRetention time.Duration
 	// MaxRepositoryBytes limits the repositories that have no MaxBytes.
 	MaxRepositoryBytes int64
+	// IsLogBacklogged reports whether an audit record could be dropped.
+	IsLogBacklogged func() bool
 
 	// stepHook is nil outside tests.
 	stepHook stepHook
