@@ -39,15 +39,20 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		update.DefaultBranch = &source.defaultBranch
 	}
 	// A push cannot delete the default branch, so pruning the previous one follows the change of that setting.
-	defersPruning := options.prunes && source.refs[branchPrefix+existing.DefaultBranch] == ""
-	options.prunes = options.prunes && !defersPruning
-	if defersPruning && !isEmpty && existing.DenyForcePush {
-		return nil, fmt.Errorf("--prune would delete its default branch %q, which deny_force_push forbids", existing.DefaultBranch)
-	}
-	if defersPruning && source.defaultBranch == existing.DefaultBranch {
-		if err := s.checkDefaultBranchIsUnborn(existing); err != nil {
+	previousBranch, defersPruning := branchPrefix+existing.DefaultBranch, false
+	if options.prunes && source.refs[previousBranch] == "" {
+		if defersPruning, err = s.hasRef(existing.Name, previousBranch); err != nil {
 			return nil, err
 		}
+	}
+	switch {
+	case !defersPruning:
+	case existing.DenyForcePush:
+		return nil, fmt.Errorf("--prune would delete its default branch %q, which deny_force_push forbids", existing.DefaultBranch)
+	case source.defaultBranch == existing.DefaultBranch:
+		return nil, fmt.Errorf("the source has no branch, and --prune cannot delete the default branch %q", existing.DefaultBranch)
+	default:
+		source.refspecs = append(source.refspecs, "^"+previousBranch)
 	}
 	changesSettings := update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil
 	if changesSettings {
@@ -66,24 +71,33 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	if err != nil {
 		return nil, fmt.Errorf("the refs were pushed, but their comparison or the change of settings failed: %w", err)
 	}
-	if options.prunes = defersPruning; defersPruning {
-		if err := s.pushRefs(source, token, options); err != nil {
+	if defersPruning {
+		if err := s.pushDeletion(source.directory, previousBranch, token, options); err != nil {
 			return nil, fmt.Errorf("the refs were pushed and the settings changed, but pruning failed: %w", err)
 		}
 	}
 	return refreshed, nil
 }
 
-// checkDefaultBranchIsUnborn fails if pruning for a source without branches would delete the default branch.
-func (s *session) checkDefaultBranchIsUnborn(repository *api.Repository) error {
-	name := branchPrefix + repository.DefaultBranch
-	for ref, err := range s.client.ListRefs(s.ctx, repository.Name, name) {
-		if err == nil && ref.Name == name {
-			err = fmt.Errorf("the source has no branch, and --prune cannot delete the default branch %q", repository.DefaultBranch)
-		}
-		return err
+// pushDeletion changes no ref but refName, so it keeps what others have pushed since the refresh.
+// options.prunes is set, which has no effect on a refspec without a wildcard.
+func (s *session) pushDeletion(directory, refName, token string, options importOptions) error {
+	pushErr := s.pushRefs(&importSource{directory: directory, refspecs: []string{":" + refName}}, token, options)
+	if pushErr == nil {
+		return nil
 	}
-	return nil
+	// A push whose response was lost may have deleted the ref.
+	if exists, err := s.hasRef(options.Name, refName); err == nil && !exists {
+		return nil
+	}
+	return pushErr
+}
+
+func (s *session) hasRef(repositoryName, refName string) (bool, error) {
+	for ref, err := range s.client.ListRefs(s.ctx, repositoryName, refName) {
+		return err == nil && ref.Name == refName, err
+	}
+	return false, nil
 }
 
 // checkUpdate fails if the server would refuse the settings of options, which change after the push.

@@ -1,8 +1,13 @@
 package product
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"gitfleet/api"
@@ -64,4 +69,35 @@ func TestImportPrunesOrRefusesForSourceWithoutRefs(t *testing.T) {
 		cli.runCommand("repo", "import", emptySource.Directory, "team/tag", "--force", "--prune")
 		require.Empty(t, source.RunGit("ls-remote", remote))
 	}
+}
+
+func TestImportKeepsPushThatPrecedesPruningOfPreviousDefaultBranch(t *testing.T) {
+	f := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1})
+	cli, source, writer := f.newCommandLine(), testcluster.NewWorkTree(t), testcluster.NewWorkTree(t)
+	source.CommitFile("a", nil)
+	source.RunGit("branch", "obsolete")
+	repository := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app")
+	remote := repository.GetAuthenticatedRemote()
+	source.RunGit("branch", "--delete", "obsolete")
+	source.RunGit("branch", "--move", "main", "trunk")
+	writer.RunGit("pull", source.Directory, "trunk")
+	writer.RunGit("branch", "--move", "main", "trunk")
+	writer.CommitFile("b", nil)
+	writer.RunGit("branch", "topic")
+
+	nodeURL, err := url.Parse(f.Nodes[0].URL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(nodeURL)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.Method == http.MethodPatch && response.StatusCode == http.StatusOK {
+			_, err := cli.tryProgram("", "git", "-C", writer.Directory, "push", remote, "trunk", "topic")
+			assert.NoError(t, err)
+		}
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+	proxiedCLI := commandLine{t, []string{"GITFLEET_URL=" + server.URL, "GITFLEET_TOKEN=" + f.AdminToken}}
+	proxiedCLI.runCommand("repo", "import", source.Directory, "team/app", "--force", "--prune", "--default-branch=trunk")
+	require.Equal(t, writer.RunGit("ls-remote", "--symref", "."), writer.RunGit("ls-remote", "--symref", remote))
 }
