@@ -6,3 +6,5 @@
 - **Fix:** Refs are deleted in ranges of 2,048 keys, verification keeps counters per version instead of per row, and a checkpoint checks its context between batches.
 - **Tests:** `TestCheckpoint_prunesMoreRefNamesThanFitInMemory`, `TestWriteEffectBatches_endsWithItsContext`.
 - **Cost:** A second pass over the keys of refs. Not measured.
+
+**Cost.** On a busy machine, the checkpoints of 16 updates of 8,000 long refs took 170 s with all fixes since 5c1499f, and 89 s on that release, in one run each.

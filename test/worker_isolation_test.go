@@ -20,6 +20,7 @@ import (
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/model"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -250,4 +251,19 @@ func TestNode_sendsRepeatedClonesFromPageCache(t *testing.T) {
 	}
 	require.Len(t, slices.Compact(checksums), 1)
 	require.Less(t, slices.Max(anonymousBytes), anonymousBytes[0]+packBytes/2)
+}
+
+func TestWorkers_eachActiveRepositoryHasItsOwnByDefault(t *testing.T) {
+	t.Parallel()
+	const repositoryCount = 14
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, NodeFlags: []string{"--cpus=2", "--memory-bytes=8GiB"}})
+	node, workTree := cluster.Nodes[0], testcluster.NewWorkTree(t)
+	workTree.CommitFile("a", nil)
+	for index := range repositoryCount {
+		workTree.RunGit("push", node.GetRemote(node.CreateRepository(fmt.Sprint("team/active-", index)).Name), "main")
+	}
+	workerCount := cluster.SumMetric("gitfleet_workers")
+	knownbug.ExpectFailure(t, "small repositories share a cgroup", func(t require.TestingT) {
+		require.GreaterOrEqual(t, workerCount, float64(repositoryCount))
+	})
 }
