@@ -27,6 +27,8 @@ type refVerifier struct {
 	indexes    *lru.Cache[block, *pack.Index]
 	indexLocks keyedMutex
 	space      *spill.Space
+
+	inlineIndexes inlineIndexCache
 }
 
 func newRefVerifier(records *recordCache, layers scratchTable) *refVerifier {
@@ -75,36 +77,30 @@ func (v *refVerifier) deleteResolvedRefs(ctx context.Context, refs []model.Ref, 
 	if err != nil {
 		return nil, err
 	}
-	searchIndex := func(index *pack.Index, err error) error {
-		if err != nil {
-			return err
-		}
+	searchIndex := func(index *pack.Index) {
 		defer runtime.KeepAlive(index)
 		refs = slices.DeleteFunc(refs, func(ref model.Ref) bool {
 			_, found := index.Find(ref.ID)
 			return found
 		})
-		return nil
 	}
-	var partsWithIndex []block
-	for _, stored := range record.Packs {
-		if len(stored.Index) == 0 {
-			partsWithIndex = append(partsWithIndex, stored.Part)
-		}
+	inlineIndexes, err := v.inlineIndexes.readIndexes(ctx, v.records.source, snapshot.Repo, record.Packs)
+	if err != nil {
+		return nil, err
 	}
-	err = visitBlocks(ctx, v.records.source, partsWithIndex, func(content []byte) error {
-		var part layer.Pack
-		if err := layer.Decode(content, &part); err != nil {
-			return err
-		}
-		return searchIndex(parseStoredIndex(part.Index))
-	})
+	for _, index := range inlineIndexes {
+		searchIndex(index)
+	}
 	for _, stored := range slices.Backward(record.Packs) {
-		if len(stored.Index) > 0 && len(refs) > 0 && err == nil {
-			err = searchIndex(v.mapIndex(ctx, snapshot.Repo, stored))
+		if len(stored.Index) > 0 && len(refs) > 0 {
+			index, err := v.mapIndex(ctx, snapshot.Repo, stored)
+			if err != nil {
+				return nil, err
+			}
+			searchIndex(index)
 		}
 	}
-	return refs, err
+	return refs, nil
 }
 
 // mapIndex returns the index extent of stored, which is a pack of repo. The garbage collector releases the mapping.
