@@ -15,6 +15,7 @@ import (
 	"gitfleet/client"
 	"gitfleet/internal/git/gittest"
 	"gitfleet/internal/git/object"
+	"gitfleet/internal/support/knownbug"
 	"gitfleet/test/testcluster"
 )
 
@@ -24,6 +25,7 @@ func TestDiffsAndSearches(t *testing.T) {
 		"headers":     testDiffAppliesWhereThatOfGitDoesNot,
 		"fork-point":  testDiffStartsAtForkPoint,
 		"new-default": testForkPointIgnoresALaterDefaultBranch,
+		"corrected":   testForkPointUsesACorrectedDefaultBranch,
 		"comparison":  testComparisonMatchesGit,
 		"renames":     testComparisonPairsEveryKindOfFile,
 		"lines":       testSearchMatchesWholeLines,
@@ -90,6 +92,29 @@ func testForkPointIgnoresALaterDefaultBranch(f *fixture, namespace string) {
 	}
 	w.RunGit("push", f.getNode(0).GetRemote(fork), "HEAD:refs/heads/unborn")
 	require.Equal(t, expectedBase, readBase())
+}
+
+// The parent's default branch, main, does not exist.
+func testForkPointUsesACorrectedDefaultBranch(f *fixture, namespace string) {
+	t, parent, fork := f.t, namespace+"/parent", namespace+"/fork"
+	f.getNode(0).CreateRepository(parent)
+	w := testcluster.NewWorkTree(t)
+	expectedBase := w.CommitFile("first", []byte("first"))
+	w.CommitFile("second", []byte("second"))
+	w.RunGit("push", f.getNode(0).GetRemote(parent), "HEAD~:refs/heads/master", "HEAD:refs/heads/topic")
+	f.requireStatus(201, f.AdminToken, "POST", "/v1/repos/"+parent+"/forks", api.ForkRequest{Name: fork})
+	readBaseWithDefault := func(branch string) string {
+		f.requireStatus(200, f.AdminToken, "PATCH", "/v1/repos/"+fork, api.UpdateRequest{DefaultBranch: &branch})
+		return decodeJSON[api.Comparison](t, f.requireStatus(200, f.AdminToken, "GET", "/v1/repos/"+fork+"/compare", nil)).Base
+	}
+	require.Equal(t, expectedBase, readBaseWithDefault("master"))
+	base := readBaseWithDefault("topic")
+	knownbug.ExpectFailure(t, "a second default branch moves the fork point of an unwritten fork", func(t require.TestingT) { require.Equal(t, expectedBase, base) })
+	require.Equal(t, expectedBase, readBaseWithDefault("master"))
+	w.RunGit("push", f.getNode(0).GetRemote(fork), "HEAD:refs/heads/master")
+	for _, branch := range []string{"master", "topic"} {
+		require.Equal(t, expectedBase, readBaseWithDefault(branch), "default_branch is %s after a push", branch)
+	}
 }
 
 func testDiffStartsAtForkPoint(f *fixture, namespace string) {

@@ -79,7 +79,11 @@ func FindForkPoint(state *model.RepoState, refs layer.Refs) *object.ID {
 	if state.Seq > 0 {
 		return state.ForkPoint
 	}
-	if inherited, found := refs.Find(protocol.BranchPrefix + cmp.Or(state.ForkBranch, state.DefaultBranch)); found {
+	inherited, found := refs.Find(protocol.BranchPrefix + cmp.Or(state.ForkBranch, state.DefaultBranch))
+	if !found && state.ForkBranch != "" { // The parent's default branch did not exist.
+		inherited, found = refs.Find(protocol.BranchPrefix + state.DefaultBranch)
+	}
+	if found {
 		return &inherited.ID
 	}
 	return nil
