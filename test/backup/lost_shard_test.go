@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,9 @@ func TestRestore_namesTheForksThatInheritFromARecreatedShard(t *testing.T) {
 	expectedRefs := f.listRefs(forkName)
 	f.createBackup(f.admin)
 
+	// The fork may keep only one replica, which must have it. The status counts entries that are one heartbeat old.
+	time.Sleep(time.Second)
+	f.WaitUntilHealthy()
 	f.KillAll()
 	for _, id := range lostNodes {
 		f.GetNode(id).RemoveData()
