@@ -70,8 +70,10 @@ func (s *session) importURL(source string, options importOptions) (*api.Reposito
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	if _, err := s.runGit(".", "clone", "--bare", "--origin=origin", "--config=remote.origin.fetch=+refs/notes/*:refs/notes/*", "--", source, directory); err != nil {
-		return nil, err
+	clone := s.newGitCommand(".", nil, "-c", "clone.defaultRemoteName=origin", // Git 2.31 refuses --origin with --bare.
+		"clone", "--bare", "--config=remote.origin.fetch=+refs/notes/*:refs/notes/*", "--", source, directory)
+	if err := clone.Run(); err != nil {
+		return nil, fmt.Errorf("git clone: %w", err)
 	}
 	return s.importDirectory(directory, options)
 }

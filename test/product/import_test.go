@@ -122,3 +122,19 @@ func TestImport_distinguishesRefNamesThatAreNotUTF8(t *testing.T) {
 	cli.environment = append(cli.environment, "PATH="+directory+":"+os.Getenv("PATH"))
 	cli.requireFailure("1 refs are missing", "repo", "import", source.Directory, "team/names")
 }
+
+func TestImport_clonesAURLWithTheOptionsOfGit231(t *testing.T) {
+	f := startFixture(t)
+	cli, source := f.newCommandLine(), testcluster.NewWorkTree(t)
+	source.CommitFile("a", []byte("a"))
+	source.RunGit("notes", "add", "--message=note")
+
+	gitPath, err := exec.LookPath("git")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *--bare*--origin*) exit 128;; esac\nexec %q -c clone.defaultRemoteName=upstream \"$@\"\n", gitPath)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "git"), []byte(script), 0o700))
+	cli.environment = append(cli.environment, "PATH="+directory+":"+os.Getenv("PATH"))
+	cli.runCommand("repo", "import", "file://"+source.Directory, "team/imported")
+	require.Contains(t, source.RunGit("ls-remote", f.Nodes[0].GetRemote("team/imported")), "refs/notes/commits")
+}
