@@ -39,12 +39,13 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 		update.DefaultBranch = &source.defaultBranch
 	}
 	// A push cannot delete the default branch, so pruning the previous one follows the change of that setting.
-	previousBranch, defersPruning := branchPrefix+existing.DefaultBranch, false
+	previousBranch, previousTip := branchPrefix+existing.DefaultBranch, ""
 	if options.prunes && source.refs[previousBranch] == "" {
-		if defersPruning, err = s.hasRef(existing.Name, previousBranch); err != nil {
+		if previousTip, err = s.findRefID(existing.Name, previousBranch); err != nil {
 			return nil, err
 		}
 	}
+	defersPruning := previousTip != ""
 	switch {
 	case !defersPruning:
 	case existing.DenyForcePush:
@@ -52,7 +53,7 @@ func (s *session) refreshFromDirectory(directory string, options importOptions) 
 	case source.defaultBranch == existing.DefaultBranch:
 		return nil, fmt.Errorf("the source has no branch, and --prune cannot delete the default branch %q", existing.DefaultBranch)
 	default:
-		source.refspecs = append(source.refspecs, "^"+previousBranch)
+		source.refspecs = append(source.refspecs, s.buildRetainingRefspec(source.directory, previousBranch, previousTip))
 	}
 	changesSettings := update.TTLSeconds != nil || update.DefaultBranch != nil || update.Labels != nil
 	if changesSettings {
@@ -87,17 +88,30 @@ func (s *session) pushDeletion(directory, refName, token string, options importO
 		return nil
 	}
 	// A push whose response was lost may have deleted the ref.
-	if exists, err := s.hasRef(options.Name, refName); err == nil && !exists {
+	if id, err := s.findRefID(options.Name, refName); err == nil && id == "" {
 		return nil
 	}
 	return pushErr
 }
 
-func (s *session) hasRef(repositoryName, refName string) (bool, error) {
-	for ref, err := range s.client.ListRefs(s.ctx, repositoryName, refName) {
-		return err == nil && ref.Name == refName, err
+// buildRetainingRefspec exempts refName, whose value is id, from --prune. A negative refspec also makes git send
+// the history of id again, so it is used only if directory lacks id.
+func (s *session) buildRetainingRefspec(directory, refName, id string) string {
+	if _, err := s.runGit(directory, "cat-file", "-e", id); err != nil {
+		return "^" + refName
 	}
-	return false, nil
+	return id + ":" + refName
+}
+
+// findRefID returns "" if refName does not exist.
+func (s *session) findRefID(repositoryName, refName string) (string, error) {
+	for ref, err := range s.client.ListRefs(s.ctx, repositoryName, refName) {
+		if err != nil || ref.Name != refName {
+			return "", err
+		}
+		return ref.ID, nil
+	}
+	return "", nil
 }
 
 // checkUpdate fails if the server would refuse the settings of options, which change after the push.

@@ -101,3 +101,20 @@ func TestImportKeepsPushThatPrecedesPruningOfPreviousDefaultBranch(t *testing.T)
 	proxiedCLI.runCommand("repo", "import", source.Directory, "team/app", "--force", "--prune", "--default-branch=trunk")
 	require.Equal(t, writer.RunGit("ls-remote", "--symref", "."), writer.RunGit("ls-remote", "--symref", remote))
 }
+
+func TestImportSendsNoHistoryOfRenamedDefaultBranch(t *testing.T) {
+	const fileBytes = 200_000
+	cli, source := startFixtureWithOptions(t, testcluster.Options{NodeCount: 1}).newCommandLine(), testcluster.NewWorkTree(t)
+	source.CommitFile("a", testcluster.GenerateBytes(1, fileBytes))
+	imported := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app")
+	source.RunGit("branch", "--move", "main", "trunk")
+	source.CommitFile("b", nil)
+	refreshed := runJSON[api.Repository](cli, "repo", "import", source.Directory, "team/app", "--force", "--prune", "--default-branch=trunk")
+	require.Less(t, refreshed.SizeBytes, imported.SizeBytes+fileBytes/2)
+	require.Equal(t, source.RunGit("ls-remote", "."), source.RunGit("ls-remote", imported.GetAuthenticatedRemote()))
+
+	unrelated := testcluster.NewWorkTree(t)
+	unrelated.CommitFile("c", nil)
+	cli.runCommand("repo", "import", unrelated.Directory, "team/app", "--force", "--prune", "--default-branch=main")
+	require.Equal(t, unrelated.RunGit("ls-remote", "."), unrelated.RunGit("ls-remote", imported.GetAuthenticatedRemote()))
+}

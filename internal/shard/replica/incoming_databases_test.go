@@ -73,7 +73,10 @@ func writeDatabase(t *testing.T, dataDirectory string, id model.RepoID, lastSeq 
 
 // copyPrunedDatabase returns a replica that stored the version local, and has copied a database that has pruned it.
 func copyPrunedDatabase(t *testing.T, freeBytes int64) (r *Replica, local model.Snapshot) {
-	const sourceSeq = housekeeping.RecentVersionCount + 1
+	return copyLaterDatabase(t, freeBytes, housekeeping.RecentVersionCount+1)
+}
+
+func copyLaterDatabase(t *testing.T, freeBytes int64, sourceSeq uint64) (r *Replica, local model.Snapshot) {
 	id := model.NewRepoID(1)
 	r = startSnapshotReceiver(t, freeBytes, writeDatabase(t, t.TempDir(), id, sourceSeq))
 	local = createLocalRepository(t, r, id)
@@ -89,6 +92,12 @@ func copyPrunedDatabase(t *testing.T, freeBytes int64) (r *Replica, local model.
 func TestCopyDatabases_keepsTheLocalVersion(t *testing.T) {
 	r, local := copyPrunedDatabase(t, diskspace.MinForExtents)
 	require.NoError(t, repodb.Verify(r.config.DataDirectory, local))
+}
+
+func TestCopyDatabases_keepsAnUnprunedVersionOnALowDisk(t *testing.T) {
+	r, local := copyLaterDatabase(t, diskspace.MinForExtents-1, housekeeping.RecentVersionCount)
+	require.NoError(t, repodb.Verify(r.config.DataDirectory, local))
+	require.NoFileExists(t, repodb.GetPath(r.getIncomingDirectory(), local.Repo))
 }
 
 func TestCopyDatabases_keepsTheLocalVersionOnALowDisk(t *testing.T) {
