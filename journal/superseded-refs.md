@@ -8,11 +8,14 @@ The first attempt copied all refs in one effect, and never finished when each ge
 Chains of ten generations with single pushes of 100,000 updates, and of six with deletions, stayed usable, with 4 and 5 OOM kills that were retried.
 The test is `TestHost_Prepare_waitsForTheFlatteningOfSupersededRefs`.
 
-Open: a fork that is already too large stays unreadable, since its flattening loads the same layers. All forks in a worker share a loaded layer, so one fork cannot drop
-the entries that it supersedes. Layers that are merged for one fork while they load were considered, but not built. `TestHost_loadInheritance_knownIssueHoldsSupersededRefs`
-shows the cause with 1,000 refs.
+## Chains that an earlier release wrote
 
-Also open: a fork that 5c1499f could read can become unreadable at any restart, including that of an upgrade. An independent model-run test showed it in 3 of 3 restarts,
-with six generations that each moved 100,000 refs. The sixth gets 413 (503 from 5c1499f) until its ancestors have been read, oldest first, so its layers do fit a worker.
-The cause, from reading the code, is that `loadMissing` loads the missing layers concurrently, each with `layerCopyCount` copies. Loading them one at a time has not been tried.
-The test above covers the retained refs, but not this peak.
+A fork that was already too large stayed unreadable, since its flattening loads the same layers. An independent model-run test of upgrades also found that a readable
+one, of five such generations, got 413 after a restart until its ancestors had been read. An exclusive worker loaded all layers at once, each with three copies.
+
+It now loads one at a time. Above 32 MiB of entries, in a lineage that waits for a flattening anyway, it merges them into one list of the visible refs and caches nothing.
+The flattening then copies the differences from the kept layers. The first attempt still ran out of memory, because the call's pins kept the evicted layers reachable.
+
+A fork of seven generations that 5c1499f could not read was listed in 2.2 s without an OOM kill. Its first push got 503 after 12 s, and succeeded 8 s later.
+Cost: every call of its actor loads the layers again until that flattening.
+The tests are `TestHost_loadInheritance_loadsOneLayerAtATimeInAnExclusiveWorker` and `TestHost_loadInheritance_omitsSupersededRefsOfALargeLineage`.

@@ -143,7 +143,7 @@ func HasExcessRefs(ancestors []*layer.Layer) bool {
 // sumLaterRefBytes returns the memory of the ref entries of all ancestors but the first.
 func sumLaterRefBytes(ancestors []*layer.Layer) (size int64) {
 	for _, ancestor := range ancestors[min(1, len(ancestors)):] {
-		size += ancestor.GetRefBytes()
+		size += ancestor.GetRefBytes() + ancestor.OmittedRefBytes
 	}
 	return size
 }
@@ -154,7 +154,7 @@ func CountKeptAncestors(ancestors []*layer.Layer) int {
 	keptCount, copiedBytes := len(ancestors), int64(0)
 	for ; keptCount > 1; keptCount-- {
 		older := ancestors[keptCount-1]
-		size := older.GetDecodedRefBytes()
+		size := older.GetDecodedRefBytes() + older.OmittedRefBytes
 		for _, stored := range older.Packs {
 			size += stored.GetSize()
 		}

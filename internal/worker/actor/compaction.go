@@ -53,7 +53,7 @@ func (h *Host) Compact(ctx context.Context, request *actorapi.StageRequest) (*ac
 		return &actorapi.StageResponse{}, nil
 	}
 	if input.AncestorCount > 0 {
-		uncopied, err := committed.inherited.listUncopiedRefs(ctx, committed.own, flattenLineage(committed.inherited.lineage, input.KeptAncestorCount), maxFlattenedRefs)
+		uncopied, err := h.listUncopiedRefs(ctx, committed.inherited, committed.own, flattenLineage(committed.inherited.lineage, input.KeptAncestorCount), maxFlattenedRefs)
 		if input.IsPartial = len(uncopied) == maxFlattenedRefs; input.IsPartial || err != nil {
 			response := newStageResponse(&pendingPack{Compaction: input, CollectedSeq: request.Repo.Collected.End})
 			response.IsPartial = true
@@ -220,7 +220,7 @@ func (d *effectBuilder) addCompaction(ctx context.Context, input *compaction, me
 		lineage := flattenLineage(d.inherited.lineage, input.KeptAncestorCount)
 		if input.IsPartial {
 			var err error
-			d.effect.CopiedRefs, err = d.inherited.listUncopiedRefs(ctx, d.base, lineage, maxFlattenedRefs)
+			d.effect.CopiedRefs, err = d.host.listUncopiedRefs(ctx, d.inherited, d.base, lineage, maxFlattenedRefs)
 			return err
 		}
 		if merged != nil {
@@ -303,7 +303,7 @@ func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineag
 	if err != nil {
 		return err
 	}
-	if d.effect.CopiedRefs, err = d.inherited.listUncopiedRefs(ctx, d.base, lineage, math.MaxInt); err != nil {
+	if d.effect.CopiedRefs, err = d.host.listUncopiedRefs(ctx, d.inherited, d.base, lineage, math.MaxInt); err != nil {
 		return err
 	}
 	addCopiedRefBytes(&d.change, inherited.measureAddedRefs(d.refs)-d.inherited.measureAddedRefs(d.refs), d.clusterVersion)
@@ -312,13 +312,20 @@ func (d *effectBuilder) replaceLineage(ctx context.Context, lineage model.Lineag
 }
 
 // listUncopiedRefs returns up to limit of the entries that own has to copy before it inherits only lineage.
-func (i *inheritance) listUncopiedRefs(ctx context.Context, own *layer.Layer, lineage model.Lineage, limit int) (entries []layer.RefEntry, err error) {
-	firstCopied, keptRefs := i.lineage.RestrictedCount, layer.Refs{}
+func (h *Host) listUncopiedRefs(ctx context.Context, inherited *inheritance, own *layer.Layer, lineage model.Lineage, limit int) (entries []layer.RefEntry, err error) {
+	firstCopied, keptRefs := inherited.lineage.RestrictedCount, layer.Refs{}
 	// The refs of the kept ancestors stay inherited unless all of those become restricted.
 	if keptCount := len(lineage.Ancestors); lineage.RestrictedCount < keptCount {
-		firstCopied, keptRefs = keptCount, layer.InheritRefs(i.layers[lineage.RestrictedCount:keptCount])
+		firstCopied = keptCount
+		if keptRefs, err = h.loadAncestorRefs(ctx, inherited, lineage.RestrictedCount, keptCount); err != nil {
+			return nil, err
+		}
 	}
-	for entry := range layer.IterateRefEntries(i.layers[firstCopied:]...) {
+	candidates := layer.IterateRefEntries(inherited.layers[firstCopied:]...)
+	if inherited.mergedCount > 0 {
+		candidates = inherited.refs.IterateDifferences(keptRefs)
+	}
+	for entry := range candidates {
 		// A deletion is worth copying only if it hides a ref that stays inherited.
 		if _, isInherited := keptRefs.Find(entry.Ref.Name); own.HasRefEntry(entry.Ref.Name) || entry.HidesInherited && !isInherited {
 			continue

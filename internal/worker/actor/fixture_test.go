@@ -43,6 +43,8 @@ type testNode struct {
 	mergedRows map[string][]byte
 	// interceptDerive, if set, sees each Derive request and may fail it.
 	interceptDerive func(*actorapi.DeriveRequest) error
+	// observeLayerRequest, if set, sees each GetLayer request.
+	observeLayerRequest func(*actorapi.InheritRequest)
 }
 
 func newTestNode(t testing.TB) *testNode {
@@ -70,6 +72,9 @@ func newTestNode(t testing.TB) *testNode {
 	})
 	chunkcache.ReadRows.Handle(network.Mux(), n.readRows)
 	actorapi.GetLayer.Handle(n.mux, func(_ context.Context, request *actorapi.InheritRequest) (*actorapi.InheritResponse, error) {
+		if n.observeLayerRequest != nil {
+			n.observeLayerRequest(request)
+		}
 		whole, err := tryCallHost(n, (*Host).ExportLayer, &request.Snapshot)
 		if err != nil {
 			return nil, err

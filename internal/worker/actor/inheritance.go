@@ -15,6 +15,7 @@ import (
 
 	"gitfleet/internal/git/object"
 	"gitfleet/internal/git/odb"
+	"gitfleet/internal/housekeeping"
 	"gitfleet/internal/model"
 	"gitfleet/internal/support/panics"
 	"gitfleet/internal/support/quota"
@@ -35,6 +36,9 @@ const (
 	minJitteredWait, maxLoadJitter = 250 * time.Millisecond, 5 * time.Second
 )
 
+// maxUnmergedRefBytes of ref entries in a lineage leave an exclusive worker room to load another layer.
+const maxUnmergedRefBytes = 32 << 20
+
 // sharedLayer is a decoded ancestor. All forks in a worker share it.
 type sharedLayer struct {
 	*layer.Layer
@@ -49,6 +53,8 @@ type inheritance struct {
 	layers []*layer.Layer
 	packs  []*odb.Pack
 	refs   layer.Refs
+	// The first mergedCount layers have no refs. After loadInheritance that is none or all of them.
+	mergedCount int
 }
 
 func (h *Host) newStore(inherited *inheritance, ownPacks []*odb.Pack) *odb.Store {
@@ -65,25 +71,65 @@ func (h *Host) openLineage(ctx context.Context, format object.Format, lineage mo
 }
 
 func (h *Host) loadInheritance(ctx context.Context, format object.Format, lineage model.Lineage) (*inheritance, error) {
+	inherited := &inheritance{format: format, lineage: lineage, layers: make([]*layer.Layer, 0, len(lineage.Ancestors))}
 	pinLayer := func(snapshot model.Snapshot) *sharedLayer { return h.resident.pinLayer(ctx, snapshot) }
-	ancestors, err := loadMissing(lineage.Ancestors, pinLayer, func(snapshot model.Snapshot) (*sharedLayer, error) {
-		return h.awaitLayer(ctx, snapshot)
-	})
-	if err != nil {
-		return nil, err
+	// In an exclusive worker, no quota bounds the memory of concurrent loads.
+	concurrentCount := 1
+	if h.quota != nil {
+		concurrentCount = max(1, len(lineage.Ancestors))
 	}
-	inherited := &inheritance{format: format, lineage: lineage, layers: make([]*layer.Layer, len(ancestors))}
-	var size int64
-	for index, ancestor := range ancestors {
-		size += estimateLayerSize(ancestor.Layer)
-		inherited.layers[index] = ancestor.Layer
-		inherited.packs = append(inherited.packs, ancestor.openPacks...)
+	var size, refBytes int64
+	for snapshots := range slices.Chunk(lineage.Ancestors, concurrentCount) {
+		ancestors, err := loadMissing(snapshots, pinLayer, func(snapshot model.Snapshot) (*sharedLayer, error) {
+			return h.awaitLayer(ctx, snapshot)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, ancestor := range ancestors {
+			size += estimateLayerSize(ancestor.Layer)
+			refBytes += ancestor.GetRefBytes()
+			inherited.layers = append(inherited.layers, ancestor.Layer)
+			inherited.packs = append(inherited.packs, ancestor.openPacks...)
+		}
+		if h.isTooLarge(size) {
+			return nil, errLineageTooLarge
+		}
+		if refBytes > maxUnmergedRefBytes && housekeeping.HasExcessRefs(inherited.layers) {
+			h.EvictAll() // Resident actors refer to the whole layers, and no entry accounts for the merged refs.
+			inherited.mergeRefs()
+		}
 	}
-	if h.isTooLarge(size) {
-		return nil, errLineageTooLarge
+	if inherited.mergedCount == 0 {
+		inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
 	}
-	inherited.refs = layer.InheritRefs(inherited.layers[lineage.RestrictedCount:])
 	return inherited, nil
+}
+
+// mergeRefs moves the refs of the layers from i.mergedCount into i.refs.
+func (i *inheritance) mergeRefs() {
+	for ; i.mergedCount < len(i.layers); i.mergedCount++ {
+		ancestor := i.layers[i.mergedCount]
+		if i.mergedCount >= i.lineage.RestrictedCount {
+			i.refs = i.refs.WithMergedAncestor(ancestor)
+		}
+		i.layers[i.mergedCount] = ancestor.WithoutRefs()
+	}
+}
+
+// loadAncestorRefs returns the refs that the ancestors [first, end) of inherited combine to.
+func (h *Host) loadAncestorRefs(ctx context.Context, inherited *inheritance, first, end int) (layer.Refs, error) {
+	if inherited.mergedCount == 0 {
+		return layer.InheritRefs(inherited.layers[first:end]), nil
+	}
+	if first == inherited.lineage.RestrictedCount && end == len(inherited.layers) {
+		return inherited.refs, nil
+	}
+	reloaded, err := h.loadInheritance(ctx, inherited.format, model.Lineage{Ancestors: inherited.lineage.Ancestors[first:end]})
+	if err != nil {
+		return layer.Refs{}, err
+	}
+	return reloaded.refs, nil
 }
 
 // countPacks returns the number of packs in the oldest layerCount layers.

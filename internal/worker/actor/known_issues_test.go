@@ -1,9 +1,7 @@
 package actor
 
 import (
-	"context"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,44 +81,11 @@ func TestHost_Compact_knownIssueForgetsWhatAFlattenedAncestorNamedAgain(t *testi
 	knownbug.ExpectFailure(t, "a flattening ends the renewed retention of an old commit", func(t require.TestingT) { require.True(t, isKept) })
 }
 
-// buildChainOfRefUpdates returns the last of generationCount repositories in a chain of forks, each of which has set the same refCount branches.
-func (n *testNode) buildChainOfRefUpdates(generationCount, refCount int, branchPrefix string) *testRepository {
-	r, previous := n.createRepository(), object.ID{}
-	for generation := range generationCount {
-		if generation > 0 {
-			r = r.fork()
-		}
-		tip, updates := r.pushCommit("refs/heads/chain"), make([]model.RefUpdate, refCount)
-		for index := range updates {
-			updates[index] = model.RefUpdate{Name: fmt.Sprint("refs/heads/", branchPrefix, index), Old: previous, New: tip}
-		}
-		r.pushAccepted(newMutation(nil, updates...))
-		previous = tip
-	}
-	return r
-}
-
-// Earlier releases did not flatten a chain for its refs. With 100,000 refs instead of 1,000, this one exceeds a worker.
-func TestHost_loadInheritance_knownIssueHoldsSupersededRefs(t *testing.T) {
-	r := newTestNode(t).buildChainOfRefUpdates(8, 1000, strings.Repeat("x", 64)).fork()
-	inherited := callHost(r.node, func(h *Host, ctx context.Context, state *model.RepoState) (*inheritance, error) {
-		return h.loadInheritance(ctx, state.Format, state.Lineage)
-	}, &r.state)
-	var refBytes int64
-	for _, ancestor := range inherited.layers {
-		refBytes += ancestor.GetRefBytes()
-	}
-	visibleRefBytes := inherited.layers[len(inherited.layers)-1].GetRefBytes()
-	knownbug.ExpectFailure(t, "a fork whose inherited refs outgrew a worker stays unreadable", func(t require.TestingT) {
-		require.LessOrEqual(t, refBytes, 2*visibleRefBytes)
-	})
-}
-
 func TestHost_Compact_knownIssueCannotFlattenDeltasAboveTheGrowthLimit(t *testing.T) {
 	defaultGrowthBytes := maxInheritedGrowthBytes
 	t.Cleanup(func() { maxInheritedGrowthBytes = defaultGrowthBytes })
 	maxInheritedGrowthBytes = deltaBaseBytes
-	parent := newTestNode(t).buildChainOfRefUpdates(4, 6000, strings.Repeat(strings.Repeat("x", 249)+"/", 4))
+	parent := newTestNode(t).buildChainOfRefUpdates(4, 6000, longBranchPrefix)
 	parent.pushDeltas("refs/heads/base")
 	fork := parent.forkAt("main", "")
 	tip, _ := fork.openView().Refs.Find(mainBranch)

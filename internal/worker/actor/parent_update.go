@@ -11,7 +11,6 @@ import (
 	"gitfleet/internal/git/revwalk"
 	"gitfleet/internal/model"
 	"gitfleet/internal/worker/actorapi"
-	"gitfleet/internal/worker/layer"
 )
 
 // A fork takes a later commit of its parent without copying objects: the parent's current layers
@@ -57,7 +56,11 @@ func (d *effectBuilder) loadUpdatedVersion(ctx context.Context, mutation *actora
 	}
 	store := updated.getStore(ctx)
 	// The parent's ref proves that these layers have the whole history of source.
-	parentRef, _ := layer.InheritRefs(inherited.layers[parent.RestrictedCount:len(parent.Ancestors)]).Find(mutation.Landing.ParentRef)
+	parentRefs, err := d.host.loadAncestorRefs(ctx, inherited, parent.RestrictedCount, len(parent.Ancestors))
+	if err != nil {
+		return nil, err
+	}
+	parentRef, _ := parentRefs.Find(mutation.Landing.ParentRef)
 	isValid, err := descendsFrom(ctx, store, cmp.Or(parentRef.Peeled, parentRef.ID), source)
 	if isValid && old.RestrictedCount > 0 {
 		isValid, err = replacesRestriction(ctx, store, &old)

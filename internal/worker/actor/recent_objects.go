@@ -12,7 +12,6 @@ import (
 	"gitfleet/internal/support/quota"
 	"gitfleet/internal/support/status"
 	"gitfleet/internal/worker/actorapi"
-	"gitfleet/internal/worker/layer"
 	"gitfleet/internal/worker/repodb"
 )
 
@@ -40,7 +39,7 @@ func (h *Host) protectRecentObjects(ctx context.Context, input *housekeeping.Col
 	case request.MarkSeq > 0:
 		return nil
 	case request.HasExpiredMark:
-		return protectRecentLayers(input, inherited, len(inherited.layers))
+		return h.protectRecentLayers(ctx, input, inherited, len(inherited.layers))
 	}
 	// A recent ancestor may have replaced the restricted layers, which precede the expired ones, by a merge from its parent.
 	if root := inherited.lineage.Root; root != nil && !stage.IsRestrictionExpired {
@@ -48,19 +47,20 @@ func (h *Host) protectRecentObjects(ctx context.Context, input *housekeeping.Col
 	}
 	input.Roots = append(input.Roots, stage.FormerTargets...)
 	if !hasAllEvents {
-		return protectRecentLayers(input, inherited, 0)
+		return h.protectRecentLayers(ctx, input, inherited, 0)
 	}
-	return protectRecentLayers(input, inherited, stage.ExpiredLayerCount)
+	return h.protectRecentLayers(ctx, input, inherited, stage.ExpiredLayerCount)
 }
 
 // protectRecentLayers treats the oldest expiredCount ancestors as the marked version: input keeps
 // what was reachable in that, and every visible object of the later ancestors.
-func protectRecentLayers(input *housekeeping.Collection, inherited *inheritance, expiredCount int) error {
+func (h *Host) protectRecentLayers(ctx context.Context, input *housekeeping.Collection, inherited *inheritance, expiredCount int) error {
 	lineage := &inherited.lineage
 	if expiredCount > lineage.RestrictedCount {
 		input.ProtectedLayerCount = len(inherited.layers) - expiredCount
-		input.Roots = append(input.Roots, listTargets(layer.InheritRefs(inherited.layers[lineage.RestrictedCount:expiredCount]))...)
-		return nil
+		expiredRefs, err := h.loadAncestorRefs(ctx, inherited, lineage.RestrictedCount, expiredCount)
+		input.Roots = append(input.Roots, listTargets(expiredRefs)...)
+		return err
 	}
 	input.ProtectedLayerCount = len(inherited.layers) - lineage.RestrictedCount
 	if lineage.Root != nil {

@@ -81,6 +81,7 @@ func newResidentSet(config Config, objects *odb.Cache) *residentSet {
 func (s *residentSet) subtractEntry(key model.Snapshot, entry *residentEntry) {
 	s.statistics.ResidentBytes -= entry.size
 	s.largeBytes -= entry.getLargeBytes()
+	entry.layer = nil // A running call may still refer to entry.
 	if entry.actor != nil {
 		s.statistics.ActorCount--
 	} else if s.layerCount[key.Repo]--; s.layerCount[key.Repo] == 0 {

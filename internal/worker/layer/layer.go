@@ -45,7 +45,9 @@ type Layer struct {
 	Packs []*Pack
 	// InlineBytes and RowBytes are the sums of GetInlineBytes and GetRowBytes over Packs.
 	InlineBytes, RowBytes int64
-	runs                  []*run
+	// OmittedRefBytes is the GetRefBytes of the layer that this one is the WithoutRefs of.
+	OmittedRefBytes int64
+	runs            []*run
 }
 
 // New returns the layer with the given contents, which it takes over.
@@ -63,6 +65,13 @@ func New(contents *Contents) *Layer {
 // GetContents reverses New.
 func (l *Layer) GetContents() *Contents {
 	return &Contents{Summary: l.Summary, Refs: MergeRefEntries(l), Packs: l.Packs}
+}
+
+// WithoutRefs returns a copy that keeps no ref entry in memory.
+func (l *Layer) WithoutRefs() *Layer {
+	reduced := *l
+	reduced.runs, reduced.OmittedRefBytes = nil, l.OmittedRefBytes+l.GetRefBytes()
+	return &reduced
 }
 
 // MergeRefEntries returns, sorted by name, the newest stored entry of each ref in

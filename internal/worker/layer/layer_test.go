@@ -44,6 +44,21 @@ func requireRefs(t *testing.T, expected map[string]object.ID, refs Refs) {
 	}
 }
 
+// requireMergedRefs checks the merged refs of ancestors, and their differences from the refs of each prefix.
+func requireMergedRefs(t *testing.T, expected map[string]object.ID, ancestors []*Layer) {
+	var merged Refs
+	for _, ancestor := range ancestors {
+		merged = merged.WithMergedAncestor(ancestor)
+	}
+	requireRefs(t, expected, merged)
+	for keptCount := range ancestors {
+		kept := InheritRefs(ancestors[:keptCount])
+		own, err := new(Layer).Apply([]Effect{{ID: 1, CopiedRefs: slices.Collect(merged.IterateDifferences(kept)), Totals: merged.GetTotals()}})
+		require.NoError(t, err)
+		requireRefs(t, expected, kept.WithLayer(own))
+	}
+}
+
 func TestRefs_matchMapAcrossForks(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -54,6 +69,7 @@ func TestRefs_matchMapAcrossForks(t *testing.T) {
 				var exported Contents
 				require.NoError(t, Decode(Encode(own.GetContents()), &exported))
 				ancestors, own = append(ancestors, New(&exported)), new(Layer)
+				requireMergedRefs(t, expected, ancestors)
 			}
 			before, expectedBefore := InheritRefs(ancestors).WithLayer(own), maps.Clone(expected)
 			var changes []RefChange

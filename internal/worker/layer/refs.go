@@ -29,6 +29,38 @@ func InheritRefs(ancestors []*Layer) Refs {
 	return refs
 }
 
+// WithMergedAncestor appends ancestor to the zero Refs or to an earlier result. The refs equal those of
+// InheritRefs, but they share no memory with the layers and omit all superseded entries and deletions.
+func (r Refs) WithMergedAncestor(ancestor *Layer) Refs {
+	combined := Refs{inherited: slices.Concat(r.inherited, ancestor.runs)}
+	var refCount, entryBytes int
+	for ref := range combined.Iterate("") {
+		refCount++
+		entryBytes += measureEntries([]RefEntry{{Ref: ref}})
+	}
+	builder := newRunBuilder(refCount, entryBytes)
+	for ref := range combined.Iterate("") {
+		builder.addEntry(&RefEntry{Ref: ref})
+	}
+	return Refs{inherited: appendUnlessEmpty(nil, builder.finish()), totals: ancestor.Totals}
+}
+
+// IterateDifferences yields the entries of a layer that turns base into r.
+func (r Refs) IterateDifferences(base Refs) iter.Seq[RefEntry] {
+	return func(yield func(RefEntry) bool) {
+		for ref := range r.Iterate("") {
+			if baseRef, _ := base.Find(ref.Name); baseRef != ref && !yield(RefEntry{Ref: ref}) {
+				return
+			}
+		}
+		for baseRef := range base.Iterate("") {
+			if _, exists := r.Find(baseRef.Name); !exists && !yield(RefEntry{Ref: model.Ref{Name: baseRef.Name}, HidesInherited: true}) {
+				return
+			}
+		}
+	}
+}
+
 // WithLayer returns the result of InheritRefs overridden by the repository's own layer.
 func (r Refs) WithLayer(own *Layer) Refs {
 	if own.Seq > 0 {

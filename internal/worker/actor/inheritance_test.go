@@ -1,0 +1,106 @@
+package actor
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"gitfleet/internal/git/object"
+	"gitfleet/internal/model"
+	"gitfleet/internal/worker/actorapi"
+)
+
+var longBranchPrefix = strings.Repeat(strings.Repeat("x", 249)+"/", 4)
+
+// newBranchUpdates returns refCount copies of update with distinct names.
+func newBranchUpdates(branchPrefix string, refCount int, update model.RefUpdate) (updates []model.RefUpdate) {
+	for index := range refCount {
+		update.Name = fmt.Sprint("refs/heads/", branchPrefix, index)
+		updates = append(updates, update)
+	}
+	return updates
+}
+
+// buildChainOfRefUpdates returns the last of generationCount repositories in a chain of forks, each of which has set the same refCount branches.
+func (n *testNode) buildChainOfRefUpdates(generationCount, refCount int, branchPrefix string) *testRepository {
+	r, previous := n.createRepository(), object.ID{}
+	for generation := range generationCount {
+		if generation > 0 {
+			r = r.fork()
+		}
+		tip := r.pushCommit("refs/heads/chain")
+		r.pushAccepted(newMutation(nil, newBranchUpdates(branchPrefix, refCount, model.RefUpdate{Old: previous, New: tip})...))
+		previous = tip
+	}
+	return r
+}
+
+func TestHost_loadInheritance_loadsOneLayerAtATimeInAnExclusiveWorker(t *testing.T) {
+	node := newTestNode(t)
+	r := node.buildChainOfRefUpdates(6, 1, "topic").fork()
+	node.restartHosts()
+	ancestors := r.state.Lineage.Ancestors
+	node.observeLayerRequest = func(request *actorapi.InheritRequest) {
+		for index, older := range ancestors[:slices.Index(ancestors, request.Snapshot)] {
+			assert.NotNil(t, node.exclusiveHost.resident.pinLayer(t.Context(), older), "the load of layer %d has not finished", index)
+		}
+	}
+	_, err := runCall(t.Context(), node.exclusiveHost, (*Host).OpenView, &r.state)
+	require.NoError(t, err)
+}
+
+// buildUnflattenedChain returns a fork whose ancestors, after root, have each set the same 6 MB of refs. Only an earlier release
+// accepts those pushes in a chain, so each ancestor is written as a fork of root.
+func buildUnflattenedChain(root *testRepository, updateAncestor func(*testRepository)) (fork, newest *testRepository) {
+	fork = root.fork()
+	for range 6 {
+		newest = root.fork()
+		newest.pushAccepted(newMutation(nil, newBranchUpdates(longBranchPrefix, 6000, model.RefUpdate{New: newest.pushCommit(mainBranch)})...))
+		updateAncestor(newest)
+		fork.state.Lineage.Ancestors = append(fork.state.Lineage.Ancestors, newest.state.GetSnapshot())
+	}
+	return fork, newest
+}
+
+func TestHost_loadInheritance_omitsSupersededRefsOfALargeLineage(t *testing.T) {
+	const deletedBranch = "refs/heads/deleted"
+	root := newTestNode(t).createRepository()
+	root.pushTaggedCommit()
+	dropped := root.pushRandomCommit(deletedBranch, 400<<10)
+	r, newest := buildUnflattenedChain(root, func(ancestor *testRepository) { ancestor.deleteRef(deletedBranch, dropped) })
+	var retainedBytes int64
+	inherited := callHost(r.node, func(h *Host, ctx context.Context, state *model.RepoState) (*inheritance, error) {
+		loaded, err := h.loadInheritance(ctx, state.Format, state.Lineage)
+		runtime.GC()
+		retainedBytes = 0
+		for _, ancestor := range state.Lineage.Ancestors {
+			retainedBytes += h.findDeltaBase(ancestor.Repo).GetRefBytes()
+		}
+		return loaded, err
+	}, &r.state)
+	for _, ancestor := range inherited.layers {
+		retainedBytes += ancestor.GetRefBytes()
+	}
+	for _, run := range inherited.refs.ExportRuns(func(model.RefRunHash) bool { return true }) {
+		retainedBytes += int64(len(run.Data))
+	}
+	require.Less(t, retainedBytes, int64(7<<20))
+	expectedRefs := collectRefs(newest.openView())
+	require.Equal(t, expectedRefs, collectRefs(r.openView()))
+
+	collected := r.fork()
+	collected.absorbAncestors(1)
+	require.True(t, hasObject(collected.openView(), dropped), "a ref of the expired layer names the commit")
+
+	require.True(t, r.prepare(newMutation(nil, model.RefUpdate{Name: deletedBranch, New: dropped})).Backlogged)
+	r.compact()
+	require.Len(t, r.state.Lineage.Ancestors, 1)
+	require.Equal(t, expectedRefs, collectRefs(r.openView()))
+	r.pushCommit(mainBranch)
+}
