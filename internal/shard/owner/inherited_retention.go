@@ -18,8 +18,11 @@ const maxFormerTargets = 100_000
 // No layer counts as expired unless the former targets of all later ones are known.
 func (l leader) setInheritedRetention(ctx context.Context, request *actorapi.StageRequest, fork *model.Repository, ancestors ancestorStates, expiryTime int64) {
 	lineage, expiredCount := &fork.State.Lineage, ancestors.countExpiredLayers(fork, expiryTime)
-	if expiredCount > lineage.RestrictedCount && request.ClusterVersion >= model.ClusterVersion4 {
+	if expiredCount > lineage.RestrictedCount {
 		for _, recent := range lineage.Ancestors[expiredCount:] {
+			if request.ClusterVersion < model.ClusterVersion4 {
+				return
+			}
 			targets, err := router.Call(ctx, l.service.router, listFormerTargetsMethod, &checkLayerCall{Layer: recent})
 			if err != nil || len(request.FormerTargets)+len(targets.IDs) > maxFormerTargets {
 				request.FormerTargets = nil
